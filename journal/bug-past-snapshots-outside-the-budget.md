@@ -7,6 +7,7 @@
 **Cause.** The fix of [the same mistake in current snapshots](bug-snapshot-queries-copy-the-tail.md) did not cover past ones. Their permit was held only during the load.
 
 **Fix.** Both kinds now open through one path: the readers of a snapshot share a view, which reserves its blobs and records from `--tail-memory`.
+The same case now peaks at 677 MiB, and most of its queries get `overloaded`, as those of current snapshots do.
 
 **Rejected.** Reserving from the pool of loads too: a slow bucket would then hold up current snapshots. The four permits for searches already bound these loads.
 

@@ -9,6 +9,10 @@ when it was needed.
 
 **Fix.** It uses its copy after any error of the shard. The bytes are verified as before.
 
-**Test.** `past_state_is_readable_if_the_shard_has_lost_its_hot_packs` in `crates/quirelog/tests/http/past_state_faults.rs`.
+**Failed attempt.** The copies were first registered for the whole process. An independent model reviewer showed that `verify` of the live session then passed while a past query ran.
+They now belong to their view.
+
+**Tests.** `past_state_is_readable_if_the_shard_has_lost_its_hot_packs` in `crates/quirelog/tests/http/past_state_faults.rs`, and `open_past_state_hides_no_damage_from_a_verification`
+in `crates/pages/tests/owner/past_views.rs`.
 
 **Cost.** None.

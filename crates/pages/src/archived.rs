@@ -1,11 +1,10 @@
 //! Views of past states from the backup. The hot tier may no longer have their hot blobs, so each view carries its own.
 
 use std::future::ready;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use parking_lot::Mutex;
 use quirelog_format::{ClusterId, PackId, ShardId};
 use quirelog_protocol::control::{ControlReply, ControlRequest};
 use quirelog_protocol::shard::{Command, Query, Rejection, Reply, SessionImage};
@@ -18,33 +17,21 @@ use crate::read::{PackStore, ReadConfig};
 use crate::view::{Retention, Snapshot};
 use crate::{Result, View};
 
-/// The hot blobs of this process's archived views. A read that the shard cannot serve looks here.
-#[derive(Default)]
-pub(crate) struct ArchivedBlobs(Mutex<FxHashMap<PackId, Weak<Bytes>>>);
+/// The hot blobs of one archived view. No other view reads them, or they would hide damage of the hot tier from `verify`.
+pub(crate) struct ArchivedBlobs(FxHashMap<PackId, Bytes>);
 
 impl ArchivedBlobs {
-    /// The blobs stay readable while the result lives.
-    fn register_blobs(&self, blobs: Vec<(PackId, Bytes)>) -> Vec<Arc<Bytes>> {
-        let mut registered = self.0.lock();
-        registered.retain(|_, blob| blob.strong_count() > 0);
-        let register_blob = |(pack, blob)| {
-            let blob = registered.get(&pack).and_then(Weak::upgrade).unwrap_or_else(|| Arc::new(blob));
-            registered.insert(pack, Arc::downgrade(&blob));
-            blob
-        };
-        blobs.into_iter().map(register_blob).collect()
-    }
-
     pub fn read_range(&self, pack: PackId, offset: u32, size_bytes: u32) -> Option<Bytes> {
-        let blob = self.0.lock().get(&pack)?.upgrade()?;
+        let blob = self.0.get(&pack)?;
         Some(blob.slice_ref(blob.get(offset as usize..)?.get(..size_bytes as usize)?))
     }
 }
 
 /// `image.blobs` must have the hot blob of every pack.
 pub(crate) fn create_view(pack_store: &PackStore, mut image: SessionImage, lease: Option<PinLease>) -> Result<View> {
-    let _blobs = pack_store.0.archived_blobs.register_blobs(std::mem::take(&mut image.blobs));
-    Ok(View(Arc::new(Snapshot::from_image(pack_store, image, Arc::new(Retention::Archive { lease, _blobs }))?)))
+    let _blobs = Arc::new(ArchivedBlobs(image.blobs.drain(..).collect()));
+    let pack_store = pack_store.with_archived_blobs(&_blobs);
+    Ok(View(Arc::new(Snapshot::from_image(&pack_store, image, Arc::new(Retention::Archive { lease, _blobs }))?)))
 }
 
 /// Checks archived states of one cluster without its store nodes.

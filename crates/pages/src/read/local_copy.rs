@@ -105,7 +105,7 @@ impl PackStore {
             loop {
                 tokio::time::sleep(interval).await;
                 let Some(shared) = shared.upgrade() else { return };
-                Self(shared).sweep_disk_cache(shard_count).await;
+                Self(shared, Default::default()).sweep_disk_cache(shard_count).await;
             }
         });
     }

@@ -74,6 +74,10 @@ impl PackSet {
         Self(Arc::new(Contents { store: store.clone(), uid, manifest, packs }))
     }
 
+    pub(crate) fn pack_store(&self) -> &PackStore {
+        &self.0.store
+    }
+
     pub fn manifest(&self) -> &Manifest {
         &self.0.manifest
     }

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use super::read_ahead_budget::create_read_ahead_pool;
 use bytes::Bytes;
@@ -25,15 +25,14 @@ use crate::task::TaskHandle;
 /// Number of reads of a hot blob that must fail their checksum before it is reported as corrupt.
 const MAX_HOT_READ_ATTEMPTS: u32 = 3;
 
-/// One per process. Cloning shares it.
+/// One per process. Cloning shares it. Only the clone that an archived view reads through has the second field.
 #[derive(Clone)]
-pub struct PackStore(pub(crate) Arc<Shared>);
+pub struct PackStore(pub(crate) Arc<Shared>, pub(super) Weak<ArchivedBlobs>);
 
 pub(crate) struct Shared {
     pub store: Arc<dyn Store>,
     pub bulk: Arc<BulkScheduler>,
     pub merged_reads: MergedReads,
-    pub archived_blobs: ArchivedBlobs,
     pub cluster: ClusterId,
     pub(super) config: ReadConfig,
     pub memory: MemoryCache,
@@ -55,11 +54,10 @@ impl PackStore {
         let disk = disk.transpose()?.flatten();
         let filled_disk = disk.clone().filter(|_| config.fill_cluster_bytes_per_s > 0);
         let (filler, fill_task) = filled_disk.map(|disk| Filler::start(disk, &config)).unzip();
-        Ok(Self(Arc::new(Shared {
+        let shared = Shared {
             store,
             bulk: BulkScheduler::new(bulk_store, config.bulk.clone()),
             merged_reads: MergedReads::default(),
-            archived_blobs: ArchivedBlobs::default(),
             cluster,
             memory: MemoryCache::new(config.memory_cache_bytes),
             disk,
@@ -67,7 +65,13 @@ impl PackStore {
             filler,
             _fill_task: fill_task,
             config,
-        })))
+        };
+        Ok(Self(Arc::new(shared), Weak::new()))
+    }
+
+    /// Returns a clone that reads from `blobs`, while they live, whatever the shard cannot serve.
+    pub(crate) fn with_archived_blobs(&self, blobs: &Arc<ArchivedBlobs>) -> Self {
+        Self(self.0.clone(), Arc::downgrade(blobs))
     }
 
     /// Puts `pages`, which must be the versions that `pack` holds, in the memory cache.
@@ -129,6 +133,7 @@ impl PackStore {
         verify: impl Fn(Bytes) -> Result<T, FormatError>,
     ) -> Result<T, PackError> {
         let (offset, size_bytes) = (range.start as u32, (range.end - range.start) as u32);
+        let read_archived_range = || self.1.upgrade()?.read_range(pack, offset, size_bytes);
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
@@ -137,7 +142,7 @@ impl PackStore {
             let bytes = match self.0.store.query(pack.shard(), Query::ReadBlob { pack, offset, size_bytes }).await {
                 Ok(Reply::Blob(bytes)) => bytes,
                 Ok(_) => return Err(PackError::StoreUnavailable("reply to ReadBlob is not Blob".into())),
-                Err(_) if let Some(bytes) = self.0.archived_blobs.read_range(pack, offset, size_bytes) => bytes,
+                Err(_) if let Some(bytes) = read_archived_range() => bytes,
                 Err(StoreError::Rejected(Rejection::PackMissing(_))) => return Err(PackError::Missing(pack)),
                 Err(StoreError::Rejected(Rejection::ValueLost)) => {
                     return Err(PackError::Corrupt(Damage::from_lost_value(Some(pack))));

@@ -61,7 +61,7 @@ impl Session {
     }
 
     async fn copy_pack(&self, source: &View, info: PackInfo) -> Result<BuiltPack> {
-        let pack_store = &self.services.pack_store;
+        let pack_store = source.0.packs.pack_store();
         let hold = reserve_pack(self).await?;
         let blob = match pack_store.read_hot_blob(&info).await {
             Err(PackError::Corrupt(_)) if info.tier == Tier::Bulk => {

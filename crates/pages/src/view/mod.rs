@@ -10,11 +10,11 @@ mod walk_reader;
 use std::sync::{Arc, Weak};
 
 pub use blocking::BlockingSource;
-use bytes::Bytes;
 use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource, SessionUid};
 use quirelog_protocol::shard::SessionImage;
 pub(crate) use tail::Tail;
 
+use crate::archived::ArchivedBlobs;
 use crate::bulk::Priority;
 use crate::holds::PackHold;
 use crate::pin::PinLease;
@@ -46,7 +46,7 @@ pub(crate) enum Retention {
     /// Without a lease, the state may expire while it is read.
     Archive {
         lease: Option<PinLease>,
-        _blobs: Vec<Arc<Bytes>>,
+        _blobs: Arc<ArchivedBlobs>,
     },
 }
 

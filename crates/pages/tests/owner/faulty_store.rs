@@ -7,7 +7,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use quirelog_format::ShardId;
 use quirelog_protocol::control::{ControlReply, ControlRequest};
-use quirelog_protocol::shard::{Command, Query, Reply};
+use quirelog_protocol::shard::{Command, Query, Rejection, Reply};
 use quirelog_protocol::{Store, StoreError, StoreFuture};
 use quirelog_state::MemoryStore;
 use tokio::sync::oneshot;
@@ -33,6 +33,7 @@ pub struct FaultyStore {
     pub receipt_delay: Mutex<Duration>,
     /// Queries that match are answered on `resume`.
     pub is_query_delayed: Mutex<fn(&Query) -> bool>,
+    pub reject_query: Mutex<fn(&Query) -> Option<Rejection>>,
     rule: Mutex<Option<Rule>>,
     delayed: Mutex<Vec<Box<dyn FnOnce() + Send>>>,
 }
@@ -40,7 +41,14 @@ pub struct FaultyStore {
 impl FaultyStore {
     pub fn new(inner: Arc<MemoryStore>) -> Self {
         let (receipt_delay, rule, delayed) = Default::default();
-        Self { inner, receipt_delay, is_query_delayed: Mutex::new(|_| false), rule, delayed }
+        Self {
+            inner,
+            receipt_delay,
+            is_query_delayed: Mutex::new(|_| false),
+            reject_query: Mutex::new(|_| None),
+            rule,
+            delayed,
+        }
     }
 
     pub fn set_rule(&self, rule: impl FnMut(&Command) -> Delivery + Send + 'static) {
@@ -97,6 +105,9 @@ impl Store for FaultyStore {
     }
 
     fn query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply> {
+        if let Some(rejection) = self.reject_query.lock()(&query) {
+            return Box::pin(std::future::ready(Err(rejection.into())));
+        }
         let is_delayed = self.is_query_delayed.lock()(&query);
         let reply = self.inner.query(shard, query);
         if is_delayed { self.delay(|| reply) } else { reply }

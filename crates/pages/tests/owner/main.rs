@@ -18,6 +18,7 @@ mod mock_bulk;
 mod model;
 mod open_rate;
 mod pacing;
+mod past_views;
 mod random_history;
 mod staged;
 mod tiering;
