@@ -109,6 +109,11 @@ impl Archiver {
         quirelog_faults::reach("archive.uploaded");
         metrics::counter!("quirelog_backup_bytes_total").increment(size_bytes);
         self.submit(ArchiveCommand::Acknowledge { start_position: start, end_position: end, marks }).await?;
+        // If the segment expired during its upload, the cleanup may have listed the bucket before it arrived.
+        let ArchiveStatus { expired_position, retention_ms, .. } = fetch_status(&*self.store, self.shard).await?;
+        if end <= expired_position {
+            self.delete_expired_objects(expired_position, retention_ms > 0).await?;
+        }
         Ok(if upload_time > self.interval && self.may_pause_for_promotions().await? {
             now.elapsed() + (upload_time * SLOW_UPLOAD_DELAY_FACTOR).min(MAX_SLOW_UPLOAD_DELAY)
         } else if end < status.end_position {

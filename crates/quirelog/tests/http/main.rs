@@ -19,6 +19,7 @@ mod incarnations;
 mod isolation;
 mod key_filters;
 mod large_step_bursts;
+mod late_uploads;
 mod message_delivery;
 mod openapi;
 mod other_cluster;
