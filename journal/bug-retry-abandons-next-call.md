@@ -14,7 +14,7 @@ The check applies while any work is pending, so also to a call that fixed code i
 
 No timer is delayed any more. The delay, the placeholder results and the paths of races are deleted. A stored delay is ignored.
 
-No finer rule is sound. Under `try_join`, a branch that sleeps and then takes a transaction is a reminder or a timeout, depending on that transaction's result (the shape `joined_timeout`).
+[Replies that arrived in time](bug-retry-refuses-timely-reply.md) are delivered first. No finer rule for the timer is sound. Under `try_join`, a branch that sleeps and then takes a transaction is a reminder or a timeout, depending on that transaction's result (the shape `joined_timeout`).
 
 | Failed attempt | What it missed |
 | --- | --- |

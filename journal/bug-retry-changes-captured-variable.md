@@ -16,6 +16,17 @@ The probe is one more replay, made only if a step began after a failure.
 **Cost.** The retry is refused also if the consumer uses only its item. That includes `buffered`, if an item failed before an earlier one ended and the consumer took a step for the earlier one.
 `retry_is_accepted_after_a_step_of_a_consumer_that_uses_only_its_item` is expected to fail.
 
+An independent model reviewer found that this refuses `buffered(4)` with `item?`, which acb5a70 retried correctly (`retry_is_accepted_for_a_consumer_of_buffered_that_stops_at_the_first_error` is expected to fail).
+That retry is safe because the error is still in the buffer when the consumer takes its step. But a result moves from a stream to its consumer without a registration, poll or wake-up. Two narrower rules were considered and not built:
+
+| Rule | What it would accept wrongly |
+| --- | --- |
+| The error, delivered last, ends the workflow while steps are pending | A consumer that numbers the items of `take(n)` |
+| The same error in the item that the consumer took ends the workflow at once | A consumer that numbers its items, and stops at the errors of some steps only |
+
+The refusal stays, although the code that it refuses is more common than the code that it protects. It changes nothing and the operator sees it, whereas the wrong result posts one number twice and reports success.
+Steps inside the items, under `join_all` or `try_collect`, avoid it.
+
 **Still open.** Branches that share a counter, and a consumer that overlaps with its stream, keep polling the failed step. The former make the same registrations, polls and wake-ups as independent branches. Telling them apart
 takes running the closure of a committed step again, which for `run` is an external call. Refusing both would refuse every `join_all` of branches with two steps, whose retry acb5a70 documents.
 `retry_exchanges_no_results_of_branches_that_share_a_counter` is expected to fail. Derive a step's arguments from its item, or put them in its name.

@@ -18,7 +18,7 @@ So an entry counts as shared if the code causes a wake-up while it takes the res
 | A step that is still pending was polled with the same waker | The result has not left the innermost `Shared` or stream item |
 
 A `FuturesUnordered` yields once all its items wait, which is a wake-up too. A first version exempted those, but `flatten_unordered`, or a `Shared` that polls another `Shared` as it ends, makes the wake-up
-of a `Shared` resemble a yield, and results were still exchanged. A retry now counts every wake-up. Only the [replay of earlier journals](bug-poll-count-swaps-steps.md) still exempts yields.
+of a `Shared` resemble a yield, and results were still exchanged. A retry now counts every wake-up that is not [proven to be a yield](bug-retry-refuses-wide-joins.md). Only the [replay of earlier journals](bug-poll-count-swaps-steps.md) still exempts yields.
 
 A retry removes no failure that precedes a shared entry, if a step that started after that entry has a result. The exception is an entry that started several steps, after which no kind and name repeats:
 the dry run compares their order. If one consumer took all of those, it is the case of [a captured variable](bug-retry-changes-captured-variable.md).
@@ -34,4 +34,4 @@ In `replay_order.rs`, the tests whose names begin with `retry_exchanges_no_resul
 
 For 1,200 random programs without `Shared`, 424 retries were accepted, against 423 before; the count varies by a few between runs. For 1,800 from the generators that use it, 415 were, against 452.
 A `Shared` that only one branch awaits counts too, and so can streams that are nested in each other. Counting the yields has [a further cost](bug-retry-abandons-next-call.md#cost):
-`retry_is_accepted_for_buffered_streams_whose_items_have_wide_joins` is expected to fail.
+`retry_nesting::retry_is_accepted_beside_wide_joins_under_flatten_unordered` is expected to fail.

@@ -79,6 +79,7 @@ impl Context {
 
     /// Waits until `deadline`. The deadline is recorded, so a sleeping workflow keeps it when the code changes.
     pub async fn sleep_until(&self, name: &str, deadline: Timestamp) -> Result<()> {
+        self.shared.operations.lock().announce_deadline(name, convert_deadline_to_ms(deadline));
         let deadline = self.record(EntryKind::Timer, name, deadline).await;
         self.wait_for_deadline(name, deadline).await
     }
@@ -87,13 +88,15 @@ impl Context {
     ///
     /// Pass the previous occurrence as `after` to catch up on missed ones, or [`Context::now`] to skip them.
     pub async fn sleep_until_next(&self, name: &str, schedule: &Schedule, after: Timestamp) -> Result<Timestamp> {
-        let timer = self.record(EntryKind::Timer, name, schedule.create_timer(after)?).await;
+        let timer = schedule.create_timer(after)?;
+        self.shared.operations.lock().announce_deadline(name, convert_deadline_to_ms(timer.deadline));
+        let timer = self.record(EntryKind::Timer, name, timer).await;
         self.wait_for_deadline(name, timer.deadline).await?;
         Ok(timer.occurrence)
     }
 
     async fn wait_for_deadline(&self, name: &str, deadline: Timestamp) -> Result<()> {
-        let until_ms = convert_to_ms(deadline.as_duration().try_into().unwrap_or_default());
+        let until_ms = convert_deadline_to_ms(deadline);
         self.register(EntryKind::Sleep, name, Request::Sleep { until_ms }).wait().await
     }
 
@@ -254,6 +257,10 @@ impl Context {
 /// Rounds up, so that no timer is early.
 pub fn convert_to_ms(duration: Duration) -> u64 {
     duration.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX)
+}
+
+fn convert_deadline_to_ms(deadline: Timestamp) -> u64 {
+    convert_to_ms(deadline.as_duration().try_into().unwrap_or_default())
 }
 
 /// Saturates in the year 9999.

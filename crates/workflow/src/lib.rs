@@ -12,6 +12,7 @@ mod events;
 mod instance;
 mod markers;
 mod message;
+mod missed_deadlines;
 mod null_markers;
 mod operations;
 mod registry;

@@ -15,6 +15,7 @@ use super::Error;
 use super::entry::{Defect, Entry, EntryKind, Outcome, StepId, TrialPoll};
 use super::markers::{MarkerMode, Markers, UNRECORDED_VERSION};
 use super::message::OutgoingMessage;
+use super::missed_deadlines::MissedDeadlines;
 use super::sharing::{Delivery, SharingTracker};
 use super::status::{Wait, WaitKind};
 use super::wake::WakeFlag;
@@ -129,6 +130,7 @@ pub struct Operations {
     /// Whether two steps of one kind and name have been pending at once.
     pub has_name_collision: bool,
     pub sharing: SharingTracker,
+    pub missed_deadlines: MissedDeadlines,
     /// While it is set, it receives the id of each pending operation that is polled.
     pub poll_log: Option<Vec<OperationId>>,
 }
@@ -175,7 +177,7 @@ impl Operations {
             self.has_name_collision |= self.find(&StepId { occurrence, ..step.clone() }).is_some();
         }
         if kind != EntryKind::Version || !self.markers.is_unrecorded(&step) {
-            self.sharing.record_registration(id, &step, origin);
+            self.sharing.record_registration(id, &step, origin, &self.wake_flag);
         }
         let operation = Operation { step: step.clone(), request, waker: None, origin, is_suspended: false };
         self.queues.insert(operation.get_queue_key(id));
@@ -191,9 +193,7 @@ impl Operations {
     /// Returns the operation's outcome if it has one, and otherwise arranges for `waker` to be woken.
     pub fn poll_outcome(&mut self, id: OperationId, waker: &Waker) -> Option<Outcome> {
         let Some(operation) = self.pending.get_mut(&id) else {
-            if let Some(delivery) = &mut self.sharing.delivery {
-                delivery.is_result_taken = true;
-            }
+            self.sharing.record_result(waker, &self.wake_flag);
             return self.completed.remove(&id);
         };
         operation.waker = Some(waker.clone());

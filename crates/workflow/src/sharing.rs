@@ -5,6 +5,7 @@
 //! causes a wake-up while it takes that result, as a `Shared` future does when it completes. That wake-up passes through
 //! any number of combinators. See journal/bug-retry-misses-shared-step.md.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::Waker;
 
@@ -19,6 +20,9 @@ pub const UNKNOWN_POLL_COUNT_REASON: &str = "several branches may have awaited o
     and the journal does not show which of their steps of one name has which result and idempotency key; if `tokio::join!`, \
     `tokio::try_join!` or `stream::select` combines such branches, check the workflow's effects and cancel it by force, and \
     otherwise resume it";
+
+/// Above this many futures, `join_all` polls them through a `FuturesUnordered`.
+const MAX_NARROW_JOIN_WIDTH: usize = 30;
 
 /// What the code does between the delivery of one entry and its next wait.
 #[derive(Default)]
@@ -36,9 +40,11 @@ pub struct Delivery {
     successor_poll_counts: FxHashMap<OperationId, u32>,
     /// Whether the delivery itself has woken the function more than once.
     pub has_several_receivers: bool,
-    pub is_result_taken: bool,
+    is_result_taken: bool,
     /// The operations that were polled after the code took the result and before it caused a wake-up.
     early_poll_ids: Vec<OperationId>,
+    /// Whether an operation was registered after the code had caused a wake-up.
+    has_late_successor: bool,
 }
 
 struct SharedEntry {
@@ -47,6 +53,9 @@ struct SharedEntry {
     successor_count: usize,
     /// Whether the only evidence is a wake-up that resembles the yield of a stream.
     is_yield: bool,
+    /// Whether that wake-up was by reference, or followed the registration of all the steps of a wide join. A `Shared`
+    /// wakes its branches by value and before they resume, so this is none unless a combinator has deferred its wake-up.
+    is_join_yield: bool,
 }
 
 #[derive(Default)]
@@ -61,6 +70,9 @@ pub struct SharingTracker {
     collision_index: Option<u32>,
     /// The last entry whose delivery registered a step that has an entry too.
     last_followed_index: Option<u32>,
+    /// The entries whose steps wake their branch as they take their result. An index is removed if
+    /// that wake-up reaches the function at once, which it does not under `flatten_unordered`.
+    pub unverified_yield_indexes: BTreeSet<u32>,
 }
 
 impl Delivery {
@@ -97,19 +109,38 @@ impl Delivery {
             || self.successor_poll_counts.values().any(|&poll_count| poll_count > 1);
         let has_wake_up = wake_flag.get_total_wake_up_count() != self.expected_total_wake_up_count;
         let successor_count = self.successor_poll_counts.len();
-        (is_shared || has_wake_up).then_some(SharedEntry { index: self.index, successor_count, is_yield: !is_shared })
+        let has_started_wide_join = successor_count > MAX_NARROW_JOIN_WIDTH && !self.has_late_successor;
+        let is_join_yield = !is_shared
+            && !self.has_several_receivers
+            && (wake_flag.get_wake_up_count() == self.expected_wake_up_count || has_started_wide_join);
+        let entry = SharedEntry { index: self.index, successor_count, is_yield: !is_shared, is_join_yield };
+        (is_shared || has_wake_up).then_some(entry)
     }
 }
 
 impl SharingTracker {
-    pub fn record_registration(&mut self, id: OperationId, step: &StepId, origin: Origin) {
+    pub fn record_registration(&mut self, id: OperationId, step: &StepId, origin: Origin, wake_flag: &WakeFlag) {
         if let Some(delivery) = &mut self.delivery {
+            delivery.has_late_successor |= wake_flag.get_total_wake_up_count() != delivery.expected_total_wake_up_count;
             delivery.successor_poll_counts.insert(id, 0);
         } else if self.shared_entries.is_empty() {
             return;
         }
         let previous_index = self.origin_indexes.insert((step.kind, step.name.clone()), origin.entry_index);
         self.collision_index = self.collision_index.max(previous_index.flatten());
+    }
+
+    /// Call it when a step that is polled with `waker` takes its result.
+    pub fn record_result(&mut self, waker: &Waker, wake_flag: &WakeFlag) {
+        let Some(delivery) = &mut self.delivery else { return };
+        let is_first_result = !std::mem::replace(&mut delivery.is_result_taken, true);
+        if is_first_result && self.unverified_yield_indexes.contains(&delivery.index) {
+            let wake_up_count = wake_flag.get_total_wake_up_count();
+            waker.wake_by_ref();
+            if wake_flag.get_total_wake_up_count() != wake_up_count {
+                self.unverified_yield_indexes.remove(&delivery.index);
+            }
+        }
     }
 
     pub fn record_entry(&mut self, origin: Origin) {
@@ -135,10 +166,20 @@ impl SharingTracker {
             .filter(|&index| Some(index) <= self.collision_index)
     }
 
-    /// The index of the last shared entry after which the names of the steps do not show the order of the branches.
-    pub fn find_last_ambiguous_index(&self) -> Option<u32> {
+    /// The shared entries after which the names of the steps do not show the order of the branches.
+    fn list_ambiguous_entries(&self) -> impl DoubleEndedIterator<Item = &SharedEntry> {
         let is_ambiguous =
             |entry: &&SharedEntry| entry.successor_count < 2 || Some(entry.index) <= self.collision_index;
-        self.list_followed_entries().rfind(is_ambiguous).map(|entry| entry.index)
+        self.list_followed_entries().filter(is_ambiguous)
+    }
+
+    /// The index of the last ambiguous entry that `list_join_yield_indexes` omits.
+    pub fn find_last_ambiguous_index(&self) -> Option<u32> {
+        self.list_ambiguous_entries().rfind(|entry| !entry.is_join_yield).map(|entry| entry.index)
+    }
+
+    /// The entries that are ambiguous unless another replay clears them from `unverified_yield_indexes`.
+    pub fn list_join_yield_indexes(&self) -> impl Iterator<Item = u32> {
+        self.list_ambiguous_entries().filter(|entry| entry.is_join_yield).map(|entry| entry.index)
     }
 }

@@ -22,6 +22,7 @@ use crate::fixtures::*;
 
 const STEP_NAME: &str = "step";
 const LAST_RELEASE: u32 = 2;
+const RETRYABLE_SEEDS: std::ops::Range<u64> = 10_100..10_150;
 const FIRST_PIPELINE_SEED: u64 = 1_000_000;
 const FIRST_FAN_OUT_SEED: u64 = 2_000_000;
 /// Longer than any step takes, so only the time before a retry can use it up.
@@ -89,6 +90,8 @@ struct Generator {
     max_label: Label,
     has_pipelines: bool,
     has_fan_outs: bool,
+    /// Whether it uses only the shapes for which no retry may be refused.
+    is_retryable: bool,
     /// For each `Compensate`, the first label of its body, the first of its compensation, and the first after both.
     compensations: Vec<[Label; 3]>,
 }
@@ -114,11 +117,23 @@ impl Generator {
         }
     }
 
+    fn generate_plain_join(&mut self, count: usize, depth: u32) -> Program {
+        match self.random.random_range(0..6) {
+            0..3 => Program::Sequence(self.generate_list(count, depth)),
+            3 => Program::Join(self.generate_pair(depth)),
+            4 => Program::JoinAll(self.generate_list(count, depth)),
+            _ => Program::JoinAll(self.generate_list(30 + count, depth.min(1))),
+        }
+    }
+
     fn generate_program(&mut self, depth: u32) -> Program {
         if depth == 0 || self.next_label >= self.max_label {
             return self.generate_step();
         }
         let (count, depth) = (self.random.random_range(2..5), depth - 1);
+        if self.is_retryable {
+            return self.generate_plain_join(count, depth);
+        }
         if self.has_fan_outs && self.random.random_ratio(1, 2) {
             return Program::FanOut {
                 shared: Box::new(self.generate_step()),
@@ -404,6 +419,7 @@ async fn check_seed(seed: u64, max_label: Label, crash_plan: CrashPlan) -> Resul
         max_label,
         has_pipelines: (FIRST_PIPELINE_SEED..FIRST_FAN_OUT_SEED).contains(&seed),
         has_fan_outs: seed >= FIRST_FAN_OUT_SEED,
+        is_retryable: RETRYABLE_SEEDS.contains(&seed),
         compensations: Vec::new(),
     };
     let branches = match generator.has_fan_outs {
@@ -411,13 +427,13 @@ async fn check_seed(seed: u64, max_label: Label, crash_plan: CrashPlan) -> Resul
         false => generator.generate_list(3, 3),
     };
     let program = Arc::new(Program::JoinAll(branches));
-    let Generator { mut random, compensations, has_fan_outs, .. } = generator;
+    let Generator { mut random, compensations, has_fan_outs, is_retryable, .. } = generator;
     let environment = Arc::new(Environment::default());
     let mut engine = TestEngine::start(create_app(&program, &environment, 0)).await?;
     engine.set_crash_plan(crash_plan);
     start_main(&mut engine).await?;
     for release in 1..=LAST_RELEASE {
-        if random.random_ratio(1, 4) {
+        if !is_retryable && random.random_ratio(1, 4) {
             engine.set_crash_plan(CrashPlan::Never);
             cancel_during_attempts(&mut engine, &environment).await?;
             engine.set_crash_plan(crash_plan);
@@ -439,6 +455,7 @@ async fn check_seed(seed: u64, max_label: Label, crash_plan: CrashPlan) -> Resul
             Err(error)
                 if error.downcast_ref().is_some_and(|error: &RequestError| error.code == ErrorCode::InvalidRequest) =>
             {
+                ensure!(!is_retryable, "the retry of plain joins was refused: {error}");
                 break;
             }
             Err(error) => return Err(error),
@@ -491,4 +508,9 @@ async fn steps_of_nested_streams_and_shared_futures_keep_their_results_and_keys(
 #[tokio::test]
 async fn steps_of_shared_fan_outs_and_conditional_deadlines_keep_their_results_and_keys() -> Result<()> {
     check_seeds(FIRST_FAN_OUT_SEED..FIRST_FAN_OUT_SEED + 600, 20, CrashPlan::Never).await
+}
+
+#[tokio::test]
+async fn retries_of_sequences_and_joins_of_any_width_are_accepted() -> Result<()> {
+    check_seeds(RETRYABLE_SEEDS, 200, CrashPlan::Never).await
 }

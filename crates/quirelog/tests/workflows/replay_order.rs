@@ -458,9 +458,7 @@ async fn retry_is_accepted_for_buffered_streams_whose_items_join_steps_of_one_na
     retry_beside_buffered_streams(&[(1, 1), (2, 2), (3, 1)]).await
 }
 
-/// A known issue: see journal/bug-retry-misses-shared-step.md.
 #[tokio::test]
-#[should_panic(expected = "a retry would fail again")]
 async fn retry_is_accepted_for_buffered_streams_whose_items_have_wide_joins() {
     retry_beside_buffered_streams(&[(1, 32), (2, 32)]).await.unwrap();
 }

@@ -448,3 +448,155 @@ async fn wait_for_a_signal_ends_with_its_past_deadline_unless_a_signal_is_buffer
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn retry_after_a_deadline_is_accepted_only_if_the_raced_reply_arrived_in_time() -> Result<()> {
+    async fn transfer_beside_fee(context: Context, timeout: Duration) -> quirelog::Result<i64> {
+        let transfer = async {
+            match race(context.call("other", "credit", &()), context.sleep("deadline", timeout)).await {
+                Winner::First(result) => result,
+                Winner::Second(_) => post_event(&context, "refund").await,
+            }
+        };
+        Ok(try_join(transfer, post_if_repaired(&context, "fee", "fee")).await?.0)
+    }
+    for (timeout, is_in_time) in [(DAY, true), (DAY / 48, false)] {
+        let mut engine = TestEngine::start(create_credit_app().workflow("main", transfer_beside_fee)).await?;
+        engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
+        engine.start_workflow(SESSION, ID, "main", &timeout).await?;
+        engine.advance_clock(DAY / 12).await?;
+        engine.advance_clock(2 * DAY).await?;
+        repair_session(&mut engine).await?;
+        if is_in_time {
+            engine.retry_workflow(SESSION, ID).await?;
+            assert_eq!(read_transfer_events(&mut engine).await?, ["fee", "credit"]);
+        } else {
+            expect_refusal(&mut engine, SESSION, ID, "whose deadline has passed").await;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn deadline_refusal_says_how_long_to_keep_the_workaround_and_that_a_new_workflow_has_new_keys() -> Result<()> {
+    let app = create_credit_app().workflow("main", transfer_with_deadline);
+    let mut engine = start_failed_transfer(app, "race", 2 * DAY).await?;
+    for advice in ["inside the raced future", "on every process until the workflow has ended", "new idempotency keys"] {
+        expect_refusal(&mut engine, SESSION, ID, advice).await;
+    }
+    Ok(())
+}
+
+/// The timer begins after the debit. `extension` is added to its deadline.
+fn create_absolute_deadline_app(extension: Duration) -> App {
+    create_credit_app().workflow("main", move |context: Context, shape: String| async move {
+        let deadline = context.now().await + DAY + extension;
+        if shape == "approval" {
+            context.wait_for_signal::<()>("start").await?;
+        }
+        post_if_repaired(&context, "debit", "debit").await?;
+        let (call, timer) = (context.call("other", "credit", &()), context.sleep_until("deadline", deadline));
+        match shape.as_str() {
+            "race" => match race(call, timer).await {
+                Winner::First(result) => result,
+                Winner::Second(_) => post_event(&context, "refund").await,
+            },
+            "approval" | "start_time" => {
+                let wait = match shape.as_str() {
+                    "approval" => context.wait_for_signal::<()>("approval").boxed(),
+                    _ => context.sleep_until("start", deadline - DAY / 2).boxed(),
+                };
+                match race(wait.and_then(|()| call).boxed(), timer).await {
+                    Winner::First(result) => result,
+                    Winner::Second(_) => post_event(&context, "refund").await,
+                }
+            }
+            "minimum_duration" => Ok(try_join(call, timer).await?.0),
+            _ => timer.and_then(|()| call).await,
+        }
+    })
+}
+
+#[tokio::test]
+async fn retried_workflow_pauses_before_a_call_races_with_a_deadline_that_passed_while_it_was_failed() {
+    let scenario = async |engine: &mut TestEngine| {
+        engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
+        engine.start_workflow(SESSION, ID, "main", &"race").await?;
+        engine.advance_clock(2 * DAY).await?;
+        repair_session(engine).await?;
+        engine.retry_workflow(SESSION, ID).await?;
+        engine.advance_clock(DAY).await?;
+        assert_eq!(read_transfer_events(engine).await?, ["debit"]);
+        assert_eq!(get_status(engine).await?, Status::Paused);
+        assert!(get_error_message(engine).await?.starts_with("a deadline passed while the workflow was failed"));
+
+        engine.deploy(create_absolute_deadline_app(10 * DAY));
+        engine.resume_workflow(SESSION, ID).await?;
+        engine.run_until_idle().await?;
+        // The later deadline is recorded, so the earlier code no longer takes the timeout.
+        engine.deploy(create_absolute_deadline_app(Duration::ZERO));
+        engine.advance_clock(DAY).await?;
+        assert_eq!(engine.get_output::<i64>(SESSION, ID).await?, 1);
+        assert_eq!(read_transfer_events(engine).await?, ["debit", "credit"]);
+        Ok(())
+    };
+    check_with_crashes(|| create_absolute_deadline_app(Duration::ZERO), scenario).await;
+}
+
+#[tokio::test]
+async fn retried_workflow_pauses_if_the_raced_call_follows_a_wait_that_ends_at_once() -> Result<()> {
+    for shape in ["approval", "start_time"] {
+        let mut engine = TestEngine::start(create_absolute_deadline_app(Duration::ZERO)).await?;
+        engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
+        engine.start_workflow(SESSION, ID, "main", &shape).await?;
+        if shape == "approval" {
+            engine.send_signal(SESSION, ID, "approval", &()).await?;
+            engine.send_signal(SESSION, ID, "start", &()).await?;
+        }
+        engine.advance_clock(2 * DAY).await?;
+        repair_session(&mut engine).await?;
+        engine.retry_workflow(SESSION, ID).await?;
+        assert_eq!(read_transfer_events(&mut engine).await?, ["debit"], "{shape}");
+        assert_eq!(get_status(&mut engine).await?, Status::Paused, "{shape}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn absolute_deadline_pauses_a_retried_workflow_only_if_it_has_passed_and_other_work_is_pending() -> Result<()> {
+    for (shape, delay) in [("race", DAY / 2), ("sequence", 2 * DAY), ("minimum_duration", 2 * DAY)] {
+        let mut engine = start_failed_transfer(create_absolute_deadline_app(Duration::ZERO), shape, delay).await?;
+        engine.retry_workflow(SESSION, ID).await?;
+        if shape == "minimum_duration" {
+            assert_eq!(get_status(&mut engine).await?, Status::Paused);
+            engine.resume_workflow(SESSION, ID).await?;
+        }
+        engine.advance_clock(DAY / 4).await?;
+        assert_eq!(engine.get_output::<i64>(SESSION, ID).await?, 1, "{shape}");
+        assert_eq!(read_transfer_events(&mut engine).await?, ["debit", "credit"], "{shape}");
+    }
+    Ok(())
+}
+
+/// A known issue: see journal/bug-retry-misses-absolute-deadline.md.
+#[tokio::test]
+#[should_panic(expected = "the call and its timeout both took effect")]
+async fn callee_of_a_retried_workflow_pauses_for_a_past_deadline_in_its_input() {
+    async fn race_credit(context: Context, deadline: jiff::Timestamp) -> quirelog::Result<i64> {
+        match race(context.call("other", "credit", &()), context.sleep_until("deadline", deadline)).await {
+            Winner::First(result) => result,
+            Winner::Second(_) => post_event(&context, "refund").await,
+        }
+    }
+    let debit_and_delegate = async |context: Context, _: String| {
+        let deadline = context.now().await + DAY;
+        post_if_repaired(&context, "debit", "debit").await?;
+        context.call::<i64>(SESSION, "race_credit", &deadline).await
+    };
+    let app = create_credit_app().workflow("main", debit_and_delegate).workflow("race_credit", race_credit);
+    let mut engine = start_failed_transfer(app, "", 2 * DAY).await.unwrap();
+    engine.retry_workflow(SESSION, ID).await.unwrap();
+    engine.advance_clock(DAY).await.unwrap();
+    let events = read_transfer_events(&mut engine).await.unwrap();
+    assert_ne!(events, ["debit", "refund", "credit"], "the call and its timeout both took effect");
+}

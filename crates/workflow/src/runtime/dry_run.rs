@@ -1,6 +1,7 @@
 //! Replays the journal of a failed or paused workflow against this process's code, to learn whether it could continue.
 //! Replay runs no transaction and no external call, so a dry run has no effect.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::Waker;
 
@@ -14,10 +15,10 @@ use crate::EntryKind;
 use crate::entry::{Entry, StepId};
 use crate::instance::Instance;
 use crate::markers::MarkerMode;
-use crate::operations::{Exit, FailedCalls, Origin, Queue, Request};
+use crate::operations::{Exit, FailedCalls, OperationId, Origin, Queue, Request};
 use crate::tables::journal::{self, StoredEntry};
 use crate::tables::lifecycle::{self, WorkflowRow};
-use crate::tables::progress;
+use crate::tables::{inbox, progress};
 
 /// An entry's index and step.
 pub type IndexedStep = (u32, StepId);
@@ -45,8 +46,11 @@ struct ConsumerProbe {
     wakers: Vec<Option<Waker>>,
     /// By ascending index.
     failures: Vec<IndexedStep>,
-    /// The addresses of the wakers of `failures`.
+    /// The addresses of the wakers of the steps that are polled together with one of `failures`. Those belong to the
+    /// stream items that contain a failure, at any depth.
     failure_waker_addresses: FxHashSet<usize>,
+    /// The initial value of `SharingTracker::unverified_yield_indexes`.
+    join_yield_indexes: BTreeSet<u32>,
     has_found_consumer: bool,
 }
 
@@ -60,15 +64,14 @@ impl ConsumerProbe {
         if is_withheld {
             self.failures.push((index, step.clone()));
             self.failure_waker_addresses.extend(waker.as_ref().map(|waker| waker.data().addr()));
+            is_failure_suspended(instance, step, &mut self.failure_waker_addresses);
         } else if let Some(origin_index) = origin_index
             && !self.has_found_consumer
             && !waker.as_ref().is_some_and(|waker| self.is_other_item(instance, waker, origin_index))
         {
             let mut earlier_failures = self.failures.iter().take_while(|&&(index, _)| index <= origin_index);
-            self.has_found_consumer = earlier_failures.any(|(_, failed_step)| {
-                let id = instance.lock_operations().find(failed_step);
-                id.is_some_and(|id| !instance.check_polled(id))
-            });
+            self.has_found_consumer = earlier_failures
+                .any(|(_, failed_step)| is_failure_suspended(instance, failed_step, &mut self.failure_waker_addresses));
         }
         self.wakers.push(waker);
     }
@@ -81,6 +84,17 @@ impl ConsumerProbe {
             && !instance.get_wake_flag().is_target_of(waker)
             && !self.failure_waker_addresses.contains(&waker.data().addr())
     }
+}
+
+/// Whether `step` is pending and not polled. Adds the wakers of the steps that its wake-up polls to `waker_addresses`.
+fn is_failure_suspended(instance: &mut dyn Instance, step: &StepId, waker_addresses: &mut FxHashSet<usize>) -> bool {
+    let Some(id) = instance.lock_operations().find(step) else { return false };
+    instance.lock_operations().poll_log = Some(Vec::new());
+    let is_polled = instance.check_polled(id);
+    let mut operations = instance.lock_operations();
+    let polled_ids = operations.poll_log.take().into_iter().flatten();
+    waker_addresses.extend(polled_ids.filter_map(|id| Some(operations.get(id)?.waker.as_ref()?.data().addr())));
+    !is_polled
 }
 
 /// Replays the whole journal, as the loader does.
@@ -100,7 +114,7 @@ async fn replay_entries(
     row: &WorkflowRow,
     marker_mode: MarkerMode,
     withheld_steps: &[IndexedStep],
-    consumer_probe: Option<ConsumerProbe>,
+    mut consumer_probe: Option<ConsumerProbe>,
 ) -> Result<DryRun> {
     let read = session.read_ungated(|step| {
         let db = step.engine();
@@ -113,6 +127,9 @@ async fn replay_entries(
     let pool = &session.get_admission().work_memory;
     let _permit = pool.acquire(session.get_key(), (source.input.len() + journal_bytes).min(pool.capacity() / 4)).await;
     let instance = start_instance(runtime, session, row.key, definition, source, marker_mode);
+    if let Some(probe) = &mut consumer_probe {
+        instance.lock_operations().sharing.unverified_yield_indexes = std::mem::take(&mut probe.join_yield_indexes);
+    }
     let (origins, possible_failures, withheld_entries) = Default::default();
     let mut dry_run = DryRun {
         exit: None,
@@ -216,9 +233,15 @@ impl DryRun {
         if self.origins.iter().flatten().all(|origin| origin.entry_index < first_index) {
             return Ok(true);
         }
-        let probe = Some(ConsumerProbe::default());
+        let mut join_yield_indexes =
+            BTreeSet::from_iter(self.instance.lock_operations().sharing.list_join_yield_indexes());
+        join_yield_indexes.retain(|&index| Some(index) > first_index);
+        let probe = Some(ConsumerProbe { join_yield_indexes, ..ConsumerProbe::default() });
         let dry_run = replay_entries(runtime, session, row, self.marker_mode, steps, probe).await?;
-        Ok(!dry_run.is_mismatch && dry_run.consumer_probe.is_some_and(|probe| !probe.has_found_consumer))
+        let are_yields_verified = dry_run.instance.lock_operations().sharing.unverified_yield_indexes.is_empty();
+        Ok(!dry_run.is_mismatch
+            && are_yields_verified
+            && dry_run.consumer_probe.is_some_and(|probe| !probe.has_found_consumer))
     }
 
     /// Whether `dry_run`, which withheld `steps`, waits for those and gave every other entry to the same step as this run.
@@ -252,12 +275,65 @@ impl DryRun {
 
     /// The names of the inbox rows that the code waits for.
     pub fn list_inbox_names(&self) -> Vec<Arc<str>> {
+        self.list_receivers().into_iter().map(|(_, inbox_name)| inbox_name).collect()
+    }
+
+    fn list_receivers(&self) -> Vec<(OperationId, Arc<str>)> {
         let operations = self.instance.lock_operations();
-        let get_inbox_name = |(_, id)| match &operations.get(id)?.request {
-            Request::Receive { inbox_name } => Some(inbox_name.clone()),
+        let get_receiver = |(_, id)| match &operations.get(id)?.request {
+            Request::Receive { inbox_name } => Some((id, inbox_name.clone())),
             _ => None,
         };
-        operations.list_queue(Queue::Receive).filter_map(get_inbox_name).collect()
+        operations.list_queue(Queue::Receive).filter_map(get_receiver).collect()
+    }
+
+    /// Delivers the buffered replies that the executor would take before it expires a timer that is overdue at `now_ms`.
+    /// It stops where the executor would first record a value, and does nothing if a buffered signal could precede them.
+    pub async fn deliver_timely_replies(
+        &mut self,
+        session: &Arc<Session>,
+        row: &WorkflowRow,
+        now_ms: u64,
+    ) -> Result<()> {
+        let receivers = self.list_receivers();
+        let read = session.read_ungated(|step| {
+            let mut replies = Vec::new();
+            if inbox::count_signals(step.engine(), row.key)? == 0 {
+                for (id, name) in &receivers {
+                    replies
+                        .extend(inbox::find_oldest_row(step.engine(), row.key, name)?.map(|sequence| (*id, sequence)));
+                }
+            }
+            Ok(replies)
+        });
+        let mut replies = session.run_workflow_transaction(read).await?;
+        while let Some(deadline_ms) = self.find_overdue_deadline(now_ms)
+            && let Some(index) =
+                replies.iter().position(|&(_, sequence)| inbox::extract_arrival_ms(sequence) <= deadline_ms)
+        {
+            let (id, sequence) = replies.remove(index);
+            if !self.instance.check_polled(id) {
+                // The executor may take it after a later reply, which would change their order.
+                if self.instance.lock_operations().get(id).is_some() {
+                    break;
+                }
+                continue;
+            }
+            let read = session.read_ungated(|step| inbox::read_row(step.engine(), sequence));
+            let outcome = session.run_workflow_transaction(read).await?;
+            self.instance.lock_operations().complete(id, outcome);
+            if self.instance.advance().is_some() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// The deadline of the timer that the executor expires next, unless it would first record a value.
+    fn find_overdue_deadline(&self, now_ms: u64) -> Option<u64> {
+        let operations = self.instance.lock_operations();
+        let (deadline_ms, _) = operations.list_queue(Queue::Sleep).next()?;
+        (deadline_ms <= now_ms && operations.find_unrecorded().is_none()).then_some(deadline_ms)
     }
 
     /// Expires the timers that are overdue at `now_ms`, and returns one that starts or ends a step while other work is in

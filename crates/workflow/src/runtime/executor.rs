@@ -156,6 +156,9 @@ impl Executor<'_> {
         let now_ms = self.runtime.engine.clock.now_ms();
         let mut operations = self.instance.lock_operations();
         self.has_unread_events |= take_notification(self.notify) | std::mem::take(&mut operations.has_new_receiver);
+        if let Some(defect) = operations.check_missed_deadlines() {
+            return Action::Exit(Exit::Paused(defect));
+        }
         let find_due = |queue| operations.find_due(queue, now_ms);
         if let Some(id) = operations.find_unrecorded() {
             match operations.get(id).map(|operation| &operation.request) {

@@ -11,6 +11,7 @@ use crate::context::SharedContext;
 use crate::entry::Defect;
 use crate::instance::Instance;
 use crate::markers::{AMBIGUOUS_ORDER_REASON, MarkerMode};
+use crate::missed_deadlines::MissedDeadlines;
 use crate::operations::Exit;
 use crate::registry::Definition;
 use crate::sharing::UNKNOWN_POLL_COUNT_REASON;
@@ -139,10 +140,9 @@ async fn replay_workflow(
         let first_page = journal::read_replay_page(db, row.journal_key, 0, PAGE_ENTRY_COUNT)?;
         let has_passed_end = progress::has_passed_end(db, &row)?;
         let is_confirmed = ordering::is_marker_order_confirmed(db, row.journal_key)?;
-        let order = match entry_count {
-            0 => Default::default(),
-            _ => (ordering::is_exact(db, row.journal_key)?, ordering::read_overrides(db, row.journal_key)?),
-        };
+        // A retry can leave a journal empty, but with overrides.
+        let is_exact = entry_count > 0 && ordering::is_exact(db, row.journal_key)?;
+        let order = (is_exact, ordering::read_overrides(db, row.journal_key)?);
         Ok(Some((row, lifecycle::read_source(db, key)?, entry_count, first_page, has_passed_end, is_confirmed, order)))
     });
     let Some((row, source, entry_count, mut page, has_passed_end, is_marker_order_confirmed, (is_exact, overrides))) =
@@ -164,6 +164,7 @@ async fn replay_workflow(
     let (input_bytes, mut entry_bytes, is_copy) = (source.input.len(), 0, source.is_copy);
     let is_imported = source.is_imported;
     let mut instance = start_instance(runtime, session, key, definition, source, marker_mode);
+    instance.lock_operations().missed_deadlines = MissedDeadlines::new(overrides.failed_interval_ms);
     let (mut next_index, mut is_mismatch, mut probe_results) = (0, false, Vec::new());
     let mut first_exact_index = if is_exact { 0 } else { entry_count };
     'replay: while next_index < entry_count {

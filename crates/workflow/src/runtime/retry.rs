@@ -22,10 +22,10 @@ use crate::entry::Defect;
 use crate::message::{Binding, Caller, Message, OutgoingMessage};
 use crate::operations::Exit;
 use crate::tables::lifecycle::{self, WorkflowRow};
-use crate::tables::{self, inbox, journal, outbox, progress};
+use crate::tables::{self, inbox, journal, ordering, outbox, progress};
 
-const REFUSAL_ADVICE: &str =
-    "read the workflow's journal and start a new workflow for the steps that have not committed";
+const REFUSAL_ADVICE: &str = "read the workflow's journal and start a new workflow for the steps that have not committed; \
+    its `run` steps get new idempotency keys, so first check the effect of each `run` and `call` that began and did not succeed";
 
 /// Valid only for the failure that it was made for, so `SessionState::retry_lock` is held until it is applied.
 pub struct RetryPlan {
@@ -73,13 +73,17 @@ impl Runtime {
             }
             _ => {}
         }
+        let now_ms = self.engine.clock.now_ms();
+        dry_run.deliver_timely_replies(session, row, now_ms).await?;
         let inbox_names = dry_run.list_inbox_names();
         let read = session.read_ungated(|step| inbox::has_any_row(step.engine(), row.key, &inbox_names));
         let has_buffered_event = session.run_workflow_transaction(read).await?;
-        if let Some(timer) = dry_run.find_interfering_timer(self.engine.clock.now_ms(), has_buffered_event) {
+        if let Some(timer) = dry_run.find_interfering_timer(now_ms, has_buffered_event) {
             return Err(Error::invalid_request(format!(
                 "the retried steps may race with {timer}, whose deadline has passed, so both they and its timeout could \
-                 take effect; deploy code that does nothing after this timer and retry, or {REFUSAL_ADVICE}"
+                 take effect; deploy code that does nothing after this timer (await `std::future::pending()` inside the raced \
+                 future), retry, and keep that code on every process until the workflow has ended, because any other code \
+                 would take the timeout; or {REFUSAL_ADVICE}"
             )));
         }
         let mut callee_retries = Vec::new();
@@ -137,6 +141,7 @@ impl RetryPlan {
         if row.key != self.key || row.is_expired(step) {
             return Err(Error::invalid_request("the workflow cannot be retried, because its retention has ended"));
         }
+        self.extend_failed_interval(step, row)?;
         journal::remove_entries(step.engine(), row.journal_key, &self.removed_indexes)?;
         if !self.removed_indexes.is_empty() {
             progress::mark_end_passed(step.engine(), row)?;
@@ -148,6 +153,19 @@ impl RetryPlan {
             tasks.push(Task::Deliver(outgoing.target.clone()));
         }
         Ok(tasks)
+    }
+
+    /// The interval begins with the first removed failure, or with the last entry if the error came from the code.
+    fn extend_failed_interval(&self, step: &Step<'_>, row: &WorkflowRow) -> Result<()> {
+        let last_index = journal::count_entries(step.engine(), row.journal_key)?.saturating_sub(1);
+        let index = self.removed_indexes.first().copied().unwrap_or(last_index);
+        let entry = journal::read_entries(step.engine(), row.journal_key, index, 1)?.pop();
+        let failed_at_ms = entry.map_or(0, |entry| entry.committed_at_ms);
+        ordering::update_overrides(step.engine(), row.journal_key, |overrides| {
+            let (start_ms, end_ms) =
+                overrides.failed_interval_ms.take().map_or((u64::MAX, 0), |range| range.into_inner());
+            overrides.failed_interval_ms = Some(start_ms.min(failed_at_ms)..=end_ms.max(step.now_ms()));
+        })
     }
 }
 

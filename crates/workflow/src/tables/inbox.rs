@@ -36,9 +36,13 @@ pub fn has_any_row(db: &Connection, key: i64, names: &[Arc<str>]) -> Result<bool
     names.iter().try_fold(false, |has_row, name| Ok(has_row || find_oldest_row(db, key, name)?.is_some()))
 }
 
-pub fn take_row(db: &Connection, sequence: i64) -> Result<Outcome> {
+pub fn read_row(db: &Connection, sequence: i64) -> Result<Outcome> {
     let sql = "SELECT error, output FROM _quirelog_workflow_inbox WHERE sequence = ?1";
-    let outcome = db.prepare_cached(sql)?.query_row([sequence], |row| read_outcome(row, 0))?;
+    Ok(db.prepare_cached(sql)?.query_row([sequence], |row| read_outcome(row, 0))?)
+}
+
+pub fn take_row(db: &Connection, sequence: i64) -> Result<Outcome> {
+    let outcome = read_row(db, sequence)?;
     execute(db, "DELETE FROM _quirelog_workflow_inbox WHERE sequence = ?1", [sequence])?;
     Ok(outcome)
 }

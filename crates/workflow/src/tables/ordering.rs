@@ -10,23 +10,29 @@
 //!
 //! The row for the position before the last is a JSON object with the `Overrides`. Only a cancellation can replace it.
 
+use std::ops::RangeInclusive;
+
 use quirelog_engine::error::Result;
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
 use super::journal::{MAX_ENTRY_COUNT, compute_position};
-use super::{Json, execute};
+use super::lifecycle::WorkflowRow;
+use super::{Json, execute, query_value};
 use crate::entry::{Entry, EntryKind, StepId, TrialPoll};
+use crate::missed_deadlines;
 
 const FIRST_KEY: i64 = -(1 << 48);
 const EXACT_JOURNAL: &str = r#""exact""#;
 
-/// What a pause has decided for the later runs of a journal.
+/// What a pause or a retry has decided for the later runs of a journal.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Overrides {
     /// The number of entries at the last pause with `UNKNOWN_POLL_COUNT_REASON`. A `resume` accepts their replay order.
     pub confirmed_entry_count: u32,
+    /// From the first retried failure to the last retry. See `missed_deadlines`.
+    pub failed_interval_ms: Option<RangeInclusive<u64>>,
 }
 
 fn compute_key(journal_key: i64, index: u32) -> i64 {
@@ -104,7 +110,7 @@ pub fn is_exact(db: &Connection, journal_key: i64) -> Result<bool> {
 }
 
 /// Deletes the rows of `indexes`.
-pub fn delete_rows(db: &Connection, journal_key: i64, indexes: std::ops::RangeInclusive<u32>) -> Result<()> {
+pub fn delete_rows(db: &Connection, journal_key: i64, indexes: RangeInclusive<u32>) -> Result<()> {
     let keys = (compute_key(journal_key, *indexes.end()), compute_key(journal_key, *indexes.start()));
     execute(db, "DELETE FROM _quirelog_workflow_inputs WHERE key BETWEEN ?1 AND ?2", keys).map(drop)
 }
@@ -124,6 +130,15 @@ pub fn read_overrides(db: &Connection, journal_key: i64) -> Result<Overrides> {
     let key = compute_key(journal_key, MAX_ENTRY_COUNT - 1);
     let overrides = db.prepare_cached(sql)?.query_row([key], |row| row.get(0)).optional()?;
     Ok(overrides.map_or_else(Overrides::default, |Json(overrides)| overrides))
+}
+
+/// Call it for a `resume`. If a missed deadline has paused the workflow, the timers of such deadlines may then expire.
+pub fn accept_missed_deadlines(db: &Connection, row: &WorkflowRow) -> Result<()> {
+    let reason: Option<String> = query_value(db, "SELECT error FROM _quirelog_workflows WHERE key = ?1", [row.key])?;
+    if !reason.is_some_and(|reason| missed_deadlines::is_pause_reason(&reason)) {
+        return Ok(());
+    }
+    update_overrides(db, row.journal_key, |overrides| overrides.failed_interval_ms = None)
 }
 
 pub fn update_overrides(db: &Connection, journal_key: i64, update: impl FnOnce(&mut Overrides)) -> Result<()> {

@@ -1,0 +1,173 @@
+//! Retries of a step that failed inside wide joins and nested streams.
+
+use anyhow::Result;
+use futures::future::{BoxFuture, select_all, try_join_all};
+use futures::stream::{self, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
+use quirelog::testing::TestEngine;
+use quirelog::workflow::{Status, join_all};
+use quirelog::{App, Context};
+use serde::Serialize;
+
+use crate::fixtures::*;
+
+/// The argument of a step, and the argument that its result was recorded for.
+type ResultPair = (u32, u32);
+
+/// With `is_blocked`, it fails until the table `repaired` exists.
+fn post_index<'a>(
+    context: &'a Context,
+    name: &'a str,
+    index: u32,
+    is_blocked: bool,
+) -> BoxFuture<'a, quirelog::Result<ResultPair>> {
+    let step = context.transact(name, move |db| {
+        db.execute_batch(if is_blocked { "DELETE FROM repaired" } else { "" })?;
+        Ok(index)
+    });
+    step.map(move |result| Ok((index, result?))).boxed()
+}
+
+async fn join_posts(context: &Context, name: &str, indexes: std::ops::Range<u32>) -> quirelog::Result<Vec<ResultPair>> {
+    let posts = indexes.map(|index| post_index(context, name, index, name == "check" && index == 1));
+    join_all(posts).await.into_iter().collect()
+}
+
+/// Returns whether the retry was accepted. It then must leave each step its own result.
+async fn retry_after_repair(app: App, input: &impl Serialize) -> Result<bool> {
+    let mut engine = TestEngine::start(app).await?;
+    engine.start_workflow(SESSION, ID, "main", input).await?;
+    assert_eq!(get_status(&mut engine).await?, Status::Failed);
+    engine.execute(SESSION, &["CREATE TABLE repaired(n)"]).await?;
+    if let Err(error) = engine.retry_workflow(SESSION, ID).await {
+        assert!(error.to_string().contains("a retry would fail again"), "{error}");
+        return Ok(false);
+    }
+    let mut pairs: Vec<ResultPair> = engine.get_output(SESSION, ID).await?;
+    pairs.retain(|(index, result)| index != result);
+    assert!(pairs.is_empty(), "the retry exchanged results: {pairs:?}");
+    Ok(true)
+}
+
+#[tokio::test]
+async fn retry_is_accepted_for_joined_branches_with_phases_of_wide_joins() -> Result<()> {
+    async fn close_ledgers(context: Context, counts: (u32, u32, u32)) -> quirelog::Result<Vec<ResultPair>> {
+        let (context, (ledger_count, check_count, post_count)) = (&context, counts);
+        let close_ledger = |index: u32| async move {
+            join_posts(context, "check", index * check_count..(index + 1) * check_count).await?;
+            join_posts(context, "post", index * post_count..(index + 1) * post_count).await
+        };
+        let results = join_all((0..ledger_count).map(|index| close_ledger(index).boxed())).await;
+        Ok(results.into_iter().collect::<quirelog::Result<Vec<_>>>()?.concat())
+    }
+    for counts in [(3, 40, 40), (31, 31, 31), (32, 1, 32)] {
+        assert!(retry_after_repair(App::new().workflow("main", close_ledgers), &counts).await?, "{counts:?}");
+    }
+    Ok(())
+}
+
+/// The failure of `check` changes the order in which the two branches resume, and each of them starts a wide join.
+#[tokio::test]
+async fn retry_exchanges_no_results_of_wide_joins_after_a_shared_stream() -> Result<()> {
+    async fn post_after_shared_stream(context: Context, enclosure: String) -> quirelog::Result<Vec<ResultPair>> {
+        let context = &context;
+        let opening = FuturesUnordered::from_iter([post_index(context, "open", 0, false)]).count();
+        let stop = context.wait_for_signal::<()>("stop").boxed().shared();
+        let polls_other_step = enclosure == "polls_other_step";
+        let opening = opening.map(|_| polls_other_step && stop.clone().now_or_never().is_some()).boxed().shared();
+        let [first, second] =
+            [0..40, 40..80].map(|indexes| opening.clone().then(|_| join_posts(context, "post", indexes)).boxed());
+        let branches = vec![join_posts(context, "check", 1..2).boxed(), first, second];
+        let results = stream::unfold(branches, |branches| async {
+            if branches.is_empty() {
+                return None;
+            }
+            let (result, _, rest) = select_all(branches).await;
+            Some((result, rest))
+        });
+        let results = match enclosure.as_str() {
+            "flatten_unordered" => stream::iter([results.boxed()]).flatten_unordered(None).boxed(),
+            _ => results.boxed(),
+        };
+        Ok(results.collect::<Vec<_>>().await.into_iter().collect::<quirelog::Result<Vec<_>>>()?.concat())
+    }
+    for enclosure in ["none", "flatten_unordered", "polls_other_step"] {
+        assert!(!retry_after_repair(App::new().workflow("main", post_after_shared_stream), &enclosure).await?);
+    }
+    Ok(())
+}
+
+/// The consumer and the second item have the waker of a branch of `join_all`. The failed step has that of an inner stream.
+#[tokio::test]
+async fn retry_exchanges_no_results_of_a_counting_consumer_inside_a_wide_join() -> Result<()> {
+    async fn post_item_indexes(context: &Context, is_delayed: bool) -> quirelog::Result<Vec<ResultPair>> {
+        let first = try_join_all((0..40).map(|index| post_index(context, "check", index, index == 39)));
+        let second = async {
+            if is_delayed {
+                join_posts(context, "prepare", 0..80).await?;
+            }
+            for _ in 0..45 {
+                post_index(context, "open", 0, false).await?;
+            }
+            Ok(Vec::new())
+        };
+        let (mut items, mut results) = (vec![first.boxed(), second.boxed()], Vec::new());
+        while !items.is_empty() {
+            let (item, _, rest) = select_all(items).await;
+            items = rest;
+            results.push(match item {
+                Ok(_) => post_index(context, "post", results.len() as u32, false).await,
+                Err(error) => Err(error),
+            });
+        }
+        results.into_iter().collect()
+    }
+    let join_branches = async |context: Context, is_delayed: bool| {
+        let branches = (0..40).map(|index| match index {
+            0 => post_item_indexes(&context, is_delayed).boxed(),
+            _ => std::future::ready(Ok(Vec::new())).boxed(),
+        });
+        join_all(Vec::from_iter(branches)).await.swap_remove(0)
+    };
+    for is_delayed in [false, true] {
+        assert!(!retry_after_repair(App::new().workflow("main", join_branches), &is_delayed).await?);
+    }
+    Ok(())
+}
+
+/// A known issue: see journal/bug-retry-changes-captured-variable.md.
+#[tokio::test]
+#[should_panic(expected = "the retry was refused")]
+async fn retry_is_accepted_for_a_consumer_of_buffered_that_stops_at_the_first_error() {
+    async fn post_in_order(context: Context, (): ()) -> quirelog::Result<Vec<ResultPair>> {
+        let context = &context;
+        let items = (0..4).map(|index| {
+            let check = post_index(context, "check", index, index == 2);
+            async move { post_index(context, "fetch", check.await?.0, false).await }.boxed()
+        });
+        let (mut items, mut pairs) = (stream::iter(Vec::from_iter(items)).buffered(4).boxed(), Vec::new());
+        while let Some(item) = items.next().await {
+            pairs.push(post_index(context, "post", item?.0, false).await?);
+        }
+        Ok(pairs)
+    }
+    let is_accepted = retry_after_repair(App::new().workflow("main", post_in_order), &()).await.unwrap();
+    assert!(is_accepted, "the retry was refused");
+}
+
+/// A known issue: see journal/bug-retry-misses-shared-step.md.
+#[tokio::test]
+#[should_panic(expected = "the retry was refused")]
+async fn retry_is_accepted_beside_wide_joins_under_flatten_unordered() {
+    async fn post_beside_check(context: Context, (): ()) -> quirelog::Result<Vec<ResultPair>> {
+        let phases = async {
+            join_posts(&context, "prepare", 0..40).await?;
+            join_posts(&context, "post", 0..40).await
+        };
+        let results = stream::iter([stream::once(phases.boxed())]).flatten_unordered(None).collect::<Vec<_>>().boxed();
+        let (check, mut results) = futures::future::join(post_index(&context, "check", 1, true), results).await;
+        check.and(results.remove(0))
+    }
+    let is_accepted = retry_after_repair(App::new().workflow("main", post_beside_check), &()).await.unwrap();
+    assert!(is_accepted, "the retry was refused");
+}
