@@ -14,7 +14,4 @@ Hashes in the bucket would have room. They were not tried: each delete would rea
 
 Nor can the backup's copy of the deleted journal decide: the backup may be off, purged, or retained for less time than the keys.
 
-A DELETE that fails after it has recorded the keys has the same effect on a session whose id was deleted before. Ignoring a record whose `previous_delete` is still the tombstone would end that.
-It was not built, because a restored cluster has the records of another cluster's sequences, and a record that is wrongly ignored lets a step run twice.
-
 **Test.** `incarnations::recreated_session_accepts_new_keys_although_its_delete_recorded_only_the_last` is the expected failure.

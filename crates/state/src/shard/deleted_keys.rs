@@ -91,9 +91,18 @@ impl DeletedKeys {
         displaced.into_iter().chain(hashed.filter(move |record| record.session == *session))
     }
 
-    /// See `Query::FindDeletedKey`.
-    pub fn may_contain(&self, session: &SessionId, key_hash: u64, position: i64, cutoff_ms: u64) -> bool {
+    /// See `Query::FindDeletedKey`. `tombstone` is the last delete of `session`.
+    pub fn may_contain(
+        &self,
+        session: &SessionId,
+        tombstone: Option<ShardSequence>,
+        key_hash: u64,
+        position: i64,
+        cutoff_ms: u64,
+    ) -> bool {
         self.list_records(session).any(|record| match &record.keys {
+            // No delete has followed the record, so the journal has its keys. A restored record names no real sequence.
+            Some(keys) if Some(keys.previous_delete) == tombstone => false,
             Some(keys) if keys.key_hashes.contains(&key_hash) => true,
             Some(keys) if keys.is_complete => false,
             _ => {

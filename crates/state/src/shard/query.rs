@@ -56,7 +56,8 @@ impl ShardMachine {
             }
             Query::GetUsage => Reply::Usage(self.get_usage()),
             Query::FindDeletedKey { session, key_hash, position, cutoff_ms } => {
-                let may_contain = self.deleted_keys.may_contain(session, *key_hash, *position, *cutoff_ms);
+                let tombstone = self.tombstones.get(session).copied();
+                let may_contain = self.deleted_keys.may_contain(session, tombstone, *key_hash, *position, *cutoff_ms);
                 may_contain.then_some(Reply::Done).ok_or(Rejection::NotFound)?
             }
             Query::FindDeleteTime { session, sequence } => Reply::DeleteTime {

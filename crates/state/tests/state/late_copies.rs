@@ -124,6 +124,38 @@ fn shard_stores_the_keys_of_deleted_sessions_and_keeps_the_range_of_the_oldest()
 }
 
 #[test]
+fn recorded_keys_count_only_once_their_incarnation_is_deleted() {
+    let mut shard = Shard::new();
+    let owner = shard.create_session("a", 1);
+    shard.apply(Command::Delete(owner.ownership)).unwrap();
+    let reply = shard.query(Query::GetTombstone(parse_id("a")));
+    let previous_delete = expect_reply!(reply, Reply::Tombstone(Some(tombstone)) => tombstone.sequence);
+    shard.create_session("a", 1);
+    let command = Command::RecordDeletedKeys {
+        session: parse_id("a"),
+        key_hashes: vec![1],
+        is_complete: false,
+        position_range: Some((10, 20)),
+        previous_delete,
+        time_ms: 7,
+    };
+    shard.apply(command).unwrap();
+    let find_keys = |shard: &Shard| {
+        [(1, 0), (2, 15)].map(|(key_hash, position)| {
+            shard.query(Query::FindDeletedKey { session: parse_id("a"), key_hash, position, cutoff_ms: 0 }).is_ok()
+        })
+    };
+    assert_eq!(find_keys(&shard), [false; 2]);
+    // A late copy of the `Delete` needs no second record.
+    let owner = shard.open_session("a", 1);
+    shard.apply(Command::Delete(owner.ownership)).unwrap();
+    assert_eq!(find_keys(&shard), [true; 2]);
+    shard.create_session("a", 1);
+    shard.restart();
+    assert_eq!(find_keys(&shard), [true; 2]);
+}
+
+#[test]
 fn shard_stores_a_limited_number_of_refusals_and_removes_only_expired_ones() {
     let mut shard = Shard::new();
     let build_command =
