@@ -135,7 +135,11 @@ impl<'a> SessionHistory<'a> {
     async fn remove_lost_periods(&mut self, mut index: usize, generation: u64) -> Result<usize> {
         let mut fork_number = 0;
         if self.bases.get(index).is_some_and(|base| base.position == get_first_position(generation)) {
-            fork_number = self.read_period(index).await?.iterate_marks().next().map_or(0, |mark| mark.previous_number);
+            // A recording that no cut has started follows a restore or a time without a backup, and continues no history.
+            let first_mark =
+                self.read_period(index).await?.iterate_marks().next().map(|mark| (mark.cut, mark.previous_number));
+            let first_mark = first_mark.filter(|(cut, _)| cut.time_ms == self.bases[index].time_ms);
+            fork_number = first_mark.map_or(0, |(_, previous_number)| previous_number);
         }
         let (end, mut is_common) = (index, false);
         while index > 0 && !is_common {

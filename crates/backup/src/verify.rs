@@ -327,7 +327,7 @@ impl ShardPlan {
 /// base has. A continuing base has the time of the previous cut, and no cut's number is below its time.
 fn continues_recording(base: &BaseKey, location: (u64, usize), mark: &CutMark) -> bool {
     mark.base_position.is_some()
-        && base.position != get_first_position(get_position_generation(base.position))
+        && base.position > get_first_position(get_position_generation(base.position)) + 1
         && base.time_ms <= mark.previous_number
         && (location, mark.cut.time_ms) != ((base.position, 0), base.time_ms)
 }

@@ -26,6 +26,7 @@ mod other_cluster;
 mod overload;
 mod past_state_faults;
 mod past_states;
+mod recovered_history;
 mod released_workflows;
 mod request_copies;
 mod request_forms;

@@ -1,6 +1,6 @@
 //! A shard notices that it lacks a batch that it once acknowledged.
 
-use quirelog_format::{Lsn, SessionId, ShardId};
+use quirelog_format::{ClusterId, Lsn, SessionId, ShardId};
 use quirelog_protocol::shard::*;
 use quirelog_state::{MemoryStorage, ShardMachine};
 
@@ -156,4 +156,59 @@ fn snapshot_of_a_lost_state_keeps_a_pack_that_died_before_the_first_cut_after_th
     shard.apply(Command::Archive(ArchiveCommand::Hold(hold))).unwrap();
     shard.machine.configure_archive(0, 2);
     assert_eq!(shard.get_pack_status(pack), PackStatus::Retained);
+}
+
+fn get_archive_status(shard: &Shard) -> ArchiveStatus {
+    expect_reply!(shard.query(Query::Archive(ArchiveQuery::GetStatus)), Reply::ArchiveStatus(status) => *status)
+}
+
+fn mark_cut(shard: &mut Shard, time_ms: u64) -> Cut {
+    let cut = Cut { number: time_ms, time_ms };
+    for command in [ArchiveCommand::AnnounceCut(cut), ArchiveCommand::MarkCut(cut)] {
+        shard.apply(Command::Archive(command)).unwrap();
+    }
+    cut
+}
+
+#[test]
+fn recording_after_an_unrecorded_cut_does_not_start_at_the_first_position_of_its_generation() {
+    let mut shard = Shard::new();
+    shard.machine.start_generation();
+    mark_cut(&mut shard, 5);
+    shard.restart();
+    shard.machine.configure_archive(60_000, 6);
+    assert_eq!(get_archive_status(&shard).start_position, get_first_position(1) + 1);
+}
+
+#[test]
+fn restore_after_a_forced_recovery_lets_the_lost_history_expire_only_after_the_retention() {
+    for awaits_restore in [true, false] {
+        let mut shard = Shard::new();
+        let archive_cut = |shard: &mut Shard, time_ms| {
+            let cut = mark_cut(shard, time_ms);
+            let ArchiveStatus { start_position, end_position, .. } = get_archive_status(shard);
+            let (base_position, last_sequence) = (Some(start_position), ShardSequence::default());
+            let marks = vec![CutMark { cut, previous_number: 0, base_position, last_sequence }];
+            shard.apply(Command::Archive(ArchiveCommand::Acknowledge { start_position, end_position, marks })).unwrap();
+        };
+        if awaits_restore {
+            shard.machine.await_restore();
+        }
+        shard.machine.configure_archive(60_000, 1);
+        archive_cut(&mut shard, 2);
+        // The lost history has run the restore in generation 1.
+        shard.machine.start_generation();
+        shard.machine.start_generation();
+        archive_cut(&mut shard, 100_000);
+        let point = RestorePoint { source: ClusterId(2), cut: Cut { number: 1, time_ms: 1 } };
+        for command in [RestoreCommand::Begin { point, generation: 1 }, RestoreCommand::Finish] {
+            shard.apply(Command::Archive(ArchiveCommand::Restore(command))).unwrap();
+        }
+        assert_eq!(get_archive_status(&shard).ranges_ms, []);
+        archive_cut(&mut shard, 200_000);
+        for (now_ms, is_expired) in [(259_999, false), (260_000, true)] {
+            shard.apply(Command::Archive(ArchiveCommand::Expire { now_ms })).unwrap();
+            assert_eq!(get_archive_status(&shard).expired_position > get_first_position(1), is_expired, "at {now_ms}");
+        }
+    }
 }

@@ -5,12 +5,16 @@
 //! removes the placeholder if the bucket has none.
 
 use quirelog_format::{PackId, get_generation};
-use quirelog_protocol::shard::{Cut, get_first_position};
+use quirelog_protocol::shard::{Cut, get_first_position, get_position_generation};
 
 use super::{ArchiveState, Span};
 use crate::shard::ShardMachine;
 
 impl Span {
+    fn create_placeholder(base_position: u64) -> Self {
+        Self { base_position, first_ms: 0, last: Cut::default(), follows_gap: true }
+    }
+
     /// No marked cut has the number 0.
     pub(super) fn is_placeholder(&self) -> bool {
         self.last.number == 0
@@ -30,7 +34,32 @@ impl ShardMachine {
         if self.protocol_version >= 4 && state.spans.is_empty() {
             let base_position =
                 state.recording.as_ref().map_or(state.end_position, |recording| recording.base.position);
-            state.spans.push_back(Span { base_position, first_ms: 0, last: Cut::default(), follows_gap: true });
+            state.spans.push_back(Span::create_placeholder(base_position));
+        }
+    }
+
+    /// Call it when a restore begins. The empty shard's history must not pass for a backup of the restored one, so it
+    /// expires, unless a history that a forced recovery lost may lie within it.
+    pub(super) fn discard_spans(&mut self) {
+        let generation = get_generation(self.header.last_sequence);
+        let state = &mut self.archive.state;
+        let first_position = std::mem::take(&mut state.spans).front().map(|span| span.base_position);
+        match first_position {
+            Some(position) if self.protocol_version >= 4 && get_position_generation(position) < generation => {
+                state.spans.push_back(Span::create_placeholder(position));
+            }
+            _ => state.expired_position = state.end_position,
+        }
+    }
+
+    /// Call it after a cut. A base at the generation's first position tells a reader that the cut before its first mark
+    /// preceded the recovery, which is false once the shard has marked a cut without recording it.
+    pub(super) fn skip_first_position(&mut self) {
+        let generation = get_generation(self.header.last_sequence);
+        let state = &mut self.archive.state;
+        if self.protocol_version >= 4 && generation > 0 && state.recording.is_none() {
+            state.end_position = state.end_position.max(get_first_position(generation));
+            state.start_position = state.end_position;
         }
     }
 

@@ -145,7 +145,10 @@ impl ShardMachine {
                 self.configure_archive(retention_ms, time_ms);
             }
             ArchiveCommand::AnnounceCut(cut) => self.archive.state.announced = self.archive.state.announced.max(cut),
-            ArchiveCommand::MarkCut(cut) => self.mark_cut(cut)?,
+            ArchiveCommand::MarkCut(cut) => {
+                self.mark_cut(cut)?;
+                self.skip_first_position();
+            }
             ArchiveCommand::Acknowledge { start_position, end_position, marks } => {
                 self.acknowledge_events(start_position..end_position, &marks)?;
             }

@@ -124,11 +124,9 @@ impl ShardMachine {
         if !is_repeated {
             self.stop_recording();
             self.deleted_keys.clear();
+            self.discard_spans();
             let state = &mut self.archive.state;
-            state.restore_stage = RestoreStage::Restoring(point);
-            // The empty shard's history must not pass for a backup of the restored one.
-            state.spans.clear();
-            (state.expired_position, state.enabled_at_ms) = (state.end_position, 0);
+            (state.restore_stage, state.enabled_at_ms) = (RestoreStage::Restoring(point), 0);
         }
         if let RestoreStage::Recovered { has_begun, .. } = &mut self.archive.state.restore_stage {
             *has_begun = true;
