@@ -230,6 +230,17 @@ async fn stale_copy_is_refused_after_a_long_delay_of_its_check_before_set_versio
 }
 
 #[tokio::test]
+async fn stale_copy_is_refused_although_set_version_precedes_its_check() {
+    let mut cluster = load_fixture_with_stale_copy().await;
+    let gateway = resume_with_failing_check(&mut cluster).await;
+    wait_until("the version is set", async || cluster.client.set_cluster_version(PROTOCOL_VERSION).await.ok()).await;
+    cluster.wait_for_backup().await;
+    stop_node(&mut cluster, "server-0").await;
+    gateway.set_interceptor(|_| None);
+    assert_stale_copy_is_refused(&mut cluster).await;
+}
+
+#[tokio::test]
 async fn stale_copy_is_refused_after_a_promotion_that_precedes_its_check_before_set_version() {
     assert_stale_copy_is_refused_after_a_promotion(&["copy-time"]).await;
 }

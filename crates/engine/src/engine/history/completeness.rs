@@ -126,7 +126,9 @@ impl History {
         let mut missing_objects = self.compare_listing(shard, scope).await?;
         if !missing_objects.is_empty() {
             // A listing that lags can have holes among the segments that other processes are uploading.
-            if scope == ComparisonScope::Newest && self.read_unchecked_since_seconds().await?.is_some() {
+            if scope == ComparisonScope::Named
+                || (scope == ComparisonScope::Newest && self.read_unchecked_since_seconds().await?.is_some())
+            {
                 sleep(MAX_LISTING_LAG).await;
             }
             let confirmed_objects: BTreeSet<_> = self.compare_listing(shard, scope).await?.into_iter().collect();

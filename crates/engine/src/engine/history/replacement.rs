@@ -129,8 +129,19 @@ impl History {
         let new_time = claim_time.filter(|time| record.as_deref() != Some(time.as_bytes()));
         let copy_time = new_time.as_ref().filter(|_| record.is_some());
 
-        if copy_time.is_some() || self.fetch_map().await?.cluster_version < MIN_CHECK_VERSION {
-            let scope = if copy_time.is_some() { ComparisonScope::Named } else { ComparisonScope::Newest };
+        let select_scope = async || -> Result<_, BucketError> {
+            Ok(if copy_time.is_some() {
+                Some(ComparisonScope::Named)
+            } else if self.fetch_map().await?.cluster_version < MIN_CHECK_VERSION {
+                Some(ComparisonScope::Newest)
+            } else if record.is_none() && recorded.move_count == 0 {
+                // No check has passed here, and at this version no upload waits for one, so the newest objects prove nothing.
+                Some(ComparisonScope::Named)
+            } else {
+                self.read_unchecked_since_seconds().await?.map(|_| ComparisonScope::Newest)
+            })
+        };
+        if let Some(scope) = select_scope().await? {
             let check_shard = async |shard: ShardId| {
                 if self.check_shard(shard).is_ok() && !self.is_copy_of_lost_history(shard, &marker).await? {
                     let had_record = self.has_recorded_unchecked_use.load(Ordering::Relaxed);
