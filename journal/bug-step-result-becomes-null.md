@@ -29,7 +29,7 @@ These still became `null`, and now pause the workflow before anything is stored 
 A replay encodes the input of a message again, so only the executor pauses for it (`recorded_message_whose_input_became_null_still_replays`). `TestEngine` refuses such an input or signal. The Rust client takes a
 `serde_json::Value`, which the caller has already converted.
 
-**Cost.** A program that ran on 0.2.0 and ignored the difference pauses, for example one that returns `Some(())`. So does one whose receiver restores `Some(None)` with a custom `Deserialize` alone.
+**Cost.** A program that ran on 0.2.0 and ignored the difference pauses, for example one that returns `Some(())`. So do [some that lost nothing](bug-intended-null-pauses-workflow.md).
 An input or output whose text contains `null` is serialized twice.
 
 With `serde_json`'s `arbitrary_precision` and `rust_decimal` 1.44, decimals and long numbers beside marked values came back unchanged, in a one-time check.

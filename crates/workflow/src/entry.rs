@@ -139,7 +139,8 @@ pub fn encode_value<T: Serialize + ?Sized>(value: &T) -> Result<Outcome, Defect>
 pub fn check_plain_json<T: Serialize + ?Sized>(description: &str, value: &T) -> Result<(), String> {
     find_null_part(value).map_or(Ok(()), |part| {
         Err(format!(
-            "{description} contains {part}, which would become null in JSON; use a `bool`, an enum or a string for it"
+            "{description} contains {part}, which would become null in JSON; use a `bool`, an enum or a string for it, \
+             or convert the whole value with `serde_json::value::to_raw_value` if null is intended"
         ))
     })
 }
@@ -177,7 +178,8 @@ pub fn encode_result<T: Serialize + DeserializeOwned>(
             Ok(None) => {}
             Ok(Some(_)) if is_rollback_possible() => {
                 return Err(build_defect(
-                    "before cluster version 4; run `cluster set-version 4` and resume the workflow",
+                    "before cluster version 4; return `None` for it from the closure if the code ignores the difference, \
+                     or run `cluster set-version 4` and resume the workflow",
                 ));
             }
             Ok(Some(marked_json)) => return Ok(Ok(marked_json)),
@@ -201,5 +203,13 @@ mod tests {
         assert_eq!(encode_result(Ok(None::<()>), || true).unwrap().unwrap(), "null");
         let json = encode_result(Ok(Some(())), || false).unwrap().unwrap();
         assert_eq!(decode_with_markers(&json), Some(Some(())));
+    }
+
+    /// See `journal/bug-intended-null-pauses-workflow.md`.
+    #[test]
+    #[should_panic(expected = "the result was rejected")]
+    fn result_that_the_code_flattens_is_accepted_before_cluster_version_4() {
+        let outcome = encode_result(Ok(Some(None::<i64>)), || true).expect("the result was rejected");
+        assert_eq!(serde_json::from_str::<Option<Option<i64>>>(&outcome.unwrap()).unwrap().flatten(), None);
     }
 }

@@ -4,6 +4,7 @@ use quirelog::workflow::{EntryKind, Status};
 use quirelog::{App, Context, Error};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use serde_json::value::to_raw_value;
 
 use crate::fixtures::*;
 
@@ -183,6 +184,47 @@ async fn nested_options_and_infinities_in_step_results_are_preserved() {
     .await;
 }
 
+fn deserialize_some<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<Option<u8>>, D::Error> {
+    Option::deserialize(deserializer).map(Some)
+}
+
+/// JSON loses nothing of this type: `None` is an absent field, and `Some(None)` is `null`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct LimitPatch {
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_some")]
+    limit: Option<Option<u8>>,
+}
+
+const CLEAR_LIMIT: LimitPatch = LimitPatch { limit: Some(None) };
+
+/// See `journal/bug-intended-null-pauses-workflow.md`.
+#[tokio::test]
+#[should_panic(expected = "the output paused the workflow")]
+async fn patch_field_in_an_output_does_not_pause_the_workflow() {
+    assert_eq!(pass_value(CLEAR_LIMIT, "output").await.unwrap(), None, "the output paused the workflow");
+}
+
+/// See `journal/bug-intended-null-pauses-workflow.md`.
+#[tokio::test]
+#[should_panic(expected = "the input paused the workflow")]
+async fn patch_field_in_the_input_of_an_untyped_callee_does_not_pause_the_workflow() {
+    assert_eq!(pass_value(CLEAR_LIMIT, "call").await.unwrap(), None, "the input paused the workflow");
+}
+
+#[tokio::test]
+async fn raw_value_passes_an_intended_null_as_an_input_and_an_output() -> Result<()> {
+    let main = async |context: Context, (): ()| {
+        let patch: LimitPatch = context.call("other", "echo", &to_raw_value(&CLEAR_LIMIT)?).await?;
+        Ok(to_raw_value(&(format!("{:?}", patch.limit), patch, Some(Value::Null), f64::NAN))?)
+    };
+    let echo = async |_: Context, patch: LimitPatch| Ok(to_raw_value(&patch)?);
+    let mut engine = TestEngine::start(App::new().workflow("main", main).workflow("echo", echo)).await?;
+    start_main(&mut engine).await?;
+    let expected_output = serde_json::json!(["Some(None)", {"limit": null}, null, null]);
+    assert_eq!(engine.get_output::<Value>(SESSION, ID).await?, expected_output);
+    Ok(())
+}
+
 /// Passes `value` to `destination`. Returns the error of the pause, or `None` if the workflow continued.
 async fn pass_value<T: Serialize + Copy + Send + Sync + 'static>(
     value: T,
@@ -246,9 +288,6 @@ async fn recorded_message_whose_input_became_null_still_replays() -> Result<()> 
 
 #[tokio::test]
 async fn result_that_a_custom_deserializer_keeps_from_being_preserved_pauses_the_workflow() -> Result<()> {
-    fn deserialize_some<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<Option<u8>>, D::Error> {
-        Option::deserialize(deserializer).map(Some)
-    }
     #[derive(Serialize, Deserialize)]
     struct Patch(#[serde(deserialize_with = "deserialize_some")] Option<Option<u8>>);
     let main = async |context: Context, (): ()| {
