@@ -28,8 +28,16 @@ fn create_app() -> App {
         context.sleep("term", Duration::from_millis(HOUR_MS)).await?;
         context.call::<usize>(&target, "record", &()).await
     };
+    let relay = async |context: Context, (): ()| context.send("ledger", "record", &()).await;
+    let send_later = async |context: Context, name: String| {
+        context.sleep("term", Duration::from_millis(HOUR_MS)).await?;
+        context.send("target", &name, &()).await
+    };
     let app = App::new().workflow("pay", pay).workflow("record", record).workflow("send", send);
-    app.workflow("call", call).workflow("call_later", call_later)
+    app.workflow("call", call)
+        .workflow("call_later", call_later)
+        .workflow("relay", relay)
+        .workflow("send_later", send_later)
 }
 
 async fn start_workflow(api: &Api, id: &str, name: &str, input: &str) {
@@ -49,6 +57,15 @@ async fn resume_workflow(api: &Api, session: &str, id: &str) -> Value {
 
 async fn delete_session(api: &Api, session: &str) {
     api.send("DELETE", &format!("/v1/sessions/{session}"), None, "").await.expect_ok();
+}
+
+/// Waits until the workflow `id` has completed and the outbox of `session` is empty. Returns the workflow's output,
+/// which is the id of the workflow that its `send` starts.
+async fn wait_for_delivery(api: &Api, session: &str, id: &str) -> String {
+    let workflow = wait_for_workflow(api, session, id).await;
+    assert_eq!(workflow["status"], "completed", "{workflow}");
+    wait_until(async || api.query_value(session, OUTBOX_COUNT_SQL).await == 0).await;
+    workflow["output"].as_str().unwrap().to_owned()
 }
 
 /// Returns the exports of `a`, whose workflow `name` has a start of `callee_name` in the outbox, and of `target`, which
@@ -191,4 +208,99 @@ async fn imported_message_keeps_the_delete_sequence_of_its_own_cluster() {
     wait_until(async || api.query_value("a", "SELECT last_sequence > 1 FROM _quirelog_workflow_state").await == 1)
         .await;
     assert_eq!(api.query_value("a", binding_sql).await, binding);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the ledger ran the relayed message twice")]
+async fn workflow_that_an_imported_message_starts_again_does_not_repeat_its_send() {
+    let source = Cluster::start_app(2, create_app, |_| {}).await;
+    source.create_ledger("ledger", 0).await;
+    let (sender_file, relay_file) = export_pending_message(&source, "send", "relay", 0).await;
+    wait_until(async || source.api(0).query_value("ledger", ITEM_COUNT_SQL).await == 1).await;
+    let ledger_file = export_session(&source.api(0), "ledger").await;
+
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    for (session, file) in [("ledger", ledger_file), ("target", relay_file), ("a", sender_file)] {
+        import_session(&api, session, KEEP, file).await.expect_ok();
+    }
+    let relay_id = wait_for_delivery(&api, "a", "w").await;
+    assert_eq!(wait_for_workflow(&api, "target", &relay_id).await["status"], "paused");
+    resume_workflow(&api, "target", &relay_id).await;
+    let record_id = wait_for_delivery(&api, "target", &relay_id).await;
+    assert_eq!(wait_for_workflow(&api, "ledger", &record_id).await["status"], "completed");
+    assert_eq!(api.query_value("ledger", ITEM_COUNT_SQL).await, 1, "the ledger ran the relayed message twice");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a message overtook those from before the import")]
+async fn new_message_of_an_imported_sender_waits_for_its_earlier_ones() {
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("target", 0).await;
+    // Returns the row count of `items` once the new `record` is queued behind another workflow or has completed.
+    let send_record = async |id: &str| {
+        start_workflow(&api, id, "send", "record").await;
+        let record_id = wait_for_delivery(&api, "a", id).await;
+        let is_settled_sql = format!(
+            "SELECT wake_at_ms IS NULL OR status = 'completed' FROM _quirelog_workflows WHERE id = '{record_id}'"
+        );
+        wait_until(async || api.query_value("target", &is_settled_sql).await == 1).await;
+        api.query_value("target", ITEM_COUNT_SQL).await
+    };
+    // No process has the workflow `missing`, so it holds back the later ones from `a`.
+    start_workflow(&api, "first", "send", "missing").await;
+    wait_for_delivery(&api, "a", "first").await;
+    assert_eq!(send_record("before_import").await, 0);
+
+    let file = export_session(&api, "a").await;
+    delete_session(&api, "a").await;
+    import_session(&api, "a", KEEP, file).await.expect_ok();
+    assert_eq!(send_record("after_import").await, 0, "a message overtook those from before the import");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the message ran in the successor of its target")]
+async fn imported_message_does_not_run_in_a_successor_that_the_source_cluster_created() {
+    let source = Cluster::start_app(2, create_app, |_| {}).await;
+    let (sender_file, _) = export_pending_message(&source, "send", "record", 0).await;
+    delete_session(&source.api(0), "target").await;
+    source.create_ledger("target", 0).await;
+    let successor_file = export_session(&source.api(0), "target").await;
+
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    import_session(&api, "target", KEEP, successor_file).await.expect_ok();
+    assert_eq!(api.query_value("target", ITEM_COUNT_SQL).await, 0);
+    import_session(&api, "a", KEEP, sender_file).await.expect_ok();
+    // This call is delivered after the imported message, and creates the workflow tables if that one is dropped.
+    start_workflow(&api, "new", "call", "pay").await;
+    assert_eq!(wait_for_workflow(&api, "a", "new").await["status"], "completed");
+    let is_idle_sql = "SELECT count(*) = 0 FROM _quirelog_workflows WHERE status != 'completed'";
+    wait_until(async || api.query_value("target", is_idle_sql).await == 1).await;
+    assert_eq!(api.query_value("target", ITEM_COUNT_SQL).await, 0, "the message ran in the successor of its target");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a message created the session before its import")]
+async fn workflow_that_an_imported_sleeper_starts_does_not_create_a_session_that_awaits_its_import() {
+    let source = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = source.api(0);
+    source.create_ledger("ledger", 0).await;
+    start_workflow(&api, "w", "send_later", "relay").await;
+    wait_until(async || api.get("/v1/sessions/a/workflows/w").await.json()["status"] == "waiting").await;
+    let (sender_file, ledger_file) = (export_session(&api, "a").await, export_session(&api, "ledger").await);
+
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("target", 0).await;
+    import_session(&api, "a", KEEP, sender_file).await.expect_ok();
+    cluster.clock.offset_ms.store(2 * HOUR_MS, Ordering::Relaxed);
+    let relay_id = wait_for_delivery(&api, "a", "w").await;
+    if wait_for_workflow(&api, "target", &relay_id).await["status"] != "paused" {
+        wait_for_delivery(&api, "target", &relay_id).await;
+    }
+    let reply = import_session(&api, "ledger", KEEP, ledger_file).await;
+    assert_ne!(reply.json()["code"], "already_exists", "a message created the session before its import");
+    reply.expect_ok();
 }
