@@ -1,4 +1,4 @@
-# A retry was refused although the raced reply had arrived in time
+# A retry was refused although the raced reply had arrived in time (partly open)
 
 **Found by** an independent model reviewer of the [refusal of late retries](bug-retry-abandons-next-call.md).
 
@@ -10,4 +10,7 @@
 
 **Test.** `retry::retry_after_a_deadline_is_accepted_only_if_the_raced_reply_arrived_in_time`.
 
-**Cost.** One read for each reply. The dry run delivers none if a signal is buffered, and no further one once the code has a value to record, so those retries are still refused.
+**Cost.** One read for each reply.
+
+**Still open.** The dry run delivers no reply if any signal is buffered, even one that the code never awaits, and no further one once the code has a value to record. Those retries are still refused, which changes nothing.
+`retry::retry_is_accepted_if_a_timely_reply_has_a_buffered_signal_beside_it` is expected to fail.

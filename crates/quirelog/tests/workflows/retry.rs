@@ -387,10 +387,10 @@ async fn retry_is_accepted_after_the_deadline_of_a_reminder() {
     engine.retry_workflow(SESSION, ID).await.unwrap();
 }
 
-#[tokio::test]
-async fn refused_retry_is_accepted_once_the_deployed_code_ignores_the_deadline() -> Result<()> {
+/// Follows the advice of a deadline refusal. The callee has then credited, and replies in an hour.
+async fn retry_with_ignored_deadline(shape: &str) -> Result<TestEngine> {
     let app = create_credit_app().workflow("main", transfer_with_deadline);
-    let mut engine = start_failed_transfer(app, "race", 2 * DAY).await?;
+    let mut engine = start_failed_transfer(app, shape, 2 * DAY).await?;
     expect_refusal(&mut engine, SESSION, ID, "deploy code that does nothing after this timer").await;
     engine.deploy(create_credit_app().workflow("main", async |context: Context, _: String| {
         let deadline = context.sleep("deadline", DAY).then(|_| std::future::pending());
@@ -399,10 +399,31 @@ async fn refused_retry_is_accepted_once_the_deployed_code_ignores_the_deadline()
         }
     }));
     engine.retry_workflow(SESSION, ID).await?;
-    engine.advance_clock(DAY).await?;
-    assert_eq!(engine.get_output::<i64>(SESSION, ID).await?, 1);
-    assert_eq!(read_transfer_events(&mut engine).await?, ["credit"]);
+    engine.run_until_idle().await?;
+    Ok(engine)
+}
+
+#[tokio::test]
+async fn refused_retry_is_accepted_once_the_deployed_code_ignores_the_deadline() -> Result<()> {
+    for shape in ["race", "conditional"] {
+        let mut engine = retry_with_ignored_deadline(shape).await?;
+        engine.advance_clock(DAY).await?;
+        assert_eq!(engine.get_output::<i64>(SESSION, ID).await?, 1, "{shape}");
+        assert_eq!(read_transfer_events(&mut engine).await?, ["credit"], "{shape}");
+    }
     Ok(())
+}
+
+/// A known issue: see journal/bug-retry-advice-takes-timeout.md.
+#[tokio::test]
+#[should_panic(expected = "the call and its timeout both took effect")]
+async fn original_code_takes_no_timeout_that_was_ignored_for_a_retry() {
+    let mut engine = retry_with_ignored_deadline("conditional").await.unwrap();
+    assert_eq!(read_transfer_events(&mut engine).await.unwrap(), ["credit"]);
+    engine.deploy(create_credit_app().workflow("main", transfer_with_deadline));
+    engine.advance_clock(DAY).await.unwrap();
+    let events = read_transfer_events(&mut engine).await.unwrap();
+    assert_ne!(events, ["refund", "credit"], "the call and its timeout both took effect");
 }
 
 #[tokio::test]
@@ -449,17 +470,18 @@ async fn wait_for_a_signal_ends_with_its_past_deadline_unless_a_signal_is_buffer
     Ok(())
 }
 
+async fn transfer_beside_fee(context: Context, timeout: Duration) -> quirelog::Result<i64> {
+    let transfer = async {
+        match race(context.call("other", "credit", &()), context.sleep("deadline", timeout)).await {
+            Winner::First(result) => result,
+            Winner::Second(_) => post_event(&context, "refund").await,
+        }
+    };
+    Ok(try_join(transfer, post_if_repaired(&context, "fee", "fee")).await?.0)
+}
+
 #[tokio::test]
 async fn retry_after_a_deadline_is_accepted_only_if_the_raced_reply_arrived_in_time() -> Result<()> {
-    async fn transfer_beside_fee(context: Context, timeout: Duration) -> quirelog::Result<i64> {
-        let transfer = async {
-            match race(context.call("other", "credit", &()), context.sleep("deadline", timeout)).await {
-                Winner::First(result) => result,
-                Winner::Second(_) => post_event(&context, "refund").await,
-            }
-        };
-        Ok(try_join(transfer, post_if_repaired(&context, "fee", "fee")).await?.0)
-    }
     for (timeout, is_in_time) in [(DAY, true), (DAY / 48, false)] {
         let mut engine = TestEngine::start(create_credit_app().workflow("main", transfer_beside_fee)).await?;
         engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
@@ -475,6 +497,27 @@ async fn retry_after_a_deadline_is_accepted_only_if_the_raced_reply_arrived_in_t
         }
     }
     Ok(())
+}
+
+/// A known issue: see journal/bug-retry-refuses-timely-reply.md.
+#[tokio::test]
+#[should_panic(expected = "whose deadline has passed")]
+async fn retry_is_accepted_if_a_timely_reply_has_a_buffered_signal_beside_it() {
+    let transfer_after_start = async |context: Context, (): ()| {
+        context.wait_for_signal::<()>("start").await?;
+        transfer_beside_fee(context, DAY).await
+    };
+    let mut engine = TestEngine::start(create_credit_app().workflow("main", transfer_after_start)).await.unwrap();
+    engine.execute("other", &["CREATE TABLE repaired(n)"]).await.unwrap();
+    start_main(&mut engine).await.unwrap();
+    for name in ["unrelated", "start"] {
+        engine.send_signal(SESSION, ID, name, &()).await.unwrap();
+    }
+    engine.advance_clock(DAY / 12).await.unwrap();
+    assert_eq!(engine.list_workflows("other", None).await.unwrap()[0].status, Status::Completed);
+    engine.advance_clock(2 * DAY).await.unwrap();
+    repair_session(&mut engine).await.unwrap();
+    engine.retry_workflow(SESSION, ID).await.unwrap();
 }
 
 #[tokio::test]
