@@ -12,8 +12,8 @@ mod membership;
 mod refusals;
 mod session_table;
 mod snapshot_claims;
+mod supervision;
 
-use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -22,7 +22,6 @@ use backup::Backup;
 pub use backup::{BackupStatus, PastPoint};
 pub use config::{EngineConfig, Limits};
 use futures::StreamExt;
-use futures::{FutureExt, TryFutureExt};
 use history::History;
 pub use history::{claim_bucket, end_holds};
 pub use incarnation::BoundSession;
@@ -258,13 +257,11 @@ impl Engine {
         }
     }
 
-    /// Runs a background task until the engine stops. If it panics, the process aborts.
+    /// Runs a background task until the engine stops. If it panics before that, the process aborts.
     pub fn spawn_task<F>(self: &Arc<Self>, runtime: &Handle, create_task: impl FnOnce(Arc<Self>) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let task = self.stopped.clone().run_until_cancelled_owned(create_task(self.clone()));
-        // Without one of these tasks the process would keep its slots but not serve them. After an exit they move.
-        runtime.spawn(AssertUnwindSafe(task).catch_unwind().map_err(|_| std::process::abort()));
+        runtime.spawn(supervision::run_essential_task(create_task(self.clone()), self.stopped.clone()));
     }
 }

@@ -563,7 +563,7 @@ async fn post_after_shared_step(context: Context, combinator: String) -> quirelo
 
 /// Replays `post_after_shared_step` before each of its signals. Before `stripped_signal`, its journal loses the rows that
 /// only cluster version 4 writes.
-async fn check_replay_without_poll_counts(combinator: &str, stripped_signal: &str, expected_status: &str) {
+async fn replay_without_poll_counts(combinator: &str, stripped_signal: &str) -> Value {
     let cluster = Cluster::start_app(1, || App::new().workflow("main", post_after_shared_step), |_| {}).await;
     let (api, mut source) = (cluster.api(0), "a");
     run_workflow(&api, source, "w", "main", combinator.into(), "waiting").await;
@@ -585,6 +585,11 @@ async fn check_replay_without_poll_counts(combinator: &str, stripped_signal: &st
         assert!(workflow["error"].as_str().unwrap().contains("before cluster version 4"), "{workflow}");
         assert_eq!(continue_workflow(&api, source, "w", "resume").await, "completed");
     }
+    workflow
+}
+
+async fn check_replay_without_poll_counts(combinator: &str, stripped_signal: &str, expected_status: &str) {
+    let workflow = replay_without_poll_counts(combinator, stripped_signal).await;
     assert_eq!(workflow["status"], expected_status, "{combinator}: unexpected status in {workflow}");
 }
 
@@ -608,7 +613,12 @@ async fn rotating_join_that_ran_before_version_4_pauses_until_resumed() {
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the steps exchanged their results")]
 async fn rotating_stream_with_a_joining_consumer_that_ran_before_version_4_pauses() {
-    check_replay_without_poll_counts("select_with_joining_consumer", "finish", "paused").await;
+    // The first execution's poll count depends on timing. In about 1% of runs it equals the replay's, which hides the bug.
+    let mut statuses = Vec::new();
+    for _ in 0..6 {
+        statuses.push(replay_without_poll_counts("select_with_joining_consumer", "finish").await["status"].take());
+    }
+    assert_eq!(statuses, ["paused"; 6]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
