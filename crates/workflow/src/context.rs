@@ -15,6 +15,7 @@ use serde_json::value::RawValue;
 use super::concurrency::{Winner, race};
 use super::entry::{Defect, EntryKind, check_plain_json, encode_plain_value, encode_result, encode_value};
 use super::message::{self, Binding, Caller, MAX_PAYLOAD_BYTES, Message, MessageSeed, OutgoingMessage};
+use super::null_markers::is_plain_json_sufficient;
 use super::operations::{Exit, Operations, Request};
 use super::step::{CancellationDeferral, PendingStep, exit_workflow};
 use super::{Error, Result, Runtime, Schedule};
@@ -42,6 +43,15 @@ pub(super) struct SharedContext {
 impl SharedContext {
     pub fn is_rollback_possible(&self) -> bool {
         self.runtime.upgrade().is_none_or(|runtime| runtime.is_rollback_possible())
+    }
+
+    /// Whether the input type that this process has registered for `workflow_name` loses nothing in the plain JSON of `input`.
+    fn accepts_plain_input(&self, workflow_name: &str, input: &impl Serialize) -> bool {
+        let probe = self
+            .runtime
+            .upgrade()
+            .and_then(|runtime| Some(runtime.registry.get_definition(workflow_name)?.input_probe));
+        probe.is_some_and(|probe| is_plain_json_sufficient(input, probe))
     }
 }
 
@@ -178,6 +188,7 @@ impl Context {
         let step = self.shared.operations.lock().get_next_step_id(kind, name);
         if input.contains("null")
             && let Err(reason) = check_plain_json("the input", value)
+            && !self.shared.accepts_plain_input(name, value)
         {
             // An earlier release may have sent it, so only the executor pauses the workflow.
             return self.register(kind, name, Request::Pause(Defect(format!("{step}: {reason}")))).wait().await;

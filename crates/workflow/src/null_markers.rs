@@ -5,12 +5,14 @@
 //! the same value for every other reader of the journal.
 
 mod deserializer;
+mod probe;
 mod serializer;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::deserializer::deserialize_with_markers;
+pub use self::probe::{InputProbe, is_plain_json_sufficient};
 use self::serializer::serialize_with_markers;
 
 /// Each starts with a tab, which `serde_json` never writes.

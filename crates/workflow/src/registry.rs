@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::entry::{Defect, Outcome, encode_plain_value};
 use super::instance::{FutureInstance, Instance};
+use super::null_markers::InputProbe;
 use super::runtime::HangGuard;
 use super::{Context, Error, Result, sql_script};
 
@@ -19,6 +20,7 @@ type StartFunction = dyn Fn(Context, String, Arc<HangGuard>) -> Box<dyn Instance
 
 pub(crate) struct Definition {
     pub validate_input: fn(&str) -> Result<(), String>,
+    pub input_probe: InputProbe,
     pub start: Box<StartFunction>,
 }
 
@@ -97,7 +99,11 @@ impl Definition {
             });
             Box::new(FutureInstance::new(shared_context, future, hang_guard))
         };
-        Self { validate_input: |input| parse_input::<I>(input).map(drop), start: Box::new(start) }
+        Self {
+            validate_input: |input| parse_input::<I>(input).map(drop),
+            input_probe: InputProbe::new::<I>(),
+            start: Box::new(start),
+        }
     }
 }
 

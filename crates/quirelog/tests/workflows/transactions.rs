@@ -211,6 +211,50 @@ async fn patch_field_in_the_input_of_an_untyped_callee_does_not_pause_the_workfl
     assert_eq!(pass_value(CLEAR_LIMIT, "call").await.unwrap(), None, "the input paused the workflow");
 }
 
+/// See `journal/bug-intended-null-pauses-workflow.md`.
+#[tokio::test]
+#[should_panic(expected = "continue_as_new paused the workflow")]
+async fn patch_field_does_not_pause_continue_as_new() {
+    let main = async |context: Context, patch: LimitPatch| match patch.limit {
+        None => context.continue_as_new(&CLEAR_LIMIT).await,
+        Some(_) => Ok(()),
+    };
+    let mut engine = TestEngine::start(App::new().workflow("main", main)).await.unwrap();
+    engine.start_workflow(SESSION, ID, "main", &LimitPatch { limit: None }).await.unwrap();
+    assert_ne!(get_status(&mut engine).await.unwrap(), Status::Paused, "continue_as_new paused the workflow");
+}
+
+#[tokio::test]
+async fn patch_field_reaches_a_typed_callee_without_a_pause() {
+    async fn clear_limit(context: Context, (): ()) -> quirelog::Result<String> {
+        let description = context.call("other", "describe", &CLEAR_LIMIT).await?;
+        context.sleep("wait", DAY).await?;
+        Ok(description)
+    }
+    let describe = async |_: Context, patch: LimitPatch| Ok(format!("{:?}", patch.limit));
+    check_with_crashes(
+        || App::new().workflow("main", clear_limit).workflow("describe", describe),
+        async |engine| {
+            start_main(engine).await?;
+            engine.advance_clock(DAY).await?;
+            assert_eq!(engine.get_output::<String>(SESSION, ID).await?, "Some(None)");
+            Ok(())
+        },
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn input_that_loses_a_value_beside_a_patch_field_pauses_the_workflow() -> Result<()> {
+    let main = async |context: Context, (): ()| context.send("other", "callee", &(CLEAR_LIMIT, Some(()))).await;
+    let callee = async |_: Context, _: (LimitPatch, Option<()>)| Ok(());
+    let mut engine = TestEngine::start(App::new().workflow("main", main).workflow("callee", callee)).await?;
+    start_main(&mut engine).await?;
+    assert_eq!(get_status(&mut engine).await?, Status::Paused);
+    assert!(get_error_message(&mut engine).await?.contains("would become null"));
+    Ok(())
+}
+
 #[tokio::test]
 async fn raw_value_passes_an_intended_null_as_an_input_and_an_output() -> Result<()> {
     let main = async |context: Context, (): ()| {
