@@ -16,7 +16,8 @@ A second tester got the same result with three store nodes, of which one was dow
 
 **Without a majority** no third clock shows which of two is wrong. That holds for a single store node, and for a process that starts while one of three is down and one is fast. The earlier time would let a slow clock
 shorten the retention of keys, so `committed_at` stays the later one. The step now also records the earlier one, in `_quirelog_commit_times`. A lookup is refused with `not_found` if its time lies between the two times of
-the entry at which the state would end. The error names that LSN. A later step with an undisputed time ends the refusal for the times after it.
+the entry at which the state would end. The error names that LSN. A later step with an undisputed time ends the refusal for the times after it, except for
+[the 10 s before the disputed time](bug-corrected-clock-omits-steps.md).
 
 A lookup is also refused if that entry is over 12 s later than a cut that includes it. That covers entries without the record, for the times after the clock was corrected.
 
@@ -27,10 +28,11 @@ Counting every step before a cut as earlier than that cut's time would answer so
 - All clocks are fast by the same amount, as on a single machine. Every reading is then that of a cluster that was suspended for that long, for which the answer is right. So no process can record a doubt.
 - Before cluster version 4 nothing is recorded, because the previous release refuses `engine_state=keep` for an export that has the table.
 
-A delete has no journal entry. One that a fast clock has timed still counts as later, so a lookup can return the last state of the deleted session.
+A delete has no journal entry. One that a fast clock has timed still counts as later, so a lookup can return the last state of the deleted session. That takes a clock
+that no majority corrects. No fix was tried: the record of a delete would need a second time, which changes a replicated command.
 
-**Tests.** In `crates/quirelog/tests/http/`: `time_after_a_fast_clock_includes_the_steps_that_it_timed`, `time_after_an_uncorrected_fast_clock_includes_the_steps_that_it_timed`, `time_between_two_disagreeing_clocks_is_refused`,
-and the two expected failures in `commit_times.rs`. In `crates/engine/src/clock/checked.rs`: `commit_time_follows_a_timely_majority_or_else_the_later_clock`,
+**Tests.** In `crates/quirelog/tests/http/`: `time_after_a_fast_clock_includes_the_steps_that_it_timed`, `time_after_an_uncorrected_fast_clock_is_refused`, `time_between_two_disagreeing_clocks_is_refused`,
+and the three expected failures in `commit_times.rs`. In `crates/engine/src/clock/checked.rs`: `commit_time_follows_a_timely_majority_or_else_the_later_clock`,
 `commit_time_ignores_a_fast_store_node_while_another_is_down` and `commit_time_includes_both_clocks_before_the_first_majority`.
 
 **Cost.** If a majority of the store nodes is slow, the keys of that period expire early by its error. So do those after a [suspension](bug-commit-time-after-a-suspension.md),

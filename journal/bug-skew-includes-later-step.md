@@ -6,7 +6,8 @@
 
 **Cause.** The lookup took the last journal entry with a `committed_at` up to the time, as if that column never decreased.
 
-**Fix.** It reads on backwards, until an entry is 10 s before the time: two clocks that pass the check differ by no more. The state ends before the first entry that is later by up to 10 s.
+**Fix.** It reads on backwards, until an entry is 10 s before the time: two clocks that pass the check differ by no more. The state ends before the first entry that is later by up to 10 s, and the lookup is
+[refused](bug-corrected-clock-omits-steps.md) if an earlier one follows that entry.
 One that is later by more, and precedes an earlier one, is from [a fast clock](bug-commit-time-from-a-fast-clock.md) and still counts as earlier.
 
 **Rejected.** Giving an entry at least the time of its predecessor. That would not help existing journals.

@@ -49,7 +49,7 @@ impl BackupCluster {
     }
 
     /// The shard of `a` accepts steps, but gets no cut until `reject_query` is reset.
-    async fn stop_cuts(&self) {
+    pub async fn stop_cuts(&self) {
         self.disconnect_shard().await;
         let link = &self.cluster.nodes[0].link;
         link.reject_query.send_replace(|query| {
@@ -442,7 +442,7 @@ async fn time_after_a_fast_clock_includes_the_steps_that_it_timed() {
 
 /// Without a majority of clocks, steps and cuts get the later time. The cuts after the fault contradict the step's.
 #[tokio::test(flavor = "multi_thread")]
-async fn time_after_an_uncorrected_fast_clock_includes_the_steps_that_it_timed() {
+async fn time_after_an_uncorrected_fast_clock_is_refused() {
     let backup = BackupCluster::start().await;
     backup.insert_values(&["1"]).await;
     backup.cluster.clock.offset_ms.store(3_600_000, Ordering::Relaxed);
@@ -451,7 +451,8 @@ async fn time_after_an_uncorrected_fast_clock_includes_the_steps_that_it_timed()
     backup.wait_for_backup().await;
     let time_ms = backup.take_time_ms().await;
     backup.wait_for_backup().await;
-    assert_ne!(backup.list_values_at_time(time_ms).await, "1", "the past state omits an acknowledged step");
+    assert_eq!(backup.list_values_at_time(time_ms).await, "not_found");
+    assert_eq!(backup.list_values_at_lsn(2).await, "1,2");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -199,14 +199,14 @@ async fn find_exact_state(history: &mut SessionHistory<'_>, later_state: &PastSt
 }
 
 /// Reads backwards, since the entries are among the last. An entry that is over `MAX_SKEW_MS` later than `time_ms` is from
-/// a fast clock if an earlier one follows it.
+/// a fast clock if an earlier one follows it. If it is later by less, either of the two clocks may have been wrong.
 fn read_neighbors(connection: &Connection, after_lsn: Lsn, time_ms: u64, cut_ms: Option<u64>) -> Result<Neighbors> {
     if !connection.table_exists(None, "_quirelog_journal")? {
         return Ok(Neighbors::default());
     }
     let sql = "SELECT lsn, committed_at_ms FROM _quirelog_journal WHERE lsn > ?1 ORDER BY lsn DESC";
     let mut statement = connection.prepare(sql)?;
-    let (mut earlier_lsn, mut later_entry) = (None, None);
+    let (mut earlier_lsn, mut later_entry, mut has_earlier_successor) = (None, None, false);
     for row in statement.query_map([after_lsn.0 as i64], |row| <(i64, i64)>::try_from(row))? {
         let (lsn, committed_at_ms) = row.map(|(lsn, time_ms)| (Lsn(lsn as u64), time_ms as u64))?;
         if committed_at_ms <= time_ms {
@@ -215,14 +215,15 @@ fn read_neighbors(connection: &Connection, after_lsn: Lsn, time_ms: u64, cut_ms:
                 break;
             }
         } else if earlier_lsn.is_none() || committed_at_ms - time_ms <= MAX_SKEW_MS {
+            has_earlier_successor |= earlier_lsn.is_some();
             (earlier_lsn, later_entry) = (None, Some((lsn, committed_at_ms)));
         }
     }
     let Some((lsn, committed_at_ms)) = later_entry else {
         return Ok(Neighbors { earlier_lsn, ..Neighbors::default() });
     };
-    let is_later_uncertain = cut_ms
-        .is_some_and(|cut_ms| committed_at_ms.saturating_sub(cut_ms) > MAX_SKEW_MS + MAX_CUT_DISTANCE_MS)
+    let is_later_uncertain = has_earlier_successor
+        || cut_ms.is_some_and(|cut_ms| committed_at_ms.saturating_sub(cut_ms) > MAX_SKEW_MS + MAX_CUT_DISTANCE_MS)
         || find_earliest_time_ms(connection, lsn)?.is_some_and(|earliest_ms| earliest_ms <= time_ms);
     Ok(Neighbors { earlier_lsn, later_lsn: Some(lsn), is_later_uncertain })
 }
@@ -233,6 +234,33 @@ mod tests {
     use crate::journal::{Journal, NewEntry};
 
     const TIME_MS: u64 = 10_000_000;
+
+    /// `offsets_s` has the commit times from LSN 1 on, in seconds after `TIME_MS`.
+    fn read_neighbors_of_offsets(offsets_s: &[i64]) -> Neighbors {
+        let (connection, journal) = (Connection::open_in_memory().unwrap(), Journal::default());
+        for (lsn, offset_s) in (1..).map(Lsn).zip(offsets_s) {
+            let committed_at_ms = TIME_MS.saturating_add_signed(offset_s * 1_000);
+            let entry = NewEntry { lsn, committed_at_ms, earliest_ms: None, kind: "", name: "", record: None };
+            journal.append(&connection, &entry, 0, |_| false).unwrap();
+        }
+        read_neighbors(&connection, Lsn(0), TIME_MS, None).unwrap()
+    }
+
+    #[test]
+    fn later_entry_is_uncertain_if_an_earlier_one_follows_it() {
+        let cases: [(&[i64], _); 7] = [
+            (&[-11, 6, -3], true),
+            (&[-15, 2, -2], true),
+            (&[-60, 11, 9, -1, 60], true),
+            (&[-60, 3_600, -1], false),
+            (&[-60, 3_600, -1, 2], false),
+            (&[-60, -1, -3, 4, 2], false),
+            (&[3, -60, -1, 60], false),
+        ];
+        for (offsets_s, is_expected_uncertain) in cases {
+            assert_eq!(read_neighbors_of_offsets(offsets_s).is_later_uncertain, is_expected_uncertain, "{offsets_s:?}");
+        }
+    }
 
     #[test]
     fn first_later_entry_counts_although_a_slower_clock_timed_its_successors() {
@@ -246,13 +274,7 @@ mod tests {
             (&[-1, 0], Some(2), None),
         ];
         for (offsets_s, expected_earlier_lsn, expected_later_lsn) in cases {
-            let (connection, journal) = (Connection::open_in_memory().unwrap(), Journal::default());
-            for (lsn, offset_s) in (1..).map(Lsn).zip(offsets_s) {
-                let committed_at_ms = TIME_MS.saturating_add_signed(offset_s * 1_000);
-                let entry = NewEntry { lsn, committed_at_ms, earliest_ms: None, kind: "", name: "", record: None };
-                journal.append(&connection, &entry, 0, |_| false).unwrap();
-            }
-            let Neighbors { earlier_lsn, later_lsn, .. } = read_neighbors(&connection, Lsn(0), TIME_MS, None).unwrap();
+            let Neighbors { earlier_lsn, later_lsn, .. } = read_neighbors_of_offsets(offsets_s);
             let expected_lsns = (expected_earlier_lsn.map(Lsn), expected_later_lsn.map(Lsn));
             assert_eq!((earlier_lsn, later_lsn), expected_lsns, "{offsets_s:?}");
         }
