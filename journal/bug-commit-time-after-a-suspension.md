@@ -10,7 +10,7 @@
 **First fix.** After a forward jump of the system clock, the commit time was the later of the two clocks until a check. But a clock that became fast gives the same readings as a suspension,
 so a step in those 0.1 s got the fast time, and past states omitted it.
 
-**Fix.** A step, a cut and a running workflow wait for the check that follows a jump, for up to 1 s. If that does not suffice, or the jump falls into the step, a step and a cut get the later time, but a timer can still start early. The step then also records the earlier one,
+**Fix.** A step, a cut and a running workflow wait for the check that follows a jump, for up to 1 s. If that does not suffice, or the jump falls into the step, a step and a cut get the later time, as does [the start of a sleep](bug-timer-after-unchecked-suspension.md). The step then also records the earlier one,
 so that a lookup between the two is [refused](bug-commit-time-from-a-fast-clock.md).
 
 **Tests.** `step_after_a_jump_waits_for_the_clock_check` and `running_workflow_waits_for_the_clock_check`. In `crates/engine/src/clock/checked.rs`: `commit_time_is_not_early_after_a_suspension`, `checked_time_is_not_early_after_a_suspension`,

@@ -65,7 +65,8 @@ pub trait Clock: Send + Sync + 'static {
         self.read_commit_time().latest_ms()
     }
 
-    /// Whether the system clock has jumped, and no check has ended that began afterwards.
+    /// Whether the system clock has jumped, and no check that began afterwards has ended. After a forward jump,
+    /// a check that too few store nodes answered does not count.
     fn is_check_pending(&self) -> bool {
         false
     }

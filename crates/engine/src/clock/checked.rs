@@ -34,20 +34,20 @@ pub struct CheckedClock {
     created_at: Instant,
     /// The reference time at `created_at`, as Unix time.
     origin_ms: AtomicI64,
-    /// Whether the reference time is that of a majority of several store nodes.
+    /// Whether the reference time is that of a timely majority of several store nodes.
     has_majority: AtomicBool,
     /// Whether an answer to the last check agreed with the last timely majority.
     is_majority_confirmed: AtomicBool,
     /// The origin of the system clock at the start of the last check that was complete or confirmed the majority.
     checked_system_origin_ms: AtomicI64,
-    /// The origin of the system clock at the start of the last check that has ended, with any result.
+    /// The origin of the system clock at the start of the last check that was not to be repeated at once.
     attempted_system_origin_ms: AtomicI64,
     corrected: CorrectedClock,
 }
 
 struct Check {
     started_at: Instant,
-    /// Whether a majority of the store nodes answered in time, or there is only one.
+    /// Whether the check was timely, and a majority of the store nodes answered or there is only one.
     is_complete: bool,
 }
 
@@ -107,23 +107,30 @@ impl CheckedClock {
         if is_complete || self.is_majority_confirmed.load(Ordering::Relaxed) {
             self.checked_system_origin_ms.store(system_origin_ms, Ordering::Release);
         }
-        self.attempted_system_origin_ms.store(system_origin_ms, Ordering::Release);
+        // `now_ms` may be early by a suspension, so the check must end as soon as a majority is reachable again.
+        let should_repeat = store_origins_ms.len() <= addresses.len() / 2
+            && self.may_have_been_suspended(SystemClock.now_ms())
+            && self.corrected.read_correction().is_some();
+        if !should_repeat {
+            self.attempted_system_origin_ms.store(system_origin_ms, Ordering::Release);
+        }
         Check { started_at, is_complete }
     }
 
     /// Returns `Check::is_complete`.
     fn apply_answers(&self, store_origins_ms: &[i64], node_count: usize, check_duration: Duration) -> bool {
+        let is_timely = check_duration <= MAX_CORRECTING_CHECK_DURATION;
+        let majority_origin_ms =
+            find_majority_time(store_origins_ms, node_count).filter(|_| node_count > 1 && is_timely);
         if let Some(origin_ms) =
             choose_reference(self.compute_origin_ms(SystemClock.now_ms()), store_origins_ms, node_count)
         {
-            self.origin_ms.store(origin_ms, Ordering::Relaxed);
-            let has_majority = node_count > 1 && find_majority_time(store_origins_ms, node_count).is_some();
-            self.has_majority.store(has_majority, Ordering::Relaxed);
+            // In this order, a reader of the new `origin_ms` does not get the previous check's `has_majority`.
+            self.has_majority.store(majority_origin_ms.is_some(), Ordering::Relaxed);
+            self.origin_ms.store(origin_ms, Ordering::Release);
         }
         // A single store node is no more trustworthy than the system clock. An incomplete check keeps the last correction.
-        let majority_origin_ms = find_majority_time(store_origins_ms, node_count)
-            .filter(|_| node_count > 1 && check_duration <= MAX_CORRECTING_CHECK_DURATION);
-        let is_complete = majority_origin_ms.is_some() || node_count <= 1;
+        let is_complete = majority_origin_ms.is_some() || (node_count <= 1 && is_timely);
         if is_complete {
             self.corrected.set_origin(majority_origin_ms);
         }
@@ -131,7 +138,7 @@ impl CheckedClock {
         self.is_majority_confirmed.store(is_confirmed, Ordering::Relaxed);
         let lead_ms = self.read_system_time().lead_ms;
         metrics::gauge!("quirelog_clock_lead_seconds").set((lead_ms / 1_000) as f64);
-        if lead_ms != 0 {
+        if lead_ms != 0 && !store_origins_ms.is_empty() {
             tracing::warn!(lead_ms, "the system clock differs from the store nodes' clocks");
         }
         is_complete
@@ -198,6 +205,13 @@ impl Clock for CheckedClock {
         self.corrected.now_ms()
     }
 
+    /// After an unchecked jump, a timer starts from the later clock, whereas `now_ms` expires it by the earlier one.
+    fn now_ceiling_ms(&self) -> u64 {
+        let system_ms = SystemClock.now_ms();
+        let min_time_ms = if self.may_have_been_suspended(system_ms) { system_ms } else { 0 };
+        self.now_ms().max(min_time_ms) + 1
+    }
+
     /// The bounds of a reading include both the system time and the store nodes' time, whichever `now_ms` is.
     fn read_time(&self) -> ClockReading {
         self.corrected.read_correction().map_or_else(|| self.read_system_time(), ClockReading::round_lead)
@@ -206,8 +220,9 @@ impl Clock for CheckedClock {
     /// A delayed answer makes the reference time early, so it replaces a later system time only beyond the tolerance.
     fn read_checked_ms(&self) -> u64 {
         let now_ms = SystemClock.now_ms();
-        let has_majority = !self.may_have_been_suspended(now_ms) && self.has_majority.load(Ordering::Relaxed);
-        let lead_ms = self.compute_origin_ms(now_ms) - self.origin_ms.load(Ordering::Relaxed);
+        let may_have_been_suspended = self.may_have_been_suspended(now_ms);
+        let lead_ms = self.compute_origin_ms(now_ms) - self.origin_ms.load(Ordering::Acquire);
+        let has_majority = !may_have_been_suspended && self.has_majority.load(Ordering::Relaxed);
         let is_wrong = lead_ms < 0 || (lead_ms > TOLERANCE_MS && has_majority);
         if is_wrong { now_ms.saturating_add_signed(-lead_ms) } else { now_ms }
     }
@@ -372,6 +387,53 @@ mod tests {
         assert!(clock.is_check_pending());
         clock.check_against_nodes(&TcpTransport::new(&Default::default()).unwrap(), &[], Identity::default()).await;
         assert!(!clock.is_check_pending());
+    }
+
+    #[tokio::test]
+    async fn check_stays_pending_after_a_jump_until_a_majority_answers() {
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into(), &Default::default()).await.unwrap();
+        let address = listener.get_local_address().unwrap().to_string();
+        tokio::spawn(listener.serve(Arc::new(IdleNode)));
+        let (clock, transport) = (create_clock_after_jump(), TcpTransport::new(&Default::default()).unwrap());
+        let closed_address = "127.0.0.1:0";
+        clock.check_against_nodes(&transport, &[&address, closed_address, closed_address], Identity::default()).await;
+        assert!(clock.is_check_pending());
+        clock.check_against_nodes(&transport, &[&address, &address, closed_address], Identity::default()).await;
+        assert!(!clock.is_check_pending());
+    }
+
+    #[test]
+    fn timer_neither_starts_nor_expires_early_after_an_unchecked_jump() {
+        let (jumped_at_ms, clock) = (SystemClock.now_ms(), create_clock_after_jump());
+        assert!(clock.now_ceiling_ms() > jumped_at_ms, "the start is early if the jump was a suspension");
+        assert!(clock.now_ms() < jumped_at_ms - 7_000_000, "the expiry is early if the system clock is fast");
+
+        clock.checked_system_origin_ms.store(jumped_at_ms as i64, Ordering::Release);
+        assert!(
+            clock.now_ceiling_ms() < jumped_at_ms - 7_000_000,
+            "the start follows a clock that is known to be fast"
+        );
+    }
+
+    /// See journal/bug-timer-after-unchecked-suspension.md.
+    #[test]
+    #[should_panic(expected = "now_ms is early by the suspension")]
+    fn workflow_time_is_not_early_after_an_unchecked_suspension() {
+        let resumed_at_ms = SystemClock.now_ms();
+        assert!(create_clock_after_jump().now_ms() >= resumed_at_ms, "now_ms is early by the suspension");
+    }
+
+    #[test]
+    fn checked_time_is_not_early_after_a_pause_during_a_check() {
+        for node_count in [3, 1] {
+            let resumed_at_ms = SystemClock.now_ms();
+            let clock = CheckedClock::new(resumed_at_ms as i64);
+            clock.apply_answers(&vec![resumed_at_ms as i64; node_count], node_count, Duration::ZERO);
+            let stale_origins_ms = vec![resumed_at_ms as i64 - 60_000; node_count];
+            let is_complete = clock.apply_answers(&stale_origins_ms, node_count, Duration::from_secs(60));
+            assert!(clock.read_checked_ms() >= resumed_at_ms, "node_count is {node_count}");
+            assert!(!is_complete, "node_count is {node_count}");
+        }
     }
 
     /// Of three store nodes, one is down and one is 2 h fast.
