@@ -9,7 +9,7 @@ mod key_filters;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-pub use commit_times::find_earliest_time_ms;
+pub use commit_times::{find_earliest_time_ms, has_table as has_commit_times};
 use key_filters::{FilterId, Insertion};
 use quirelog_format::Lsn;
 use rusqlite::{Connection, OptionalExtension, params};

@@ -38,6 +38,6 @@ pub fn prune_rows(connection: &Connection) -> Result<()> {
     Ok(())
 }
 
-fn has_table(connection: &Connection) -> Result<bool> {
+pub fn has_table(connection: &Connection) -> Result<bool> {
     Ok(connection.table_exists(Some("main"), TABLE_NAME)?)
 }

@@ -191,6 +191,7 @@ impl<'a> Execution<'a> {
         self.run(view, lock, |source, limits| {
             let ((value, summary), write_set) = executor.database.write(source, limits, |transaction| {
                 let mut step = Step::new(transaction.reborrow(), executor, lsn, summary);
+                step.initial_size_bytes = view.state().size_bytes();
                 executor.decompression_meter.measure_run(|| body(&mut step)).map(|value| (value, step.summary()))
             })?;
             Ok((value, write_set, summary))

@@ -9,7 +9,7 @@ use rusqlite::Connection;
 use super::Executor;
 use crate::clock::ClockReading;
 use crate::error::{Error, Result};
-use crate::journal::{IdempotencyRecord, KeyedStep, NewEntry};
+use crate::journal::{IdempotencyRecord, KeyedStep, NewEntry, has_commit_times};
 use crate::sql::{Statement, execute_statements};
 
 /// The cluster version from which a journal may have `NewEntry::earliest_ms`.
@@ -24,6 +24,8 @@ pub struct Step<'a> {
     lsn: Lsn,
     summary: WorkflowSummary,
     is_journaled: bool,
+    /// The database's size before a `write`.
+    pub(super) initial_size_bytes: u64,
 }
 
 impl<'a> Step<'a> {
@@ -33,7 +35,7 @@ impl<'a> Step<'a> {
         lsn: Lsn,
         summary: WorkflowSummary,
     ) -> Self {
-        Self { transaction, executor, lsn, summary, is_journaled: false }
+        Self { transaction, executor, lsn, summary, is_journaled: false, initial_size_bytes: 0 }
     }
 
     /// Runs application SQL in the sandbox. An error rolls back only what `body` changed.
@@ -127,12 +129,26 @@ impl<'a> Step<'a> {
         self.summary = summary;
     }
 
+    pub fn read_database_size_bytes(&self) -> Result<u64> {
+        let read_pragma = |name| self.engine().pragma_query_value(None, name, |row| row.get::<_, u32>(0));
+        Ok(u64::from(read_pragma("page_count")?) * u64::from(read_pragma("page_size")?))
+    }
+
+    fn is_within_size_limit(&self) -> Result<bool> {
+        let limit_bytes = self.executor.runner.limits.sqlite.max_database_size_bytes;
+        Ok(self.read_database_size_bytes()? <= limit_bytes.max(self.initial_size_bytes))
+    }
+
     fn append_entry(&mut self, kind: &str, name: &str, record: Option<IdempotencyRecord<'_>>) -> Result<()> {
         assert!(!std::mem::replace(&mut self.is_journaled, true), "a step is journaled once");
         let (time, retention) = (self.read_time(), self.executor.runner.limits.retention);
         let commit_time = self.executor.runner.clock.read_commit_time();
         let has_earliest_time =
             commit_time.lead_ms != 0 && self.executor.runner.routes.load().map.cluster_version >= EARLIEST_TIME_VERSION;
+        // The new table's page must not make a step fail whose own changes fit. That happens once per session.
+        if has_earliest_time && !has_commit_times(self.engine())? && self.is_within_size_limit()? {
+            self.remove_size_limit();
+        }
         let earliest_ms = has_earliest_time.then(|| commit_time.earliest_ms().saturating_sub(MAX_LEAD_ROUNDING_MS));
         let entry =
             NewEntry { lsn: self.lsn, committed_at_ms: commit_time.latest_ms(), earliest_ms, kind, name, record };

@@ -73,6 +73,26 @@ async fn time_while_all_clocks_were_fast_includes_the_steps_that_they_timed() {
     assert_ne!(backup.list_values_at_time(later_ms).await, "1", "the past state omits an acknowledged step");
 }
 
+/// See journal/bug-commit-time-from-a-fast-clock.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the time selects a deleted session")]
+async fn time_after_a_delete_under_an_uncorrected_fast_clock_selects_no_deleted_session() {
+    let backup = BackupCluster::start_at_version(PROTOCOL_VERSION, |_| {}).await;
+    let clock = &backup.cluster.clock;
+    backup.insert_values(&["old"]).await;
+    backup.stop_cuts().await;
+    clock.lacks_majority.store(true, Ordering::Relaxed);
+    clock.lead_ms.store(600_000, Ordering::Relaxed);
+    backup.delete_session().await;
+    clock.lead_ms.store(0, Ordering::Relaxed);
+    clock.offset_ms.fetch_add(10_000, Ordering::Relaxed);
+    let time_ms = backup.take_time_ms().await;
+    clock.offset_ms.fetch_add(600_000, Ordering::Relaxed);
+    backup.cluster.nodes[0].link.reject_query.send_replace(|_| None);
+    backup.wait_for_backup().await;
+    assert_ne!(backup.list_values_at_time(time_ms).await, "old", "the time selects a deleted session");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn step_after_a_jump_waits_for_the_clock_check() {
     let backup = BackupCluster::start().await;
@@ -106,4 +126,20 @@ async fn running_workflow_waits_for_the_clock_check() {
     let body = json!({"name": "count"}).to_string();
     let reply = cluster.api(0).send("PUT", "/v1/sessions/a/workflows/w?wait_ms=50000", None, body).await.expect_ok();
     assert_eq!(reply["output"].as_u64().unwrap(), 0, "the workflow continued before the clock check");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn full_database_can_change_while_clocks_disagree() {
+    let cluster = Cluster::start_with(1, |config| config.limits.sqlite.max_database_size_bytes = 128 << 10).await;
+    let (api, insert) = (cluster.api(0), "INSERT INTO items VALUES (zeroblob(3000))");
+    let schema = ["CREATE TABLE items(value)", "CREATE TABLE totals AS SELECT 1 AS value"];
+    api.transact("a", &schema).await.expect_ok();
+    while api.transact("a", &[insert]).await.status == 200 {}
+
+    cluster.clock.lacks_majority.store(true, Ordering::Relaxed);
+    cluster.clock.lead_ms.store(HOUR_MS, Ordering::Relaxed);
+    for _ in 0..2 {
+        api.transact("a", &[insert]).await.expect_error(413, "limit_exceeded");
+        api.transact("a", &["UPDATE totals SET value = value + 1"]).await.expect_ok();
+    }
 }

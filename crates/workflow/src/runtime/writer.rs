@@ -194,8 +194,7 @@ impl Transaction<'_, '_> {
 
     /// Includes this transaction's changes so far.
     pub fn read_database_size_bytes(&self) -> Result<u64> {
-        let read_pragma = |name| self.get_connection().pragma_query_value(None, name, |row| row.get::<_, u32>(0));
-        Ok(u64::from(read_pragma("page_count")?) * u64::from(read_pragma("page_size")?))
+        self.step.read_database_size_bytes()
     }
 
     pub fn append_entry(&mut self, entry: &Entry) -> Result<()> {
