@@ -304,3 +304,67 @@ async fn workflow_that_an_imported_sleeper_starts_does_not_create_a_session_that
     assert_ne!(reply.json()["code"], "already_exists", "a message created the session before its import");
     reply.expect_ok();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the second import of the target lost the message")]
+async fn imported_message_reaches_a_target_that_was_imported_twice() {
+    let source = Cluster::start_app(2, create_app, |_| {}).await;
+    let (sender_file, target_file) = export_pending_message(&source, "send", "record", 0).await;
+
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    import_session(&api, "target", KEEP, target_file.clone()).await.expect_ok();
+    delete_session(&api, "target").await;
+    import_session(&api, "target", KEEP, target_file).await.expect_ok();
+    import_session(&api, "a", KEEP, sender_file).await.expect_ok();
+    // This call is delivered after the imported message, and creates the workflow tables if that one is dropped.
+    start_workflow(&api, "new", "call", "pay").await;
+    assert_eq!(wait_for_workflow(&api, "a", "new").await["status"], "completed");
+    let is_idle_sql = "SELECT count(*) = 0 FROM _quirelog_workflows WHERE status != 'completed'";
+    wait_until(async || api.query_value("target", is_idle_sql).await == 1).await;
+    assert_eq!(api.query_value("target", ITEM_COUNT_SQL).await, 1, "the second import of the target lost the message");
+}
+
+/// Returns the export `file` with an id that is not derived from the sender's step, as in 0.2.0, for its only workflow.
+fn replace_callee_id(file: &Bytes) -> Bytes {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("export.sqlite");
+    std::fs::write(&path, file).unwrap();
+    let db = rusqlite::Connection::open(&path).unwrap();
+    let sql = "UPDATE _quirelog_workflows SET id = '01900000-0000-7000-8000-000000000000'";
+    assert_eq!(db.execute(sql, []).unwrap(), 1);
+    db.close().unwrap();
+    std::fs::read(path).unwrap().into()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the target ran the repeat of a message with a random callee id")]
+async fn resumed_workflow_does_not_repeat_a_message_that_was_sent_with_a_random_callee_id() {
+    let source = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = source.api(0);
+    source.create_ledger("target", 0).await;
+    start_workflow(&api, "w", "send_later", "record").await;
+    wait_until(async || api.get("/v1/sessions/a/workflows/w").await.json()["status"] == "waiting").await;
+    let sender_file = export_session(&api, "a").await;
+    source.clock.offset_ms.store(2 * HOUR_MS, Ordering::Relaxed);
+    let record_id = wait_for_delivery(&api, "a", "w").await;
+    assert_eq!(wait_for_workflow(&api, "target", &record_id).await["status"], "completed");
+    let target_file = export_session(&api, "target").await;
+
+    // Returns the row count of `items` after both exports are imported into a new cluster and the sender is resumed.
+    let import_and_resume = async |target_file: Bytes| {
+        let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+        let api = cluster.api(0);
+        cluster.clock.offset_ms.store(2 * HOUR_MS, Ordering::Relaxed);
+        import_session(&api, "target", KEEP, target_file).await.expect_ok();
+        import_session(&api, "a", KEEP, sender_file.clone()).await.expect_ok();
+        assert_eq!(wait_for_workflow(&api, "a", "w").await["status"], "paused");
+        resume_workflow(&api, "a", "w").await;
+        let record_id = wait_for_delivery(&api, "a", "w").await;
+        assert_eq!(wait_for_workflow(&api, "target", &record_id).await["status"], "completed");
+        api.query_value("target", ITEM_COUNT_SQL).await
+    };
+    assert_eq!(import_and_resume(target_file.clone()).await, 1);
+    let row_count = import_and_resume(replace_callee_id(&target_file)).await;
+    assert_eq!(row_count, 1, "the target ran the repeat of a message with a random callee id");
+}
