@@ -53,8 +53,9 @@ impl Backlog {
         self.limit.load(Relaxed)
     }
 
+    /// Only acknowledgements remove the limit, so it is outdated while no commit is pending.
     pub fn is_congested(&self) -> bool {
-        self.get_limit() != NO_LIMIT
+        self.get_limit() != NO_LIMIT && self.pending_count.load(Relaxed) > 0
     }
 
     pub fn add_pending(&self) {
@@ -139,7 +140,7 @@ impl Backlog {
     /// A request for credit queues behind the commits, so under congestion its timeout means overload.
     pub fn convert_credit_error(&self, error: Error) -> Error {
         match error {
-            Error::StoreUnavailable(_) if self.is_congested() => self.create_refusal(),
+            Error::StoreUnavailable(_) if self.get_limit() != NO_LIMIT => self.create_refusal(),
             error => error,
         }
     }

@@ -8,6 +8,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use quirelog_pages::{Error, OwnedSession};
+use quirelog_protocol::shard::Command;
 use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep};
 
@@ -185,4 +186,20 @@ async fn steps_stay_timely_from_the_start_of_a_moderate_or_heavy_overload() {
         let timely_count = latencies.iter().filter(|latency| **latency <= 50 * TICK).count();
         assert!(timely_count >= 900 * CAPACITY, "timely_count {timely_count} at step_rate {step_rate}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn step_waits_for_late_credit_after_an_overload_has_ended() {
+    let mut load = Load::start().await;
+    assert!(load.run_ticks(700, 2 * CAPACITY, CAPACITY).await.0 > 0);
+    load.queued_steps.clear();
+    load.server.store.resume();
+    // The credit expires.
+    sleep(Duration::from_secs(20)).await;
+    load.server.store.intercept(Delivery::DelayReply, |command| matches!(command, Command::RequestCredit { .. }));
+    let resume_store = async {
+        sleep(Duration::from_secs(3)).await;
+        load.server.store.resume();
+    };
+    assert_eq!(tokio::join!(load.sessions[0].0.admit_step(), resume_store).0, Ok(()));
 }
