@@ -12,4 +12,5 @@
 
 **Cost.** While the bucket is slow, the backup takes more of its bandwidth from promotions, so large sessions can be throttled sooner. Each slow upload is followed by up to two queries.
 In one pair of small `f3` runs on a busy machine (208 ledgers, 200 steps/s, a budget of 1.3 times, 90 s slow and 10 s down), every step succeeded before and after the change. During the fault the small ledgers' p99
-was 1.01 and 1.14 times its baseline, and that of the large ledgers rose from 0.18 s to 51 s.
+was 1.01 and 1.14 times its baseline, and that of the large ledgers rose from 0.18 s to 51 s. That did not repeat in four pairs of an independent model reviewer: without
+batches it was 40 to 88 ms before and 63 to 82 ms after, and with them the older build was the one that stalled.

@@ -3,6 +3,8 @@
 //! A wrong clock can give cuts late or early times. Either shows as a step back in the times of a shard's marks. The cuts
 //! before that step were late if their duration fits between the cuts around them. Otherwise those after it are early.
 
+use std::ops::RangeInclusive;
+
 use quirelog_protocol::shard::CutMark;
 
 /// Consecutive cuts of one clock are at most this far apart. It is also the error that two clocks may have.
@@ -38,4 +40,14 @@ pub(crate) fn check_cut_time(marks: &[CutMark], limit_ms: u64) -> CutTiming {
         }
     }
     if marks[0].cut.time_ms > next_ms { CutTiming::NeedsEarlierMarks } else { CutTiming::MayBeEarly }
+}
+
+/// Whether the last of `marks` and its successor `next` enclose `limit_ms` although an earlier run of cuts has passed it.
+/// Returns the times in milliseconds that both runs claim.
+pub(crate) fn find_overlap(marks: &[CutMark], next: Option<&CutMark>, limit_ms: u64) -> Option<RangeInclusive<u64>> {
+    let last_index = marks.iter().rposition(|mark| mark.cut.time_ms > limit_ms)?;
+    let (start_ms, end_ms) = (marks.get(last_index + 1)?.cut.time_ms, marks[last_index].cut.time_ms);
+    let next_ms = next.map_or(limit_ms + 1, |next| next.cut.time_ms);
+    let encloses_limit = next_ms > limit_ms && next_ms - marks.last()?.cut.time_ms <= MAX_CUT_DISTANCE_MS;
+    (encloses_limit && end_ms - start_ms > MAX_CUT_DISTANCE_MS).then_some(start_ms..=end_ms)
 }

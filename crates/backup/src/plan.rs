@@ -7,7 +7,7 @@ use quirelog_format::{ClusterId, SessionId, SessionUid, ShardId};
 use quirelog_protocol::shard::{Catalog, Cut, CutMark, Purge, RestorePoint, ShardSequence, get_position_generation};
 
 use crate::chain::{Chain, Period};
-use crate::cut_times::{CutTiming, MAX_CUT_DISTANCE_MS, check_cut_time};
+use crate::cut_times::{CutTiming, MAX_CUT_DISTANCE_MS, check_cut_time, find_overlap};
 use crate::layout::{BaseKey, SegmentKey};
 use crate::purge_records::PurgeRecord;
 use crate::segment::{Entry, Extent};
@@ -152,6 +152,15 @@ impl MarkSearch {
             };
             if timing != CutTiming::MayBeEarly {
                 return Ok(Some((*mark, index)));
+            }
+            // Either run may be the one with the right times.
+            let (earlier_marks, later_marks) = history.marks.split_at(history.marks.len() - later_count);
+            if let Some(overlap) = find_overlap(earlier_marks, later_marks.first(), limit.time_ms) {
+                return Err(Error::Refused(format!(
+                    "a clock was set back, so two cuts claim that time; choose one at least {} s earlier or {} s later",
+                    (limit.time_ms - overlap.start()) / 1_000 + 1,
+                    (overlap.end() - limit.time_ms) / 1_000 + 1,
+                )));
             }
         }
         Ok(None)

@@ -142,6 +142,22 @@ async fn cuts_with_early_times_do_not_hide_the_cuts_before_them() {
     }
 }
 
+#[tokio::test]
+async fn time_that_two_runs_of_cuts_claim_is_refused() {
+    let mut source = CutSource::start(1_000).await;
+    // The clock is 15 s fast from the start, and is then corrected.
+    source.create_cuts(&SHARDS, 16..50).await;
+    let cut = source.create_cuts(&SHARDS, 35..52).await;
+    source.create_cuts(&SHARDS, 52..55).await;
+    for second in [35, 45, 48] {
+        let limit = Cut { number: u64::MAX, time_ms: source.start_ms + second * 1_000 + 500 };
+        let plan = RestorePlan::create(&source.bucket, source.store.get_settings().cluster_id, limit).await;
+        let error = plan.map(|plan| plan.point.cut).unwrap_err();
+        assert!(error.to_string().contains("two cuts claim that time"), "{error}");
+    }
+    source.assert_restorable(cut).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn shard_that_was_recovered_during_a_restore_opens_only_once_it_is_filled_again() {
     let backup = BackupCluster::start().await;
