@@ -14,7 +14,7 @@ Code with a later deadline then continues it. `resume` deletes the interval.
 **Tests.** In `retry.rs`: `retried_workflow_pauses_before_a_call_races_with_a_deadline_that_passed_while_it_was_failed`, `retried_workflow_pauses_if_the_raced_call_follows_a_wait_that_ends_at_once`, and the control
 `absolute_deadline_pauses_a_retried_workflow_only_if_it_has_passed_and_other_work_is_pending`.
 
-**Cost.** A harmless timer of that kind needs a `resume`. One more row for a retried journal, and one more lookup when a workflow starts. Release acb5a70 ignores the row.
+**Cost.** A harmless timer of that kind needs a `resume`. One more row for a retried journal, and one more lookup when a workflow starts. Release acb5a70 ignores the row, and [resumes the pause](bug-rollback-resumes-deadline-pause.md).
 
 **Still open.** The interval belongs to one journal. A called workflow that gets the deadline as input races with it as after a slow caller, and so does the run after `continue_as_new`.
 A fix would carry the interval in every message and journal that descends from the retry; it was not attempted. `callee_of_a_retried_workflow_pauses_for_a_past_deadline_in_its_input` is expected to fail.

@@ -643,3 +643,94 @@ async fn callee_of_a_retried_workflow_pauses_for_a_past_deadline_in_its_input() 
     let events = read_transfer_events(&mut engine).await.unwrap();
     assert_ne!(events, ["debit", "refund", "credit"], "the call and its timeout both took effect");
 }
+
+/// Retries a debit a day after the deadline. `shape` selects the timers that follow the debit.
+async fn retry_after_missed_deadline(shape: &str) -> Result<TestEngine> {
+    async fn debit_and_transfer(context: Context, shape: String) -> quirelog::Result<i64> {
+        let deadline = context.now().await + DAY;
+        post_if_repaired(&context, "debit", "debit").await?;
+        let timer = match shape.as_str() {
+            "remaining_time" => {
+                // The test clock does not advance during the debit, unlike a real one.
+                context.sleep("latency", Duration::from_secs(1)).await?;
+                let remaining = Duration::try_from(deadline.duration_since(context.now().await)).unwrap_or_default();
+                context.sleep("deadline", remaining).boxed()
+            }
+            "timer_after_read" => async {
+                let deadline = context.transact("read_deadline", |_| Ok(deadline)).await?;
+                context.sleep_until("deadline", deadline).await
+            }
+            .boxed(),
+            "second_timer" => {
+                try_join(post_event(&context, "fee"), context.sleep_until("minimum", deadline - DAY / 2)).await?;
+                context.sleep_until("deadline", deadline).boxed()
+            }
+            _ => {
+                let ticks = [deadline - DAY / 2, deadline].map(|time| context.sleep_until("tick", time));
+                return futures::future::try_join_all(ticks).await.map(|_| 0);
+            }
+        };
+        match race(context.call("other", "credit", &()), timer).await {
+            Winner::First(result) => result,
+            Winner::Second(_) => post_event(&context, "refund").await,
+        }
+    }
+    let app = create_credit_app().workflow("main", debit_and_transfer);
+    let mut engine = start_failed_transfer(app, shape, 2 * DAY).await?;
+    engine.retry_workflow(SESSION, ID).await?;
+    engine.advance_clock(DAY).await?;
+    Ok(engine)
+}
+
+/// A known issue: see journal/bug-resume-disables-deadline-pause.md.
+#[tokio::test]
+#[should_panic(expected = "the call and its timeout both took effect")]
+async fn resume_for_one_missed_deadline_keeps_the_pause_for_the_next() {
+    let mut engine = retry_after_missed_deadline("second_timer").await.unwrap();
+    assert_eq!(get_status(&mut engine).await.unwrap(), Status::Paused);
+    assert_eq!(read_transfer_events(&mut engine).await.unwrap(), ["debit"]);
+    engine.resume_workflow(SESSION, ID).await.unwrap();
+    engine.advance_clock(DAY).await.unwrap();
+    let events = read_transfer_events(&mut engine).await.unwrap();
+    assert_ne!(events, ["debit", "fee", "refund", "credit"], "the call and its timeout both took effect");
+}
+
+/// A known issue: see journal/bug-retry-misses-remaining-time.md.
+#[tokio::test]
+#[should_panic(expected = "the call and its timeout both took effect")]
+async fn retried_workflow_pauses_for_a_sleep_of_the_time_until_a_missed_deadline() {
+    let mut engine = retry_after_missed_deadline("remaining_time").await.unwrap();
+    let events = read_transfer_events(&mut engine).await.unwrap();
+    assert_ne!(events, ["debit", "refund", "credit"], "the call and its timeout both took effect");
+}
+
+/// A known issue: see journal/bug-call-precedes-deadline-pause.md.
+#[tokio::test]
+#[should_panic(expected = "the call took effect before the pause")]
+async fn retried_workflow_sends_no_call_if_a_step_reads_the_missed_deadline() {
+    let mut engine = retry_after_missed_deadline("timer_after_read").await.unwrap();
+    assert_eq!(get_status(&mut engine).await.unwrap(), Status::Paused);
+    let events = read_transfer_events(&mut engine).await.unwrap();
+    assert_ne!(events, ["debit", "credit"], "the call took effect before the pause");
+}
+
+/// A known issue: see journal/bug-needless-deadline-pause.md.
+#[tokio::test]
+#[should_panic(expected = "the workflow paused for timers that race with nothing")]
+async fn retried_workflow_completes_a_join_of_missed_deadlines() {
+    let mut engine = retry_after_missed_deadline("joined_schedule").await.unwrap();
+    let status = get_status(&mut engine).await.unwrap();
+    assert_ne!(status, Status::Paused, "the workflow paused for timers that race with nothing");
+    assert_eq!(status, Status::Completed);
+}
+
+/// A known issue: see journal/bug-rollback-resumes-deadline-pause.md.
+#[tokio::test]
+#[should_panic(expected = "any other release would resume the pause")]
+async fn pause_for_a_missed_deadline_stores_no_release() {
+    let mut engine = retry_after_missed_deadline("second_timer").await.unwrap();
+    assert_eq!(get_status(&mut engine).await.unwrap(), Status::Paused);
+    let sql = "SELECT count(output) FROM _quirelog_workflows";
+    let release_counts = engine.query::<(u32,)>(SESSION, sql).await.unwrap();
+    assert_eq!(release_counts, [(0,)], "any other release would resume the pause");
+}

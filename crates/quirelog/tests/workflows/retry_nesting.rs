@@ -171,3 +171,57 @@ async fn retry_is_accepted_beside_wide_joins_under_flatten_unordered() {
     let is_accepted = retry_after_repair(App::new().workflow("main", post_beside_check), &()).await.unwrap();
     assert!(is_accepted, "the retry was refused");
 }
+
+/// The failure of `check` changes the order in which two receivers resume. `is_in_stream` gives the sender's step a stream's waker.
+/// Without `is_check_blocked`, the last step fails instead.
+async fn retry_beside_channels(is_in_stream: bool, is_check_blocked: bool) -> Result<bool> {
+    let post_after_channels = move |context: Context, (): ()| async move {
+        let context = &context;
+        let [(first_sender, first_receiver), (second_sender, second_receiver)] =
+            [(); 2].map(|()| tokio::sync::oneshot::channel());
+        let opener = async move {
+            post_index(context, "prepare", 0, false).await?;
+            let opening = post_index(context, "open", 0, false);
+            match is_in_stream {
+                true => drop(FuturesUnordered::from_iter([opening]).count().await),
+                false => drop(opening.await?),
+            }
+            _ = (first_sender.send(()), second_sender.send(()));
+            post_index(context, "close", 0, false).await
+        };
+        let [first, second] = [(first_receiver, 100), (second_receiver, 200)]
+            .map(|(receiver, index)| receiver.then(move |_| post_index(context, "post", index, false)).boxed());
+        let mut branches = vec![opener.boxed(), post_index(context, "check", 1, is_check_blocked), first, second];
+        let mut results = Vec::new();
+        while !branches.is_empty() {
+            let (result, _, rest) = select_all(branches).await;
+            branches = rest;
+            results.push(result);
+        }
+        let pairs = results.into_iter().collect::<quirelog::Result<Vec<_>>>()?;
+        post_index(context, "finish", 0, !is_check_blocked).await.map(|_| pairs)
+    };
+    retry_after_repair(App::new().workflow("main", post_after_channels), &()).await
+}
+
+#[tokio::test]
+async fn retry_of_a_step_that_follows_all_receivers_of_channels_is_accepted() -> Result<()> {
+    for is_in_stream in [false, true] {
+        assert!(retry_beside_channels(is_in_stream, false).await?, "is_in_stream: {is_in_stream}");
+    }
+    Ok(())
+}
+
+/// A known issue: see journal/bug-retry-misses-channel.md.
+#[tokio::test]
+#[should_panic(expected = "the retry exchanged results")]
+async fn retry_exchanges_no_results_of_receivers_whose_sender_follows_a_stream() {
+    retry_beside_channels(true, true).await.unwrap();
+}
+
+/// A known issue: see journal/bug-retry-misses-channel.md.
+#[tokio::test]
+#[should_panic(expected = "the retry exchanged results")]
+async fn retry_exchanges_no_results_of_receivers_whose_sender_follows_a_plain_step() {
+    retry_beside_channels(false, true).await.unwrap();
+}
