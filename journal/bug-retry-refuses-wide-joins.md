@@ -6,7 +6,7 @@
 
 **Cause.** `join_all` uses a stream above 30 futures, and [every yield of a stream counted as a shared step](bug-retry-misses-shared-step.md). `random_programs.rs` passed on any refusal.
 
-**Fix.** A `Shared` wakes its branches by value, and before they resume. So a wake-up is a yield if it is by reference, or if it follows the registration of over 30 steps and precedes none.
+**Fix.** A `Shared` wakes its branches by value, and before they resume. So a wake-up is a yield if it [precedes no registration](bug-retry-misses-channel.md), and is by reference or follows that of over 30 steps.
 That holds only if no combinator defers wake-ups, as `flatten_unordered` does. The probing replay checks this: the step wakes its branch as it takes its result, and that must reach the function at once.
 
 **Failed attempt.** Exempting every yield reopens that bug.

@@ -109,9 +109,11 @@ impl Delivery {
             || self.successor_poll_counts.values().any(|&poll_count| poll_count > 1);
         let has_wake_up = wake_flag.get_total_wake_up_count() != self.expected_total_wake_up_count;
         let successor_count = self.successor_poll_counts.len();
-        let has_started_wide_join = successor_count > MAX_NARROW_JOIN_WIDTH && !self.has_late_successor;
+        let has_started_wide_join = successor_count > MAX_NARROW_JOIN_WIDTH;
         let is_join_yield = !is_shared
             && !self.has_several_receivers
+            // A channel can wake by reference too, but its receivers register their steps afterwards.
+            && !self.has_late_successor
             && (wake_flag.get_wake_up_count() == self.expected_wake_up_count || has_started_wide_join);
         let entry = SharedEntry { index: self.index, successor_count, is_yield: !is_shared, is_join_yield };
         (is_shared || has_wake_up).then_some(entry)

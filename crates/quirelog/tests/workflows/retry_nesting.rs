@@ -212,9 +212,7 @@ async fn retry_of_a_step_that_follows_all_receivers_of_channels_is_accepted() ->
     Ok(())
 }
 
-/// A known issue: see journal/bug-retry-misses-channel.md.
 #[tokio::test]
-#[should_panic(expected = "the retry exchanged results")]
 async fn retry_exchanges_no_results_of_receivers_whose_sender_follows_a_stream() {
     retry_beside_channels(true, true).await.unwrap();
 }
