@@ -53,3 +53,6 @@ The check by rows costs a step that has a deferred violation for a while. Median
 | Insert a parent and then its child (not checked) | 0.014 ms | 0.015 ms |
 | Insert the child first | 0.13 ms | 0.19 ms |
 | The same, and update another parent | 0.30 ms | 2.8 ms |
+
+**Also open.** An independent model reviewer found that the lookup of a removed parent's children applies only a numeric affinity. It misses the number 4000 in an untyped child of the `TEXT` key `'4000'`.
+No fix has been tried. `unlisted_violation_does_not_hide_an_orphan_whose_text_key_is_stored_as_a_number` is expected to fail.

@@ -451,3 +451,28 @@ fn reload_of_a_parent_table_does_not_scan_its_children_for_each_row() {
         expect_sql_error(result, "entry(company, batch) = (1, 59999)");
     }
 }
+
+/// A known issue: see journal/bug-key-collation-hides-orphan.md.
+#[test]
+#[should_panic(expected = "the step left an orphan")]
+fn parent_whose_primary_key_clause_has_a_collation_keeps_its_children() {
+    let schema = "CREATE TABLE account (code TEXT, PRIMARY KEY (code COLLATE NOCASE));
+         CREATE TABLE line (account TEXT REFERENCES account);
+         INSERT INTO account VALUES ('cash'); INSERT INTO line VALUES ('CASH');";
+    let mut database = TestDatabase::create(&create_pool(), schema);
+    assert!(database.execute("DELETE FROM account WHERE code = 'cash'").is_err(), "the step left an orphan");
+}
+
+/// A known issue: see journal/bug-imported-violation-hides-new-orphan.md.
+#[test]
+#[should_panic(expected = "the step left an orphan")]
+fn unlisted_violation_does_not_hide_an_orphan_whose_text_key_is_stored_as_a_number() {
+    let mut database = import_ledger_without_list(DEFERRED, "");
+    let schema = format!(
+        "CREATE TABLE account (code TEXT PRIMARY KEY); CREATE TABLE entry (account REFERENCES account {DEFERRED});
+         INSERT INTO account VALUES ('4000'); INSERT INTO entry VALUES (4000);"
+    );
+    database.execute(&schema).unwrap();
+    let result = database.execute("DELETE FROM account WHERE code = '4000'; DELETE FROM line WHERE id = 2");
+    assert!(result.is_err(), "the step left an orphan");
+}
