@@ -4,6 +4,7 @@
 //! keys. It is not told the new name in a rename or the parent of a foreign key, so the schema is checked after DDL.
 
 mod blob_handles;
+mod collated_keys;
 mod enforcement;
 mod foreign_keys;
 mod nested_writes;
@@ -17,6 +18,7 @@ use std::collections::BTreeSet;
 use std::ffi::c_int;
 use std::sync::LazyLock;
 
+pub(crate) use collated_keys::CollatedKeys;
 pub(crate) use enforcement::UncheckedChanges;
 pub(crate) use foreign_keys::check_foreign_keys;
 pub(crate) use nested_writes::{NestedWrites, contains_keyword, may_have_nested_writes};
@@ -113,11 +115,16 @@ pub(crate) struct Sandbox {
     /// Of the schema that the connection opened with.
     pub may_have_deferred_key: Cell<bool>,
     pub row_log: RefCell<RowLog>,
+    pub collated_keys: RefCell<CollatedKeys>,
 }
 
 impl Sandbox {
     pub fn should_track_writes(&self) -> bool {
-        self.may_have_nested_writes.get() || self.has_compiled_ddl.get()
+        self.may_have_nested_writes.get() || self.may_have_collated_key()
+    }
+
+    pub fn may_have_collated_key(&self) -> bool {
+        self.has_compiled_ddl.get() || self.collated_keys.borrow().has_initial_parents()
     }
 
     pub fn may_defer_violations(&self) -> bool {

@@ -172,7 +172,8 @@ impl<'a> Transaction<'a> {
             true => count_reserved_objects(handle.engine(), "main")?,
             false => self.properties.reserved_object_count,
         };
-        if self.properties.has_orphan_table && !context.is_read_only.get() {
+        if (self.properties.has_orphan_table || context.sandbox.may_have_collated_key()) && !context.is_read_only.get()
+        {
             // That expires the cached statements, so the authorizer sees each table that this step writes.
             handle.restore_foreign_keys();
         }
@@ -183,6 +184,7 @@ impl<'a> Transaction<'a> {
         context.sandbox.denial_reason.take();
         if !context.is_read_only.get() {
             context.sandbox.write_tracker.borrow_mut().start_step();
+            context.sandbox.collated_keys.borrow_mut().start_step();
             handle.install_trace_callback();
         }
         context.sandbox.is_active.set(true);
@@ -229,13 +231,19 @@ impl<'a> Transaction<'a> {
             changes.changed_tables.extend(suspect_tables);
         }
         // Without another unchecked change, a count other than zero fails the step at no cost.
-        if (unchecked_changes.is_some() || !self.handle.has_deferred_violations())
-            && let Some(nested_writes) = self.find_nested_writes(unchecked_changes.as_ref())?
-        {
-            let changes = unchecked_changes.get_or_insert_default();
-            run_restricted(self.handle, || nested_writes.check_indexes(self.engine(), &changes.renamed_tables))?;
-            changes.has_nested_writes = true;
-            changes.changed_tables.extend(nested_writes.written_tables);
+        if (unchecked_changes.is_some() || !self.handle.has_deferred_violations()) && self.finish_write_tracking()? {
+            let miscounted_tables = self.find_miscounted_tables(unchecked_changes.as_ref())?;
+            if let Some(nested_writes) = self.find_nested_writes(unchecked_changes.as_ref())? {
+                let changes = unchecked_changes.get_or_insert_default();
+                run_restricted(self.handle, || nested_writes.check_indexes(self.engine(), &changes.renamed_tables))?;
+                changes.has_nested_writes = true;
+                changes.changed_tables.extend(nested_writes.written_tables);
+            }
+            if !miscounted_tables.is_empty() {
+                let changes = unchecked_changes.get_or_insert_default();
+                changes.has_changed_collated_key = true;
+                changes.changed_tables.extend(miscounted_tables);
+            }
         }
         // An unchecked change can put back an imported violation whose repair has cancelled a new one in the count.
         if let Some(changes) = unchecked_changes.as_mut().filter(|_| self.properties.has_orphan_table) {
@@ -266,10 +274,11 @@ impl<'a> Transaction<'a> {
         self.read_base_state(|base| find_suspect_tables(base, self.engine(), &candidates))
     }
 
-    fn find_nested_writes(&self, changes: Option<&UncheckedChanges>) -> rusqlite::Result<Option<NestedWrites>> {
+    /// Returns false if the step has no tracked writes.
+    fn finish_write_tracking(&self) -> rusqlite::Result<bool> {
         let sandbox = &self.handle.context().sandbox;
         if !sandbox.should_track_writes() || !self.handle.has_written() {
-            return Ok(None);
+            return Ok(false);
         }
         // The tracker misses this statement if user code has replaced the trace callback.
         sandbox.write_tracker.borrow_mut().current_statement = None;
@@ -278,6 +287,25 @@ impl<'a> Transaction<'a> {
         if tracker.current_statement.is_none() {
             tracker.record_unknown_writes();
         }
+        Ok(true)
+    }
+
+    /// See `collated_keys.rs`. Must precede `find_nested_writes`, which consumes the tracked executions.
+    fn find_miscounted_tables(&self, changes: Option<&UncheckedChanges>) -> rusqlite::Result<BTreeSet<String>> {
+        let sandbox = &self.handle.context().sandbox;
+        if !sandbox.may_have_collated_key() {
+            return Ok(BTreeSet::new());
+        }
+        let (keys, mut tracker) = (sandbox.collated_keys.borrow(), sandbox.write_tracker.borrow_mut());
+        keys.find_miscounted_tables(self.engine(), &mut tracker, sandbox.has_compiled_ddl.get(), changes)
+    }
+
+    fn find_nested_writes(&self, changes: Option<&UncheckedChanges>) -> rusqlite::Result<Option<NestedWrites>> {
+        let sandbox = &self.handle.context().sandbox;
+        if !sandbox.may_have_nested_writes.get() && !sandbox.has_compiled_ddl.get() {
+            return Ok(None);
+        }
+        let mut tracker = sandbox.write_tracker.borrow_mut();
         let removed_tables = changes.iter().flat_map(|changes| changes.dropped_tables.union(&changes.renamed_tables));
         tracker.find_nested_writes(self.engine(), sandbox.has_compiled_ddl.get(), &removed_tables.collect())
     }

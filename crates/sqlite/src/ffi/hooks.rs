@@ -123,7 +123,11 @@ unsafe fn record_statement(sandbox: &Sandbox, statement: *mut ffi::sqlite3_stmt,
     if text == unsafe { ffi::sqlite3_sql(statement) } {
         // A foreign key action repeats the text of its statement. A new statement can reuse the address of the last.
         if tracker.current_statement != Some(identity) || get_counter(ffi::SQLITE_STMTSTATUS_RUN) == 0 {
-            tracker.start_statement(identity, get_text(), sandbox.has_compiled_ddl.get());
+            let has_compiled_ddl = sandbox.has_compiled_ddl.get();
+            tracker.start_statement(identity, get_text(), has_compiled_ddl);
+            // SAFETY: the statement is running, and this only reads two counters.
+            let status = unsafe { get_status(ffi::sqlite3_db_handle(statement), ffi::SQLITE_DBSTATUS_DEFERRED_FKS) };
+            sandbox.collated_keys.borrow_mut().start_statement(get_text(), has_compiled_ddl, status != 0);
         } else {
             tracker.record_foreign_key_action();
         }
@@ -234,6 +238,7 @@ unsafe extern "C" fn authorize_action(
         // SAFETY: `trigger_name` is null or a C string that is valid during this call.
         let trigger = (!trigger_name.is_null()).then(|| unsafe { CStr::from_ptr(trigger_name) }.to_bytes());
         sandbox.write_tracker.borrow_mut().observe_action(action, first, second, trigger);
+        sandbox.collated_keys.borrow_mut().observe_action(action, first, second, trigger.is_some());
         // SAFETY: the connection is open, and this only reads two counters.
         let has_violations = || unsafe { get_status(database, ffi::SQLITE_DBSTATUS_DEFERRED_FKS) } != 0;
         // `sqlite3_db_config` does not call the authorizer, but it expires all statements, so each later one does.

@@ -29,6 +29,18 @@ pub(super) enum Write {
     Delete,
 }
 
+impl Write {
+    /// Takes the authorizer's arguments.
+    pub fn from_action(action: c_int, column: Option<&str>) -> Option<Self> {
+        match action {
+            ffi::SQLITE_INSERT => Some(Self::Insert),
+            ffi::SQLITE_UPDATE => Some(Self::Update { column: column.unwrap_or_default().to_ascii_lowercase() }),
+            ffi::SQLITE_DELETE => Some(Self::Delete),
+            _ => None,
+        }
+    }
+}
+
 /// The tables and writes of each trigger. `None` has those of the statements themselves and of foreign key actions.
 pub(super) type CompiledWrites = BTreeMap<Option<String>, BTreeSet<(String, Write)>>;
 
@@ -218,12 +230,7 @@ impl WriteTracker {
         self.schema_changes.observe_action(action, table);
         self.may_have_recursive_triggers |=
             action == ffi::SQLITE_PRAGMA && column.is_some() && table.eq_ignore_ascii_case("recursive_triggers");
-        let write = match action {
-            ffi::SQLITE_INSERT => Write::Insert,
-            ffi::SQLITE_UPDATE => Write::Update { column: column.unwrap_or_default().to_ascii_lowercase() },
-            ffi::SQLITE_DELETE => Write::Delete,
-            _ => return,
-        };
+        let Some(write) = Write::from_action(action, column) else { return };
         let writes = self.compiled_writes.entry(trigger.map(normalize_name)).or_default();
         if !table.starts_with("sqlite_") && writes.insert((table.to_ascii_lowercase(), write)) {
             self.safe_executions.clear();
@@ -286,6 +293,17 @@ impl WriteTracker {
         if action != ffi::SQLITE_DELETE && !rows.has_repeated_row && rows.rowids.len() < MAX_TRACKED_ROW_COUNT {
             rows.rowids.insert(rowid);
         }
+    }
+
+    /// Ends the current statement, and returns the executions of this step.
+    pub(super) fn list_executions(&mut self) -> Vec<&Execution> {
+        self.finish_statement();
+        self.executions.iter().chain(&self.executions_before_removal).collect()
+    }
+
+    /// The tables that any statement of this connection can write.
+    pub(super) fn list_compiled_tables(&self) -> impl Iterator<Item = &String> {
+        self.compiled_writes.values().flatten().map(|(table, _)| table)
     }
 
     /// Ends the step. `removed_tables` has the names of the tables that it dropped or renamed.

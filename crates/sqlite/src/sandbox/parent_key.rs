@@ -84,10 +84,14 @@ fn read_index_columns(connection: &Connection, index: &str) -> rusqlite::Result<
 
 fn has_default_collations(connection: &Connection, table: &str, columns: &[IndexedColumn]) -> rusqlite::Result<bool> {
     for column in columns {
-        let (_, collation, ..) = connection.column_metadata(Some("main"), table, &column.name)?;
-        if !collation.as_deref().unwrap_or(c"BINARY").to_bytes().eq_ignore_ascii_case(column.collation.as_bytes()) {
+        if !read_column_collation(connection, table, &column.name)?.eq_ignore_ascii_case(&column.collation) {
             return Ok(false);
         }
     }
     Ok(true)
+}
+
+pub(super) fn read_column_collation(connection: &Connection, table: &str, column: &str) -> rusqlite::Result<String> {
+    let (_, collation, ..) = connection.column_metadata(Some("main"), table, column)?;
+    Ok(collation.as_deref().unwrap_or(c"BINARY").to_string_lossy().into_owned())
 }

@@ -452,17 +452,6 @@ fn reload_of_a_parent_table_does_not_scan_its_children_for_each_row() {
     }
 }
 
-/// A known issue: see journal/bug-key-collation-hides-orphan.md.
-#[test]
-#[should_panic(expected = "the step left an orphan")]
-fn parent_whose_primary_key_clause_has_a_collation_keeps_its_children() {
-    let schema = "CREATE TABLE account (code TEXT, PRIMARY KEY (code COLLATE NOCASE));
-         CREATE TABLE line (account TEXT REFERENCES account);
-         INSERT INTO account VALUES ('cash'); INSERT INTO line VALUES ('CASH');";
-    let mut database = TestDatabase::create(&create_pool(), schema);
-    assert!(database.execute("DELETE FROM account WHERE code = 'cash'").is_err(), "the step left an orphan");
-}
-
 /// A known issue: see journal/bug-imported-violation-hides-new-orphan.md.
 #[test]
 #[should_panic(expected = "the step left an orphan")]

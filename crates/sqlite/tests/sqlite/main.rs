@@ -1,4 +1,5 @@
 mod capture;
+mod collated_keys;
 mod commit_time;
 mod distinct_schemas;
 mod failures;

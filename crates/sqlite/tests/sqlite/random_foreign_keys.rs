@@ -125,3 +125,43 @@ fn random_ddl_commits_no_orphan() {
         statements.collect::<Vec<_>>().join(";")
     });
 }
+
+#[test]
+fn random_writes_to_a_collated_key_commit_no_orphan() {
+    const ACTIONS: &str =
+        "{||ON DELETE {CASCADE|SET NULL|RESTRICT}} {||ON UPDATE {CASCADE|SET NULL}} {|DEFERRED|DEFERRED}";
+    const CODE: &str = "{'a'|'A'|'a '|'b'|'B'|'c'|'C'}";
+    // `$` is the collation of the primary key.
+    let schema = format!(
+        "CREATE TABLE company (id INTEGER PRIMARY KEY); INSERT INTO company VALUES (1), (2);
+        CREATE TABLE account (
+            code TEXT {{||COLLATE {{NOCASE|RTRIM}}}}, name {{|UNIQUE|UNIQUE ON CONFLICT REPLACE}},
+            link {{||REFERENCES {{company|account}} {ACTIONS}}}, PRIMARY KEY (code COLLATE $)
+        ) {{|WITHOUT ROWID}};
+        CREATE TABLE line (id INTEGER PRIMARY KEY, account {{|TEXT|COLLATE NOCASE}} REFERENCES account {ACTIONS}) {{||WITHOUT ROWID}};
+        CREATE TABLE item (company PRIMARY KEY REFERENCES company {{|DEFERRED|DEFERRED}}) {{|WITHOUT ROWID}};
+        CREATE VIEW entry AS SELECT code, name FROM account;
+        INSERT INTO account VALUES ('a', 1, NULL), ('b', 2, NULL);
+        INSERT INTO line SELECT * FROM (VALUES (1, {{'a'|'A'|'a '}}), (2, {{'b'|'B'}})) WHERE column2 COLLATE $ IN ('a', 'b');
+        {{|CREATE INDEX line_account ON line (account);}}
+        CREATE TRIGGER a INSTEAD OF INSERT ON entry BEGIN
+            {{|INSERT INTO line VALUES (#, {CODE});|INSERT INTO item VALUES (#);}}
+            {{INSERT|REPLACE}} INTO account (code, name) VALUES (new.code, new.name); {{|DELETE FROM line;}}
+        END;"
+    );
+    let schemas = ["NOCASE", "RTRIM", "BINARY"].map(|collation| schema.replace('$', collation));
+    check_random_steps(&format!("{{{}}}", schemas.join("|")), |generator| {
+        let statement = format!(
+            "{{{{INSERT|REPLACE}} INTO {{account (code, name)|entry}} VALUES ({CODE}, #)\
+             |INSERT INTO account VALUES ({CODE}, #, {{#|{CODE}}}), ({CODE}, #, NULL)\
+             |INSERT INTO account VALUES ({CODE}, #, NULL) ON CONFLICT DO UPDATE SET {{code = {CODE}|name = #}}\
+             |UPDATE {{|OR REPLACE}} account SET {{code = {CODE}|name = #|link = #}} WHERE name = {{1|2}}\
+             |DELETE FROM account WHERE name = {{1|2}}|DELETE FROM {{line|company}} WHERE id = {{1|2}}\
+             |INSERT INTO line VALUES (#, {CODE})|INSERT INTO item VALUES (#)\
+             |{{CREATE TABLE other (a)|PRAGMA {{defer_foreign_keys|recursive_triggers}} = ON|SAVEPOINT s|ROLLBACK TO s\
+             |ALTER TABLE {{account RENAME TO old|old RENAME TO account}}|DELETE FROM old|DROP TABLE line}}}}"
+        );
+        let statements = (0..generator.0.random_range(1..5)).map(|_| generator.expand_template(&statement));
+        statements.collect::<Vec<_>>().join(";")
+    });
+}

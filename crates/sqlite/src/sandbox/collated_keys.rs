@@ -1,0 +1,215 @@
+//! Finds the steps in which SQLite may have miscounted the violations of a key that has two collations.
+//!
+//! A foreign key without parent columns uses the primary key's index, even if the `PRIMARY KEY` clause overrides the
+//! collation of a column. SQLite then finds a child's parent by the index's collation, but a parent's children by the
+//! column's. The wrong count can also cancel a violation of any other key that the step wrote.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::c_int;
+
+use rusqlite::{Connection, ffi};
+
+use super::enforcement::UncheckedChanges;
+use super::foreign_keys::Schema;
+use super::get_lossy_text;
+use super::nested_writes::{Execution, Write, WriteTracker, contains_keyword, strip_literals_and_comments};
+use super::orphan_rows::skip_unreadable;
+use super::parent_key::{ParentKey, read_column_collation};
+
+/// The parent table of a key with two collations. Names are in lower case.
+struct CollatedParent {
+    table: String,
+    key_columns: Vec<String>,
+    /// A column's collation may equate two keys, so an insert can subtract the violation of another key's child.
+    may_match_other_children: bool,
+    has_foreign_key: bool,
+    has_replace_clause: bool,
+    has_rowid: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct CollatedKeys {
+    /// Of the schema that the connection opened with.
+    initial_parents: Vec<CollatedParent>,
+    /// That schema or a later statement has a `COLLATE` in a `PRIMARY KEY` clause.
+    has_collated_table: bool,
+    has_defined_key: bool,
+    has_created_temporary_table: bool,
+    /// The writes of the statements compiled in this step, by table.
+    compiled_writes: BTreeMap<String, BTreeSet<Write>>,
+    has_compiled_trigger_write: bool,
+    /// SQLite's count of deferred violations was above zero at the start of a tracked statement of this step.
+    had_violations: bool,
+}
+
+impl CollatedKeys {
+    pub fn read(connection: &Connection) -> rusqlite::Result<Self> {
+        let tables = list_collated_tables(connection)?;
+        let initial_parents = find_collated_parents(connection, &tables)?;
+        Ok(Self { initial_parents, has_collated_table: !tables.is_empty(), ..Self::default() })
+    }
+
+    pub fn has_initial_parents(&self) -> bool {
+        !self.initial_parents.is_empty()
+    }
+
+    /// If the schema may have a key with two collations, the caller must also expire the cached statements.
+    pub fn start_step(&mut self) {
+        self.compiled_writes.clear();
+        (self.has_compiled_trigger_write, self.had_violations) = (false, false);
+    }
+
+    /// Takes the authorizer's arguments for an allowed action.
+    pub fn observe_action(&mut self, action: c_int, table: &str, column: Option<&str>, is_in_trigger: bool) {
+        self.has_created_temporary_table |= action == ffi::SQLITE_CREATE_TEMP_TABLE;
+        if let Some(write) = Write::from_action(action, column).filter(|_| !table.starts_with("sqlite_")) {
+            self.compiled_writes.entry(table.to_ascii_lowercase()).or_default().insert(write);
+            self.has_compiled_trigger_write |= is_in_trigger;
+        }
+    }
+
+    pub fn start_statement(&mut self, sql: &[u8], has_compiled_ddl: bool, has_deferred_violations: bool) {
+        self.had_violations |= has_deferred_violations;
+        if has_compiled_ddl {
+            self.has_collated_table |= has_collated_key_clause(sql);
+            self.has_defined_key |= contains_keyword(sql, "references")
+                && contains_keyword(&strip_literals_and_comments(sql, true), "references");
+        }
+    }
+
+    /// Returns the tables that the step may have written if its count of violations may be wrong, and otherwise none.
+    pub fn find_miscounted_tables(
+        &self,
+        connection: &Connection,
+        tracker: &mut WriteTracker,
+        has_compiled_ddl: bool,
+        changes: Option<&UncheckedChanges>,
+    ) -> rusqlite::Result<BTreeSet<String>> {
+        let final_parents = match has_compiled_ddl && !self.compiled_writes.is_empty() {
+            true => find_collated_parents(connection, &list_collated_tables(connection)?)?,
+            false => Vec::new(),
+        };
+        let parents: Vec<_> = self.initial_parents.iter().chain(&final_parents).collect();
+        let has_renamed =
+            changes.is_some_and(|changes| changes.has_renamed_column || !changes.renamed_tables.is_empty());
+        let has_dropped =
+            changes.is_some_and(|changes| !changes.dropped_tables.is_empty() || !changes.dropped_columns.is_empty());
+        // Neither the first nor the last schema of `main` shows such a parent under the name by which it was written.
+        let may_have_unknown_parent = (has_renamed && !parents.is_empty())
+            || (self.has_collated_table && self.has_defined_key && (has_dropped || self.has_created_temporary_table));
+
+        let executions = tracker.list_executions();
+        let may_have_had_violations =
+            self.had_violations || executions.iter().any(|execution| execution.has_unknown_writes);
+        let may_miscount = |parent: &&CollatedParent| {
+            self.may_have_removed_key(parent, &executions, has_compiled_ddl)
+                // SQLite subtracts nothing from a count of zero.
+                || (parent.may_match_other_children
+                    && self.compiled_writes.get(&parent.table).is_some_and(|writes| writes.contains(&Write::Insert))
+                    && (may_have_had_violations || parent.has_foreign_key || self.has_compiled_trigger_write))
+        };
+        if !may_have_unknown_parent && !parents.iter().any(may_miscount) {
+            return Ok(BTreeSet::new());
+        }
+        let mut tables: BTreeSet<_> = self.compiled_writes.keys().cloned().collect();
+        // A cached statement that ran before the step's first DDL did not pass the authorizer.
+        if !self.has_initial_parents() && may_have_had_violations {
+            tables.extend(tracker.list_compiled_tables().cloned());
+        }
+        Ok(tables)
+    }
+
+    fn may_have_removed_key(&self, parent: &CollatedParent, executions: &[&Execution], has_compiled_ddl: bool) -> bool {
+        let Some(writes) = self.compiled_writes.get(&parent.table) else { return false };
+        let may_delete_or_update_key = writes.iter().any(|write| match write {
+            Write::Insert => false,
+            Write::Update { column } => parent.key_columns.contains(column),
+            Write::Delete => true,
+        });
+        // After DDL, SQLite may not trace a trigger, and the table may have had another definition.
+        let is_reported_by_hook = parent.has_rowid && !has_compiled_ddl;
+        if !is_reported_by_hook {
+            return may_delete_or_update_key
+                || parent.has_replace_clause
+                || (has_compiled_ddl && self.has_compiled_trigger_write)
+                || executions.iter().any(|execution| execution.has_replace_keyword || execution.has_unknown_writes);
+        }
+        executions.iter().any(|execution| {
+            let has_written_parent = execution.has_repeated_row_by_table.contains_key(&parent.table);
+            let may_replace = parent.has_replace_clause || execution.has_replace_keyword;
+            // The hook does not report the delete of a REPLACE, and a trigger can end the statement before its insert.
+            execution.has_unknown_writes
+                || (has_written_parent && may_delete_or_update_key)
+                || (may_replace && (has_written_parent || !execution.fired_triggers.is_empty()))
+        })
+    }
+}
+
+/// Returns the definition of each table whose `PRIMARY KEY` clause has a `COLLATE`, by name.
+fn list_collated_tables(connection: &Connection) -> rusqlite::Result<BTreeMap<String, String>> {
+    let mut statement =
+        connection.prepare("SELECT name, sql FROM main.sqlite_schema WHERE lower(type) = 'table' AND sql NOTNULL")?;
+    let (mut rows, mut tables) = (statement.query([])?, BTreeMap::new());
+    while let Some(row) = rows.next()? {
+        let sql = get_lossy_text(row, "sql").unwrap_or_default();
+        if has_collated_key_clause(sql.as_bytes()) {
+            tables.insert(get_lossy_text(row, "name")?.to_ascii_lowercase(), sql);
+        }
+    }
+    Ok(tables)
+}
+
+/// `tables` is the result of `list_collated_tables`.
+fn find_collated_parents(
+    connection: &Connection,
+    tables: &BTreeMap<String, String>,
+) -> rusqlite::Result<Vec<CollatedParent>> {
+    let mut parents = Vec::new();
+    if tables.is_empty() {
+        return Ok(parents);
+    }
+    let schema = Schema::read(connection)?;
+    for key in schema.keys.iter().filter(|key| key.parent_columns.is_empty()) {
+        let Some(sql) = tables.get(&key.parent) else { continue };
+        let Some(ParentKey::Indexed(columns)) = skip_unreadable(schema.resolve_parent_key(key))? else { continue };
+        let mut overridden_collations = Vec::new();
+        for column in &columns {
+            let collation = skip_unreadable(read_column_collation(connection, &key.parent, &column.name))?;
+            overridden_collations.extend(collation.filter(|name| !name.eq_ignore_ascii_case(&column.collation)));
+        }
+        if overridden_collations.is_empty() {
+            continue;
+        }
+        // `index_info` reports a WITHOUT ROWID table's primary key, and nothing for another table.
+        let mut has_rowid = true;
+        connection.pragma(Some("main"), "index_info", &key.parent, |_| {
+            has_rowid = false;
+            Ok(())
+        })?;
+        parents.push(CollatedParent {
+            table: key.parent.clone(),
+            key_columns: columns.into_iter().map(|column| column.name).collect(),
+            may_match_other_children: overridden_collations.iter().any(|name| !name.eq_ignore_ascii_case("BINARY")),
+            has_foreign_key: schema.keys.iter().any(|other_key| other_key.child == key.parent),
+            has_replace_clause: contains_keyword(&strip_literals_and_comments(sql.as_bytes(), true), "replace"),
+            has_rowid,
+        });
+    }
+    Ok(parents)
+}
+
+/// Whether the statement `sql` has a `COLLATE` within the parentheses that follow a `KEY`.
+fn has_collated_key_clause(sql: &[u8]) -> bool {
+    if !contains_keyword(sql, "collate") {
+        return false;
+    }
+    let sql = strip_literals_and_comments(sql, true).to_ascii_lowercase();
+    memchr::memmem::find_iter(&sql, b"key").any(|start| {
+        let (rest, mut depth) = (&sql[start + b"key".len()..], 0);
+        let clause_size = rest.iter().position(|byte| {
+            depth += i32::from(*byte == b'(') - i32::from(*byte == b')');
+            depth <= 0 && byte.is_ascii_graphic()
+        });
+        contains_keyword(&rest[..clause_size.unwrap_or(rest.len())], "collate")
+    })
+}
