@@ -32,6 +32,10 @@ step's written child rows are looked up, and so are the children of each parent 
 - The hook reports neither `WITHOUT ROWID` tables, nor the deletes of `REPLACE`, nor the old rowid of a row that moves. The pre-update hook does, but an application's default build of SQLite lacks it.
 - Rows are found under the names that their tables had when they were written, and only the first million writes of a step are kept.
 
+No fallback was found that closes these and costs other sessions nothing. A step that cancels a new violation with an old one gives the hooks the same events as a valid one, so each trigger for a full comparison also
+selects valid steps of sessions that were never imported. Comparing the B-tree cells of the step's written pages would find all changed rows without a scan. It needs a parser for pages and would run in
+every step that writes a table with a key, so it was not built.
+
 **Tests.** `repair_of_an_imported_violation_does_not_hide_a_new_one`, `imported_violations_are_tracked_across_renames_until_the_last_is_repaired` and
 `clone_of_an_import_with_an_orphan_row_refuses_another_in_its_place`. Without a list, `repair_of_an_unlisted_violation_does_not_hide_a_new_one` and
 `valid_step_with_a_deferred_violation_causes_no_scan_beside_unlisted_ones`. `repair_of_an_unlisted_violation_does_not_hide_a_new_one_of_an_immediate_key` is expected to fail.
@@ -54,5 +58,10 @@ The check by rows costs a step that has a deferred violation for a while. Median
 | Insert the child first | 0.13 ms | 0.19 ms |
 | The same, and update another parent | 0.30 ms | 2.8 ms |
 
-**Also open.** An independent model reviewer found that the lookup of a removed parent's children applies only a numeric affinity. It misses the number 4000 in an untyped child of the `TEXT` key `'4000'`.
-No fix has been tried. `unlisted_violation_does_not_hide_an_orphan_whose_text_key_is_stored_as_a_number` is expected to fail.
+## A number that refers to a `TEXT` key
+
+**Found by** an independent model reviewer. The lookup of a removed parent's children applied only a numeric affinity, and so missed the number 4000 in an untyped child of the `TEXT` key `'4000'`.
+
+**Fix.** Unless the child's column is `TEXT` too, the lookup takes the text and its numeric value, as SQLite's own does. An index serves both.
+
+**Tests.** `unlisted_violation_does_not_hide_an_orphan_whose_text_key_is_stored_as_a_number`, `unlisted_violation_hides_no_orphan_of_any_affinity` and `children_of_a_removed_text_key_are_found_through_their_index`.

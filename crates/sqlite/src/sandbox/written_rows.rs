@@ -145,20 +145,31 @@ fn has_removed_parent(
         parent_columns.iter().map(|column| format!("parent.{}", quote_identifier(&column.name))).collect();
     let child_names: Vec<_> =
         key.child_columns.iter().map(|name| format!("child.{}", quote_identifier(name))).collect();
-    // The cast gives the comparison the parent's numeric affinity, under which a child's `'1'` refers to 1.
-    let build_condition = |names: &[String], cast_flags: &[bool]| {
-        let conditions = names.iter().zip(parent_columns).zip(cast_flags).map(|((name, column), is_cast)| {
-            let parameter = if *is_cast { "CAST(? AS NUMERIC)" } else { "?" };
-            format!("{name} = {parameter} COLLATE {}", quote_identifier(&column.collation))
+    let build_condition = |names: &[String], conversions: &[Conversion]| {
+        let conditions = names.iter().zip(parent_columns).zip(conversions).zip(1..);
+        let conditions = conditions.map(|(((name, column), conversion), number)| {
+            let operand = format!("{name} COLLATE {}", quote_identifier(&column.collation));
+            match conversion {
+                Conversion::None => format!("{operand} = ?{number}"),
+                Conversion::ToNumber => format!("{operand} = CAST(?{number} AS NUMERIC)"),
+                Conversion::ToText => format!("{operand} IN (?{number}, +CAST(?{number} AS NUMERIC))"),
+            }
         });
         conditions.collect::<Vec<_>>().join(" AND ")
     };
-    let numeric_flags = (parent_columns.iter())
-        .map(|column| has_numeric_affinity(after, &key.parent, &column.name))
+    let column_conversions = (parent_columns.iter().zip(&key.child_columns))
+        .map(|(parent_column, child_column)| {
+            Ok(match read_conversion(after, &key.parent, &parent_column.name)? {
+                Conversion::ToText if read_conversion(after, &key.child, child_column)? == Conversion::ToText => {
+                    Conversion::None
+                }
+                conversion => conversion,
+            })
+        })
         .collect::<rusqlite::Result<Vec<_>>>()?;
     let mut old_key_query =
         before.prepare(&format!("SELECT {} FROM {parent} WHERE parent._rowid_ = ?", names.join(", ")))?;
-    let parent_condition = build_condition(&names, &vec![false; names.len()]);
+    let parent_condition = build_condition(&names, &vec![Conversion::None; names.len()]);
     let mut parent_query = after.prepare(&format!("SELECT 1 FROM {parent} WHERE {parent_condition}"))?;
     let violation_query = new_schema.build_violation_query(key, "NULL")?;
     let (mut orphan_queries, mut instruction_budget) = (BTreeMap::new(), INITIAL_INSTRUCTION_BUDGET);
@@ -175,10 +186,15 @@ fn has_removed_parent(
             // No index serves the lookups, so one scan replaces the remaining ones.
             return after.prepare(&violation_query)?.exists([]);
         }
-        let cast_flags: Vec<_> = (old_key.iter().zip(&numeric_flags))
-            .map(|(value, is_numeric)| *is_numeric && matches!(value, Value::Integer(_) | Value::Real(_)))
+        let conversions: Vec<_> = (old_key.iter().zip(&column_conversions))
+            .map(|(value, conversion)| match (value, conversion) {
+                (Value::Integer(_) | Value::Real(_), Conversion::ToNumber) | (Value::Text(_), Conversion::ToText) => {
+                    *conversion
+                }
+                _ => Conversion::None,
+            })
             .collect();
-        let orphan_query = match orphan_queries.entry(cast_flags) {
+        let orphan_query = match orphan_queries.entry(conversions) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let sql = format!("{violation_query} AND {}", build_condition(&child_names, entry.key()));
@@ -194,10 +210,27 @@ fn has_removed_parent(
     Ok(false)
 }
 
-/// Applies SQLite's rules to the column's declared type. `ANY` in a STRICT table is also reported as numeric.
-fn has_numeric_affinity(connection: &Connection, table: &str, column: &str) -> rusqlite::Result<bool> {
+/// What the affinity of a parent's column does to a child's value before SQLite compares them.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Conversion {
+    None,
+    /// A child's `'1'` refers to 1.
+    ToNumber,
+    /// A child's 1 refers to `'1'`.
+    ToText,
+}
+
+/// Applies SQLite's rules of affinity to the column's declared type. `ANY` in a STRICT table is also reported as numeric.
+fn read_conversion(connection: &Connection, table: &str, column: &str) -> rusqlite::Result<Conversion> {
     let (declared_type, ..) = connection.column_metadata(Some("main"), table, column)?;
     let declared_type = normalize_name(declared_type.as_deref().unwrap_or_default().to_bytes());
-    let is_text_or_blob = ["char", "clob", "text", "blob"].iter().any(|word| declared_type.contains(word));
-    Ok(declared_type.contains("int") || !(declared_type.is_empty() || is_text_or_blob))
+    Ok(if declared_type.contains("int") {
+        Conversion::ToNumber
+    } else if ["char", "clob", "text"].iter().any(|word| declared_type.contains(word)) {
+        Conversion::ToText
+    } else if declared_type.is_empty() || declared_type.contains("blob") {
+        Conversion::None
+    } else {
+        Conversion::ToNumber
+    })
 }

@@ -452,9 +452,7 @@ fn reload_of_a_parent_table_does_not_scan_its_children_for_each_row() {
     }
 }
 
-/// A known issue: see journal/bug-imported-violation-hides-new-orphan.md.
 #[test]
-#[should_panic(expected = "the step left an orphan")]
 fn unlisted_violation_does_not_hide_an_orphan_whose_text_key_is_stored_as_a_number() {
     let mut database = import_ledger_without_list(DEFERRED, "");
     let schema = format!(
@@ -464,4 +462,61 @@ fn unlisted_violation_does_not_hide_an_orphan_whose_text_key_is_stored_as_a_numb
     database.execute(&schema).unwrap();
     let result = database.execute("DELETE FROM account WHERE code = '4000'; DELETE FROM line WHERE id = 2");
     assert!(result.is_err(), "the step left an orphan");
+}
+
+/// `foreign_key_check` decides which child values refer to the parent.
+#[test]
+fn unlisted_violation_hides_no_orphan_of_any_affinity() {
+    let types = ["INT", "REAL", "TEXT", "TEXT COLLATE NOCASE", "TEXT COLLATE RTRIM", "BLOB", "ANY"];
+    let values = ["4", "4.0", "'4'", "'4.0'", "'04'", "'4 '", "0.1 + 0.2", "1e20", "'1.0E+20'", "'a'", "'A'", "x'34'"];
+    let (mut database, mut reference_count) = (import_ledger_without_list(DEFERRED, ""), 0);
+    let initial_snapshot = database.snapshot.clone();
+    for (parent_type, child_type) in types.iter().flat_map(|parent| types.map(|child| (parent, child))) {
+        for index in ["", "CREATE INDEX entry_account ON entry (account)"] {
+            let get_option = |column_type: &str| if column_type == "ANY" { "STRICT" } else { "" };
+            let schema = format!(
+                "CREATE TABLE account (code {parent_type} PRIMARY KEY) {};
+                 CREATE TABLE entry (account {child_type} REFERENCES account {DEFERRED}) {}; {index}",
+                get_option(parent_type),
+                get_option(child_type)
+            );
+            database.snapshot = initial_snapshot.clone();
+            database.execute(&schema).unwrap();
+            let empty_snapshot = database.snapshot.clone();
+            for (key, value) in values.iter().flat_map(|key| values.map(|value| (key, value))) {
+                database.snapshot = empty_snapshot.clone();
+                let rows = format!("INSERT INTO account VALUES ({key}); INSERT INTO entry VALUES ({value})");
+                if database.execute(&rows).is_ok()
+                    && database.query::<i64>("SELECT count(*) FROM pragma_foreign_key_check('entry')") == 0
+                {
+                    reference_count += 1;
+                    let result = database.execute("DELETE FROM account; DELETE FROM line WHERE id = 2");
+                    assert!(result.is_err(), "the step left an orphan: {schema}; {rows}");
+                }
+            }
+        }
+    }
+    assert!(reference_count > 1000, "{reference_count}");
+}
+
+#[test]
+fn children_of_a_removed_text_key_are_found_through_their_index() {
+    for child_type in ["", "INT", "TEXT"] {
+        let mut database = import_ledger_without_list(DEFERRED, "");
+        let schema = format!(
+            "CREATE TABLE account (code TEXT PRIMARY KEY); INSERT INTO account VALUES ('4000'), ('cash');
+             CREATE TABLE entry (account {child_type} REFERENCES account {DEFERRED}, memo);
+             CREATE INDEX entry_account ON entry (account); INSERT INTO account VALUES ('1');
+             INSERT INTO entry SELECT 1, n FROM {}",
+            select_integers(5000)
+        );
+        database.execute(&schema).unwrap();
+        let sql =
+            "SELECT pageno FROM dbstat WHERE name = 'entry_account' AND pagetype = 'leaf' ORDER BY path LIMIT 1, 1";
+        database.snapshot.missing_numbers.insert(database.query(sql));
+        remove_root_page(&mut database, "entry");
+        let script =
+            "INSERT INTO line VALUES (9, 90); INSERT INTO invoice VALUES (90); DELETE FROM account WHERE code > '1'";
+        database.execute(script).unwrap_or_else(|error| panic!("{child_type}: {error}"));
+    }
 }
