@@ -6,11 +6,12 @@
 
 **Cause.** A message runs unless its target's last delete is after the one that it names. The two sequences came from different clusters, and every new one was lower.
 
-**Fix.** Before an imported message is sent or an imported call is checked, the sender looks up the target's last delete. A binding to a later one cannot be from this history, so it is durably replaced
-by that of the first incarnation. Binding to the current incarnation was rejected: a second import of the sender would then deliver the message to a successor.
+**Fix.** A target that was not imported accepts an imported message only if it was never deleted, or if the binding names exactly its last delete. An export does not name its cluster, so a foreign binding with that number still passes.
+An imported call ignores its binding and asks the target for the reply.
 
-An export does not name its cluster. So a foreign binding still passes if the target's last delete has exactly its number at the first lookup.
+**Failed attempt.** The sender first replaced foreign bindings by that of the first incarnation. That [lost messages](bug-reimported-target-drops-message.md), and covered only 256 calls to one target.
 
-**Tests.** `imported_message_with_the_delete_sequence_of_another_cluster_reaches_only_the_first_incarnation` and `imported_message_keeps_the_delete_sequence_of_its_own_cluster`.
+**Tests.** `imported_message_with_the_delete_sequence_of_another_cluster_reaches_only_the_first_incarnation`, `imported_message_keeps_the_delete_sequence_of_its_own_cluster`
+and `every_imported_call_with_a_foreign_binding_ends_once_its_target_is_deleted_and_created_again`.
 
-**Cost.** One more shard query for each imported batch or check whose target had been deleted before. A target that the new cluster has deleted and imported again drops these messages, as it drops all other imported ones.
+**Cost.** None.

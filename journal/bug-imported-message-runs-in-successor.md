@@ -1,4 +1,4 @@
-# An imported message runs in a successor that the old cluster created (open)
+# An imported message ran in a successor that the old cluster created
 
 **Found by** an independent model reviewer of the import fixes.
 
@@ -8,8 +8,11 @@ If the sender is imported into the old cluster, the post is dropped.
 **Cause.** An export does not record which delete its session follows. So every first import counts as the first incarnation (`get_own_binding`), which the message matches.
 [The reset of foreign bindings](bug-imported-message-keeps-delete-sequence.md) covers only deletes in the new cluster.
 
-**Proposed fix.** Record the session's binding in its export, and compare an imported message's original binding with that of its imported target. Earlier exports would lack it.
+**Fix.** The import records the time of the export's oldest journal entry or workflow. The workflow of an imported message that is older pauses before its first step, and `resume-all` leaves it out.
+It is not dropped, because a first incarnation that was created just after the message looks the same. Recording the binding in each session was rejected: released exports lack it.
 
-**Attempts.** No fix has been tried, for lack of time.
+The times come from two serving processes of the source. A successor that was created within their clocks' difference after the message is not recognized.
 
-**Test.** `imported_message_does_not_run_in_a_successor_that_the_source_cluster_created`, expected to fail.
+**Tests.** `imported_message_does_not_run_in_a_successor_that_the_source_cluster_created` and `resume_all_leaves_out_a_workflow_that_is_held_after_an_import`.
+
+**Cost.** A needless hold if the target was created after the message, or has pruned everything from before it.

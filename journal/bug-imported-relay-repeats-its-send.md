@@ -1,4 +1,4 @@
-# A workflow that an imported message starts again repeats its `send` (open)
+# A workflow that an imported message started again repeated its `send`
 
 **Found by** an independent model reviewer of the import fixes.
 
@@ -8,8 +8,8 @@ workflow pauses, and after `resume-all` the ledger has 700 twice. If the relay's
 **Cause.** A callee's id is derived from `MessageSeed`: the origin of the sending session, and the workflow's `journal_key` and `created_at_ms`. These change when the message starts the workflow again,
 although its id stays. So the ledger does not recognize the repeat. [The pause](bug-imported-message-pays-again.md) only delays it.
 
-**Proposed fix.** Derive the seed of the first run of a workflow that a message starts from its id, for new workflows only. Until then, the pause could say that its messages will not be recognized.
+**Fix.** The first run of a workflow that a message starts derives its seed from its own id. Its `start_hash` says so, so existing workflows keep their seed.
 
-**Attempts.** No fix has been tried, for lack of time.
+**Tests.** `workflow_that_an_imported_message_starts_again_does_not_repeat_its_send` and `workflow_that_an_imported_message_starts_again_gets_the_reply_to_its_first_call`.
 
-**Test.** `workflow_that_an_imported_message_starts_again_does_not_repeat_its_send`, expected to fail.
+**Cost.** The time in a callee's id is that of the first workflow in its chain of messages.

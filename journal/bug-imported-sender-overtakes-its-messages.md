@@ -1,4 +1,4 @@
-# The new messages of an imported sender overtake its earlier ones (open)
+# The new messages of an imported sender overtook its earlier ones
 
 **Found by** an independent model reviewer of the import fixes.
 
@@ -7,8 +7,9 @@ It also shows if only the sender is replaced in its own cluster, and for earlier
 
 **Cause.** The receiver queues workflows by the batch's `origin` (`find_first_from_sender`). An import gives the sender a new one (`replace_origin`), so old and new messages are in two queues that run concurrently.
 
-**Proposed fix.** Queue by the sender's session id, or by a first origin that the batch carries, and use `origin` only for receipts.
+**Fix.** The import records the sender's first origin, each batch carries it, and the receiver queues by it. A copy under another id gets its own queue.
+The session id was rejected as the key: workflows that are already queued have an origin, and a session that is created again would wait for its predecessor's.
 
-**Attempts.** No fix has been tried, for lack of time.
+**Test.** `new_message_of_an_imported_sender_waits_for_its_earlier_ones`.
 
-**Test.** `new_message_of_an_imported_sender_waits_for_its_earlier_ones`, expected to fail. It covers messages that are queued in the receiver.
+**Cost.** One more index lookup for each batch.

@@ -9,7 +9,7 @@
 **Fix.** Such a workflow pauses before a message to a session that does not exist, and its `error` names the session. A resume ends the check.
 Holding the message was rejected: one for a really new session would wait without end, shown only by a log line, and hold back those of other workflows.
 
-A workflow that the sleeper's message starts is new, so its own messages create their targets. Passing the mark on would pause ordinary workflows for as long as the sleeper recurs. That gap is [open](bug-callee-of-imported-sleeper-creates-its-target.md).
+The workflows that the sleeper starts [inherit the check for a day](bug-callee-of-imported-sleeper-creates-its-target.md).
 
 **Tests.** `imported_sleeping_workflow_pauses_before_a_message_to_an_absent_session` and `new_and_resumed_workflows_of_an_imported_session_create_their_targets`.
 

@@ -1,4 +1,4 @@
-# A resumed import repeats a message that 0.2.0 sent (open)
+# A resumed import repeats a message that 0.2.0 sent (partly open)
 
 **Found by** an independent model reviewer of the import fixes.
 
@@ -7,10 +7,13 @@ With this release as the source, the pause is the same and there is one deposit.
 
 **Cause.** 0.2.0 draws a callee's id at random, so the id that the repeat derives (`derive_callee_id`) matches no workflow in the target. The sender's export precedes the step and has no record of it.
 
-**Proposed fix.** For an export of 0.2.0, let the pause say that a repeat will not be recognized, and leave such workflows out of `resume-all`. Recognizing the repeat is probably impossible, since only the target has the id.
-The manual and the changelog say to upgrade the source, or let it become idle, before the exports.
+**Fix.** The messages of a workflow whose export names no session carry the end of that export's outbox. If the target has a receipt beyond it, and a workflow of the same name and input that an earlier release started,
+the new workflow pauses before its first step, and `resume-all` leaves it out. It is not dropped, because the earlier one may be another payment of the same amount.
 
-**Attempts.** No fix has been tried, for lack of time.
+**Test.** `resumed_workflow_does_not_repeat_a_message_that_was_sent_with_a_random_callee_id`, on exports that are edited to look like those of 0.2.0.
 
-**Test.** `resumed_workflow_does_not_repeat_a_message_that_was_sent_with_a_random_callee_id`, expected to fail. It emulates 0.2.0 by replacing the callee's id in the target's export, after a control with the derived id.
-A fix that detects the release of an export needs real exports of 0.2.0 in this test.
+**Cost.** After such a receipt, each of these messages reads up to 10,000 workflow rows, and is held if the target has more that could match. The operator decides on each held workflow.
+
+**Still open** if the repeat comes from a workflow that is not in its session's export, but is started again by a message. That workflow is new, and the export may not even have the origin under which 0.2.0 sent its messages.
+Only a search without the receipt's evidence, for every workflow that descends from an imported one, could find the first message. That was not built.
+`relay_that_its_export_lacks_does_not_repeat_a_message_that_was_sent_with_a_random_callee_id` is expected to fail.

@@ -74,6 +74,8 @@ fn restore_engine_state(session: &Session, step: &mut Step<'_>) -> Result<Lsn> {
     check_schema(step.engine(), &objects, journal_schemas.iter().chain(&workflow_schemas))?;
     if !workflow_schemas.is_empty() {
         restore::restore_workflows(session, step)?;
+    } else if !journal_schemas.is_empty() || session.pages().last_delete().is_some() {
+        restore::create_tables(session, step)?;
     }
     if journal_schemas.is_empty() {
         return Ok(Lsn(1));

@@ -42,6 +42,7 @@ pub use runtime::{Peer, Runtime};
 pub use schedule::Schedule;
 pub use status::{JournalEntry, Status, Wait, WaitKind, WorkflowInfo};
 pub use status::{JournalPage, WorkflowPage};
+pub use tables::holds::HOLD_REASON_PREFIX;
 
 const MAX_NAME_BYTES: usize = 256;
 

@@ -58,6 +58,31 @@ impl Binding {
     pub fn is_current(self, current: Self) -> bool {
         matches!((self, current), (Self::After(bound), Self::After(last_delete)) if last_delete <= bound)
     }
+
+    /// As `is_current`, for an imported binding. It may count the deletes of another cluster, so a sequence that is not
+    /// the last delete here matches only a session that was never deleted.
+    pub fn is_current_after_import(self, current: Self) -> bool {
+        self.is_current(current) && (self == current || current == Self::default())
+    }
+}
+
+/// The end of a sender's outbox in an export that release 0.2.0 may have written. That release draws callee ids at random,
+/// so the id does not identify a message that the source sent after the export.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SourcePosition {
+    pub origin: String,
+    pub last_sequence: i64,
+    /// That of the sending workflow.
+    pub workflow_created_at_ms: u64,
+}
+
+/// What the receiver of a `Start` must know about an import that precedes it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ImportContext {
+    /// Until this time, the started workflow pauses before a message to an absent session. See `copies`.
+    pub check_deadline_ms: Option<u64>,
+    pub source_position: Option<SourcePosition>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,6 +95,8 @@ pub enum Message {
         caller: Option<Caller>,
         #[serde(default)]
         binding: Binding,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        import: Option<Box<ImportContext>>,
     },
     Reply {
         workflow_key: i64,
@@ -113,9 +140,12 @@ impl Message {
         }
     }
 
-    pub fn set_binding(&mut self, new_binding: Binding) {
-        if let Self::Start { binding, .. } | Self::Retry { binding, .. } = self {
-            *binding = new_binding;
+    /// A message that no import affects is stored as it was before `ImportContext` existed.
+    pub fn set_import_context(&mut self, context: ImportContext) {
+        if let Self::Start { import, .. } = self
+            && (context.check_deadline_ms.is_some() || context.source_position.is_some())
+        {
+            *import = Some(Box::new(context));
         }
     }
 
@@ -141,8 +171,14 @@ pub struct MessageBatch {
     /// Whether the messages were in the outbox of an imported export, whose source may have delivered them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_restored: bool,
+    /// The origin that the sender had before its imports, under which its earlier workflows are queued in the receiver.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_origin: Option<String>,
     /// Each message with its sequence number in that outbox.
     pub messages: Vec<(i64, Message)>,
+    /// When each of `messages` was enqueued. Empty unless `is_restored` holds and the target is another session.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub enqueue_times_ms: Vec<i64>,
 }
 
 /// What identifies one run of a workflow, also in a restored export.
@@ -154,6 +190,15 @@ pub struct MessageSeed {
 }
 
 impl MessageSeed {
+    /// The seed of the first run of a workflow that a message has started. It depends only on `workflow_id`, so it is the
+    /// same if an imported message starts that workflow again.
+    pub fn from_workflow_id(workflow_id: &str) -> Self {
+        let timestamp = uuid::Uuid::try_parse(workflow_id).ok().and_then(|id| id.get_timestamp());
+        let (seconds, nanoseconds) = timestamp.map_or((0, 0), |timestamp| timestamp.to_unix());
+        let created_at_ms = seconds.saturating_mul(1_000).saturating_add(u64::from(nanoseconds / 1_000_000));
+        Self { origin: workflow_id.to_owned(), journal_key: 0, created_at_ms }
+    }
+
     /// The id of the workflow that `step` starts. A restored workflow that repeats the step with the same `target` and
     /// `input` derives the same id, which the receiver takes for a duplicate. A copy in another `session` does not.
     pub fn derive_callee_id(&self, session: &SessionId, step: &StepId, target: &SessionId, input: &str) -> String {

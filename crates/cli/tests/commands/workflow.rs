@@ -75,3 +75,32 @@ async fn metrics_count_each_start_and_end_of_a_workflow_once() {
     }
     assert_eq!(text.matches("# HELP ").count(), text.matches("# TYPE ").count(), "{text}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resume_all_leaves_out_a_workflow_that_is_held_after_an_import() {
+    let (cluster, cli) = start_cluster(1).await;
+    cli.expect_text(&["workflow", "start", "sender", "w", "sql_script", r#"{"steps": []}"#, "--wait", "1m"]);
+    cli.expect_text(&["sql", "target", "CREATE TABLE item(value)"]);
+    for session in ["sender", "target"] {
+        cli.expect_text(&["session", "export", session, &format!("{session}.db")]);
+        cli.expect_text(&["session", "delete", session, "--yes"]);
+    }
+    // The message is older than its target.
+    let input = json!({"steps": [{"statements": [{"sql": "INSERT INTO item VALUES (1)"}]}]}).to_string();
+    let message = json!({"start": {"workflow_id": "held", "name": "sql_script", "input": input}}).to_string();
+    let db = rusqlite::Connection::open(cluster.directory().join("sender.db")).unwrap();
+    db.execute("INSERT INTO _quirelog_workflow_outbox VALUES (1, 'target', 0, ?1)", [message]).unwrap();
+    db.execute("UPDATE _quirelog_workflow_state SET last_sequence = 1", []).unwrap();
+    db.close().unwrap();
+    for session in ["sender", "target"] {
+        cli.expect_text(&["session", "import", session, &format!("{session}.db"), "--engine-state", "keep"]);
+    }
+    let is_paused = || cli.expect_json(&["workflow", "search", "--status", "paused"]) != json!([]);
+    quirelog_testkit::wait_until("the workflow pauses", async || is_paused().then_some(())).await;
+
+    cli.expect_error(&["workflow", "resume-all"], "failed for 1 workflows");
+    assert_eq!(cli.expect_json(&["workflow", "status", "target", "held"])["status"], "paused");
+    cli.expect_text(&["workflow", "resume", "target", "held"]);
+    assert_eq!(cli.expect_json(&["workflow", "status", "target", "held", "--wait", "1m"])["status"], "completed");
+    assert_eq!(cli.expect_text(&["sql", "target", "SELECT count(*) FROM item"]), "count(*)\n1");
+}

@@ -8,10 +8,12 @@ use quirelog::{App, Context};
 use serde_json::{Value, json};
 
 use crate::harness::{Api, Cluster, wait_until};
-use crate::restore::{export_session, import_session};
+use crate::restore::{edit_file, export_session, import_session};
 
 const KEEP: &str = "?engine_state=keep";
 const HOUR_MS: u64 = 3_600_000;
+/// More than one check of calls covers.
+const CALL_COUNT: u32 = 300;
 const OUTBOX_COUNT_SQL: &str = "SELECT count(*) FROM _quirelog_workflow_outbox";
 const ITEM_COUNT_SQL: &str = "SELECT count(*) FROM items";
 
@@ -33,10 +35,20 @@ fn create_app() -> App {
         context.sleep("term", Duration::from_millis(HOUR_MS)).await?;
         context.send("target", &name, &()).await
     };
+    let relay_call = async |context: Context, (): ()| context.call::<usize>("ledger", "record", &()).await;
+    let relay_twice = async |context: Context, (): ()| context.send("target", "relay", &()).await;
+    let call_many = async |context: Context, name: String| {
+        let calls = (0..CALL_COUNT).map(|_| context.call::<Value>("target", &name, &()));
+        let results = quirelog::workflow::join_all(calls).await;
+        Ok(results.iter().filter(|result| result.as_ref().is_err_and(|error| error.is_outcome_unknown())).count())
+    };
     let app = App::new().workflow("pay", pay).workflow("record", record).workflow("send", send);
     app.workflow("call", call)
         .workflow("call_later", call_later)
         .workflow("relay", relay)
+        .workflow("relay_call", relay_call)
+        .workflow("relay_twice", relay_twice)
+        .workflow("call_many", call_many)
         .workflow("send_later", send_later)
 }
 
@@ -57,6 +69,24 @@ async fn resume_workflow(api: &Api, session: &str, id: &str) -> Value {
 
 async fn delete_session(api: &Api, session: &str) {
     api.send("DELETE", &format!("/v1/sessions/{session}"), None, "").await.expect_ok();
+}
+
+/// Runs a workflow in `session`, so that its exports name it.
+async fn record_session_id(api: &Api, session: &str) {
+    let path = format!("/v1/sessions/{session}/workflows/setup?wait_ms=50000");
+    assert_eq!(
+        api.send("PUT", &path, None, json!({"name": "pay"}).to_string()).await.expect_ok()["status"],
+        "completed"
+    );
+}
+
+/// Waits until the workflow that the `send` of `w` in `a` starts is held, and returns its id.
+async fn wait_for_hold(api: &Api, expected_cause: &str) -> String {
+    let id = wait_for_delivery(api, "a", "w").await;
+    let workflow = wait_for_workflow(api, "target", &id).await;
+    let reason = workflow["error"].as_str().unwrap_or_default();
+    assert!(reason.starts_with("the workflow is held") && reason.contains(expected_cause), "{workflow}");
+    id
 }
 
 /// Waits until the workflow `id` has completed and the outbox of `session` is empty. Returns the workflow's output,
@@ -211,7 +241,6 @@ async fn imported_message_keeps_the_delete_sequence_of_its_own_cluster() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the ledger ran the relayed message twice")]
 async fn workflow_that_an_imported_message_starts_again_does_not_repeat_its_send() {
     let source = Cluster::start_app(2, create_app, |_| {}).await;
     source.create_ledger("ledger", 0).await;
@@ -233,7 +262,6 @@ async fn workflow_that_an_imported_message_starts_again_does_not_repeat_its_send
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a message overtook those from before the import")]
 async fn new_message_of_an_imported_sender_waits_for_its_earlier_ones() {
     let cluster = Cluster::start_app(1, create_app, |_| {}).await;
     let api = cluster.api(0);
@@ -260,7 +288,6 @@ async fn new_message_of_an_imported_sender_waits_for_its_earlier_ones() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the message ran in the successor of its target")]
 async fn imported_message_does_not_run_in_a_successor_that_the_source_cluster_created() {
     let source = Cluster::start_app(2, create_app, |_| {}).await;
     let (sender_file, _) = export_pending_message(&source, "send", "record", 0).await;
@@ -273,16 +300,14 @@ async fn imported_message_does_not_run_in_a_successor_that_the_source_cluster_cr
     import_session(&api, "target", KEEP, successor_file).await.expect_ok();
     assert_eq!(api.query_value("target", ITEM_COUNT_SQL).await, 0);
     import_session(&api, "a", KEEP, sender_file).await.expect_ok();
-    // This call is delivered after the imported message, and creates the workflow tables if that one is dropped.
+    wait_for_hold(&api, "may be for a session that was deleted").await;
+    // The held workflow does not delay the messages for the successor.
     start_workflow(&api, "new", "call", "pay").await;
     assert_eq!(wait_for_workflow(&api, "a", "new").await["status"], "completed");
-    let is_idle_sql = "SELECT count(*) = 0 FROM _quirelog_workflows WHERE status != 'completed'";
-    wait_until(async || api.query_value("target", is_idle_sql).await == 1).await;
     assert_eq!(api.query_value("target", ITEM_COUNT_SQL).await, 0, "the message ran in the successor of its target");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a message created the session before its import")]
 async fn workflow_that_an_imported_sleeper_starts_does_not_create_a_session_that_awaits_its_import() {
     let source = Cluster::start_app(1, create_app, |_| {}).await;
     let api = source.api(0);
@@ -306,10 +331,93 @@ async fn workflow_that_an_imported_sleeper_starts_does_not_create_a_session_that
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the second import of the target lost the message")]
+async fn callees_of_an_imported_sleeper_check_their_targets_for_one_day() {
+    let source = Cluster::start_app(1, create_app, |_| {}).await;
+    start_workflow(&source.api(0), "w", "send_later", "relay_twice").await;
+    wait_until(async || source.api(0).get("/v1/sessions/a/workflows/w").await.json()["status"] == "waiting").await;
+    let sender_file = export_session(&source.api(0), "a").await;
+    for (hour_count, expected_status) in [(23, "paused"), (25, "completed")] {
+        let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+        let api = cluster.api(0);
+        cluster.create_ledger("target", 0).await;
+        import_session(&api, "a", KEEP, sender_file.clone()).await.expect_ok();
+        cluster.clock.offset_ms.store(hour_count * HOUR_MS, Ordering::Relaxed);
+        let first_id = wait_for_delivery(&api, "a", "w").await;
+        let second_id = wait_for_delivery(&api, "target", &first_id).await;
+        assert_eq!(wait_for_workflow(&api, "target", &second_id).await["status"], expected_status);
+        resume_workflow(&api, "target", &second_id).await;
+        wait_for_delivery(&api, "target", &second_id).await;
+        api.get("/v1/sessions/ledger").await.expect_ok();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn imported_message_reaches_a_target_that_was_imported_twice() {
-    let source = Cluster::start_app(2, create_app, |_| {}).await;
-    let (sender_file, target_file) = export_pending_message(&source, "send", "record", 0).await;
+    for name in ["send", "call"] {
+        let source = Cluster::start_app(2, create_app, |_| {}).await;
+        record_session_id(&source.api(0), "target").await;
+        let (sender_file, target_file) = export_pending_message(&source, name, "record", 0).await;
+        let other = Cluster::start_app(1, create_app, |_| {}).await;
+        import_session(&other.api(0), "target", KEEP, target_file.clone()).await.expect_ok();
+        delete_session(&other.api(0), "target").await;
+        import_session(&other.api(0), "target", KEEP, target_file.clone()).await.expect_ok();
+        import_session(&other.api(0), "a", KEEP, sender_file.clone()).await.expect_ok();
+
+        // In their own cluster, the sender is imported while the target is deleted.
+        let api = source.api(0);
+        delete_session(&api, "a").await;
+        delete_session(&api, "target").await;
+        import_session(&api, "a", KEEP, sender_file).await.expect_ok();
+        start_workflow(&api, "probe", "call", "pay").await;
+        assert_eq!(wait_for_workflow(&api, "a", "probe").await["output"], json!({"Err": false}));
+        import_session(&api, "target", KEEP, target_file).await.expect_ok();
+
+        for api in [other.api(0), api] {
+            // This call begins after the imported message has ended.
+            start_workflow(&api, "new", "call", "pay").await;
+            assert_eq!(wait_for_workflow(&api, "a", "new").await["output"], json!({"Ok": null}));
+            let row_count = api.query_value("target", ITEM_COUNT_SQL).await;
+            assert_eq!(row_count, 1, "the second import of the target lost the message");
+            if name == "call" {
+                assert_eq!(wait_for_workflow(&api, "a", "w").await["output"], json!({"Ok": 1}));
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn imported_message_is_held_if_its_target_was_replaced_by_an_export_that_does_not_name_it() {
+    let cluster = Cluster::start_app(2, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("other", 0).await;
+    let plain_file = edit_file(&Bytes::new(), "CREATE TABLE items(value)");
+    record_session_id(&api, "other").await;
+    let other_file = export_session(&api, "other").await;
+    let (sender_file, unnamed_file) = export_pending_message(&cluster, "send", "record", 0).await;
+    for target_file in [unnamed_file, other_file, plain_file] {
+        for (session, file) in [("target", target_file), ("a", sender_file.clone())] {
+            delete_session(&api, session).await;
+            import_session(&api, session, KEEP, file).await.expect_ok();
+        }
+        let record_id = wait_for_hold(&api, "may be for a session that was deleted").await;
+        assert_eq!(api.query_value("target", ITEM_COUNT_SQL).await, 0);
+        assert_eq!(resume_workflow(&api, "target", &record_id).await["status"], "completed");
+        assert_eq!(api.query_value("target", ITEM_COUNT_SQL).await, 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_imported_call_with_a_foreign_binding_ends_once_its_target_is_deleted_and_created_again() {
+    let source = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = source.api(0);
+    source.create_ledger("target", 0).await;
+    start_workflow(&api, "w", "call_many", "missing").await;
+    let is_sent_sql =
+        format!("SELECT last_sequence >= {CALL_COUNT} AND ({OUTBOX_COUNT_SQL}) = 0 FROM _quirelog_workflow_state");
+    wait_until(async || api.query_value("a", &is_sent_sql).await == 1).await;
+    let sql = r#"UPDATE _quirelog_workflow_calls SET binding = '{"after":1000000}'"#;
+    let (sender_file, target_file) =
+        (edit_file(&export_session(&api, "a").await, sql), export_session(&api, "target").await);
 
     let cluster = Cluster::start_app(1, create_app, |_| {}).await;
     let api = cluster.api(0);
@@ -317,54 +425,119 @@ async fn imported_message_reaches_a_target_that_was_imported_twice() {
     delete_session(&api, "target").await;
     import_session(&api, "target", KEEP, target_file).await.expect_ok();
     import_session(&api, "a", KEEP, sender_file).await.expect_ok();
-    // This call is delivered after the imported message, and creates the workflow tables if that one is dropped.
-    start_workflow(&api, "new", "call", "pay").await;
-    assert_eq!(wait_for_workflow(&api, "a", "new").await["status"], "completed");
-    let is_idle_sql = "SELECT count(*) = 0 FROM _quirelog_workflows WHERE status != 'completed'";
-    wait_until(async || api.query_value("target", is_idle_sql).await == 1).await;
-    assert_eq!(api.query_value("target", ITEM_COUNT_SQL).await, 1, "the second import of the target lost the message");
-}
+    let due_sql = "SELECT count(*) FROM _quirelog_workflow_calls WHERE check_at_ms - created_at_ms < 120000";
+    wait_until(async || api.query_value("a", due_sql).await == 0).await;
+    assert_eq!(api.query_value("a", "SELECT count(*) FROM _quirelog_workflow_calls").await, CALL_COUNT);
 
-/// Returns the export `file` with an id that is not derived from the sender's step, as in 0.2.0, for its only workflow.
-fn replace_callee_id(file: &Bytes) -> Bytes {
-    let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("export.sqlite");
-    std::fs::write(&path, file).unwrap();
-    let db = rusqlite::Connection::open(&path).unwrap();
-    let sql = "UPDATE _quirelog_workflows SET id = '01900000-0000-7000-8000-000000000000'";
-    assert_eq!(db.execute(sql, []).unwrap(), 1);
-    db.close().unwrap();
-    std::fs::read(path).unwrap().into()
+    delete_session(&api, "target").await;
+    cluster.create_ledger("target", 0).await;
+    cluster.clock.offset_ms.store(HOUR_MS, Ordering::Relaxed);
+    assert_eq!(wait_for_workflow(&api, "a", "w").await["output"], CALL_COUNT);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the target ran the repeat of a message with a random callee id")]
+async fn workflow_that_an_imported_message_starts_again_gets_the_reply_to_its_first_call() {
+    let source = Cluster::start_app(2, create_app, |_| {}).await;
+    source.create_ledger("ledger", 0).await;
+    let (sender_file, relay_file) = export_pending_message(&source, "send", "relay_call", 0).await;
+    let relay_id = wait_for_delivery(&source.api(0), "a", "w").await;
+    assert_eq!(wait_for_workflow(&source.api(0), "target", &relay_id).await["output"], 1);
+    let ledger_file = export_session(&source.api(0), "ledger").await;
+
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    import_session(&api, "ledger", KEEP, ledger_file).await.expect_ok();
+    import_session(&api, "target", KEEP, relay_file).await.expect_ok();
+    // The relay gets another key than in its source.
+    record_session_id(&api, "target").await;
+    import_session(&api, "a", KEEP, sender_file).await.expect_ok();
+    wait_for_delivery(&api, "a", "w").await;
+    assert_eq!(wait_for_workflow(&api, "target", &relay_id).await["status"], "paused");
+    assert_eq!(resume_workflow(&api, "target", &relay_id).await["output"], 1);
+    assert_eq!(api.query_value("ledger", ITEM_COUNT_SQL).await, 1);
+}
+
+/// Returns the export `file` as 0.2.0 writes it: it names no session, and no id is derived from a sender's step.
+fn downgrade_export(file: &Bytes) -> Bytes {
+    let sql = "DELETE FROM _quirelog_workflow_inputs WHERE key = 0; \
+        UPDATE _quirelog_workflows SET id = '01900000-0000-7000-8000-00000000000' || key, start_hash = 0 WHERE start_hash = 1";
+    edit_file(file, sql)
+}
+
+/// Imports `files` into a new cluster, and resumes the workflow `w` of `a` from the pause that follows its sleep.
+async fn import_and_resume(files: &[(&str, Bytes)]) -> Cluster {
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    cluster.clock.offset_ms.store(2 * HOUR_MS, Ordering::Relaxed);
+    for (session, file) in files {
+        import_session(&api, session, KEEP, file.clone()).await.expect_ok();
+    }
+    assert_eq!(wait_for_workflow(&api, "a", "w").await["status"], "paused");
+    resume_workflow(&api, "a", "w").await;
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn resumed_workflow_does_not_repeat_a_message_that_was_sent_with_a_random_callee_id() {
     let source = Cluster::start_app(1, create_app, |_| {}).await;
     let api = source.api(0);
     source.create_ledger("target", 0).await;
+    // An equal message from before the export is no repeat.
+    start_workflow(&api, "earlier", "call", "record").await;
+    assert_eq!(wait_for_workflow(&api, "a", "earlier").await["output"], json!({"Ok": 1}));
     start_workflow(&api, "w", "send_later", "record").await;
     wait_until(async || api.get("/v1/sessions/a/workflows/w").await.json()["status"] == "waiting").await;
-    let sender_file = export_session(&api, "a").await;
+    let (sender_file, idle_target_file) = (export_session(&api, "a").await, export_session(&api, "target").await);
+    // Nor is another message from after it.
+    start_workflow(&api, "later", "call", "pay").await;
+    assert_eq!(wait_for_workflow(&api, "a", "later").await["output"], json!({"Ok": null}));
+    let busy_target_file = export_session(&api, "target").await;
     source.clock.offset_ms.store(2 * HOUR_MS, Ordering::Relaxed);
     let record_id = wait_for_delivery(&api, "a", "w").await;
     assert_eq!(wait_for_workflow(&api, "target", &record_id).await["status"], "completed");
     let target_file = export_session(&api, "target").await;
 
-    // Returns the row count of `items` after both exports are imported into a new cluster and the sender is resumed.
-    let import_and_resume = async |target_file: Bytes| {
-        let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let old_sender_file = downgrade_export(&sender_file);
+    let busy_target_file =
+        edit_file(&downgrade_export(&busy_target_file), "UPDATE _quirelog_workflow_inputs SET input = '1'");
+    for (target_file, sender_file) in [
+        (target_file.clone(), sender_file),
+        (target_file.clone(), old_sender_file.clone()),
+        (downgrade_export(&idle_target_file), old_sender_file.clone()),
+        (busy_target_file, old_sender_file.clone()),
+    ] {
+        let cluster = import_and_resume(&[("target", target_file), ("a", sender_file)]).await;
         let api = cluster.api(0);
-        cluster.clock.offset_ms.store(2 * HOUR_MS, Ordering::Relaxed);
-        import_session(&api, "target", KEEP, target_file).await.expect_ok();
-        import_session(&api, "a", KEEP, sender_file.clone()).await.expect_ok();
-        assert_eq!(wait_for_workflow(&api, "a", "w").await["status"], "paused");
-        resume_workflow(&api, "a", "w").await;
         let record_id = wait_for_delivery(&api, "a", "w").await;
         assert_eq!(wait_for_workflow(&api, "target", &record_id).await["status"], "completed");
-        api.query_value("target", ITEM_COUNT_SQL).await
-    };
-    assert_eq!(import_and_resume(target_file.clone()).await, 1);
-    let row_count = import_and_resume(replace_callee_id(&target_file)).await;
-    assert_eq!(row_count, 1, "the target ran the repeat of a message with a random callee id");
+        assert_eq!(api.query_value("target", ITEM_COUNT_SQL).await, 2);
+    }
+    let cluster = import_and_resume(&[("target", downgrade_export(&target_file)), ("a", old_sender_file)]).await;
+    wait_for_hold(&cluster.api(0), "0.2.0 may have sent its message already").await;
+    let row_count = cluster.api(0).query_value("target", ITEM_COUNT_SQL).await;
+    assert_eq!(row_count, 2, "the target ran the repeat of a message with a random callee id");
+}
+
+/// A known issue: see journal/bug-imported-workflow-repeats-message-of-0.2.0.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the ledger ran the repeat of a relayed message with a random callee id")]
+async fn relay_that_its_export_lacks_does_not_repeat_a_message_that_was_sent_with_a_random_callee_id() {
+    let source = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = source.api(0);
+    source.create_ledger("target", 0).await;
+    source.create_ledger("ledger", 0).await;
+    start_workflow(&api, "w", "send_later", "relay_call").await;
+    wait_until(async || api.get("/v1/sessions/a/workflows/w").await.json()["status"] == "waiting").await;
+    let (sender_file, relay_file) = (export_session(&api, "a").await, export_session(&api, "target").await);
+    source.clock.offset_ms.store(2 * HOUR_MS, Ordering::Relaxed);
+    let relay_id = wait_for_delivery(&api, "a", "w").await;
+    assert_eq!(wait_for_workflow(&api, "target", &relay_id).await["output"], 1);
+    let ledger_file = downgrade_export(&export_session(&api, "ledger").await);
+
+    let files = [("ledger", ledger_file), ("target", relay_file), ("a", downgrade_export(&sender_file))];
+    let cluster = import_and_resume(&files).await;
+    let api = cluster.api(0);
+    wait_for_workflow(&api, "target", &wait_for_delivery(&api, "a", "w").await).await;
+    let row_count = api.query_value("ledger", ITEM_COUNT_SQL).await;
+    assert_eq!(row_count, 1, "the ledger ran the repeat of a relayed message with a random callee id");
 }

@@ -4,13 +4,15 @@
 //! every batch that any owner, current or fenced, can send continues a prefix of one sequence, and the receiver needs
 //! only the highest sequence number of each outbox to drop duplicates. A delete of the receiver loses that number,
 //! so each message also has a `Binding`, which keeps it from any later incarnation.
+//!
+//! A binding cannot name the import of its target, which follows another delete or is in another cluster. So an imported
+//! receiver decides on an imported message by the start of its own history. See `holds`.
 
 use std::sync::Arc;
 
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::{Session, Step};
 use quirelog_format::SessionId;
-use quirelog_protocol::shard::ShardSequence;
 use rusqlite::Connection;
 
 use super::binding::{fetch_binding, get_own_binding};
@@ -19,7 +21,8 @@ use super::{Runtime, Task, WakeGuard, WorkflowSession, wake_task};
 use crate::entry::Outcome;
 use crate::message::{Binding, Message, MessageBatch, format_reply_inbox_name};
 use crate::tables::calls::{self, Call};
-use crate::tables::lifecycle::{self, NewWorkflow};
+use crate::tables::holds::{self, Hold};
+use crate::tables::lifecycle::{self, MESSAGE_START_HASH, NewWorkflow};
 use crate::tables::{self, copies, inbox, outbox};
 use crate::{Status, events};
 
@@ -27,22 +30,18 @@ pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, ta
     loop {
         let read = session.read(|step| {
             let due_calls = calls::list_due_calls(step.engine(), target, step.now_ms())?;
-            Ok::<_, Error>((outbox::read_batch(step.engine(), target)?, due_calls))
+            Ok::<_, Error>((outbox::read_batch(step.engine(), session.id(), target)?, due_calls))
         });
         let (work, gate) = session.run_workflow_transaction(read).await?.split();
         let (batch, due_calls) = work?;
-        if reset_foreign_bindings(runtime, session, target, &due_calls, &batch).await? {
-            continue;
-        }
         if !due_calls.is_empty() {
             check_calls(runtime, session, target, &due_calls, &batch).await?;
         } else if batch.messages.iter().any(|(_, message)| message.is_unresolved()) {
+            check_restored_target(runtime, target, &batch).await?;
             resolve_bindings(runtime, session, target, batch).await?;
         } else if let Some(&(last_sequence, _)) = batch.messages.last() {
             gate.wait().await?;
-            if batch.is_restored {
-                check_restored_target(runtime, target, &batch).await?;
-            }
+            check_restored_target(runtime, target, &batch).await?;
             send_batch(runtime, session.id(), target, &batch).await?;
             let has_call =
                 batch.messages.iter().any(|(_, message)| matches!(message, Message::Start { caller: Some(_), .. }));
@@ -60,52 +59,20 @@ pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, ta
     }
 }
 
-/// An imported binding that is after the last delete of `target` counts the deletes of another cluster, and would match
-/// every incarnation here. This binds it to the first, like that of a target which the other cluster never deleted. Returns
-/// whether there was one.
-async fn reset_foreign_bindings(
-    runtime: &Runtime,
-    session: &Session,
-    target: &SessionId,
-    calls: &[Call],
-    batch: &MessageBatch,
-) -> Result<bool> {
-    let is_after = |binding, last_delete| matches!(binding, Some(Binding::After(bound)) if bound > last_delete);
-    let list_calls =
-        |last_delete| calls.iter().filter(move |call| call.is_imported && is_after(Some(call.binding), last_delete));
-    let list_messages = |last_delete| {
-        batch
-            .messages
-            .iter()
-            .filter(move |(_, message)| batch.is_restored && is_after(message.get_binding(), last_delete))
-    };
-    let has_binding_after = |last_delete| list_calls(last_delete).count() + list_messages(last_delete).count() > 0;
-    if !has_binding_after(ShardSequence::default()) {
-        return Ok(false);
-    }
-    let last_delete =
-        runtime.engine.fetch_tombstone(target).await?.map(|tombstone| tombstone.sequence).unwrap_or_default();
-    if !has_binding_after(last_delete) {
-        return Ok(false);
-    }
-    let reset = write_tables(session, |step| {
-        list_calls(last_delete).try_for_each(|call| calls::reset_binding(step.engine(), call))?;
-        list_messages(last_delete).cloned().try_for_each(|(sequence, mut message)| {
-            message.set_binding(Binding::default());
-            outbox::update_binding(step, sequence, &message)
-        })
-    });
-    reset.await.map(|()| true)
+/// Whether `batch` is from an export and would create its target, or be dropped, if that were absent. The source may have
+/// delivered it or not, and only an export of the target, which may be imported later, has the receipts.
+fn needs_existing_target(batch: &MessageBatch) -> bool {
+    let may_run = |message: &Message| message.get_binding().is_some_and(|binding| binding != Binding::Deleted);
+    batch.is_restored && batch.messages.iter().any(|(_, message)| may_run(message))
 }
 
-/// Fails if `batch`, which comes from an export, would create `target`. The source may have delivered it, and only an
-/// export of `target`, which may be imported later, has the receipts.
+fn build_absent_target_error(target: &SessionId) -> Error {
+    Error::unavailable(format!("imported messages wait until session {:?} is imported or created", target.as_str()))
+}
+
 async fn check_restored_target(runtime: &Runtime, target: &SessionId, batch: &MessageBatch) -> Result<()> {
-    let engine = &runtime.engine;
-    let has_start = batch.messages.iter().any(|(_, message)| matches!(message.get_binding(), Some(Binding::After(_))));
-    if has_start && !engine.fetch_existence(target).await? && engine.fetch_tombstone(target).await?.is_none() {
-        let detail = format!("imported messages wait until session {:?} is imported or created", target.as_str());
-        return Err(Error::unavailable(detail));
+    if needs_existing_target(batch) && !runtime.engine.fetch_existence(target).await? {
+        return Err(build_absent_target_error(target));
     }
     Ok(())
 }
@@ -165,10 +132,15 @@ async fn check_calls(
         }
         let mut tasks = Vec::new();
         for call in calls {
+            let is_deleted = match call.may_precede_import {
+                // The call's start may be among the imported messages, which wait for the import of the target.
+                true => current == Binding::Deleted && !batch.is_restored,
+                false => !call.binding.is_current(current),
+            };
             let error = match call.binding {
                 Binding::Deleted => crate::Error::not_run(target),
                 // The record of whether it ran was deleted with the target.
-                Binding::After(_) if !call.binding.is_current(current) => {
+                Binding::After(_) if is_deleted => {
                     crate::Error::outcome_unknown(format!("session {:?} was deleted", target.as_str()))
                 }
                 _ if is_absent && is_delivered && call.needs_existence_check && !call.is_imported => {
@@ -197,9 +169,23 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
         // The sender's binding may reflect a creation whose reply has not arrived here. A view waits for that reply.
         session.confirm().await?.into_ungated();
     }
+    let history_start_ms = match needs_existing_target(batch) {
+        true if !session.exists() => return Err(build_absent_target_error(target)),
+        true => read_history_start_ms(&session).await?,
+        false => None,
+    };
     let current = get_own_binding(&session);
-    let (messages, dropped_messages): (Vec<_>, Vec<_>) = (batch.messages.iter())
-        .partition(|(_, message)| message.get_binding().is_none_or(|binding| binding.is_current(current)));
+    let is_for_session = |binding: Binding| match (batch.enqueue_times_ms.is_empty(), history_start_ms) {
+        (true, _) => binding.is_current(current),
+        (false, None) => binding.is_current_after_import(current),
+        (false, Some(_)) => binding != Binding::Deleted,
+    };
+    let uncertain_sequences: Vec<_> = (batch.messages.iter().zip(&batch.enqueue_times_ms))
+        .filter(|(_, enqueued_at_ms)| history_start_ms.is_some_and(|start_ms| **enqueued_at_ms < start_ms))
+        .map(|((sequence, _), _)| *sequence)
+        .collect();
+    let (messages, dropped_messages): (Vec<_>, Vec<_>) =
+        batch.messages.iter().partition(|(_, message)| message.get_binding().is_none_or(is_for_session));
     if !dropped_messages.is_empty() {
         tracing::warn!(session = %target, count = dropped_messages.len(), "dropping messages for a deleted session");
         metrics::counter!("quirelog_workflow_dropped_messages_total").increment(dropped_messages.len() as u64);
@@ -223,7 +209,8 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
             tables::ensure_tables(db, target)?;
             for (sequence, message) in &messages {
                 if outbox::accept_sequence(db, &batch.origin, *sequence)? {
-                    tasks.extend(apply_message(step, batch, message, &plans)?);
+                    let hold = uncertain_sequences.contains(sequence).then_some(Hold::UnknownIncarnation);
+                    tasks.extend(apply_message(step, batch, message, hold, &plans)?);
                     accepted_messages.push(message);
                 }
             }
@@ -243,21 +230,48 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
     gate.wait().await
 }
 
-fn apply_message(step: &Step<'_>, batch: &MessageBatch, message: &Message, plans: &CalleePlans) -> Result<Vec<Task>> {
+async fn read_history_start_ms(session: &Session) -> Result<Option<i64>> {
+    let read = session.read_ungated(|step| match tables::has_tables(step.engine())? {
+        true => holds::find_history_start_ms(step.engine()),
+        false => Ok(None),
+    });
+    read.await
+}
+
+/// `hold` applies to a workflow that `message` starts.
+fn apply_message(
+    step: &Step<'_>,
+    batch: &MessageBatch,
+    message: &Message,
+    mut hold: Option<Hold>,
+    plans: &CalleePlans,
+) -> Result<Vec<Task>> {
     let (db, now_ms) = (step.engine(), step.now_ms());
     let task = match message {
-        Message::Start { workflow_id: id, name, input, caller, .. } => {
+        Message::Start { workflow_id: id, name, input, caller, import, .. } => {
             if lifecycle::find_by_id(db, id)?.is_some() {
                 // A sender that was restored from an export has repeated its step.
                 tracing::info!(workflow_id = id, "a message starts a workflow that exists");
                 let task = caller.as_ref().map(|caller| lifecycle::resend_reply(step, id, caller, None)).transpose()?;
                 return Ok(Vec::from_iter(task.flatten()));
             }
-            let (sender, caller) = (Some(batch.origin.as_str()), caller.as_ref());
-            let workflow = NewWorkflow { id, name, input, start_hash: 0, sender, caller };
+            if let Some(position) = import.as_ref().and_then(|import| import.source_position.as_ref())
+                && holds::may_repeat_workflow(db, position, name, input)?
+            {
+                hold = Some(Hold::PossibleRepeat);
+            }
+            let (sender, caller) =
+                (Some(batch.first_origin.as_ref().unwrap_or(&batch.origin).as_str()), caller.as_ref());
+            let workflow = NewWorkflow { id, name, input, start_hash: MESSAGE_START_HASH, sender, caller };
             let task = lifecycle::insert_workflow(db, &workflow, now_ms)?;
             if batch.is_restored {
                 copies::mark_restored(db, id)?;
+            }
+            if let Some(hold) = hold {
+                holds::insert_hold(db, id, hold)?;
+            }
+            if let Some(deadline_ms) = import.as_ref().and_then(|import| import.check_deadline_ms) {
+                copies::insert_check_deadline(db, id, deadline_ms)?;
             }
             Ok(task)
         }

@@ -18,7 +18,7 @@ use crate::context::convert_to_ms;
 use crate::entry::{Defect, Entry, StepId};
 use crate::instance::Instance;
 use crate::markers::AMBIGUOUS_ORDER_REASON;
-use crate::message::OutgoingMessage;
+use crate::message::{ImportContext, OutgoingMessage};
 use crate::operations::{Exit, Operation, OperationId, Queue, Request};
 use crate::sharing::UNKNOWN_POLL_COUNT_REASON;
 use crate::tables::{copies, inbox, journal, ordering};
@@ -43,6 +43,8 @@ struct Executor<'a> {
     is_imported: bool,
     /// Whether the workflow must pause before a new message or external call. See `copies`.
     is_copy: bool,
+    /// For the workflow's messages.
+    import_context: ImportContext,
     /// Whether the tables may hold a signal, reply or cancellation that the executor has not looked at.
     has_unread_events: bool,
     /// Whether the inbox may hold an event that must wait for a due timer, because it arrived after that deadline.
@@ -111,10 +113,14 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
         has_unread_events: loaded.is_cancel_requested,
         is_imported: loaded.is_imported,
         is_copy: loaded.is_copy,
+        import_context: loaded.import_context,
         has_late_events: false,
         is_near_size_limit: false,
         is_synchronized: false,
     };
+    if let Some(reason) = loaded.hold_reason {
+        return Box::pin(executor.exit(&Exit::Paused(Defect(reason)))).await.map(drop);
+    }
     loop {
         // The workflow reads the clock for its timers outside a step.
         wait_for_clock_check(&*runtime.engine.clock).await;
@@ -216,15 +222,21 @@ impl Executor<'_> {
     }
 
     async fn record(&mut self, id: OperationId) -> Result<Progress> {
-        let Some((entry, outgoing)) = self.instance.lock_operations().take_record(id) else { return Ok(CONTINUE) };
+        let Some((entry, mut outgoing)) = self.instance.lock_operations().take_record(id) else { return Ok(CONTINUE) };
         if self.is_copy && matches!(entry.step.kind, EntryKind::Send | EntryKind::Call | EntryKind::RunKey) {
             return self.exit(&Exit::Paused(Defect(copies::PAUSE_REASON.into()))).await;
         }
-        if self.is_imported
-            && let Some(OutgoingMessage { target, .. }) = &outgoing
-            && !Box::pin(fetch_existence(self.runtime, self.session, target)).await
-        {
-            return self.exit(&Exit::Paused(Defect(copies::format_absent_target_reason(target)))).await;
+        if let Some(OutgoingMessage { target, message }) = &mut outgoing {
+            self.import_context
+                .check_deadline_ms
+                .take_if(|deadline_ms| *deadline_ms <= self.runtime.engine.clock.now_ms());
+            if (self.is_imported || self.import_context.check_deadline_ms.is_some())
+                && !Box::pin(fetch_existence(self.runtime, self.session, target)).await
+            {
+                let reason = copies::format_absent_target_reason(target, self.is_imported);
+                return self.exit(&Exit::Paused(Defect(reason))).await;
+            }
+            message.set_import_context(self.import_context.clone());
         }
         self.buffer_and_deliver(entry, outgoing).await
     }

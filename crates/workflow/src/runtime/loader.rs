@@ -11,6 +11,7 @@ use crate::context::SharedContext;
 use crate::entry::Defect;
 use crate::instance::Instance;
 use crate::markers::{AMBIGUOUS_ORDER_REASON, MarkerMode};
+use crate::message::ImportContext;
 use crate::missed_deadlines::MissedDeadlines;
 use crate::operations::Exit;
 use crate::registry::Definition;
@@ -31,6 +32,8 @@ pub struct LoadedWorkflow {
     pub is_cancel_requested: bool,
     pub is_imported: bool,
     pub is_copy: bool,
+    pub import_context: ImportContext,
+    pub hold_reason: Option<String>,
     is_mismatch: bool,
     is_marker_order_confirmed: bool,
     marker_mode: MarkerMode,
@@ -162,7 +165,8 @@ async fn replay_workflow(
     }
 
     let (input_bytes, mut entry_bytes, is_copy) = (source.input.len(), 0, source.is_copy);
-    let is_imported = source.is_imported;
+    let (is_imported, import_context, hold_reason) =
+        (source.is_imported, source.import_context.clone(), source.hold_reason.clone());
     let mut instance = start_instance(runtime, session, key, definition, source, marker_mode);
     instance.lock_operations().missed_deadlines = MissedDeadlines::new(overrides.failed_interval_ms);
     let (mut next_index, mut is_mismatch, mut probe_results) = (0, false, Vec::new());
@@ -218,6 +222,8 @@ async fn replay_workflow(
         is_cancel_requested: row.cancellation == Cancellation::Requested,
         is_imported,
         is_copy,
+        import_context,
+        hold_reason,
         is_mismatch,
         is_marker_order_confirmed,
         marker_mode,

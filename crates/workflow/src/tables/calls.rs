@@ -34,6 +34,9 @@ pub struct Call {
     pub needs_existence_check: bool,
     /// Whether the workflow was imported, and its target has not been found since. That may be imported later.
     pub is_imported: bool,
+    /// Whether the call may be from an export, so that `binding` may count the deletes of another cluster or precede the import
+    /// of its target. Each check of such a call asks for the reply, which ends it if the target lacks the called workflow.
+    pub may_precede_import: bool,
     created_at_ms: u64,
 }
 
@@ -67,14 +70,6 @@ pub fn update_binding(step: &Step<'_>, message: &Message) -> Result<()> {
     let sql = "UPDATE _quirelog_workflow_calls SET binding = ?3, check_at_ms = ?4 WHERE key = ?1 AND callee_id = ?2";
     let check_at = compute_first_check_time(*binding, step.now_ms());
     execute(step.engine(), sql, (caller.workflow_key, workflow_id, Json(binding), check_at)).map(drop)
-}
-
-/// Binds `call` to the first incarnation of its target.
-pub fn reset_binding(db: &Connection, call: &Call) -> Result<()> {
-    let sql =
-        "UPDATE _quirelog_workflow_calls SET binding = ?4 WHERE key = ?1 AND callee_id = ?2 AND created_at_ms = ?3";
-    execute(db, sql, (call.workflow_key, &call.callee_id, Millis(call.created_at_ms), Json(Binding::default())))
-        .map(drop)
 }
 
 /// Returns false if the call has already ended, or if `created_at_ms` is that of an earlier row.
@@ -149,13 +144,30 @@ pub fn list_due_calls(db: &Connection, target: &SessionId, now_ms: u64) -> Resul
         return Ok(Vec::new());
     }
     let sql = "SELECT key, callee_id, binding, created_at_ms, \
-        EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin GLOB 'keys:*' AND sequence >= key) \
-        AND NOT EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin = 'target:' || ?2) \
+        EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin GLOB 'keys:*' AND sequence >= key), \
+        EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin = 'target:' || ?2) \
         FROM _quirelog_workflow_calls WHERE check_at_ms <= ?1 AND target = ?2 LIMIT ?3";
     query_page(db, sql, (Millis(now_ms), target.as_str(), MAX_CHECKED_CALL_COUNT), |row| {
-        let (workflow_key, callee_id, Json(binding), Millis(created_at_ms), is_imported): (_, _, _, _, bool) =
-            row.try_into()?;
+        let (workflow_key, callee_id, Json(binding), Millis(created_at_ms), has_imported_workflow, is_target_found): (
+            _,
+            _,
+            _,
+            _,
+            bool,
+            bool,
+        ) = row.try_into()?;
         let needs_existence_check = now_ms.saturating_sub(created_at_ms) >= MIN_RESEND_AGE_MS;
-        Ok(Call { workflow_key, callee_id, binding, needs_existence_check, is_imported, created_at_ms })
+        let is_imported = has_imported_workflow && !is_target_found;
+        // `request_replies` has made every call of the export old.
+        let may_precede_import = has_imported_workflow && needs_existence_check;
+        Ok(Call {
+            workflow_key,
+            callee_id,
+            binding,
+            needs_existence_check,
+            is_imported,
+            may_precede_import,
+            created_at_ms,
+        })
     })
 }

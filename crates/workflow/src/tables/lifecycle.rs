@@ -5,16 +5,18 @@ use quirelog_engine::session::Step;
 use rusqlite::{Connection, OptionalExtension, Params};
 
 use super::{
-    Json, Millis, build_corruption_error, calls, copies, execute, inbox, journal, outbox, progress, query_page,
+    Json, Millis, build_corruption_error, calls, copies, execute, holds, inbox, journal, outbox, progress, query_page,
     query_value,
 };
 use crate::entry::Outcome;
-use crate::message::{Caller, MAX_PAYLOAD_BYTES, Message, MessageSeed, OutgoingMessage};
+use crate::message::{Caller, ImportContext, MAX_PAYLOAD_BYTES, Message, MessageSeed, OutgoingMessage};
 use crate::runtime::Task;
 use crate::{Error, Release, Status, Wait};
 
 /// Expiry times are rounded up to this fraction of the retention period, so that one wake-up prunes many workflows.
 const EXPIRY_BUCKET_COUNT: u64 = 45;
+/// The `start_hash` of a workflow that a message has started. Earlier releases store 0.
+pub const MESSAGE_START_HASH: i64 = 1;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Cancellation {
@@ -54,6 +56,8 @@ pub struct Source {
     pub message_seed: MessageSeed,
     pub is_imported: bool,
     pub is_copy: bool,
+    pub import_context: ImportContext,
+    pub hold_reason: Option<String>,
 }
 
 pub struct PausedWorkflow {
@@ -105,13 +109,22 @@ fn find_row(db: &Connection, sql: &str, parameters: impl Params) -> Result<Optio
 }
 
 pub fn read_source(db: &Connection, key: i64) -> Result<Source> {
-    let sql = "SELECT id, name, input, journal_key, created_at_ms \
+    let sql = "SELECT id, name, input, journal_key, created_at_ms, start_hash \
         FROM _quirelog_workflows JOIN _quirelog_workflow_inputs USING (key) WHERE key = ?1";
-    let (id, name, input, journal_key, Millis(created_at_ms)) =
+    let (id, name, input, journal_key, Millis(created_at_ms), start_hash): (String, _, _, _, _, i64) =
         db.prepare_cached(sql)?.query_row([key], |row| row.try_into())?;
-    let message_seed = MessageSeed { origin: outbox::find_key_origin(db, journal_key)?, journal_key, created_at_ms };
+    let origin = outbox::find_key_origin(db, journal_key)?;
     let is_imported = copies::has_mark(db, key)?;
-    Ok(Source { id, name, input, message_seed, is_imported, is_copy: is_imported && copies::needs_pause(db, key)? })
+    let import_context = ImportContext {
+        check_deadline_ms: copies::find_check_deadline_ms(db, key)?,
+        source_position: outbox::find_source_position(db, &origin, created_at_ms)?,
+    };
+    let message_seed = match start_hash == MESSAGE_START_HASH && journal_key == key {
+        true => MessageSeed::from_workflow_id(&id),
+        false => MessageSeed { origin, journal_key, created_at_ms },
+    };
+    let (is_copy, hold_reason) = (is_imported && copies::needs_pause(db, key)?, holds::find_hold_reason(db, key)?);
+    Ok(Source { id, name, input, message_seed, is_imported, is_copy, import_context, hold_reason })
 }
 
 pub fn find_caller(db: &Connection, key: i64) -> Result<Option<Caller>> {
@@ -394,6 +407,7 @@ pub fn prune_workflows(db: &Connection, keys: &[i64], mut row_budget: u32) -> Re
         execute(db, "DELETE FROM _quirelog_workflows WHERE key = ?1", [key])?;
         execute(db, "DELETE FROM _quirelog_workflow_inputs WHERE key IN (?1, -?1)", [key])?;
         copies::delete_mark(db, key)?;
+        holds::delete_hold(db, key)?;
         if row.status == Status::Failed {
             calls::delete_all(db, key)?;
             execute(db, "UPDATE _quirelog_workflow_state SET failed_count = failed_count - 1", [])?;

@@ -6,6 +6,7 @@
 
 pub mod calls;
 pub mod copies;
+pub mod holds;
 pub mod inbox;
 pub mod journal;
 pub mod lifecycle;

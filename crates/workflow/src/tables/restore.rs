@@ -8,8 +8,8 @@ use rusqlite::{Connection, Row};
 use serde::de::IgnoredAny;
 
 use super::{
-    Json, Millis, SCHEMA, SCHEMA_VERSION, SCHEMA_VERSION_WITH_CALLS, calls, copies, outbox, read_version,
-    update_summary,
+    Json, Millis, SCHEMA, SCHEMA_VERSION, SCHEMA_VERSION_WITH_CALLS, calls, copies, ensure_tables, holds, outbox,
+    read_version, update_summary,
 };
 use crate::message::{Binding, Caller, Message};
 use crate::{EntryKind, Status};
@@ -71,13 +71,29 @@ pub fn restore_workflows(session: &Session, step: &mut Step<'_>) -> Result<()> {
             return Err(Error::invalid_request(format!("the workflow tables break the rule that {rule}")));
         }
     }
+    let is_same_session = copies::compare_session(db, session.id())?;
+    record_history_start(session, step, is_same_session)?;
+    outbox::record_source(db, is_same_session)?;
     outbox::replace_origin(db)?;
-    copies::mark_copies(db, session.id(), step.now_ms())?;
+    copies::mark_copies(db, session.id(), is_same_session == Some(true), step.now_ms())?;
     rebind_own_messages(session, db)?;
     if has_calls_table(db)? {
         calls::request_replies(db, step.now_ms())?;
     }
     update_summary(step)
+}
+
+/// Records the import of a file that has no workflow tables, since an imported message may be for it.
+pub fn create_tables(session: &Session, step: &mut Step<'_>) -> Result<()> {
+    step.remove_size_limit();
+    ensure_tables(step.engine(), session.id())?;
+    record_history_start(session, step, None)
+}
+
+/// An export that names no session counts as that of `session` only if it is the first incarnation of that id.
+fn record_history_start(session: &Session, step: &Step<'_>, is_same_session: Option<bool>) -> Result<()> {
+    let is_own = is_same_session.unwrap_or(session.pages().last_delete().is_none());
+    holds::record_history_start(step.engine(), is_own, step.now_ms())
 }
 
 /// Both ends of a message or call within the session were restored together, so it continues in the new incarnation.

@@ -1,7 +1,9 @@
 //! Retries, resumes or cancels every workflow that matches a search.
 
+use anyhow::bail;
 use futures::{StreamExt, stream};
 use quirelog_client::{Client, FoundWorkflow, Method, WorkflowFilter};
+use quirelog_workflow::HOLD_REASON_PREFIX;
 use serde_json::json;
 
 use crate::operator::connection::Connection;
@@ -73,12 +75,14 @@ pub async fn apply_action(connection: &Connection, action: Action, status: &str,
     Ok(())
 }
 
-async fn send_action(client: &Client, action: Action, found: &FoundWorkflow) -> Result<(), quirelog_client::Error> {
+async fn send_action(client: &Client, action: Action, found: &FoundWorkflow) -> anyhow::Result<()> {
+    let reason = found.workflow.error.as_str().unwrap_or_default();
     let path = match action {
+        Action::Resume if reason.starts_with(HOLD_REASON_PREFIX) => bail!("not resumed: {reason}"),
         Action::Retry => "/retry".into(),
         Action::Resume => "/resume".into(),
         Action::Cancel { force } => format!("/cancel?force={force}&wait_ms=0"),
     };
     let request = client.session(&found.session).build_workflow_request(Method::POST, &found.workflow.id, &path)?;
-    client.call::<RawObject>(request).await.map(drop)
+    Ok(client.call::<RawObject>(request).await.map(drop)?)
 }

@@ -1,0 +1,86 @@
+//! Workflows that a message starts although an import has left open whether it should. Each pauses before its first step.
+//!
+//! The rows are among the senders, where earlier releases ignore them. The sequence of `hold:` with a workflow's key is a
+//! `Hold`. That of `history:` is a time since which the data of an imported session is known to have had its id.
+
+use quirelog_engine::error::Result;
+use rusqlite::Connection;
+
+use super::{Millis, execute, query_value};
+use crate::message::SourcePosition;
+
+/// Starts the `error` of a held workflow. A resume of all paused workflows must leave those out.
+pub const HOLD_REASON_PREFIX: &str = "the workflow is held after an import";
+/// Bounds the time that `may_repeat_workflow` takes.
+const MAX_INSPECTED_ROW_COUNT: u32 = 10_000;
+
+#[derive(Clone, Copy)]
+pub enum Hold {
+    UnknownIncarnation = 0,
+    PossibleRepeat = 1,
+}
+
+pub fn insert_hold(db: &Connection, id: &str, hold: Hold) -> Result<()> {
+    let sql =
+        "REPLACE INTO _quirelog_workflow_senders SELECT 'hold:' || key, ?2 FROM _quirelog_workflows WHERE id = ?1";
+    execute(db, sql, (id, hold as i64)).map(drop)
+}
+
+pub fn find_hold_reason(db: &Connection, key: i64) -> Result<Option<String>> {
+    let sql = "SELECT (SELECT sequence FROM _quirelog_workflow_senders WHERE origin = 'hold:' || ?1)";
+    let cause = match query_value::<Option<i64>>(db, sql, [key])? {
+        None => return Ok(None),
+        Some(hold) if hold == Hold::PossibleRepeat as i64 => {
+            "release 0.2.0 may have sent its message already, so look for an earlier workflow with the same name and input"
+        }
+        Some(_) => {
+            "this session's export does not show that it had this id when the message was sent, so the message may be for a \
+            session that was deleted"
+        }
+    };
+    Ok(Some(format!(
+        "{HOLD_REASON_PREFIX} and has taken no step: {cause}; resume it by its id to run it, or cancel it by force"
+    )))
+}
+
+pub(super) fn delete_hold(db: &Connection, key: i64) -> Result<()> {
+    execute(db, "DELETE FROM _quirelog_workflow_senders WHERE origin = 'hold:' || ?1", [key]).map(drop)
+}
+
+/// `None` unless the session was imported with its engine state.
+pub fn find_history_start_ms(db: &Connection) -> Result<Option<i64>> {
+    query_value(db, "SELECT (SELECT sequence FROM _quirelog_workflow_senders WHERE origin = 'history:')", [])
+}
+
+/// Records an import at `now_ms`. Only if the export `is_own`, the session's history starts with its oldest record.
+pub(super) fn record_history_start(db: &Connection, is_own: bool, now_ms: u64) -> Result<()> {
+    let mut start_ms = None;
+    if is_own {
+        if find_history_start_ms(db)?.is_some() {
+            return Ok(());
+        }
+        let sql = "SELECT (SELECT created_at_ms FROM _quirelog_workflows WHERE id NOT NULL ORDER BY key LIMIT 1)";
+        start_ms = query_value::<Option<i64>>(db, sql, [])?;
+        if db.table_exists(None, "_quirelog_journal")? {
+            let sql = "SELECT (SELECT committed_at_ms FROM _quirelog_journal ORDER BY lsn LIMIT 1)";
+            start_ms = start_ms.into_iter().chain(query_value::<Option<i64>>(db, sql, [])?).min();
+        }
+    }
+    let sql = "REPLACE INTO _quirelog_workflow_senders VALUES ('history:', coalesce(?1, ?2))";
+    execute(db, sql, (start_ms, Millis(now_ms))).map(drop)
+}
+
+/// Whether the sender's source may have started the workflow `name` with `input` here, under a random id and after the
+/// export at `position`. Such a row has the `start_hash` 0, and `continue_as_new` replaces its input.
+pub fn may_repeat_workflow(db: &Connection, position: &SourcePosition, name: &str, input: &str) -> Result<bool> {
+    let sql = "SELECT EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin = ?1 AND sequence > ?2)";
+    if !query_value::<bool>(db, sql, (&position.origin, position.last_sequence))? {
+        return Ok(false);
+    }
+    let sql = "SELECT coalesce(max(is_match) OR (count(*) = ?4 AND min(created_at_ms) >= ?3), 0) FROM ( \
+        SELECT created_at_ms, iif(start_hash = 0 AND name = ?1 AND created_at_ms >= ?3, journal_key != key \
+            OR (SELECT input = ?2 FROM _quirelog_workflow_inputs WHERE key = workflow.key), 0) AS is_match \
+        FROM _quirelog_workflows AS workflow ORDER BY key DESC LIMIT ?4)";
+    let min_created_at = Millis(position.workflow_created_at_ms.saturating_sub(super::copies::CLOCK_MARGIN_MS));
+    query_value(db, sql, (name, input, min_created_at, MAX_INSPECTED_ROW_COUNT))
+}
