@@ -13,7 +13,9 @@ so a step in those 0.1 s got the fast time, and past states omitted it.
 **Fix.** A step, a cut and a running workflow wait for the check that follows a jump, for up to 1 s. If that does not suffice, or the jump falls into the step, a step and a cut get the later time, as does [the start of a sleep](bug-timer-after-unchecked-suspension.md). The step then also records the earlier one,
 so that a lookup between the two is [refused](bug-commit-time-from-a-fast-clock.md).
 
-**Tests.** `step_after_a_jump_waits_for_the_clock_check` and `running_workflow_waits_for_the_clock_check`. In `crates/engine/src/clock/checked.rs`: `commit_time_is_not_early_after_a_suspension`, `checked_time_is_not_early_after_a_suspension`,
+A delete and a change of the backup's retention read the clock without that wait, and so got a fast clock's time. They wait too.
+
+**Tests.** `delete_after_a_jump_waits_for_the_clock_check`, `backup_setting_after_a_jump_waits_for_the_clock_check`, `step_after_a_jump_waits_for_the_clock_check` and `running_workflow_waits_for_the_clock_check`. In `crates/engine/src/clock/checked.rs`: `commit_time_is_not_early_after_a_suspension`, `checked_time_is_not_early_after_a_suspension`,
 `commit_time_after_an_unchecked_jump_includes_the_time_without_the_jump` and `check_is_pending_from_a_jump_until_its_end_even_if_no_node_answers`.
 
 **Cost.** Two more readings of the clocks for each step and each poll of a workflow. With libfaketime, five steps right after a jump took 0.04 to 0.12 s instead of 0.01 to 0.02 s.

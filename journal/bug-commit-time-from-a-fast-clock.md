@@ -1,6 +1,6 @@
 # After one fast clock, a past state omitted acknowledged steps
 
-**Status.** Fixed for one wrong clock, from cluster version 4: the answer is right or a refusal. Open if all clocks are fast.
+**Status.** Fixed where a second clock or the correction shows the fault: the answer is right or a refusal. Open for as long as all clocks are fast.
 
 **Found by** an independent model tester of client histories, with libfaketime on a serving process.
 
@@ -23,18 +23,29 @@ A lookup is also refused if that entry is over 12 s later than a cut that includ
 
 Counting every step before a cut as earlier than that cut's time would answer some of these lookups. It was rejected: a pause, or a slow clock in an earlier release, gives a cut an early time, which would then select a later state.
 
-**Still open**, for a time during the fault:
+**Late cuts.** If all clocks are fast, as on a single machine, no step can record a doubt. Before cluster version 4 none may, because the previous release refuses `engine_state=keep` for an export that has the table.
+But the correction leaves a trace: the times of the cuts step back by over 5 s, after an earlier jump of at least that size. The two sizes bound the true time of each cut between them (`late_changes.rs`).
+The searching process's earlier clock counts as a last cut, so one correct clock exposes the fault while it lasts. A lookup is refused if the next step may precede its time by those bounds, and has a `committed_at` beyond them.
 
-- All clocks are fast by the same amount, as on a single machine. Every reading is then that of a cluster that was suspended for that long, for which the answer is right. So no process can record a doubt.
-- Before cluster version 4 nothing is recorded, because the previous release refuses `engine_state=keep` for an export that has the table.
+**Deletes** have no journal entry, and a time after one selected the deleted session in two ways:
 
-A delete has no journal entry. One that a fast clock has timed still counts as later, so a lookup can return the last state of the deleted session. That takes a clock
-that no majority corrects. No fix was tried: the record of a delete would need a second time, which changes a replicated command.
+- The delete lay between late cuts. That lookup is now refused by the same bounds, at any cluster version.
+- No cut was created during the fault, and the delete's record had the late time. If two clocks disagree, the owner now submits the record a second time, with the earlier time. A delete counts as later only if no
+  such record contradicts it. That changes no command. The second record repeats the key hashes, because a restore takes the last one.
+
+**Still open.**
+
+- No fix is possible for as long as all clocks are fast by the same amount. Every reading is then that of a cluster that was suspended for that long, for which the answer is right. The same holds afterwards if no cut was created during the fault.
+- The cuts show nothing if the clock drifted without a jump, or if the jump or the correction is outside the three periods that a lookup reads. A step back alone can as well be the start of a slow clock,
+  and refusing for it would cover all earlier times.
+- Before cluster version 4, an owner that is 5 to 12 s fast goes unnoticed if another process, with a correct clock, creates the cuts.
 
 **Tests.** In `crates/quirelog/tests/http/`: `time_after_a_fast_clock_includes_the_steps_that_it_timed`, `time_after_an_uncorrected_fast_clock_is_refused`, `time_between_two_disagreeing_clocks_is_refused`,
-and the three expected failures in `commit_times.rs`. In `crates/engine/src/clock/checked.rs`: `commit_time_follows_a_timely_majority_or_else_the_later_clock`,
+the others in `commit_times.rs`, and there the expected failure `time_while_all_clocks_are_fast_includes_the_steps_that_they_timed`. In `crates/engine/src/clock/checked.rs`: `commit_time_follows_a_timely_majority_or_else_the_later_clock`,
 `commit_time_ignores_a_fast_store_node_while_another_is_down` and `commit_time_includes_both_clocks_before_the_first_majority`.
 
 **Cost.** If a majority of the store nodes is slow, the keys of that period expire early by its error. So do those after a [suspension](bug-commit-time-after-a-suspension.md),
 until a majority agrees again, if a store node's clock stood still with the process's while another node is down. Existing entries keep their times.
-A slow clock without a majority causes refusals too, where the later time had been right. While clocks disagree, each step writes one more row.
+A slow clock without a majority causes refusals too, where the later time had been right. While clocks disagree, each step writes one more row, and each delete one more record.
+Between late cuts, a time is also refused shortly before a step or a delete: by about 2 s, and by the length of an outage that adjoins the jump or the correction. A clock that is set back by over 5 s can be taken for
+the end of a fault that began with an earlier outage of at least that length, which then refuses times between the two. With correct clocks the cuts never step back, and nothing changes.

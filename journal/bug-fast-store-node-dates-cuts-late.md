@@ -12,4 +12,8 @@
 
 **Test.** `store_node_that_is_wrong_within_the_tolerance_is_outvoted` in `crates/engine/src/clock/checked.rs`.
 
-**Cost.** Such a check can take 250 ms longer. While another of three nodes is down, nothing outvotes the wrong one, and cuts are late by its error of up to 5 s.
+**Cost.** Such a check can take 250 ms longer.
+
+**Still open.** While another of three nodes is down, nothing outvotes the wrong one, and cuts are late by its error of up to 5 s. No choice between the two answers is right: a machine that runs this process and a store node, and has
+drifted behind together with its monotonic clock, gives the same readings. The later answer makes a restore older than it need be, whereas the earlier one would include later steps. The expected failure is
+`checked_time_ignores_a_store_node_that_is_fast_within_the_tolerance_while_another_is_down`.

@@ -1,6 +1,6 @@
 # A timer was early by a suspension if the next clock check failed
 
-**Status.** Fixed for `sleep`. Open for the other readings of a workflow's clock, if the check takes over 1 s.
+**Status.** Fixed.
 
 **Found by** an independent model reviewer of the clock fixes, which stopped a serving process together with its monotonic clock.
 
@@ -11,9 +11,14 @@
 **Fix.** After a forward jump, a check that no majority answers stays pending and is repeated every 100 ms, unless an answer confirms the last majority. A sleep that starts before the jump is explained
 starts from the later clock, and expires by the earlier one.
 
-**Still open.** If the wait of 1 s does not suffice, `Context::now`, `created_at` and the start of a retry's backoff are early by the suspension. Giving them the later clock was rejected:
-the same reading expires timers, so a fast clock would fire them early. A wait without a timeout was not tried.
+**Second fix.** If the wait of 1 s did not suffice, `Context::now`, `created_at` and the start of a retry's backoff were still early. Neither clock is safe for them, since the later one may be fast by hours.
+So no workflow continues while `Clock::may_be_early`: the system clock has jumped forward, it differs from the last majority, and no check has decided. A transaction that read the time meanwhile, as a workflow's start, a signal
+or a message does, is discarded and runs again after the decision. If that takes over 10 s, it fails with `unavailable`, without an effect.
 
-**Tests.** `check_stays_pending_after_a_jump_until_a_majority_answers`, `timer_neither_starts_nor_expires_early_after_an_unchecked_jump`, and the expected failure `workflow_time_is_not_early_after_an_unchecked_suspension`.
+**Rejected.** Letting one store node confirm the system clock: it may share the machine whose clock jumped. Making every step wait: a transaction records both times, and needs no decision.
 
-**Cost.** While that check is pending, each step, cut and poll of a workflow waits for up to 1 s. If the clock was fast instead, and no correct store node answered within 1 s, a sleep that starts then is late by the clock's error.
+**Tests.** `check_stays_pending_after_a_jump_until_a_majority_answers`, `timer_neither_starts_nor_expires_early_after_an_unchecked_jump`, `workflow_time_is_not_early_after_an_unchecked_suspension` and,
+in `crates/quirelog/tests/http`, `workflow_times_are_not_early_after_an_unchecked_suspension`.
+
+**Cost.** While that check is pending, each step and cut waits for up to 1 s. The workflows of that process stand still until a majority of the store nodes agrees, or one confirms the last majority. That matters only if it
+can commit without either: through a relay, or while one store node is down and another has a wrong clock. Without a jump, or with a single store node, nothing waits.

@@ -9,7 +9,7 @@ use quirelog_protocol::shard::{ArchiveHold, ShardSequence, get_position_generati
 use crate::history::Follower;
 use crate::layout::SegmentKey;
 use crate::segment::{Entry, Extent};
-use crate::{Listing, PastState, Result, SessionHistory, ShardArchive};
+use crate::{Listing, PastState, Result, SessionHistory, ShardArchive, Timeline};
 
 #[derive(Clone, Debug)]
 pub enum Lookup {
@@ -216,7 +216,8 @@ impl SessionHistory<'_> {
         }
     }
 
-    /// Returns the oldest incarnation whose delete in `interval` has a record with a time in `times_ms`.
+    /// Returns the oldest incarnation whose delete in `interval` has a record with a time in `times_ms`. If two clocks
+    /// disagreed, a second record follows with the earlier time, which must not precede `times_ms`.
     pub async fn find_deleted_uid(
         &self,
         interval: &CutInterval,
@@ -225,18 +226,27 @@ impl SessionHistory<'_> {
         if interval.deletes.is_empty() {
             return Ok(None);
         }
+        // By index, because a base repeats the records.
+        let mut records = BTreeMap::new();
         for (segment, extents) in &interval.delete_record_extents {
-            for (_, record) in self.archive.read_deleted_keys(*segment, extents.clone()).await? {
+            for (index, record) in self.archive.read_deleted_keys(*segment, extents.clone()).await? {
                 if record.session == *self.session
-                    && times_ms.contains(&record.time_ms)
                     && let Some(keys) = record.keys
                 {
                     let delete = interval.deletes.iter().find(|(_, tombstone)| *tombstone > Some(keys.previous_delete));
-                    return Ok(delete.map(|(uid, _)| *uid));
+                    records.extend(delete.map(|(uid, _)| (index, (*uid, record.time_ms))));
                 }
             }
         }
-        Ok(None)
+        let mut later_uids = BTreeSet::new();
+        for (uid, time_ms) in records.into_values() {
+            if times_ms.contains(&time_ms) {
+                later_uids.insert(uid);
+            } else if time_ms < *times_ms.start() {
+                later_uids.remove(&uid);
+            }
+        }
+        Ok(later_uids.first().copied())
     }
 
     async fn list_incarnations(
@@ -301,7 +311,7 @@ impl ShardArchive {
         &'a self,
         session: &'a SessionId,
         time_ms: u64,
-    ) -> Result<Option<(SessionHistory<'a>, Cursor, CutInterval)>> {
+    ) -> Result<Option<(SessionHistory<'a>, Cursor, CutInterval, Timeline)>> {
         let bases = self.list_bases().await?;
         // The first base can have a late time after its predecessor has expired. Its cuts then decide.
         let Some(&base) = bases.iter().rfind(|base| base.time_ms <= time_ms).or(bases.first()) else { return Ok(None) };
@@ -311,7 +321,10 @@ impl ShardArchive {
         // A shard that has had no cut starts its first base at time 0, which is not when a restore added its sessions.
         let mut has_earlier_cut =
             base.time_ms <= time_ms && (base.time_ms > 0 || history.read_listing(first_index).await?.uid.is_none());
-        let mut cursor = None;
+        let (mut cursor, mut timeline) = (None, Timeline::default());
+        if history.is_continuation(first_index).await? {
+            history.read_period(first_index - 1).await?.entries.iter().for_each(|(_, entry)| timeline.add_entry(entry));
+        }
         let start_interval = |start_ms, previous_uid| CutInterval { start_ms, previous_uid, ..CutInterval::default() };
         let mut interval = start_interval(base.time_ms, history.read_listing(first_index).await?.uid);
         for period_index in first_index..history.bases.len().min(first_index + 2) {
@@ -320,6 +333,7 @@ impl ShardArchive {
             }
             let listed_uid = history.read_listing(period_index).await?.uid;
             for (index, entry) in history.read_period(period_index).await?.entries.iter().enumerate() {
+                timeline.add_entry(&entry.1);
                 if cursor.is_none() {
                     interval.add_entry(entry);
                 }
@@ -338,7 +352,7 @@ impl ShardArchive {
                 }
             }
         }
-        Ok(cursor.map(|cursor| (history, cursor, interval)))
+        Ok(cursor.map(|cursor| (history, cursor, interval, timeline)))
     }
 }
 

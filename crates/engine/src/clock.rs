@@ -9,10 +9,16 @@ pub use checked::CheckedClock;
 pub(crate) use checked::TOLERANCE_MS;
 use futures::future::BoxFuture;
 
+use crate::error::Error;
+
 /// The longest monotonic sleep between two readings of the wall clock, which bounds the effect of a clock step.
 const MAX_SLEEP_MS: u64 = 1_000;
 const CHECK_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// As long as a request waits for a shard without a quorum.
+const RELIABLE_TIME_TIMEOUT: Duration = Duration::from_secs(10);
 const CHECK_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// `ClockReading::lead_ms` is rounded to seconds.
+const MAX_LEAD_ROUNDING_MS: u64 = 500;
 
 /// A clock's time, and how wrong it may be.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +38,11 @@ impl ClockReading {
     /// The time that decides whether a retention period has ended.
     pub fn earliest_ms(self) -> u64 {
         self.now_ms.saturating_add_signed(-self.lead_ms.max(0))
+    }
+
+    /// A time that is not after either clock's, although `lead_ms` is rounded.
+    pub(crate) fn compute_lower_bound_ms(self) -> u64 {
+        self.earliest_ms().saturating_sub(MAX_LEAD_ROUNDING_MS)
     }
 }
 
@@ -71,6 +82,11 @@ pub trait Clock: Send + Sync + 'static {
         false
     }
 
+    /// Whether `now_ms` is early if the last jump of the system clock was a suspension, which no check has confirmed or ruled out.
+    fn may_be_early(&self) -> bool {
+        false
+    }
+
     /// Resolves once `now_ms` is at least `time_ms`.
     fn sleep_until(&self, time_ms: u64) -> BoxFuture<'static, ()>;
 }
@@ -93,12 +109,31 @@ impl Clock for SystemClock {
 }
 
 /// Waits up to `CHECK_WAIT_TIMEOUT` for the check that tells a wrong system clock from a suspension of the machine.
-pub async fn wait_for_clock_check(clock: &dyn Clock) {
+pub async fn wait_briefly_for_clock_check(clock: &dyn Clock) {
     let mut waited_time = Duration::ZERO;
     while waited_time < CHECK_WAIT_TIMEOUT && clock.is_check_pending() {
         tokio::time::sleep(CHECK_POLL_INTERVAL).await;
         waited_time += CHECK_POLL_INTERVAL;
     }
+}
+
+/// Waits without a timeout until `now_ms` may be recorded as a workflow's time, for which neither of two clocks is a safe choice.
+pub async fn wait_for_clock_check(clock: &dyn Clock) {
+    wait_briefly_for_clock_check(clock).await;
+    while clock.may_be_early() {
+        tokio::time::sleep(CHECK_POLL_INTERVAL).await;
+    }
+}
+
+/// As `wait_for_clock_check`, for a request. Fails with `unavailable` after `RELIABLE_TIME_TIMEOUT`.
+pub async fn require_reliable_time(clock: &dyn Clock) -> Result<(), Error> {
+    if !clock.may_be_early() {
+        return Ok(());
+    }
+    Box::pin(tokio::time::timeout(RELIABLE_TIME_TIMEOUT, wait_for_clock_check(clock))).await.map_err(|_| {
+        let detail = "the system clock has jumped, and no majority of the store nodes has confirmed the time since";
+        Error::unavailable(detail).mark_not_committed()
+    })
 }
 
 /// Formats Unix time as RFC 3339 in UTC. A time after the year 9999 saturates.

@@ -108,9 +108,7 @@ impl CheckedClock {
             self.checked_system_origin_ms.store(system_origin_ms, Ordering::Release);
         }
         // `now_ms` may be early by a suspension, so the check must end as soon as a majority is reachable again.
-        let should_repeat = store_origins_ms.len() <= addresses.len() / 2
-            && self.may_have_been_suspended(SystemClock.now_ms())
-            && self.corrected.read_correction().is_some();
+        let should_repeat = store_origins_ms.len() <= addresses.len() / 2 && self.may_be_early();
         if !should_repeat {
             self.attempted_system_origin_ms.store(system_origin_ms, Ordering::Release);
         }
@@ -244,6 +242,10 @@ impl Clock for CheckedClock {
         (self.compute_origin_ms(SystemClock.now_ms()) - attempted_origin_ms).abs() > TOLERANCE_MS
     }
 
+    fn may_be_early(&self) -> bool {
+        self.may_have_been_suspended(SystemClock.now_ms()) && self.corrected.read_correction().is_some()
+    }
+
     fn sleep_until(&self, time_ms: u64) -> BoxFuture<'static, ()> {
         self.corrected.sleep_until(time_ms)
     }
@@ -259,6 +261,8 @@ mod tests {
     use quirelog_protocol::net::{Connection, ConnectionHandler, ConnectionId, Listener, Responder, TcpTransport};
 
     use super::*;
+    use crate::clock::{require_reliable_time, wait_for_clock_check};
+    use crate::error::ErrorCode;
 
     /// The listener answers a ping by itself.
     struct IdleNode;
@@ -383,10 +387,23 @@ mod tests {
 
     #[tokio::test]
     async fn check_is_pending_from_a_jump_until_its_end_even_if_no_node_answers() {
-        let clock = create_clock_after_jump();
-        assert!(clock.is_check_pending());
-        clock.check_against_nodes(&TcpTransport::new(&Default::default()).unwrap(), &[], Identity::default()).await;
-        assert!(!clock.is_check_pending());
+        // The kernel accepts connections for this listener, but nothing answers them.
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let (addresses, transport) = ([&*address], TcpTransport::new(&Default::default()).unwrap());
+        let clock = CheckedClock::new(SystemClock.now_ms() as i64 - 7_200_000);
+        assert!(clock.is_check_pending(), "the jump started no check");
+
+        let mut check = Box::pin(clock.check_against_nodes(&transport, &addresses, Identity::default()));
+        assert!((&mut check).now_or_never().is_none());
+        assert!(clock.is_check_pending(), "the check stopped being pending before its end");
+        drop(listener);
+        check.await;
+        assert_eq!(clock.read_time().lead_ms, 7_200_000, "a node answered");
+        assert!(
+            !clock.is_check_pending(),
+            "the check is pending after its end, although no majority corrects the clock"
+        );
     }
 
     #[tokio::test]
@@ -396,6 +413,8 @@ mod tests {
         tokio::spawn(listener.serve(Arc::new(IdleNode)));
         let (clock, transport) = (create_clock_after_jump(), TcpTransport::new(&Default::default()).unwrap());
         let closed_address = "127.0.0.1:0";
+        clock.check_against_nodes(&transport, &[closed_address; 3], Identity::default()).await;
+        assert!(clock.is_check_pending());
         clock.check_against_nodes(&transport, &[&address, closed_address, closed_address], Identity::default()).await;
         assert!(clock.is_check_pending());
         clock.check_against_nodes(&transport, &[&address, &address, closed_address], Identity::default()).await;
@@ -415,12 +434,42 @@ mod tests {
         );
     }
 
-    /// See journal/bug-timer-after-unchecked-suspension.md.
+    #[tokio::test(start_paused = true)]
+    async fn workflow_time_is_not_early_after_an_unchecked_suspension() {
+        let (resumed_at_ms, clock) = (SystemClock.now_ms(), create_clock_after_jump());
+        let confirm_suspension = async {
+            assert_eq!(require_reliable_time(&clock).await.unwrap_err().code, ErrorCode::Unavailable);
+            tokio::time::sleep(Duration::from_secs(60)).await;
+            clock.apply_answers(&[clock.compute_origin_ms(SystemClock.now_ms()); 2], 3, Duration::ZERO);
+        };
+        let read_time_ms = async {
+            wait_for_clock_check(&clock).await;
+            clock.now_ms()
+        };
+        let ((), now_ms) = tokio::join!(confirm_suspension, read_time_ms);
+        assert!(now_ms >= resumed_at_ms, "now_ms is early by the suspension");
+    }
+
     #[test]
-    #[should_panic(expected = "now_ms is early by the suspension")]
-    fn workflow_time_is_not_early_after_an_unchecked_suspension() {
-        let resumed_at_ms = SystemClock.now_ms();
-        assert!(create_clock_after_jump().now_ms() >= resumed_at_ms, "now_ms is early by the suspension");
+    fn time_is_reliable_without_a_jump_or_without_a_correction() {
+        let system_ms = SystemClock.now_ms() as i64;
+        // The jump since the last check, the store nodes' lead at that check, and the number of nodes.
+        for (jump_ms, lead_ms, node_count) in [(0, 0, 3), (0, -60_000, 3), (-60_000, 0, 3), (60_000, 0, 1)] {
+            let clock = CheckedClock::new(system_ms - jump_ms);
+            clock.apply_answers(&vec![system_ms - jump_ms + lead_ms; node_count], node_count, Duration::ZERO);
+            clock.apply_answers(&[], node_count, Duration::from_secs(60));
+            assert!(!clock.may_be_early(), "jump_ms is {jump_ms}, lead_ms is {lead_ms}");
+        }
+    }
+
+    /// See journal/bug-fast-store-node-dates-cuts-late.md.
+    #[test]
+    #[should_panic(expected = "the cut is late")]
+    fn checked_time_ignores_a_store_node_that_is_fast_within_the_tolerance_while_another_is_down() {
+        let system_ms = SystemClock.now_ms() as i64;
+        let clock = CheckedClock::new(system_ms);
+        clock.apply_answers(&[system_ms, system_ms + 4_900], 3, Duration::ZERO);
+        assert!(clock.read_checked_ms() <= SystemClock.now_ms() + 100, "the cut is late");
     }
 
     #[test]

@@ -13,6 +13,7 @@ use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{BoundSession, Engine};
+use crate::clock::wait_briefly_for_clock_check;
 use crate::error::{Error, ErrorCode, Result};
 use crate::idempotency_key::canonicalize_key;
 use crate::journal::{compute_position, find_position_range, has_more_entries, is_restored, list_recent_keys};
@@ -82,15 +83,22 @@ impl Engine {
         keys: KeySummary,
     ) -> Result<()> {
         let KeySummary { key_hashes, is_complete, position_range } = keys;
-        let command = Command::RecordDeletedKeys {
-            session: session.clone(),
-            key_hashes,
-            is_complete,
-            position_range,
-            previous_delete: last_delete.unwrap_or_default(),
-            time_ms: self.clock.read_commit_time_ms(),
-        };
-        Ok(self.store.submit(self.find_shard(session), command).await.map(drop)?)
+        wait_briefly_for_clock_check(&*self.clock).await;
+        let time = self.clock.read_commit_time();
+        // Retention counts from the latest record. If two clocks disagree, a lookup by time needs the earlier time too.
+        let earliest_ms = (time.lead_ms != 0).then(|| time.compute_lower_bound_ms());
+        for time_ms in [time.latest_ms()].into_iter().chain(earliest_ms) {
+            let command = Command::RecordDeletedKeys {
+                session: session.clone(),
+                key_hashes: key_hashes.clone(),
+                is_complete,
+                position_range,
+                previous_delete: last_delete.unwrap_or_default(),
+                time_ms,
+            };
+            self.store.submit(self.find_shard(session), command).await?;
+        }
+        Ok(())
     }
 
     /// Whether `key` may have committed in a deleted incarnation. Without hashes, only deletes since `cutoff_ms` count.

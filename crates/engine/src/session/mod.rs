@@ -19,7 +19,7 @@ mod warm_up;
 mod write_lock;
 
 use std::any::Any;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -43,7 +43,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use write_lock::ReleasableLock;
 
-use crate::clock::wait_for_clock_check;
+use crate::clock::{require_reliable_time, wait_briefly_for_clock_check};
 use crate::error::{Error, ErrorCode, Result};
 use crate::task::run_to_completion;
 
@@ -141,13 +141,15 @@ impl Session {
         mut body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
         start_prefetch: Option<StartPrefetch<'_>>,
     ) -> Result<Gated<Result<T, E>>> {
+        let has_read_early_time = AtomicBool::new(false);
+        let mut body = detect_early_time(&mut body, &has_read_early_time);
         let mut timer = StageTimer::start_sampled();
         self.owned.wait_for_backlog_room().await?;
         let mut execution = Execution::new(&self.executor, start_prefetch);
         let mut was_overtaken = false;
         loop {
             let mut lock = self.admit_and_lock().await?;
-            wait_for_clock_check(&*self.executor.runner.clock).await;
+            wait_briefly_for_clock_check(&*self.executor.runner.clock).await;
             let view = self.get_view().await?;
             timer.end_stage(Stage::SessionLock);
             let attempt;
@@ -169,6 +171,10 @@ impl Session {
                 drop(permit);
             }
             match attempt {
+                Ok(_) if has_read_early_time.load(Ordering::Relaxed) => {
+                    drop(lock);
+                    require_reliable_time(&*self.executor.runner.clock).await?;
+                }
                 Ok(Ok((value, Some(write_set), summary))) => {
                     let gate = self.commit(lock, view, write_set, summary).await?;
                     timer.end_stage(Stage::Execution);
@@ -214,16 +220,21 @@ impl Session {
     async fn read_view<T: Send, E: BodyError>(
         &self,
         view: &View,
-        body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
-        start_prefetch: Option<StartPrefetch<'_>>,
+        mut body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
+        mut start_prefetch: Option<StartPrefetch<'_>>,
     ) -> Result<Result<T, E>> {
-        match view.state().lsn {
-            Lsn(0) => Ok(Err(Error::session_not_found(self.id()).into())),
-            _ => self
-                .executor
-                .read(view, self.summary(), body, start_prefetch)
-                .await
-                .map_err(|error| self.convert_error(error)),
+        if view.state().lsn == Lsn(0) {
+            return Ok(Err(Error::session_not_found(self.id()).into()));
+        }
+        let has_read_early_time = AtomicBool::new(false);
+        loop {
+            let body = detect_early_time(&mut body, &has_read_early_time);
+            let result = self.executor.read(view, self.summary(), body, start_prefetch.take()).await;
+            if result.is_err() || !has_read_early_time.load(Ordering::Relaxed) {
+                return result.map_err(|error| self.convert_error(error));
+            }
+            drop(result);
+            require_reliable_time(&*self.executor.runner.clock).await?;
         }
     }
 
@@ -308,5 +319,17 @@ impl Session {
     fn convert_error(&self, error: impl Into<Error>) -> Error {
         let error = error.into();
         Error { is_ownership_lost: error.is_ownership_lost || (error.is_retryable() && self.is_closed()), ..error }
+    }
+}
+
+/// Wraps `body` so that each run stores `Step::has_read_early_time` in `flag`.
+fn detect_early_time<T>(
+    mut body: impl FnMut(&mut Step<'_>) -> T + Send,
+    flag: &AtomicBool,
+) -> impl FnMut(&mut Step<'_>) -> T + Send {
+    move |step| {
+        let result = body(step);
+        flag.store(step.has_read_early_time.get(), Ordering::Relaxed);
+        result
     }
 }

@@ -1,5 +1,6 @@
 //! One run of a transaction, as a step's body sees it.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use quirelog_format::{Epoch, Lsn, WorkflowSummary};
@@ -14,8 +15,6 @@ use crate::sql::{Statement, execute_statements};
 
 /// The cluster version from which a journal may have `NewEntry::earliest_ms`.
 const EARLIEST_TIME_VERSION: u32 = 4;
-/// `ClockReading::lead_ms` is rounded to seconds.
-const MAX_LEAD_ROUNDING_MS: u64 = 500;
 
 /// In a `read`, every write fails.
 pub struct Step<'a> {
@@ -24,6 +23,8 @@ pub struct Step<'a> {
     lsn: Lsn,
     summary: WorkflowSummary,
     is_journaled: bool,
+    /// Whether `now_ms` was called while `Clock::may_be_early`. The session then discards the step's result and runs it again.
+    pub(super) has_read_early_time: Cell<bool>,
     /// The database's size before a `write`.
     pub(super) initial_size_bytes: u64,
 }
@@ -35,7 +36,15 @@ impl<'a> Step<'a> {
         lsn: Lsn,
         summary: WorkflowSummary,
     ) -> Self {
-        Self { transaction, executor, lsn, summary, is_journaled: false, initial_size_bytes: 0 }
+        Self {
+            transaction,
+            executor,
+            lsn,
+            summary,
+            is_journaled: false,
+            has_read_early_time: false.into(),
+            initial_size_bytes: 0,
+        }
     }
 
     /// Runs application SQL in the sandbox. An error rolls back only what `body` changed.
@@ -79,7 +88,9 @@ impl<'a> Step<'a> {
     }
 
     pub fn now_ms(&self) -> u64 {
-        self.executor.runner.clock.now_ms()
+        let clock = &self.executor.runner.clock;
+        self.has_read_early_time.set(self.has_read_early_time.get() || clock.may_be_early());
+        clock.now_ms()
     }
 
     /// For retention, which a wrong clock must not shorten.
@@ -149,7 +160,7 @@ impl<'a> Step<'a> {
         if has_earliest_time && !has_commit_times(self.engine())? && self.is_within_size_limit()? {
             self.remove_size_limit();
         }
-        let earliest_ms = has_earliest_time.then(|| commit_time.earliest_ms().saturating_sub(MAX_LEAD_ROUNDING_MS));
+        let earliest_ms = has_earliest_time.then(|| commit_time.compute_lower_bound_ms());
         let entry =
             NewEntry { lsn: self.lsn, committed_at_ms: commit_time.latest_ms(), earliest_ms, kind, name, record };
         let cutoff_ms = time.earliest_ms().saturating_sub(retention.as_millis() as u64);

@@ -1,14 +1,20 @@
 //! A time selects the right state, or none, whatever the clocks read when its steps were committed.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use quirelog::{App, Context};
-use quirelog_engine::clock::{Clock, SystemClock};
+use quirelog_backup::submit_command;
+use quirelog_engine::clock::{Clock, SystemClock, format_time};
+use quirelog_format::SessionId;
+use quirelog_protocol::Store;
+use quirelog_protocol::shard::{ArchiveCommand, Cut, Query, Reply, ShardSequence};
 use quirelog_protocol::version::{BASE_VERSION, PROTOCOL_VERSION};
 use serde_json::json;
 
-use crate::backup_fixture::BackupCluster;
+use crate::backup_fixture::{BackupCluster, DAY_MS};
 use crate::harness::{Cluster, OffsetClock, wait_until};
 use crate::restore::{export_session, import_session};
 
@@ -30,6 +36,17 @@ async fn commit_during_fault(backup: &BackupCluster, set_fault: impl Fn(bool)) -
     set_fault(false);
     backup.wait_for_backup().await;
     [earlier_ms, later_ms]
+}
+
+async fn mark_cut(backup: &BackupCluster, cut: Cut) {
+    for command in [ArchiveCommand::AnnounceCut(cut), ArchiveCommand::MarkCut(cut)] {
+        submit_command(&*backup.cluster.store, backup.shard, command).await.unwrap();
+    }
+}
+
+async fn resume_cuts(backup: &BackupCluster) {
+    backup.cluster.nodes[0].link.reject_query.send_replace(|_| None);
+    backup.wait_for_backup().await;
 }
 
 async fn commit_without_a_majority(cluster_version: u32) -> (BackupCluster, [u64; 2]) {
@@ -54,33 +71,87 @@ async fn time_between_two_disagreeing_clocks_is_refused() {
     import_session(&backup.api, "b", "?engine_state=keep", file).await.expect_ok();
 }
 
-/// See journal/bug-commit-time-from-a-fast-clock.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the past state omits an acknowledged step")]
 async fn time_between_two_disagreeing_clocks_is_refused_before_set_version() {
-    let (backup, [_, later_ms]) = commit_without_a_majority(BASE_VERSION).await;
-    assert_ne!(backup.list_values_at_time(later_ms).await, "1", "the past state omits an acknowledged step");
+    let (backup, [earlier_ms, later_ms]) = commit_without_a_majority(BASE_VERSION).await;
+    assert_eq!(backup.list_values_at_time(earlier_ms).await, "1");
+    assert_eq!(backup.list_values_at_time(later_ms).await, "not_found");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn time_while_all_clocks_were_fast_is_refused_after_their_correction() {
+    let backup = BackupCluster::start().await;
+    let set_fault =
+        |is_fast| backup.cluster.clock.offset_ms.store(u64::from(is_fast) * HOUR_MS as u64, Ordering::Relaxed);
+    let [earlier_ms, later_ms] = commit_during_fault(&backup, set_fault).await;
+    assert_eq!(backup.list_values_at_time(earlier_ms).await, "1");
+    assert_eq!(backup.list_values_at_time(later_ms).await, "not_found");
+
+    backup.insert_values(&["3"]).await;
+    let time_ms = backup.take_time_ms().await;
+    backup.insert_values(&["4"]).await;
+    assert_eq!(backup.list_values_at_time(time_ms).await, "1,2,3");
+    // Once the true time has passed the late times, only the cuts show the fault.
+    backup.cluster.clock.offset_ms.store(2 * HOUR_MS as u64, Ordering::Relaxed);
+    assert_eq!(backup.list_values_at_time(later_ms).await, "not_found");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_cuts_refuse_no_time_next_to_a_step_with_a_correct_time() {
+    let backup = BackupCluster::start().await;
+    let clock = &backup.cluster.clock;
+    backup.insert_values(&["1"]).await;
+    backup.stop_cuts().await;
+    let number = backup.fetch_status().await.announced.number;
+    mark_cut(&backup, Cut { number: number + 1, time_ms: clock.now_ms() + HOUR_MS as u64 }).await;
+    let time_ms = backup.take_time_ms().await;
+    backup.insert_values(&["2"]).await;
+    mark_cut(&backup, Cut { number: number + 2, time_ms: clock.now_ms() + HOUR_MS as u64 }).await;
+    resume_cuts(&backup).await;
+    assert_eq!(backup.list_values_at_time(time_ms).await, "1");
 }
 
 /// See journal/bug-commit-time-from-a-fast-clock.md. The readings are those of a cluster that was suspended for an hour.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the past state omits an acknowledged step")]
-async fn time_while_all_clocks_were_fast_includes_the_steps_that_they_timed() {
+async fn time_while_all_clocks_are_fast_includes_the_steps_that_they_timed() {
     let backup = BackupCluster::start().await;
-    let set_fault =
-        |is_fast| backup.cluster.clock.offset_ms.store(u64::from(is_fast) * HOUR_MS as u64, Ordering::Relaxed);
+    let set_fault = |_| backup.cluster.clock.offset_ms.store(HOUR_MS as u64, Ordering::Relaxed);
     let [_, later_ms] = commit_during_fault(&backup, set_fault).await;
     assert_ne!(backup.list_values_at_time(later_ms).await, "1", "the past state omits an acknowledged step");
 }
 
-/// See journal/bug-commit-time-from-a-fast-clock.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the time selects a deleted session")]
+async fn time_after_a_delete_between_late_cuts_selects_no_deleted_session() {
+    for cluster_version in [BASE_VERSION, PROTOCOL_VERSION] {
+        let backup = BackupCluster::start_at_version(cluster_version, |_| {}).await;
+        let clock = &backup.cluster.clock;
+        backup.insert_values(&["old"]).await;
+        let earlier_ms = backup.take_time_ms().await;
+        backup.wait_for_backup().await;
+        clock.lacks_majority.store(true, Ordering::Relaxed);
+        clock.lead_ms.store(HOUR_MS, Ordering::Relaxed);
+        backup.wait_for_backup().await;
+        backup.delete_session().await;
+        let later_ms = SystemClock.now_ms();
+        backup.wait_for_backup().await;
+        for lead_ms in [HOUR_MS, 0] {
+            clock.lead_ms.store(lead_ms, Ordering::Relaxed);
+            backup.wait_for_backup().await;
+            assert_eq!(backup.list_values_at_time(later_ms).await, "not_found", "lead_ms is {lead_ms}");
+            assert_eq!(backup.list_values_at_time(earlier_ms).await, "old", "lead_ms is {lead_ms}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn time_after_a_delete_under_an_uncorrected_fast_clock_selects_no_deleted_session() {
     let backup = BackupCluster::start_at_version(PROTOCOL_VERSION, |_| {}).await;
     let clock = &backup.cluster.clock;
     backup.insert_values(&["old"]).await;
     backup.stop_cuts().await;
+    let earlier_ms = backup.take_time_ms().await + 5_000;
+    clock.offset_ms.fetch_add(10_000, Ordering::Relaxed);
     clock.lacks_majority.store(true, Ordering::Relaxed);
     clock.lead_ms.store(600_000, Ordering::Relaxed);
     backup.delete_session().await;
@@ -88,9 +159,25 @@ async fn time_after_a_delete_under_an_uncorrected_fast_clock_selects_no_deleted_
     clock.offset_ms.fetch_add(10_000, Ordering::Relaxed);
     let time_ms = backup.take_time_ms().await;
     clock.offset_ms.fetch_add(600_000, Ordering::Relaxed);
-    backup.cluster.nodes[0].link.reject_query.send_replace(|_| None);
-    backup.wait_for_backup().await;
-    assert_ne!(backup.list_values_at_time(time_ms).await, "old", "the time selects a deleted session");
+    resume_cuts(&backup).await;
+    assert_eq!(backup.list_values_at_time(time_ms).await, "not_found");
+    assert_eq!(backup.list_values_at_time(earlier_ms).await, "old");
+}
+
+/// See journal/bug-late-mark-refuses-a-time.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the time is refused although all clocks are correct")]
+async fn time_before_a_cut_that_was_marked_late_selects_a_state() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.stop_cuts().await;
+    let time_ms = backup.take_time_ms().await;
+    let cut = Cut { number: backup.fetch_status().await.announced.number + 1, time_ms: time_ms + 1 };
+    backup.cluster.clock.offset_ms.fetch_add(15_000, Ordering::Relaxed);
+    backup.insert_values(&["2"]).await;
+    mark_cut(&backup, cut).await;
+    resume_cuts(&backup).await;
+    assert_eq!(backup.list_values_at_time(time_ms).await, "1", "the time is refused although all clocks are correct");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -106,6 +193,69 @@ async fn step_after_a_jump_waits_for_the_clock_check() {
     let committed_at = journal["entries"][1]["committed_at"].as_str().unwrap();
     let committed_at_ms = quirelog_engine::clock::parse_time(committed_at).unwrap();
     assert!(committed_at_ms <= SystemClock.now_ms(), "the commit time {committed_at} follows the jump");
+}
+
+/// Makes the clock an hour fast until a check has been awaited.
+fn start_unchecked_jump(clock: &OffsetClock) {
+    clock.lacks_majority.store(true, Ordering::Relaxed);
+    clock.lead_ms.store(HOUR_MS, Ordering::Relaxed);
+    clock.remaining_check_poll_count.store(40, Ordering::Relaxed);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn delete_after_a_jump_waits_for_the_clock_check() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    start_unchecked_jump(&backup.cluster.clock);
+    backup.delete_session().await;
+    let query = Query::FindDeleteTime { session: SessionId::new("a").unwrap(), sequence: ShardSequence::default() };
+    let reply = backup.cluster.store.query(backup.shard, query).await;
+    assert!(matches!(reply, Ok(Reply::DeleteTime { time_ms }) if time_ms <= SystemClock.now_ms()), "{reply:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_setting_after_a_jump_waits_for_the_clock_check() {
+    let backup = BackupCluster::start().await;
+    backup.set_retention(0).await;
+    start_unchecked_jump(&backup.cluster.clock);
+    backup.set_retention(DAY_MS).await;
+    let enabled_at_ms = backup.fetch_status().await.enabled_at_ms;
+    assert!(enabled_at_ms <= SystemClock.now_ms(), "enabled_at_ms {enabled_at_ms} follows the jump");
+}
+
+/// See journal/bug-lsn-selects-lost-step.md.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_cut_can_have_the_time_of_a_backup_setting_before_set_version() {
+    let backup = BackupCluster::start_at_version(BASE_VERSION, |_| {}).await;
+    let mut parities = BTreeSet::new();
+    for _ in 0..16 {
+        backup.set_retention(0).await;
+        backup.set_retention(DAY_MS).await;
+        let status = backup.fetch_status().await;
+        parities.insert((status.enabled_at_ms % 2, status.announced.time_ms % 2));
+        wait_until(async || backup.fetch_status().await.announced > status.announced).await;
+    }
+    assert_eq!(parities, BTreeSet::from([(1, 0)]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancelled_search_by_time_releases_its_hold() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    let time_ms = backup.take_time_ms().await;
+    backup.wait_for_backup().await;
+    let count_snapshots =
+        async || backup.api.get("/v1/sessions/a/snapshots").await.expect_ok()["snapshots"].as_array().unwrap().len();
+    let link = &backup.cluster.nodes[0].link;
+    link.are_hold_replies_held.send_replace(true);
+    tokio::select! {
+        reply = backup.create_snapshot(json!({"at": format_time(time_ms), "ttl_ms": 600_000})) => panic!("{reply:?}"),
+        () = wait_until(async || count_snapshots().await > 0) => {}
+    }
+    // The search cannot finish before the server has noticed the closed connection.
+    backup.cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::from_secs(600));
+    link.are_hold_replies_held.send_replace(false);
+    wait_until(async || count_snapshots().await == 0).await;
 }
 
 /// On one thread, no other task can end the check before the workflow's next poll.
@@ -142,4 +292,31 @@ async fn full_database_can_change_while_clocks_disagree() {
         api.transact("a", &[insert]).await.expect_error(413, "limit_exceeded");
         api.transact("a", &["UPDATE totals SET value = value + 1"]).await.expect_ok();
     }
+}
+
+/// Makes `now_ms` an hour early for longer than a step waits for the clock check.
+fn start_unchecked_suspension(clock: &OffsetClock) {
+    clock.suspension_ms.store(HOUR_MS as u64, Ordering::Release);
+    clock.remaining_suspension_poll_count.store(75, Ordering::Release);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn workflow_times_are_not_early_after_an_unchecked_suspension() {
+    static CLOCK: OnceLock<Arc<OffsetClock>> = OnceLock::new();
+    async fn read_time_after_suspension(context: Context, (): ()) -> quirelog::Result<u64> {
+        let suspension = context.run("suspend", async |_| {
+            start_unchecked_suspension(CLOCK.get().unwrap());
+            Ok(())
+        });
+        suspension.await?;
+        Ok(context.now().await.as_millisecond() as u64)
+    }
+    let cluster = Cluster::start_app(1, || App::new().workflow("read", read_time_after_suspension), |_| {}).await;
+    let started_at_ms = SystemClock.now_ms();
+    start_unchecked_suspension(CLOCK.get_or_init(|| cluster.clock.clone()));
+    let body = json!({"name": "read"}).to_string();
+    let reply = cluster.api(0).send("PUT", "/v1/sessions/a/workflows/w?wait_ms=50000", None, body).await.expect_ok();
+    let created_at_ms = quirelog_engine::clock::parse_time(reply["created_at"].as_str().unwrap()).unwrap();
+    let times_ms = [created_at_ms, reply["output"].as_u64().unwrap()];
+    assert_eq!(times_ms.map(|time_ms| time_ms < started_at_ms), [false; 2], "created_at or now is early");
 }

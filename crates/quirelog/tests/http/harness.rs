@@ -43,6 +43,8 @@ pub struct StoreLink {
     pub are_replies_held: watch::Sender<bool>,
     /// The same for the edits that publish imports, clones and staged commits.
     pub are_edit_replies_held: watch::Sender<bool>,
+    /// The same for the commands that hold a past state.
+    pub are_hold_replies_held: watch::Sender<bool>,
     /// While true, the replies to commits come one at a time and 2 ms apart, which limits the shard's throughput.
     pub is_throttled: AtomicBool,
     throttle: Arc<tokio::sync::Mutex<()>>,
@@ -112,7 +114,9 @@ impl Store for StoreLink {
             self.operator_commands.lock().push(OperatorCommand::Shard(shard, command.clone()));
         }
         let is_edit = matches!(&command, Command::Edit(edit) if matches!(edit.kind, EditKind::Commit { .. }));
+        let is_hold = matches!(command, Command::Archive(ArchiveCommand::Hold(_)));
         let reply = self.store.submit(shard, command);
+        let reply = if is_hold { hold_reply(&self.are_hold_replies_held, reply) } else { reply };
         let reply = if is_edit { hold_reply(&self.are_edit_replies_held, reply) } else { reply };
         if !is_preparation && self.are_replies_lost.load(Ordering::Relaxed) {
             return lose_reply(reply);
@@ -169,11 +173,15 @@ pub struct OffsetClock {
     pub lacks_majority: AtomicBool,
     /// The calls of `is_check_pending` until a check finds a majority.
     pub remaining_check_poll_count: AtomicU64,
+    /// How early `now_ms` is after a suspension.
+    pub suspension_ms: AtomicU64,
+    /// The calls of `may_be_early` until a check resets `suspension_ms`.
+    pub remaining_suspension_poll_count: AtomicU64,
 }
 
 impl Clock for OffsetClock {
     fn now_ms(&self) -> u64 {
-        self.read_time().now_ms
+        self.read_time().now_ms - self.suspension_ms.load(Ordering::Acquire)
     }
 
     fn read_time(&self) -> ClockReading {
@@ -197,6 +205,16 @@ impl Clock for OffsetClock {
             count.checked_sub(1)
         };
         self.remaining_check_poll_count.fetch_update(Ordering::AcqRel, Ordering::Acquire, decrement_count).is_ok()
+    }
+
+    fn may_be_early(&self) -> bool {
+        let decrement_count = |count: u64| {
+            if count == 1 {
+                self.suspension_ms.store(0, Ordering::Release);
+            }
+            count.checked_sub(1)
+        };
+        self.remaining_suspension_poll_count.fetch_update(Ordering::AcqRel, Ordering::Acquire, decrement_count).is_ok()
     }
 
     fn sleep_until(&self, time_ms: u64) -> BoxFuture<'static, ()> {
@@ -271,6 +289,7 @@ impl Cluster {
             cluster_version: self.cluster_version,
             are_replies_held: watch::Sender::new(false),
             are_edit_replies_held: watch::Sender::new(false),
+            are_hold_replies_held: watch::Sender::new(false),
             is_throttled: AtomicBool::new(false),
             throttle: Arc::default(),
             is_control_cut: watch::Sender::new(false),

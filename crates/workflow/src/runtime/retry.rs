@@ -9,6 +9,7 @@
 
 use std::sync::Arc;
 
+use quirelog_engine::clock::require_reliable_time;
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_engine::session::{Session, Step};
 use quirelog_format::SessionId;
@@ -73,6 +74,7 @@ impl Runtime {
             }
             _ => {}
         }
+        require_reliable_time(&*self.engine.clock).await?;
         let now_ms = self.engine.clock.now_ms();
         dry_run.deliver_timely_replies(session, row, now_ms).await?;
         let inbox_names = dry_run.list_inbox_names();

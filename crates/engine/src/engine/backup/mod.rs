@@ -25,7 +25,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Engine;
-use crate::clock::format_time;
+use crate::clock::{format_time, wait_briefly_for_clock_check};
 use crate::error::{Error, ErrorCode, Outcome, Result};
 use crate::session::Session;
 
@@ -113,11 +113,25 @@ impl Engine {
 
     /// A retention of 0 turns the backup off and deletes it.
     pub async fn configure_backup(&self, retention_ms: u64, precondition: Option<Precondition>) -> Result<()> {
-        self.submit_to_all_shards(
-            ArchiveCommand::Configure { retention_ms, time_ms: self.clock.read_checked_ms() },
-            precondition,
-        )
-        .await
+        wait_briefly_for_clock_check(&*self.clock).await;
+        let time_ms = self.clock.read_checked_ms() | u64::from(self.needs_time_parity());
+        self.submit_to_all_shards(ArchiveCommand::Configure { retention_ms, time_ms }, precondition).await
+    }
+
+    /// Before cluster version 4, a reader takes a recording that has the time of its first cut for one which that cut started.
+    /// So a setting has an odd time in milliseconds, and a cut an even one.
+    fn needs_time_parity(&self) -> bool {
+        self.membership.get_routes().map.cluster_version < 4
+    }
+
+    async fn read_cut_time_ms(&self) -> u64 {
+        wait_briefly_for_clock_check(&*self.clock).await;
+        let time_ms = self.clock.read_checked_ms();
+        if time_ms.is_multiple_of(2) || !self.needs_time_parity() {
+            return time_ms;
+        }
+        sleep(Duration::from_millis(1)).await;
+        time_ms + 1
     }
 
     /// A released shard forgets its restore, so none is released before all have finished.
@@ -234,8 +248,7 @@ async fn create_cuts(engine: Arc<Engine>) {
         engine.backup.images.drop_unused_images();
         if engine.owns_first_slot(ShardId(0)) {
             let statuses = engine.backup.cuts.fetch_statuses().await;
-            crate::clock::wait_for_clock_check(&*engine.clock).await;
-            let now_ms = engine.clock.read_checked_ms();
+            let now_ms = engine.read_cut_time_ms().await;
             status::publish_metrics(Some(&age.complete_status(BackupStatus::summarize(&statuses, now_ms), now_ms)));
             engine.backup.cuts.create_cut(&statuses, now_ms).await;
             engine.backup.update_latest_cut(&statuses);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quirelog_backup::{Listing, Lookup, PastState, ShardArchive, fetch_retention, fetch_status, get_cutoff_ms};
 use quirelog_format::{Lsn, PinId, SessionId, SessionUid, ShardId};
-use quirelog_pages::View;
+use quirelog_pages::{Pages, View};
 use quirelog_protocol::StoreError;
 use quirelog_protocol::shard::{
     ArchiveCommand, ArchiveHold, ArchiveQuery, ArchiveStatus, Command, Query, Rejection, Reply, SessionImage,
@@ -71,6 +71,38 @@ impl ImageCache {
 
     pub fn drop_unused_images(&self) {
         self.entries.lock().retain(|(.., used_at)| used_at.elapsed() < MAX_CACHE_IDLE_TIME);
+    }
+}
+
+/// Releases a hold if the request that created it is cancelled.
+struct HoldGuard {
+    pages: Pages,
+    pin: PinId,
+    should_release: bool,
+}
+
+impl HoldGuard {
+    fn into_pin(mut self) -> PinId {
+        self.should_release = false;
+        self.pin
+    }
+
+    async fn release_hold(mut self) -> Result<()> {
+        let result = self.pages.release_pin(self.pin).await;
+        self.should_release = false;
+        Ok(result?)
+    }
+}
+
+impl Drop for HoldGuard {
+    fn drop(&mut self) {
+        if self.should_release
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            let (pages, pin) = (self.pages.clone(), self.pin);
+            // If the release fails, the hold expires.
+            runtime.spawn(async move { pages.release_pin(pin).await });
+        }
     }
 }
 
@@ -232,17 +264,31 @@ impl Search<'_> {
     }
 
     async fn hold_state(&self, state: &PastState) -> Result<(PinId, View)> {
+        self.create_hold(state).await.map(|(guard, view)| (guard.into_pin(), view))
+    }
+
+    async fn create_hold(&self, state: &PastState) -> Result<(HoldGuard, View)> {
         let (engine, session, lsn) = (self.engine, self.session.clone(), state.get_lsn());
         let hold =
             ArchiveHold { session, uid: state.get_uid(), lsn, base_position: state.base_position, ttl_ms: self.ttl_ms };
-        let pin = match engine.store.submit(self.shard, Command::Archive(ArchiveCommand::Hold(hold))).await {
-            Ok(Reply::ArchiveHeld(pin)) => pin,
-            Ok(_) => return Err(Error::from_unexpected_reply("Hold")),
+        let (reply, pages) =
+            (engine.store.submit(self.shard, Command::Archive(ArchiveCommand::Hold(hold))), engine.pages.clone());
+        // Only the reply names the hold, so it is awaited even after a cancellation.
+        let creation = tokio::spawn(async move {
+            reply.await.map(|reply| match reply {
+                Reply::ArchiveHeld(pin) => Some(HoldGuard { pages, pin, should_release: true }),
+                _ => None,
+            })
+        });
+        let guard = match creation.await.map_err(|_| Error::unavailable("this process has stopped"))? {
+            Ok(Some(guard)) => guard,
+            Ok(None) => return Err(Error::from_unexpected_reply("Hold")),
             Err(StoreError::Rejected(Rejection::PinExpired)) => {
                 return Err(self.describe_absence(&format!("LSN {lsn}"), "").await);
             }
             Err(error) => return Err(error.into()),
         };
+        let pin = guard.pin;
         let open = async {
             // A purge ends the holds that exist, and the shard refuses new ones until the bucket has its record.
             if self.archive.is_purged(self.session, state.get_uid(), state.base_position).await? {
@@ -256,14 +302,16 @@ impl Search<'_> {
                 result => result?,
             };
             engine.backup.images.insert_image(pin, image.clone());
-            Ok((pin, engine.pages.open_archived_image(image, lease)?))
+            Ok(engine.pages.open_archived_image(image, lease)?)
         };
-        let result = open.await;
-        if result.is_err() {
-            // If this fails too, the hold expires.
-            let _ = engine.pages.release_pin(pin).await;
+        match open.await {
+            Ok(view) => Ok((guard, view)),
+            Err(error) => {
+                // If this fails too, the hold expires.
+                let _ = guard.release_hold().await;
+                Err(error)
+            }
         }
-        result
     }
 
     async fn wait_for_archiver(&self, is_archived: impl Fn(&ArchiveStatus) -> bool) -> Result<()> {

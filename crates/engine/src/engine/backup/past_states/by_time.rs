@@ -3,9 +3,9 @@
 //! The cut after the time only tells where to start. An entry gets its time before its step is durable, so the step can
 //! enter the log any number of cuts later, and the search continues until a journal has a later entry.
 
-use std::ops::Range;
+use std::ops::RangeInclusive;
 
-use quirelog_backup::{Cursor, CutInterval, Listing, PastState, SessionHistory, fetch_status};
+use quirelog_backup::{Cursor, LateChanges, Listing, PastState, SessionHistory, fetch_status};
 use quirelog_format::{Epoch, Lsn, PinId, SessionUid, WorkflowSummary};
 use quirelog_pages::View;
 use rusqlite::Connection;
@@ -22,6 +22,8 @@ const MAX_FUTURE_MS: u64 = 2_000;
 const MAX_CUT_DISTANCE_MS: u64 = 2_000;
 /// Two clocks that are within the tolerance of the store nodes' time can differ by this much.
 const MAX_SKEW_MS: u64 = 2 * TOLERANCE_MS.unsigned_abs();
+/// A cut that is further ahead of this process's clock may be from a fast clock.
+const MAX_CUT_LEAD_MS: u64 = TOLERANCE_MS.unsigned_abs();
 
 enum Selection {
     Found(PastState),
@@ -29,7 +31,13 @@ enum Selection {
     /// The session has a step that the bucket lacks, and that may be from before the time.
     Undecided,
     /// The session was created or deleted at an unknown time in the interval.
-    Ambiguous(CutInterval),
+    Ambiguous(RangeInclusive<u64>),
+}
+
+/// The requested time, and the changes around it whose own times may be from a fast clock.
+struct SearchTime {
+    time_ms: u64,
+    late_changes: LateChanges,
 }
 
 /// The journal entries on either side of a time.
@@ -37,6 +45,8 @@ enum Selection {
 struct Neighbors {
     earlier_lsn: Option<Lsn>,
     later_lsn: Option<Lsn>,
+    /// The `committed_at_ms` of the entry at `later_lsn`.
+    later_time_ms: u64,
     /// Whether the entry at `later_lsn` may precede the time, because its `committed_at_ms` may be from a fast clock.
     is_later_uncertain: bool,
 }
@@ -49,6 +59,10 @@ impl Search<'_> {
         let latest_ms = status.ranges_ms.last().map_or(0, |range| range.1).max(self.engine.clock.read_checked_ms());
         if (self.cutoff_ms..=latest_ms + MAX_FUTURE_MS).contains(&time_ms) {
             self.wait_for_archiver(|status| status.ranges_ms.last().is_some_and(|range| range.1 > time_ms)).await?;
+            // A late cut does not show that the bucket has the changes up to `time_ms`.
+            if status.ranges_ms.last().is_some_and(|range| range.1 > self.read_earliest_ms() + MAX_CUT_LEAD_MS) {
+                self.wait_for_events(&status).await?;
+            }
             selection = self.select_state(time_ms, live, status.generation).await?;
             if matches!(selection, Selection::Undecided) {
                 self.wait_for_events(&status).await?;
@@ -60,7 +74,7 @@ impl Search<'_> {
             Selection::Found(state) => self.hold_state(&state).await,
             Selection::Absent => Err(self.describe_absence(&time, "").await),
             Selection::Ambiguous(interval) => {
-                let (start, end) = (format_time(interval.start_ms), format_time(interval.end_ms));
+                let (start, end) = (format_time(*interval.start()), format_time(*interval.end()));
                 let cause = format!(
                     "The session was created or deleted at an unknown time between {start} and {end}; select a time \
                      outside that interval, or an LSN. "
@@ -76,9 +90,13 @@ impl Search<'_> {
         }
     }
 
+    fn read_earliest_ms(&self) -> u64 {
+        self.engine.clock.read_commit_time().earliest_ms()
+    }
+
     /// `live` and `generation` are what the shard had when the request began.
     async fn select_state(&self, time_ms: u64, live: Listing, generation: u64) -> Result<Selection> {
-        let Some((history, cursor, interval)) = self.archive.find_time(self.session, time_ms).await? else {
+        let Some((history, cursor, interval, timeline)) = self.archive.find_time(self.session, time_ms).await? else {
             let ranges = fetch_status(&*self.engine.store, self.shard).await?.ranges_ms;
             if ranges.iter().any(|range| (range.0..range.1).contains(&time_ms)) {
                 let detail = format!("the bucket does not list the changes at {}", format_time(time_ms));
@@ -86,6 +104,7 @@ impl Search<'_> {
             }
             return Ok(Selection::Absent);
         };
+        let time = SearchTime { time_ms, late_changes: timeline.find_late_changes(self.read_earliest_ms()) };
         let is_start_distant = time_ms - interval.start_ms > MAX_CUT_DISTANCE_MS;
         let is_end_distant = interval.end_ms - time_ms > MAX_CUT_DISTANCE_MS;
         let mut max_uid = None;
@@ -95,25 +114,32 @@ impl Search<'_> {
         }
         let deleted_states = cursor.list_deleted_states();
         let selection =
-            self.search_journals(history, cursor, max_uid, time_ms..interval.end_ms, live, generation).await?;
+            self.search_journals(history, cursor, max_uid, (&time, interval.end_ms), live, generation).await?;
         let Selection::Found(state) = &selection else { return Ok(selection) };
         let uid = state.get_uid();
+        if let Some(bounds_ms) = time.late_changes.find_delete_bounds_ms(uid).filter(|ms| *ms.start() <= time_ms) {
+            return Ok(Selection::Ambiguous(*bounds_ms.start()..=time_ms.max(*bounds_ms.end())));
+        }
         let may_be_deleted =
             is_start_distant && Some(uid) != max_uid && deleted_states.contains(&(uid, state.get_lsn()));
         let may_be_created_later = is_end_distant
             && Some(uid) > interval.previous_uid
-            && self.find_neighbors(state, get_max_imported_lsn(state), time_ms, None).await?.earlier_lsn.is_none();
-        Ok(if may_be_deleted || may_be_created_later { Selection::Ambiguous(interval) } else { selection })
+            && self.find_neighbors(state, get_max_imported_lsn(state), &time, None).await?.earlier_lsn.is_none();
+        Ok(if may_be_deleted || may_be_created_later {
+            Selection::Ambiguous(interval.start_ms..=interval.end_ms)
+        } else {
+            selection
+        })
     }
 
-    /// `max_uid` is an incarnation that was deleted after `time_ms`, so that its successors did not exist yet. `cut_ms` is
+    /// `max_uid` is an incarnation that was deleted after `time`, so that its successors did not exist yet. `cut_ms` is
     /// the time of the cut at `cursor`.
     async fn search_journals(
         &self,
         mut history: SessionHistory<'_>,
         mut cursor: Cursor,
         max_uid: Option<SessionUid>,
-        Range { start: time_ms, end: cut_ms }: Range<u64>,
+        (time, cut_ms): (&SearchTime, u64),
         live: Listing,
         generation: u64,
     ) -> Result<Selection> {
@@ -122,7 +148,7 @@ impl Search<'_> {
             if max_uid.is_some_and(|uid| state.get_uid() > uid) {
                 continue;
             }
-            match self.find_neighbors(&state, Lsn(0), time_ms, Some(cut_ms)).await?.later_lsn {
+            match self.find_neighbors(&state, Lsn(0), time, Some(cut_ms)).await?.later_lsn {
                 None if index > 0 => return Ok(Selection::Found(state)),
                 None => {
                     selected = Some(state);
@@ -144,8 +170,7 @@ impl Search<'_> {
             };
             let previous_lsn = selected.as_ref().filter(|old| old.get_uid() == state.get_uid()).map(PastState::get_lsn);
             let after_lsn = previous_lsn.unwrap_or(get_max_imported_lsn(&state));
-            let Neighbors { earlier_lsn, later_lsn, .. } =
-                self.find_neighbors(&state, after_lsn, time_ms, None).await?;
+            let Neighbors { earlier_lsn, later_lsn, .. } = self.find_neighbors(&state, after_lsn, time, None).await?;
             match earlier_lsn {
                 Some(lsn) if later_lsn.is_some() => return find_exact_state(&mut history, &state, lsn).await,
                 Some(lsn) => match find_exact_state(&mut history, &state, lsn).await? {
@@ -160,20 +185,23 @@ impl Search<'_> {
     }
 
     /// Considers only the entries above `after_lsn`. `cut_ms` is the time of a cut that includes `state`. Fails if the
-    /// clocks disagree on whether the next entry precedes `time_ms`.
+    /// clocks disagree on whether the next entry precedes `time`.
     async fn find_neighbors(
         &self,
         state: &PastState,
         after_lsn: Lsn,
-        time_ms: u64,
+        time: &SearchTime,
         cut_ms: Option<u64>,
     ) -> Result<Neighbors> {
-        let (pin, view) = self.hold_state(state).await?;
+        let time_ms = time.time_ms;
+        let (guard, view) = self.create_hold(state).await?;
         let executor = Executor::new(&self.engine.runner, self.session.into(), Epoch::default());
         let read_journal = |step: &mut Step<'_>| read_neighbors(step.engine(), after_lsn, time_ms, cut_ms);
         let neighbors = executor.read(&view, WorkflowSummary::default(), read_journal, None).await.flatten();
-        self.engine.pages.release_pin(pin).await?;
-        if let Ok(Neighbors { later_lsn: Some(lsn), is_later_uncertain: true, .. }) = neighbors {
+        guard.release_hold().await?;
+        if let Ok(Neighbors { later_lsn: Some(lsn), later_time_ms, is_later_uncertain, .. }) = neighbors
+            && (is_later_uncertain || time.may_follow_step(state.get_uid(), lsn, later_time_ms))
+        {
             let cause = format!(
                 "The clocks disagreed on whether the step at LSN {lsn} was committed before that time; select the state \
                  by its LSN. "
@@ -181,6 +209,15 @@ impl Search<'_> {
             return Err(self.describe_absence(&format_time(time_ms), &cause).await);
         }
         neighbors
+    }
+}
+
+impl SearchTime {
+    /// Whether late cuts show that the step's `committed_at_ms` is from a fast clock, and allow that it preceded this time.
+    fn may_follow_step(&self, uid: SessionUid, lsn: Lsn, committed_at_ms: u64) -> bool {
+        self.late_changes.find_step_bounds_ms(uid, lsn).is_some_and(|bounds_ms| {
+            *bounds_ms.start() <= self.time_ms && committed_at_ms > bounds_ms.end() + MAX_CUT_DISTANCE_MS
+        })
     }
 }
 
@@ -225,7 +262,7 @@ fn read_neighbors(connection: &Connection, after_lsn: Lsn, time_ms: u64, cut_ms:
     let is_later_uncertain = has_earlier_successor
         || cut_ms.is_some_and(|cut_ms| committed_at_ms.saturating_sub(cut_ms) > MAX_SKEW_MS + MAX_CUT_DISTANCE_MS)
         || find_earliest_time_ms(connection, lsn)?.is_some_and(|earliest_ms| earliest_ms <= time_ms);
-    Ok(Neighbors { earlier_lsn, later_lsn: Some(lsn), is_later_uncertain })
+    Ok(Neighbors { earlier_lsn, later_lsn: Some(lsn), later_time_ms: committed_at_ms, is_later_uncertain })
 }
 
 #[cfg(test)]
