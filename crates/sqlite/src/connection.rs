@@ -14,7 +14,7 @@ use crate::error::Failure;
 use crate::ffi::{Handle, mark_non_utf8_schema, run_with_allocation_check};
 use crate::memory_budget::{MemoryBudget, get_exceeded_memory_limit};
 use crate::sandbox::{
-    CollatedKeys, contains_keyword, count_reserved_objects, has_orphan_table, may_have_nested_writes,
+    MiscountedKeys, contains_keyword, count_reserved_objects, has_orphan_table, may_have_nested_writes,
 };
 use crate::schema::SchemaFingerprint;
 use crate::transaction::{execute_cached, reset_changes, roll_back_if_open, run_restricted};
@@ -245,17 +245,23 @@ fn configure_connection(handle: &mut Handle) -> rusqlite::Result<SchemaPropertie
     // SQLite ignores the root page of a virtual table, so an imported file may have any.
     let sql = "SELECT count(*) FILTER (WHERE lower(type) = 'table' AND (rootpage < 2 OR sql NOT LIKE 'CREATE TABLE%')), \
         coalesce(group_concat(sql), '') FROM sqlite_schema";
-    let (is_bound_to_state, is_utf8, has_collation) = handle.engine().query_row(sql, [], |row| {
+    let (is_bound_to_state, is_utf8, has_collation_or_key) = handle.engine().query_row(sql, [], |row| {
         let schema_sql = row.get_ref(1)?;
         handle.context().sandbox.may_have_nested_writes.set(may_have_nested_writes(schema_sql.as_bytes()?));
         handle.context().sandbox.may_have_deferred_key.set(contains_keyword(schema_sql.as_bytes()?, "deferrable"));
-        Ok((row.get(0)?, schema_sql.as_str().is_ok(), contains_keyword(schema_sql.as_bytes()?, "collate")))
+        Ok((
+            row.get(0)?,
+            schema_sql.as_str().is_ok(),
+            ["collate", "references"]
+                .map(|word| contains_keyword(schema_sql.as_bytes().unwrap_or_default(), word))
+                .contains(&true),
+        ))
     })?;
     if !is_utf8 {
         mark_non_utf8_schema(handle.engine())?;
     }
-    if has_collation {
-        handle.context().sandbox.collated_keys.replace(CollatedKeys::read(handle.engine())?);
+    if has_collation_or_key {
+        handle.context().sandbox.miscounted_keys.replace(MiscountedKeys::read(handle.engine())?);
     }
     handle.context().sandbox.has_set_pragma.set(false);
     handle.record_settings()?;

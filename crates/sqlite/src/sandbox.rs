@@ -4,9 +4,10 @@
 //! keys. It is not told the new name in a rename or the parent of a foreign key, so the schema is checked after DDL.
 
 mod blob_handles;
-mod collated_keys;
 mod enforcement;
 mod foreign_keys;
+mod indexed_trees;
+mod miscounted_keys;
 mod nested_writes;
 mod orphan_rows;
 mod parent_key;
@@ -18,9 +19,9 @@ use std::collections::BTreeSet;
 use std::ffi::c_int;
 use std::sync::LazyLock;
 
-pub(crate) use collated_keys::CollatedKeys;
 pub(crate) use enforcement::UncheckedChanges;
 pub(crate) use foreign_keys::check_foreign_keys;
+pub(crate) use miscounted_keys::MiscountedKeys;
 pub(crate) use nested_writes::{NestedWrites, contains_keyword, may_have_nested_writes};
 pub use orphan_rows::ORPHAN_TABLE;
 pub(crate) use orphan_rows::{StepChanges, find_outdated_keys, has_orphan_table, record_orphan_rows};
@@ -115,16 +116,16 @@ pub(crate) struct Sandbox {
     /// Of the schema that the connection opened with.
     pub may_have_deferred_key: Cell<bool>,
     pub row_log: RefCell<RowLog>,
-    pub collated_keys: RefCell<CollatedKeys>,
+    pub miscounted_keys: RefCell<MiscountedKeys>,
 }
 
 impl Sandbox {
     pub fn should_track_writes(&self) -> bool {
-        self.may_have_nested_writes.get() || self.may_have_collated_key()
+        self.may_have_nested_writes.get() || self.may_miscount_keys()
     }
 
-    pub fn may_have_collated_key(&self) -> bool {
-        self.has_compiled_ddl.get() || self.collated_keys.borrow().has_initial_parents()
+    pub fn may_miscount_keys(&self) -> bool {
+        self.has_compiled_ddl.get() || self.miscounted_keys.borrow().may_miscount()
     }
 
     pub fn may_defer_violations(&self) -> bool {

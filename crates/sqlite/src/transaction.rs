@@ -126,6 +126,7 @@ impl<'a> Transaction<'a> {
     ) -> Result<T, E> {
         let reserved_object_count = self.require_success(self.enter_sandbox())?;
         let result = body(self.handle.user()).and_then(|value| Ok(self.flush_virtual_tables().map(|()| value)?));
+        let has_missed_index_entry = result.is_err() && self.handle.has_missed_index_entry();
         self.handle.context().sandbox.is_active.set(false);
         self.handle.set_max_value_size(u32::MAX);
         let bypass_check = self.check_violation();
@@ -141,6 +142,13 @@ impl<'a> Transaction<'a> {
             false => Ok(()),
         };
         let result = result.and_then(|value| Ok(target_check.map(|()| value)?));
+        // SQLite reports a malformed database, although the step itself may have left the index incomplete.
+        if has_missed_index_entry
+            && self.finish_write_tracking() == Ok(true)
+            && let Ok(Some(nested_writes)) = self.find_nested_writes(unchecked_changes.as_ref())
+        {
+            nested_writes.check_missing_index_entry()?;
+        }
         result.and_then(|value| {
             Ok(self.check_user_changes(reserved_object_count, unchecked_changes, &targets, &row_log).map(|()| value)?)
         })
@@ -172,8 +180,9 @@ impl<'a> Transaction<'a> {
             true => count_reserved_objects(handle.engine(), "main")?,
             false => self.properties.reserved_object_count,
         };
-        if (self.properties.has_orphan_table || context.sandbox.may_have_collated_key()) && !context.is_read_only.get()
-        {
+        let should_expire_statements =
+            (self.properties.has_orphan_table || context.sandbox.may_miscount_keys()) && !context.is_read_only.get();
+        if should_expire_statements {
             // That expires the cached statements, so the authorizer sees each table that this step writes.
             handle.restore_foreign_keys();
         }
@@ -184,7 +193,7 @@ impl<'a> Transaction<'a> {
         context.sandbox.denial_reason.take();
         if !context.is_read_only.get() {
             context.sandbox.write_tracker.borrow_mut().start_step();
-            context.sandbox.collated_keys.borrow_mut().start_step();
+            context.sandbox.miscounted_keys.borrow_mut().start_step(should_expire_statements);
             handle.install_trace_callback();
         }
         context.sandbox.is_active.set(true);
@@ -232,7 +241,7 @@ impl<'a> Transaction<'a> {
         }
         // Without another unchecked change, a count other than zero fails the step at no cost.
         if (unchecked_changes.is_some() || !self.handle.has_deferred_violations()) && self.finish_write_tracking()? {
-            let miscounted_tables = self.find_miscounted_tables(unchecked_changes.as_ref())?;
+            let miscounted_tables = self.find_miscounted_tables(unchecked_changes.as_ref(), row_log)?;
             if let Some(nested_writes) = self.find_nested_writes(unchecked_changes.as_ref())? {
                 let changes = unchecked_changes.get_or_insert_default();
                 run_restricted(self.handle, || nested_writes.check_indexes(self.engine(), &changes.renamed_tables))?;
@@ -241,7 +250,7 @@ impl<'a> Transaction<'a> {
             }
             if !miscounted_tables.is_empty() {
                 let changes = unchecked_changes.get_or_insert_default();
-                changes.has_changed_collated_key = true;
+                changes.has_miscounted_key = true;
                 changes.changed_tables.extend(miscounted_tables);
             }
         }
@@ -290,14 +299,18 @@ impl<'a> Transaction<'a> {
         Ok(true)
     }
 
-    /// See `collated_keys.rs`. Must precede `find_nested_writes`, which consumes the tracked executions.
-    fn find_miscounted_tables(&self, changes: Option<&UncheckedChanges>) -> rusqlite::Result<BTreeSet<String>> {
+    /// See `miscounted_keys.rs`. Must precede `find_nested_writes`, which consumes the tracked executions.
+    fn find_miscounted_tables(
+        &self,
+        changes: Option<&UncheckedChanges>,
+        row_log: &RowLog,
+    ) -> rusqlite::Result<BTreeSet<String>> {
         let sandbox = &self.handle.context().sandbox;
-        if !sandbox.may_have_collated_key() {
+        if !sandbox.may_miscount_keys() {
             return Ok(BTreeSet::new());
         }
-        let (keys, mut tracker) = (sandbox.collated_keys.borrow(), sandbox.write_tracker.borrow_mut());
-        keys.find_miscounted_tables(self.engine(), &mut tracker, sandbox.has_compiled_ddl.get(), changes)
+        let (keys, mut tracker) = (sandbox.miscounted_keys.borrow(), sandbox.write_tracker.borrow_mut());
+        keys.find_miscounted_tables(self.engine(), &mut tracker, row_log, sandbox.has_compiled_ddl.get(), changes)
     }
 
     fn find_nested_writes(&self, changes: Option<&UncheckedChanges>) -> rusqlite::Result<Option<NestedWrites>> {

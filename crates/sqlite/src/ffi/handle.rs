@@ -109,6 +109,12 @@ impl Handle {
         self.get_status(ffi::SQLITE_DBSTATUS_DEFERRED_FKS) != 0
     }
 
+    /// Whether the last statement failed because an index lacked the entry of a row.
+    pub fn has_missed_index_entry(&self) -> bool {
+        // SAFETY: the connection is open.
+        unsafe { ffi::sqlite3_extended_errcode(self.owner.raw) == ffi::SQLITE_CORRUPT_INDEX }
+    }
+
     fn get_status(&self, parameter: c_int) -> c_int {
         // SAFETY: the connection is open.
         unsafe { get_status(self.owner.raw, parameter) }

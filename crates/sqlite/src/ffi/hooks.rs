@@ -127,7 +127,7 @@ unsafe fn record_statement(sandbox: &Sandbox, statement: *mut ffi::sqlite3_stmt,
             tracker.start_statement(identity, get_text(), has_compiled_ddl);
             // SAFETY: the statement is running, and this only reads two counters.
             let status = unsafe { get_status(ffi::sqlite3_db_handle(statement), ffi::SQLITE_DBSTATUS_DEFERRED_FKS) };
-            sandbox.collated_keys.borrow_mut().start_statement(get_text(), has_compiled_ddl, status != 0);
+            sandbox.miscounted_keys.borrow_mut().start_statement(get_text(), has_compiled_ddl, status != 0);
         } else {
             tracker.record_foreign_key_action();
         }
@@ -159,7 +159,7 @@ unsafe extern "C" fn record_row(
     if sandbox.should_track_writes() {
         sandbox.write_tracker.borrow_mut().observe_row(action, get_table(), rowid);
     }
-    if sandbox.may_defer_violations() {
+    if sandbox.may_defer_violations() || sandbox.may_miscount_keys() {
         let mut row_log = sandbox.row_log.borrow_mut();
         row_log.observe_row(action, get_table(), rowid);
         // SAFETY: the connection is open, and this only reads two counters.
@@ -238,7 +238,7 @@ unsafe extern "C" fn authorize_action(
         // SAFETY: `trigger_name` is null or a C string that is valid during this call.
         let trigger = (!trigger_name.is_null()).then(|| unsafe { CStr::from_ptr(trigger_name) }.to_bytes());
         sandbox.write_tracker.borrow_mut().observe_action(action, first, second, trigger);
-        sandbox.collated_keys.borrow_mut().observe_action(action, first, second, trigger.is_some());
+        sandbox.miscounted_keys.borrow_mut().observe_action(action, first, second, trigger.is_some());
         // SAFETY: the connection is open, and this only reads two counters.
         let has_violations = || unsafe { get_status(database, ffi::SQLITE_DBSTATUS_DEFERRED_FKS) } != 0;
         // `sqlite3_db_config` does not call the authorizer, but it expires all statements, so each later one does.

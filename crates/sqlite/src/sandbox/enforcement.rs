@@ -21,8 +21,8 @@ pub(crate) struct UncheckedChanges {
     pub has_changed_orphan_rows: bool,
     /// SQLite may have counted with the outdated values of a row. See `nested_writes.rs`.
     pub has_nested_writes: bool,
-    /// SQLite may have counted a parent's children by the wrong collation. See `collated_keys.rs`.
-    pub has_changed_collated_key: bool,
+    /// SQLite may have miscounted a parent's children. See `miscounted_keys.rs`.
+    pub has_miscounted_key: bool,
     /// The targets of each ALTER TABLE other than DROP COLUMN.
     pub altered_tables: BTreeSet<String>,
     pub has_renamed_column: bool,

@@ -31,7 +31,7 @@ pub(crate) fn check_foreign_keys(
         || comparison.affects_all_tables
         || changes.has_disabled_enforcement
         || changes.has_nested_writes
-        || changes.has_changed_collated_key
+        || changes.has_miscounted_key
         || changes.has_changed_orphan_rows)
     {
         return Ok(());

@@ -99,14 +99,24 @@ impl NestedWrites {
                 if !problem.contains(" index ") {
                     return Ok(());
                 }
-                let message = format!(
-                    "REPLACE in table {table} changed the row being updated ({problem}); delete the conflicting row \
-                     first, or run REINDEX"
-                );
-                Err(create_sql_error(ffi::SQLITE_CONSTRAINT, message))
+                Err(create_replace_error(table, &problem))
             })
         })
     }
+
+    /// Fails if such an UPDATE can be the reason why a statement of the step found no index entry for a row.
+    pub fn check_missing_index_entry(&self) -> rusqlite::Result<()> {
+        let create_error = |table: &String| create_replace_error(table, "a row is missing from an index");
+        self.replaced_tables.first().map(create_error).map_or(Ok(()), Err)
+    }
+}
+
+fn create_replace_error(table: &str, problem: &str) -> rusqlite::Error {
+    let message = format!(
+        "REPLACE in table {table} changed the row being updated ({problem}); delete the conflicting row first, or run \
+         REINDEX"
+    );
+    create_sql_error(ffi::SQLITE_CONSTRAINT, message)
 }
 
 /// The DDL of a connection.

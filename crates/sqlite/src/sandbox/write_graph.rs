@@ -329,7 +329,7 @@ impl<'a> WriteGraph<'a> {
 }
 
 /// False if no token of `sql` is the identifier `name`, quoted or not.
-fn may_contain_name(sql: &str, name: &str) -> bool {
+pub(super) fn may_contain_name(sql: &str, name: &str) -> bool {
     // A quoted name doubles its quote character.
     name.contains(['"', '\'', '`', char::REPLACEMENT_CHARACTER]) || sql.contains(name)
 }

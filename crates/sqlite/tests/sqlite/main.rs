@@ -6,6 +6,7 @@ mod failures;
 mod fixture;
 mod foreign_keys;
 mod import;
+mod indexed_trees;
 mod isolation;
 mod math;
 mod nested_writes;

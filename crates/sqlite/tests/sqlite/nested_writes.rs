@@ -84,6 +84,17 @@ fn replace_that_changes_the_updated_row_leaves_no_orphan_and_no_corrupt_index() 
 }
 
 #[test]
+fn index_that_replace_left_incomplete_is_not_reported_as_a_malformed_database() {
+    for sql in ["DELETE FROM node WHERE id = 2", "UPDATE node SET parent = NULL"] {
+        let mut database = create_tree("", "", "CREATE INDEX node_parent ON node (parent)");
+        let script = format!("UPDATE OR REPLACE node SET name = 'a' WHERE id = 2; {sql}");
+        expect_sql_error(database.execute(&script), "delete the conflicting row first");
+        expect_sql_error(execute_cached(&mut database, &script), "delete the conflicting row first");
+        database.execute(sql).unwrap();
+    }
+}
+
+#[test]
 fn trigger_that_lasts_one_step_leaves_no_orphan() {
     for (kind, suffix) in [("TEMP", ""), ("", "DROP TRIGGER t"), ("", "ALTER TABLE node RENAME TO item")] {
         let trigger = format!("CREATE {kind} TRIGGER t BEFORE DELETE ON node BEGIN {CLEAR_PARENT} END");

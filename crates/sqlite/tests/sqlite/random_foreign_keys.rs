@@ -1,7 +1,8 @@
 //! Random steps that make SQLite miscount violations. A full `foreign_key_check` must find none after a commit.
 //! `QUIRELOG_TEST_SEED_COUNT` sets the length of the run.
 
-use quirelog_sqlite::rusqlite::Connection;
+use quirelog_sqlite::Error;
+use quirelog_sqlite::rusqlite::{Connection, ffi};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -43,6 +44,11 @@ fn check_random_steps(schema_template: &str, generate_step: impl Fn(&mut Generat
         for _ in 0..STEP_COUNT_PER_SCHEMA {
             let script = generate_step(&mut generator);
             let run_script = |db: &Connection| script.split(';').for_each(|sql| drop(query_rows(db, sql)));
+            database.snapshot = initial_snapshot.clone();
+            if let Err(Error::Body(error)) = database.execute(&script) {
+                let code = error.sqlite_error().map(|error| error.extended_code.get());
+                assert_ne!(code, Some(ffi::SQLITE_CORRUPT_INDEX), "seed {seed}: {schema}\n{script}");
+            }
             database.snapshot = initial_snapshot.clone();
             if database
                 .run_step(|db| {
@@ -162,6 +168,30 @@ fn random_writes_to_a_collated_key_commit_no_orphan() {
              |ALTER TABLE {{account RENAME TO old|old RENAME TO account}}|DELETE FROM old|DROP TABLE line}}}}"
         );
         let statements = (0..generator.0.random_range(1..5)).map(|_| generator.expand_template(&statement));
+        statements.collect::<Vec<_>>().join(";")
+    });
+}
+
+#[test]
+fn random_update_of_a_tree_with_an_expression_index_commits_no_orphan() {
+    let schema = "CREATE TABLE company (id INTEGER PRIMARY KEY); INSERT INTO company VALUES (1);
+        CREATE TABLE item (company PRIMARY KEY REFERENCES company DEFERRED) {|WITHOUT ROWID};
+        CREATE TABLE node (
+            id INTEGER PRIMARY KEY, code INT UNIQUE, name, company REFERENCES company {|DEFERRED},
+            parent INT REFERENCES node {|(code)|(copy)} {||ON UPDATE {CASCADE|SET NULL}} {|DEFERRED},
+            copy INT AS (code) {|STORED}, label AS (lower(name))
+        ) {||WITHOUT ROWID};
+        CREATE UNIQUE INDEX node_copy ON node (copy);
+        INSERT INTO node VALUES (1, 1, 'a', 1, {NULL|1}), (2, 2, 'b', 1, 2), (3, 3, 'c', 1, {2|3});
+        {|CREATE INDEX i ON node ({parent, lower(name)|parent, label|label, parent});|CREATE INDEX i ON node (parent, -id);}";
+    check_random_steps(schema, |generator| {
+        let statement = "{UPDATE node SET {id = id|code = code|code = parent|code = #|name = name}\
+            {|, {parent|company} = iif(id = #, #, {parent|company})} {|WHERE id {=|<} #}\
+            |UPDATE node SET id = id, code = code, company = iif(id = #, 9, 1)\
+            |INSERT INTO node VALUES (#, #, 'a', 1, #) ON CONFLICT DO UPDATE SET code = code, company = #\
+            |INSERT INTO item VALUES (#)|{DELETE FROM node WHERE id = #|REPLACE INTO node VALUES (#, #, 'a', 1, NULL)}\
+            |{CREATE INDEX j ON node (parent, upper(name))|DROP INDEX {i|j}|ALTER TABLE node RENAME TO old|DROP TABLE node}}";
+        let statements = (0..generator.0.random_range(1..5)).map(|_| generator.expand_template(statement));
         statements.collect::<Vec<_>>().join(";")
     });
 }

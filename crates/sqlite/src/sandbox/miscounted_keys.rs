@@ -1,4 +1,5 @@
-//! Finds the steps in which SQLite may have miscounted the violations of a key that has two collations.
+//! Finds the steps in which SQLite may have miscounted the violations of a key because of its definition: a key with
+//! two collations, or one of `indexed_trees.rs`.
 //!
 //! A foreign key without parent columns uses the primary key's index, even if the `PRIMARY KEY` clause overrides the
 //! collation of a column. SQLite then finds a child's parent by the index's collation, but a parent's children by the
@@ -12,9 +13,13 @@ use rusqlite::{Connection, ffi};
 use super::enforcement::UncheckedChanges;
 use super::foreign_keys::Schema;
 use super::get_lossy_text;
-use super::nested_writes::{Execution, Write, WriteTracker, contains_keyword, strip_literals_and_comments};
+use super::indexed_trees::{IndexedTree, find_indexed_trees, may_refer_to_itself};
+use super::nested_writes::{
+    Execution, Write, WriteTracker, contains_keyword, normalize_name, strip_literals_and_comments,
+};
 use super::orphan_rows::skip_unreadable;
 use super::parent_key::{ParentKey, read_column_collation};
+use super::written_rows::RowLog;
 
 /// The parent table of a key with two collations. Names are in lower case.
 struct CollatedParent {
@@ -28,33 +33,46 @@ struct CollatedParent {
 }
 
 #[derive(Default)]
-pub(crate) struct CollatedKeys {
+pub(crate) struct MiscountedKeys {
     /// Of the schema that the connection opened with.
     initial_parents: Vec<CollatedParent>,
-    /// That schema or a later statement has a `COLLATE` in a `PRIMARY KEY` clause.
+    initial_trees: Vec<IndexedTree>,
+    /// The connection has compiled an UPDATE of the key of one of `initial_trees`.
+    has_compiled_tree_update: bool,
+    has_created_index: bool,
+    has_dropped_index: bool,
+    /// The first schema or a later statement has a `COLLATE` in a `PRIMARY KEY` clause.
     has_collated_table: bool,
     has_defined_key: bool,
+    /// The target of the last CREATE TABLE or ALTER TABLE.
+    last_defined_table: String,
+    /// The tables that such a statement may have made refer to themselves.
+    defined_trees: BTreeSet<String>,
     has_created_temporary_table: bool,
     /// The writes of the statements compiled in this step, by table.
     compiled_writes: BTreeMap<String, BTreeSet<Write>>,
     has_compiled_trigger_write: bool,
+    /// The step began without cached statements.
+    has_expired_statements: bool,
     /// SQLite's count of deferred violations was above zero at the start of a tracked statement of this step.
     had_violations: bool,
 }
 
-impl CollatedKeys {
+impl MiscountedKeys {
     pub fn read(connection: &Connection) -> rusqlite::Result<Self> {
-        let tables = list_collated_tables(connection)?;
+        let (tables, initial_trees) = (list_collated_tables(connection)?, find_indexed_trees(connection, false)?);
         let initial_parents = find_collated_parents(connection, &tables)?;
-        Ok(Self { initial_parents, has_collated_table: !tables.is_empty(), ..Self::default() })
+        Ok(Self { initial_parents, initial_trees, has_collated_table: !tables.is_empty(), ..Self::default() })
     }
 
-    pub fn has_initial_parents(&self) -> bool {
-        !self.initial_parents.is_empty()
+    /// Without DDL, no step of the connection needs `find_miscounted_tables` until this is true.
+    pub fn may_miscount(&self) -> bool {
+        !self.initial_parents.is_empty() || self.has_compiled_tree_update
     }
 
-    /// If the schema may have a key with two collations, the caller must also expire the cached statements.
-    pub fn start_step(&mut self) {
+    /// The caller must expire the cached statements if `may_miscount` holds, and after DDL.
+    pub fn start_step(&mut self, has_expired_statements: bool) {
+        self.has_expired_statements = has_expired_statements;
         self.compiled_writes.clear();
         (self.has_compiled_trigger_write, self.had_violations) = (false, false);
     }
@@ -62,7 +80,20 @@ impl CollatedKeys {
     /// Takes the authorizer's arguments for an allowed action.
     pub fn observe_action(&mut self, action: c_int, table: &str, column: Option<&str>, is_in_trigger: bool) {
         self.has_created_temporary_table |= action == ffi::SQLITE_CREATE_TEMP_TABLE;
+        match action {
+            ffi::SQLITE_CREATE_TABLE | ffi::SQLITE_CREATE_TEMP_TABLE if !table.starts_with("sqlite_") => {
+                self.last_defined_table = table.to_ascii_lowercase()
+            }
+            ffi::SQLITE_ALTER_TABLE => self.last_defined_table = column.unwrap_or_default().to_ascii_lowercase(),
+            _ => {}
+        }
+        self.has_created_index |= matches!(action, ffi::SQLITE_CREATE_INDEX | ffi::SQLITE_CREATE_TEMP_INDEX);
+        self.has_dropped_index |= action == ffi::SQLITE_DROP_INDEX;
         if let Some(write) = Write::from_action(action, column).filter(|_| !table.starts_with("sqlite_")) {
+            if let Write::Update { column } = &write {
+                self.has_compiled_tree_update |= (self.initial_trees.iter())
+                    .any(|tree| tree.get_table().eq_ignore_ascii_case(table) && tree.may_set_key(column));
+            }
             self.compiled_writes.entry(table.to_ascii_lowercase()).or_default().insert(write);
             self.has_compiled_trigger_write |= is_in_trigger;
         }
@@ -72,8 +103,14 @@ impl CollatedKeys {
         self.had_violations |= has_deferred_violations;
         if has_compiled_ddl {
             self.has_collated_table |= has_collated_key_clause(sql);
-            self.has_defined_key |= contains_keyword(sql, "references")
-                && contains_keyword(&strip_literals_and_comments(sql, true), "references");
+            if contains_keyword(sql, "references")
+                && contains_keyword(&strip_literals_and_comments(sql, true), "references")
+            {
+                self.has_defined_key = true;
+                if may_refer_to_itself(&self.last_defined_table, &normalize_name(sql)) {
+                    self.defined_trees.insert(self.last_defined_table.clone());
+                }
+            }
         }
     }
 
@@ -82,6 +119,7 @@ impl CollatedKeys {
         &self,
         connection: &Connection,
         tracker: &mut WriteTracker,
+        row_log: &RowLog,
         has_compiled_ddl: bool,
         changes: Option<&UncheckedChanges>,
     ) -> rusqlite::Result<BTreeSet<String>> {
@@ -90,13 +128,15 @@ impl CollatedKeys {
             false => Vec::new(),
         };
         let parents: Vec<_> = self.initial_parents.iter().chain(&final_parents).collect();
-        let has_renamed =
-            changes.is_some_and(|changes| changes.has_renamed_column || !changes.renamed_tables.is_empty());
-        let has_dropped =
-            changes.is_some_and(|changes| !changes.dropped_tables.is_empty() || !changes.dropped_columns.is_empty());
+        let no_changes = UncheckedChanges::default();
+        let changes = changes.unwrap_or(&no_changes);
+        let has_renamed_parent = parents.iter().any(|parent| {
+            let is_initial = self.initial_parents.iter().any(|other| other.table == parent.table);
+            may_be_renamed(&parent.table, is_initial, changes)
+        });
         // Neither the first nor the last schema of `main` shows such a parent under the name by which it was written.
-        let may_have_unknown_parent = (has_renamed && !parents.is_empty())
-            || (self.has_collated_table && self.has_defined_key && (has_dropped || self.has_created_temporary_table));
+        let may_have_unknown_parent =
+            has_renamed_parent || (self.has_collated_table && self.may_have_intermediate_key(changes));
 
         let executions = tracker.list_executions();
         let may_have_had_violations =
@@ -108,15 +148,64 @@ impl CollatedKeys {
                     && self.compiled_writes.get(&parent.table).is_some_and(|writes| writes.contains(&Write::Insert))
                     && (may_have_had_violations || parent.has_foreign_key || self.has_compiled_trigger_write))
         };
-        if !may_have_unknown_parent && !parents.iter().any(may_miscount) {
+        if !may_have_unknown_parent
+            && !parents.iter().any(may_miscount)
+            && !self.may_miscount_tree(connection, row_log, has_compiled_ddl, changes)?
+        {
             return Ok(BTreeSet::new());
         }
         let mut tables: BTreeSet<_> = self.compiled_writes.keys().cloned().collect();
-        // A cached statement that ran before the step's first DDL did not pass the authorizer.
-        if !self.has_initial_parents() && may_have_had_violations {
+        // A cached statement did not pass the authorizer. One before the step's first DDL matters only if it left a violation.
+        if !self.has_expired_statements && (may_have_had_violations || self.has_compiled_tree_update) {
             tables.extend(tracker.list_compiled_tables().cloned());
         }
         Ok(tables)
+    }
+
+    fn may_have_intermediate_key(&self, changes: &UncheckedChanges) -> bool {
+        let has_dropped = !changes.dropped_tables.is_empty() || !changes.dropped_columns.is_empty();
+        self.has_defined_key && (has_dropped || self.has_created_temporary_table)
+    }
+
+    fn may_miscount_tree(
+        &self,
+        connection: &Connection,
+        row_log: &RowLog,
+        has_compiled_ddl: bool,
+        changes: &UncheckedChanges,
+    ) -> rusqlite::Result<bool> {
+        let mut updated_columns = Vec::new();
+        for (table, writes) in &self.compiled_writes {
+            updated_columns.extend(writes.iter().filter_map(|write| match write {
+                Write::Update { column } => Some((table, column)),
+                _ => None,
+            }));
+        }
+        if updated_columns.is_empty() {
+            return Ok(false);
+        }
+        let has_updated = |table: &str| updated_columns.iter().any(|(name, _)| *name == table);
+        if self.may_have_intermediate_key(changes)
+            && self.has_created_index
+            && self.defined_trees.iter().any(|table| has_updated(table))
+        {
+            return Ok(true);
+        }
+        let final_trees = match has_compiled_ddl {
+            true => find_indexed_trees(connection, self.has_created_index && self.has_dropped_index)?,
+            false => Vec::new(),
+        };
+        for tree in self.initial_trees.iter().chain(&final_trees) {
+            let has_set_key =
+                updated_columns.iter().any(|(table, column)| *table == tree.get_table() && tree.may_set_key(column));
+            let is_initial = self.initial_trees.iter().any(|other| other.get_table() == tree.get_table());
+            let may_have_used_other_name = may_be_renamed(tree.get_table(), is_initial, changes)
+                && (has_updated(tree.get_table()) || changes.renamed_tables.iter().any(|table| has_updated(table)));
+            if may_have_used_other_name || (has_set_key && tree.may_have_updated_own_parent(connection, row_log)?) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn may_have_removed_key(&self, parent: &CollatedParent, executions: &[&Execution], has_compiled_ddl: bool) -> bool {
@@ -143,6 +232,13 @@ impl CollatedKeys {
                 || (may_replace && (has_written_parent || !execution.fired_triggers.is_empty()))
         })
     }
+}
+
+/// Whether the step may have written `table` under other names of itself or its columns. `is_initial` is false if only
+/// the step's last schema has its key.
+fn may_be_renamed(table: &str, is_initial: bool, changes: &UncheckedChanges) -> bool {
+    (changes.has_renamed_column || !changes.renamed_tables.is_empty())
+        && (!is_initial || changes.altered_tables.contains(table) || changes.dropped_tables.contains(table))
 }
 
 /// Returns the definition of each table whose `PRIMARY KEY` clause has a `COLLATE`, by name.
