@@ -15,6 +15,8 @@ starts from the later clock, and expires by the earlier one.
 So no workflow continues while `Clock::may_be_early`: the system clock has jumped forward, it differs from the last majority, and no check has decided. A transaction that read the time meanwhile, as a workflow's start, a signal
 or a message does, is discarded and runs again after the decision. If that takes over 10 s, it fails with `unavailable`, without an effect.
 
+With real processes, a suspension of 15 s and two of three store nodes down for 4 s more, `created_at` was 14 s before the request. It is now 4 s after it.
+
 **Rejected.** Letting one store node confirm the system clock: it may share the machine whose clock jumped. Making every step wait: a transaction records both times, and needs no decision.
 
 **Tests.** `check_stays_pending_after_a_jump_until_a_majority_answers`, `timer_neither_starts_nor_expires_early_after_an_unchecked_jump`, `workflow_time_is_not_early_after_an_unchecked_suspension` and,
