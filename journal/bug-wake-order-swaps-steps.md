@@ -37,7 +37,8 @@ The trial polls themselves proved visible to combinators: see `bug-trial-polls-c
 | Poll attempts outside the workflow's future | They borrow its variables, so it needs `unsafe` code that a leaked future makes unsound |
 
 `futures::select!` draws a random number, which no engine can repeat. The manual now names it with `tokio::select!`.
-If a released version had already run two branches in another order than its replay, the journal does not show it, and the replay is as before.
+If a released version had already run two branches in another order than its replay, the journal does not show it, and the replay is
+[as before](bug-released-stream-replays-in-another-order.md).
 
 ## Tests
 

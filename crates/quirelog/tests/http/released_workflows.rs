@@ -14,7 +14,7 @@ use quirelog_protocol::version::BASE_VERSION;
 use serde_json::{Value, json};
 
 use crate::harness::{Api, Cluster, wait_until};
-use crate::restore::{export_session, import_session};
+use crate::restore::{edit_file, export_session, import_session};
 
 const SESSION: &str = "acme";
 const BACKOFF: Duration = Duration::from_secs(3_600);
@@ -334,6 +334,48 @@ async fn imported_workflow_is_paused_for_an_earlier_release_before_set_version()
     import_session(&api, "copy", "?engine_state=keep", export_session(&api, SESSION).await).await.expect_ok();
     let workflow = api.get("/v1/sessions/copy/workflows/w").await.expect_ok();
     assert_eq!(workflow["status"], "paused", "0.2.0 would run the imported workflow");
+}
+
+/// A known issue: see journal/bug-released-stream-replays-in-another-order.md. The inserted entries are in the order of 0.2.0,
+/// which completed the payments 1 and 2 during the first posting. Its stream then returned 2 before 1.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the replay posted another item")]
+async fn released_stream_with_a_consumer_posts_each_item_once_or_pauses() {
+    async fn post_approved_payments(context: Context, (): ()) -> Result<()> {
+        context.wait_for_signal::<()>("start").await?;
+        let context = &context;
+        let payments = stream::iter(0..3).map(|index| context.run("pay", move |_| async move { Ok(index) }));
+        let mut payments = payments.buffer_unordered(3);
+        while let Some(index) = payments.next().await.transpose()? {
+            context.transact("post", |db| Ok(db.execute("INSERT INTO postings VALUES (?1)", [index])?)).await?;
+            context.wait_for_signal::<()>("approval").await?;
+        }
+        Ok(())
+    }
+    let cluster = start_cluster(|| App::new().workflow("main", post_approved_payments)).await;
+    let api = cluster.api(0);
+    api.send("PUT", &format_path("/w"), None, json!({"name": "main"}).to_string()).await.expect_ok();
+    wait_until(async || list_workflows(&api).await[0]["status"] == "waiting").await;
+    let sql = r#"
+        DELETE FROM _quirelog_workflow_inputs WHERE key < -(1 << 48);
+        INSERT INTO _quirelog_workflow_journal
+            SELECT journal_key << 24 | column1, column2, column3, column4, 0, NULL, column5 FROM _quirelog_workflows, (VALUES
+            (0, 'signal', 'start', 0, 'null'),
+            (1, 'run_key', 'pay', 0, '"a"'), (2, 'run_key', 'pay', 1, '"b"'), (3, 'run_key', 'pay', 2, '"c"'),
+            (4, 'run', 'pay', 0, '0'), (5, 'run', 'pay', 1, '1'), (6, 'run', 'pay', 2, '2'),
+            (7, 'transact', 'post', 0, '1'), (8, 'signal', 'approval', 0, 'null'), (9, 'transact', 'post', 1, '1'));
+        CREATE TABLE postings(item_index);
+        INSERT INTO postings VALUES (0), (2)"#;
+    let file = edit_file(&export_session(&api, SESSION).await, sql);
+    import_session(&api, "upgraded", "?engine_state=keep", file).await.expect_ok();
+    let path = "/v1/sessions/upgraded/workflows/w";
+    for _ in 0..2 {
+        api.post(&format!("{path}/signals/approval"), Value::Null).await.expect_ok();
+    }
+    if api.get(&format!("{path}?wait_ms=50000")).await.expect_ok()["status"] == "completed" {
+        let postings = api.query_value("upgraded", "SELECT group_concat(item_index) FROM postings").await;
+        assert_eq!(postings, "0,2,1", "the replay posted another item");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
