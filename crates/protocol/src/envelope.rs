@@ -121,4 +121,9 @@ pub enum ResponseBody {
     /// follow it, after a pause.
     Busy,
     Recovery(Bytes),
+    /// The next bytes of an encoded `Response` that exceeds one frame. Requires connection version 4.
+    Part {
+        bytes: Bytes,
+        is_last: bool,
+    },
 }

@@ -17,10 +17,10 @@ use super::StoreClientConfig;
 use super::congestion::Congestion;
 use super::driver::Event;
 use super::lane::LaneKey;
-use crate::codec::{decode_message, encode_message};
+use crate::codec::encode_message;
 use crate::control::{ClusterMap, NodeId};
 use crate::envelope::{GroupId, Request, RequestBody};
-use crate::net::{Connection, FrameSender, Identity, Transport, wait_after_refusal};
+use crate::net::{Connection, FrameSender, Identity, ResponseDecoder, Transport, wait_after_refusal};
 
 /// How long a direct connection attempt may hang before the other store nodes are asked to relay.
 const RELAY_DELAY: Duration = Duration::from_millis(300);
@@ -281,8 +281,11 @@ async fn read_responses(
     events: &mpsc::UnboundedSender<Event>,
 ) -> io::Result<()> {
     let _ = events.send(Event::Connected(key, connection.sender.clone()));
+    let mut decoder = ResponseDecoder::default();
     while let Some(payload) = connection.read_frame().await? {
-        let _ = events.send(Event::Response(key, decode_message(&payload).map_err(io::Error::other)?));
+        if let Some(response) = decoder.decode_frame(&payload).map_err(io::Error::other)? {
+            let _ = events.send(Event::Response(key, response));
+        }
     }
     Ok(())
 }

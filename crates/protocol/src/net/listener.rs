@@ -64,7 +64,7 @@ impl Responder {
     fn send_response(&mut self, body: ResponseBody) {
         let Some(sender) = self.sender.take() else { return };
         let id = self.request_id;
-        let result = match sender.send_message(&Response { id, body }) {
+        let result = match sender.send_response(&Response { id, body }) {
             Err(error @ SendError::TooLarge { .. }) => {
                 sender.send_message(&Response { id, body: ResponseBody::Failed(error.to_string()) })
             }

@@ -2,15 +2,19 @@
 
 use std::io::{self, IoSlice};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use serde::Serialize;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, TryAcquireError, mpsc};
 use tokio::task::AbortHandle;
 
 use super::frame::{HEADER_BYTES, MAX_FRAME_BYTES, encode_frame_header};
+use super::response_parts::{MIN_PART_VERSION, send_parts};
 use crate::codec::encode_message;
+use crate::envelope::Response;
 
 const MAX_QUEUED_BYTES: usize = 2 * MAX_FRAME_BYTES;
 /// Each frame takes two of the 1,024 buffers that `writev` accepts.
@@ -36,6 +40,9 @@ struct Queue {
     /// One permit per byte that may still be queued.
     capacity: Arc<Semaphore>,
     writer: AbortHandle,
+    runtime: Handle,
+    /// False while a response is sent in parts, and for a connection below `MIN_PART_VERSION`.
+    can_send_parts: AtomicBool,
 }
 
 impl Drop for Queue {
@@ -50,7 +57,8 @@ impl FrameSender {
         let (payloads, receiver) = mpsc::unbounded_channel();
         let capacity = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
         let writer = tokio::spawn(write_frames(stream, version, receiver, capacity.clone())).abort_handle();
-        Self(Arc::new(Queue { payloads, capacity, writer }))
+        let can_send_parts = AtomicBool::new(version >= MIN_PART_VERSION);
+        Self(Arc::new(Queue { payloads, capacity, writer, runtime: Handle::current(), can_send_parts }))
     }
 
     pub fn send_frame(&self, payload: Bytes) -> Result<(), SendError> {
@@ -67,6 +75,23 @@ impl FrameSender {
 
     pub fn send_message(&self, message: &impl Serialize) -> Result<(), SendError> {
         self.send_frame(encode_message(message).into())
+    }
+
+    /// Like `send_message`, but sends a `response` above `MAX_FRAME_BYTES` in parts, which later frames overtake. To bound
+    /// the memory of a connection, a second such response fails with `TooLarge` until the first is queued completely.
+    pub(super) fn send_response(&self, response: &Response) -> Result<(), SendError> {
+        let payload = Bytes::from(encode_message(response));
+        if payload.len() <= MAX_FRAME_BYTES || !self.0.can_send_parts.swap(false, Ordering::AcqRel) {
+            return self.send_frame(payload);
+        }
+        let (sender, id) = (self.clone(), response.id);
+        self.0.runtime.spawn(async move {
+            match send_parts(&sender, id, payload).await {
+                Ok(()) => sender.0.can_send_parts.store(true, Ordering::Release),
+                Err(_) => sender.close(),
+            }
+        });
+        Ok(())
     }
 
     /// Bytes that the stream has not accepted yet.

@@ -4,9 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use quirelog_format::{ClusterId, Epoch, PackId, SessionUid, ShardId};
 use quirelog_protocol::control::{ControlCommand, ControlRequest, NodeId};
+use quirelog_protocol::net::MAX_FRAME_BYTES;
 use quirelog_protocol::shard::{ArchiveCommand, Command, Ownership, Query, Rejection, Reply};
 use quirelog_protocol::{Store, StoreClient, StoreClientConfig, StoreError, StoreFuture};
 use tokio::time::{Instant, sleep};
@@ -404,4 +406,48 @@ async fn dropping_the_client_fails_its_calls_and_closes_its_connections() {
     drop(client);
     assert_eq!(reply.await, Err(StoreError::Unavailable("client is closed".into())));
     wait_until(|| cluster.lock().closed_connection_count >= previous_count + 2).await;
+}
+
+/// Gives `cluster` a blob above `MAX_FRAME_BYTES` whose parts all differ, and returns the reply that carries it.
+fn set_oversized_blob(cluster: &MockCluster) -> Reply {
+    let pattern: Vec<u8> = (0..251).collect();
+    let blob = Bytes::from(pattern.repeat(MAX_FRAME_BYTES / 250));
+    cluster.lock().blob = Some(blob.clone());
+    Reply::Blob(blob)
+}
+
+fn read_blob(client: &StoreClient) -> StoreFuture<Reply> {
+    client.query(SHARD, Query::ReadBlob { pack: PackId(1), offset: 0, size_bytes: MAX_FRAME_BYTES as u32 })
+}
+
+#[tokio::test(start_paused = true)]
+async fn reply_that_exceeds_a_frame_arrives_directly_and_through_a_relay() {
+    for is_relayed in [false, true] {
+        let (cluster, client) = start_cluster(create_config()).await;
+        cluster.lock().unreachable_nodes.extend(is_relayed.then_some(NodeId(1)));
+        let expected = set_oversized_blob(&cluster);
+        for _ in 0..2 {
+            assert_eq!(read_blob(&client).await.map(|reply| reply == expected), Ok(true));
+        }
+        assert_eq!(cluster.lock().relay_count > 0, is_relayed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn connection_carries_one_reply_that_exceeds_a_frame_at_a_time() {
+    let (cluster, client) = start_cluster(create_config()).await;
+    let expected = set_oversized_blob(&cluster);
+    let (first, second) = tokio::join!(read_blob(&client), read_blob(&client));
+    assert_eq!(first.map(|reply| reply == expected), Ok(true));
+    assert!(matches!(second, Err(StoreError::Unavailable(message)) if message.contains("exceeds the limit")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn reply_whose_connection_closes_between_its_parts_is_requested_again() {
+    let (cluster, client) = start_cluster(create_config()).await;
+    let expected = set_oversized_blob(&cluster);
+    let mut reply = read_blob(&client);
+    assert!(tokio::time::timeout(Duration::from_millis(5), &mut reply).await.is_err());
+    cluster.close_connections(NodeId(1));
+    assert_eq!(reply.await.map(|reply| reply == expected), Ok(true));
 }

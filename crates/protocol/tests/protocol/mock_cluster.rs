@@ -47,6 +47,8 @@ pub struct ClusterState {
     pub is_dropping_probes: bool,
     /// The leader rejects this many batches of queries with `ValueMissing`.
     pub missing_value_count: usize,
+    /// If set, the reply to every query.
+    pub blob: Option<Bytes>,
     /// Commands are accepted only in sequence, like commit records.
     pub accepted_count: u64,
     pub batch_sizes: Vec<usize>,
@@ -201,6 +203,9 @@ impl ClusterState {
                     _ => Err(Rejection::ValueMissing),
                 };
                 ResponseBody::Replies(queries.iter().map(answer_query).collect())
+            }
+            RequestBody::Queries { queries, .. } if let Some(blob) = &self.blob => {
+                ResponseBody::Replies(vec![Ok(Reply::Blob(blob.clone())); queries.len()])
             }
             RequestBody::Queries { queries, .. } => ResponseBody::Replies(vec![Ok(Reply::Done); queries.len()]),
             RequestBody::Control(ControlRequest::WatchMap { known_version }) => {

@@ -1,5 +1,6 @@
 //! A cluster of one server whose backup is on, and the faults of its archiver.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -9,9 +10,11 @@ use quirelog::App;
 use quirelog::server::{Clock, EngineConfig};
 use quirelog_backup::{Bucket, RestorePlan, VerifyOptions, fetch_status};
 use quirelog_engine::clock::format_time;
-use quirelog_format::{SessionId, ShardId};
+use quirelog_format::{ClusterId, SessionId, ShardId};
+use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{ArchiveQuery, ArchiveStatus, Cut, Query, Rejection};
 use quirelog_protocol::version::PROTOCOL_VERSION;
+use quirelog_state::MemoryStore;
 use serde_json::{Value, json};
 
 use crate::harness::{Api, Cluster, HttpReply, build_statements, wait_until};
@@ -170,6 +173,17 @@ impl BackupCluster {
     pub async fn plan_restore(&self, time_ms: u64) -> quirelog_backup::Result<RestorePlan> {
         let (bucket, source) = (Bucket::new(self.cluster.bulk.clone()), self.cluster.store.get_settings().cluster_id);
         RestorePlan::create(&bucket, source, Cut { number: u64::MAX, time_ms }).await
+    }
+
+    /// Restores the state at `time_ms` into a new cluster, whose backup is off.
+    pub async fn restore_into_new_cluster(self, time_ms: u64) -> Self {
+        let settings = self.cluster.store.get_settings();
+        let settings = ClusterSettings { cluster_id: ClusterId(settings.cluster_id.0 + 1), ..settings };
+        let (store, plan) = (Arc::new(MemoryStore::new(settings)), self.plan_restore(time_ms).await.unwrap());
+        plan.restore_cluster(&*store, settings.cluster_id, PROTOCOL_VERSION, &|_| {}).await.unwrap();
+        let mut cluster = Cluster { nodes: Vec::new(), store, ..self.cluster };
+        cluster.add_node("server-0", App::new(), |config| config.backup_interval = Duration::from_millis(25)).await;
+        Self { api: cluster.api(0), cluster, shard: self.shard }
     }
 
     /// What `backup verify --all-history` reports.

@@ -143,10 +143,9 @@ async fn image_takes_a_lost_hot_pack_from_the_previous_image() {
     assert_eq!(backup.query_past_value(json!({"lsn": lsn + 1}), "SELECT count(value) FROM items").await, 20_001);
 }
 
-/// journal/bug-rebuilt-image-exceeds-a-frame.md
+/// The protocol crate's tests cover the transfer of such an image.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the restored session could not be opened")]
-async fn image_that_is_rebuilt_from_records_fits_in_a_frame() {
+async fn restored_session_whose_rebuilt_tail_exceeds_a_frame_opens_and_is_checkpointed() {
     let backup = BackupCluster::start().await;
     backup.insert_values(&["1"]).await;
     backup.wait_for_backup().await;
@@ -160,8 +159,15 @@ async fn image_that_is_rebuilt_from_records_fits_in_a_frame() {
         backup.wait_for_backup().await;
     }
     assert_eq!(backup.list_problems().await, [] as [String; 0]);
-    let size_bytes = backup.plan_restore(u64::MAX).await.unwrap().get_size_bytes();
-    assert!(size_bytes < MAX_FRAME_BYTES as u64, "the restored session could not be opened: it has {size_bytes} bytes");
+    assert!(backup.plan_restore(u64::MAX).await.unwrap().get_size_bytes() > MAX_FRAME_BYTES as u64);
+    let sql = "SELECT hex(value) FROM items";
+    let expected = backup.api.query_value("a", sql).await;
+
+    let target = backup.restore_into_new_cluster(u64::MAX).await;
+    assert!(target.api.query_value("a", sql).await == expected, "the restored value differs");
+    target.api.run_maintenance("a", "checkpoint").await;
+    assert_eq!(target.api.get_status("a").await["tail_bytes"], 0);
+    assert_eq!(target.api.run_maintenance("a", "verify").await["problems"], json!([]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
