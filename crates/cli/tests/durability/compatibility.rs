@@ -242,18 +242,58 @@ async fn stale_copy_is_refused_although_set_version_precedes_its_check() {
 
 #[tokio::test]
 async fn stale_copy_is_refused_after_a_promotion_that_precedes_its_check_before_set_version() {
-    assert_stale_copy_is_refused_after_a_promotion(&["copy-time"]).await;
+    let (mut cluster, session_id) = load_fixture_with_copy_that_lacks_a_pack().await;
+    let gateway = resume_with_failing_check(&mut cluster).await;
+    Ledger::create(&cluster.client, &session_id, 20).await.promote_packs().await;
+    assert_stale_copy_is_refused_at_restart(&mut cluster, &gateway).await;
 }
 
-/// A known issue: see journal/bug-upload-hides-stale-copy.md.
 #[tokio::test]
-#[should_panic(expected = "the stale copy was accepted")]
 async fn stale_copy_is_refused_after_a_promotion_that_precedes_its_record_before_set_version() {
-    assert_stale_copy_is_refused_after_a_promotion(&["copy-time", "unchecked-since"]).await;
+    let (mut cluster, session_id) = load_fixture_with_copy_that_lacks_a_pack().await;
+    let gateway = resume_with_failing_keys(&mut cluster, &["copy-time", "unchecked-since"]).await;
+    Ledger::create(&cluster.client, &session_id, 20).await.assert_intact().await;
+    let client = create_single_attempt_client(&cluster, "server-0", Duration::from_secs(60));
+    let promotion = client.session(&session_id).run_maintenance("promote").await;
+    assert_stale_copy_is_refused_at_restart(&mut cluster, &gateway).await;
+    assert_eq!(promotion.unwrap_err().code(), Some("bulk_unavailable"));
 }
 
-/// During the promotion, the bucket fails the requests for keys that contain one of `failing_names`.
-async fn assert_stale_copy_is_refused_after_a_promotion(failing_names: &'static [&'static str]) {
+#[tokio::test]
+async fn promotions_resume_once_the_unchecked_use_is_recorded_before_set_version() {
+    let mut cluster = load_fixture("v5", &STORED_NODES).await;
+    let gateway = resume_with_failing_keys(&mut cluster, &["copy-time", "unchecked-since"]).await;
+    let ledger = Ledger::create(&cluster.client, "late", 20).await;
+    // It reads the session's bulk packs.
+    cluster.client.session("acme").run_maintenance("verify").await.unwrap();
+    gateway.set_interceptor(|request| {
+        request.uri.path().contains("copy-time").then(|| build_s3_error(500, "InternalError"))
+    });
+    wait_until("a promotion succeeds", async || ledger.session.run_maintenance("promote").await.ok()).await;
+    ledger.assert_intact().await;
+}
+
+#[tokio::test]
+async fn stale_copy_is_refused_after_a_late_put_of_the_unchecked_record_before_set_version() {
+    let (mut cluster, session_id) = load_fixture_with_copy_that_lacks_a_pack().await;
+    let gateway = resume_with_failing_check(&mut cluster).await;
+    Ledger::create(&cluster.client, &session_id, 20).await.promote_packs().await;
+    // Modification times have whole seconds.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let key = list_all_keys(&cluster).await.into_iter().find(|key| key.ends_with("/meta/unchecked-since")).unwrap();
+    let client = create_single_attempt_client(&cluster, "s3", Duration::from_secs(60));
+    client.send(Request::new(Method::PUT, format!("/quirelog/{key}")).with_body(json!(0))).await.unwrap();
+    assert_stale_copy_is_refused_at_restart(&mut cluster, &gateway).await;
+}
+
+async fn assert_stale_copy_is_refused_at_restart(cluster: &mut TestCluster, gateway: &BucketGateway) {
+    stop_node(cluster, "server-0").await;
+    gateway.set_interceptor(|_| None);
+    assert_stale_copy_is_refused(cluster).await;
+}
+
+/// Stops `server-0`, and gives it a copy that lacks only a pack. Also returns an unused session id of that pack's shard.
+async fn load_fixture_with_copy_that_lacks_a_pack() -> (TestCluster, String) {
     let mut cluster = load_fixture("v5", &STORED_NODES).await;
     copy_objects(&cluster, PREFIX).await;
     resume_cluster(&mut cluster).await;
@@ -266,11 +306,7 @@ async fn assert_stale_copy_is_refused_after_a_promotion(failing_names: &'static 
     let other_id = (0..).map(|index| format!("other-{index}")).find(|id| get_slot(id) == get_slot("late")).unwrap();
     stop_node(&mut cluster, "server-0").await;
     set_option(&mut cluster, "server-0", "bulk-prefix", Some(PREFIX));
-    let gateway = resume_with_failing_keys(&mut cluster, failing_names).await;
-    Ledger::create(&cluster.client, &other_id, 20).await.promote_packs().await;
-    stop_node(&mut cluster, "server-0").await;
-    gateway.set_interceptor(|_| None);
-    assert_stale_copy_is_refused(&mut cluster).await;
+    (cluster, other_id)
 }
 
 #[tokio::test]
@@ -288,7 +324,7 @@ async fn original_that_lacks_an_old_segment_is_accepted_after_a_long_delay_of_it
     delete_objects(&cluster, &lost_key).await;
     let gateway = resume_with_failing_check(&mut cluster).await;
     cluster.wait_for_backup().await;
-    let has_record = async || list_all_keys(&cluster).await.iter().any(|key| key.ends_with("/meta/unchecked-since"));
+    let has_record = async || list_all_keys(&cluster).await.iter().any(|key| key.contains("/meta/unchecked-since"));
     assert!(has_record().await);
     gateway.set_interceptor(|_| None);
     wait_until("the check has passed", async || (!has_record().await).then_some(())).await;

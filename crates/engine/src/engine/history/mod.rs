@@ -160,6 +160,7 @@ impl History {
     /// Checks the bucket once, and fails if it is not the cluster's. The gate is closed until a check has passed.
     pub async fn start(&self) -> anyhow::Result<()> {
         self.gate.close("the marker has not been read yet".to_owned());
+        self.refuse_unrecorded_uploads();
         // A wait for the control group must not count as an outage of the bucket.
         while let Err(error) = self.record_identity(None).await {
             tracing::warn!(%error, "waiting for the control group");

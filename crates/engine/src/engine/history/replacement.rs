@@ -8,9 +8,10 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use futures::future::join_all;
-use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStoreExt};
 use quirelog_format::ShardId;
 use quirelog_protocol::control::RecordedLocation;
 use tokio::time::{sleep, timeout};
@@ -26,6 +27,8 @@ const START_CHECK_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 const CHECK_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const UNCHECKED_RECORD_NAME: &str = "unchecked-since";
+/// A late PUT can advance the time of the record. Each object in this directory is written once, so its time cannot change.
+const UNCHECKED_ATTEMPT_DIRECTORY: &str = "unchecked-since-attempts";
 
 impl History {
     /// Fails only for an incomplete copy. A shard or a bucket that is down must not prevent the start.
@@ -47,6 +50,13 @@ impl History {
         Ok(())
     }
 
+    /// Refuses the uploads of packs until the check has passed or `record_unchecked_use` has succeeded.
+    pub(super) fn refuse_unrecorded_uploads(&self) {
+        let reason =
+            format!("the check for a stale copy is pending, and meta/{UNCHECKED_RECORD_NAME} is not written yet");
+        self.gate.set_upload_refusal(self.location.is_some().then_some(reason));
+    }
+
     /// Call it before this process can upload. A failure must not prevent reads, so the next read of the marker repeats it.
     pub(super) async fn record_unchecked_use(&self) {
         let is_pending = self.location.is_some() && self.unchecked_shards.lock().is_some();
@@ -56,16 +66,22 @@ impl History {
         let write_record = async {
             // An existing record keeps its time, which precedes the uploads of an earlier process.
             if self.fetch_map().await?.cluster_version < MIN_CHECK_VERSION
-                && self.read_unchecked_since_seconds().await?.is_none()
+                && self.find_unchecked_record().await?.is_none()
             {
-                let path = self.bucket.get_metadata_path(UNCHECKED_RECORD_NAME);
-                let reply = send_request(&path, self.bucket.store.put(&path, "\n".into())).await?;
-                reply.ok_or_else(|| BucketError::Unavailable(format!("the upload of {path} returned NotFound")))?;
+                let attempt_name =
+                    format!("{UNCHECKED_ATTEMPT_DIRECTORY}/{:016x}", quirelog_random::draw_value::<u64>());
+                for path in [&attempt_name, UNCHECKED_RECORD_NAME].map(|name| self.bucket.get_metadata_path(name)) {
+                    let reply = send_request(&path, self.bucket.store.put(&path, "\n".into())).await?;
+                    reply.ok_or_else(|| BucketError::Unavailable(format!("the upload of {path} returned NotFound")))?;
+                }
             }
             Ok::<_, BucketError>(())
         };
         match write_record.await {
-            Ok(()) => self.has_recorded_unchecked_use.store(true, Ordering::Relaxed),
+            Ok(()) => {
+                self.has_recorded_unchecked_use.store(true, Ordering::Relaxed);
+                self.gate.set_upload_refusal(None);
+            }
             Err(error) => tracing::warn!(%error, "cannot record that the bucket is used before its check"),
         }
     }
@@ -73,14 +89,26 @@ impl History {
     /// Returns the time, by the bucket's clock, from which objects may have been uploaded to a stale copy. Call it after
     /// the listing to which it applies.
     pub(super) async fn read_unchecked_since_seconds(&self) -> Result<Option<i64>, BucketError> {
+        let Some(record) = self.find_unchecked_record().await? else { return Ok(None) };
+        let attempts = self.list_unchecked_attempts().await?;
+        Ok(attempts.iter().chain([&record]).map(|object| object.last_modified.timestamp()).min())
+    }
+
+    async fn find_unchecked_record(&self) -> Result<Option<ObjectMeta>, BucketError> {
         let path = self.bucket.get_metadata_path(UNCHECKED_RECORD_NAME);
-        Ok(send_request(&path, self.bucket.store.head(&path)).await?.map(|record| record.last_modified.timestamp()))
+        send_request(&path, self.bucket.store.head(&path)).await
+    }
+
+    async fn list_unchecked_attempts(&self) -> Result<Vec<ObjectMeta>, BucketError> {
+        let prefix = self.bucket.get_metadata_path(UNCHECKED_ATTEMPT_DIRECTORY);
+        Ok(send_request(&prefix, self.bucket.store.list(Some(&prefix)).try_collect()).await?.unwrap_or_default())
     }
 
     async fn delete_unchecked_record(&self) -> Result<(), BucketError> {
-        if self.read_unchecked_since_seconds().await?.is_some() {
-            let path = self.bucket.get_metadata_path(UNCHECKED_RECORD_NAME);
-            send_request(&path, self.bucket.store.delete(&path)).await?;
+        if let Some(record) = self.find_unchecked_record().await? {
+            for object in self.list_unchecked_attempts().await?.into_iter().chain([record]) {
+                send_request(&object.location, self.bucket.store.delete(&object.location)).await?;
+            }
         }
         Ok(())
     }
@@ -174,6 +202,7 @@ impl History {
             send_request(&record_path, self.bucket.store.put(&record_path, time.into())).await?;
         }
         *self.unchecked_shards.lock() = None;
+        self.gate.set_upload_refusal(None);
         Ok(())
     }
 }
