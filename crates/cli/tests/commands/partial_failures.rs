@@ -2,7 +2,9 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
+use std::sync::atomic::{AtomicU64, Ordering};
 
+use quirelog_format::skip_to_next_generation;
 use serde_json::{Value, json};
 
 use crate::cli::Cli;
@@ -56,6 +58,31 @@ fn a_migration_is_refused_while_a_serving_process_does_not_report_its_version() 
         (200, json!({"nodes": nodes, "sessions": [], "next_cursor": null}))
     });
     cli.expect_error(&["session", "migrate-all"], "server-1");
+}
+
+#[test]
+fn a_progress_file_skips_no_session_after_a_forced_recovery() {
+    static MAP_VERSION: AtomicU64 = AtomicU64::new(1);
+    let cli = start_server(|request| match request {
+        _ if request.contains("/v1/cluster") => {
+            let (nodes, map_version) =
+                ([json!({"role": "server", "schema_version": 1})], MAP_VERSION.load(Ordering::Relaxed));
+            (200, json!({"cluster_id": "07", "map_version": map_version, "nodes": nodes}))
+        }
+        _ if request.contains("/migrate") => (200, json!({"schema_version": 1})),
+        _ if request.contains("prefix=") => (200, json!({"sessions": [{"id": "a", "uid": "01"}], "next_cursor": null})),
+        _ => (404, json!({"code": "not_found", "detail": "no such route", "retryable": false})),
+    });
+    let directory = tempfile::tempdir().unwrap();
+    let progress_path = directory.path().join("progress");
+    let recovered_version = skip_to_next_generation(2);
+    for (map_version, expected_count) in [(1, 1), (2, 0), (recovered_version, 1), (recovered_version + 1, 0)] {
+        MAP_VERSION.store(map_version, Ordering::Relaxed);
+        let output = cli.run(&["session", "migrate-all", "--json", "--progress-file", progress_path.to_str().unwrap()]);
+        assert!(output.status.success(), "{output:?}");
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(report["migrated_count"], expected_count, "map_version is {map_version}");
+    }
 }
 
 #[test]

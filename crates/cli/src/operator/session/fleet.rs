@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use quirelog_client::{Client, Method, Request, Statement, encode_path_segment};
+use quirelog_format::get_generation;
 use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
@@ -147,7 +148,10 @@ pub async fn migrate_sessions(
         |path: PathBuf| ProgressFile::open(&path).with_context(|| format!("cannot open {}", path.display()));
     let progress_file = progress_path.map(open_file).transpose()?;
     let cluster_id = cluster["cluster_id"].as_str().unwrap_or_default();
-    let format_line = |session: &ListedSession| format!("{cluster_id} {version} {}", session.uid);
+    // A forced recovery keeps the cluster id and the uids, and may lose migrations. Each starts a generation of the map.
+    let generation = get_generation(cluster["map_version"].as_u64().unwrap_or_default());
+    let history_id = if generation == 0 { cluster_id.to_owned() } else { format!("{cluster_id}-{generation}") };
+    let format_line = |session: &ListedSession| format!("{history_id} {version} {}", session.uid);
     let (mut migrated_count, mut skipped_count, mut errors) = (0_u64, 0_u64, Vec::new());
     let visit = async |id: &str| client.session(id).migrate().await;
     let run = async {
