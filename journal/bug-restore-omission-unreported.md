@@ -10,8 +10,7 @@ as restored. Nothing marked the id, so a workflow's message could create it as a
 **Fix.** The command prints them before any shard finishes. A run that finds a finished shard looks up each session that it did not copy itself. An omitted session gets a tombstone, so messages and calls
 treat it as deleted. A later run that can restore the session removes the tombstone.
 
-**What remains.** As after any delete, a client's own write creates the id again. Restoring the session with its missing object would prevent that, but a serving process refuses a bucket that lacks a shard's objects.
-That was not tried.
+A client's own write [created the id again](bug-write-recreates-omitted-session.md).
 
 **Test.** `continued_restore_reports_the_omissions_of_a_finished_shard`.
 

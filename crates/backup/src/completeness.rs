@@ -56,12 +56,13 @@ impl ShardArchive {
         }
     }
 
-    /// False if the queue is empty at `position`, or has another event than a base there.
+    /// Whether the queue has a base at `position`. A queue that has moved on proves no gap, because an archiver that uses
+    /// another copy moves it too. The caller's second comparison then has a later position.
     async fn may_follow_gap(&self, store: &dyn Store, position: u64) -> Result<bool> {
         match store.query(self.layout.shard, Query::Archive(ArchiveQuery::ReadEvents { position })).await {
             Ok(Reply::Blob(mut bytes)) => Ok(matches!(take_event(&mut bytes), Ok((ArchiveEvent::Base(_), _)))),
             Ok(_) => Err(Error::from_unexpected_reply("ReadEvents")),
-            Err(StoreError::Rejected(Rejection::NotFound)) => Ok(true),
+            Err(StoreError::Rejected(Rejection::NotFound)) => Ok(false),
             Err(error) => Err(error.into()),
         }
     }

@@ -11,8 +11,8 @@ use quirelog_format::{
 };
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{
-    ArchiveCommand, Cut, DeleteRecord, IncarnationKeys, Query, Rejection, Reply, RestoreCommand, RestoreStage,
-    SessionImage, ShardSequence,
+    ArchiveCommand, ArchiveStatus, Cut, DeleteRecord, IncarnationKeys, Query, Rejection, Reply, RestoreCommand,
+    RestoreStage, SessionImage, ShardSequence,
 };
 use quirelog_protocol::{Store, StoreError};
 use tokio::sync::Semaphore;
@@ -65,7 +65,9 @@ impl RestorePlan {
             )));
         }
         let statuses = try_join_all((0..settings.shard_count).map(|shard| fetch_status(store, ShardId(shard)))).await?;
+        let has_undone_shard = statuses.iter().any(is_awaiting_after_recovery);
         let interrupted_point = statuses.iter().find_map(|status| match status.restore_stage {
+            RestoreStage::Paused(point) if has_undone_shard => Some(point),
             RestoreStage::Restoring(point) | RestoreStage::Recovered { point, .. } => Some(point),
             RestoreStage::Running | RestoreStage::Paused(_) | RestoreStage::Awaiting => None,
         });
@@ -79,6 +81,10 @@ impl RestorePlan {
             let has_finished = statuses.iter().all(|status| matches!(status.restore_stage, RestoreStage::Paused(_)));
             let advice = match has_finished {
                 true => "a restore into it has already finished",
+                false if has_undone_shard => {
+                    "a forced recovery has undone the restore of a shard; stop the clients, whose steps reach no cut, and \
+                     restore this cluster's own backup into a new one, created with --await-restore"
+                }
                 false => "restore into a new one, created with --await-restore",
             };
             return Err(Error::Refused(format!("the cluster has had sessions; {advice}")));
@@ -147,7 +153,9 @@ impl RestorePlan {
             self.shards.iter().filter(|shard| get_stage(shard) != RestoreStage::Paused(self.point)).collect();
         // Once a shard has finished, those that are `Restoring` are complete, and a serving process may finish one at any time.
         let (incomplete_shards, complete_shards): (Vec<_>, Vec<_>) = self.shards.iter().partition(|shard| {
-            unfinished_shards.len() == self.shards.len() || matches!(get_stage(shard), RestoreStage::Recovered { .. })
+            unfinished_shards.len() == self.shards.len()
+                || matches!(get_stage(shard), RestoreStage::Recovered { .. })
+                || (cluster_version >= 4 && is_awaiting_after_recovery(&statuses[usize::from(shard.get_id().0)]))
         });
         let begin = |shard: &&ShardPlan| {
             // The tombstone of a purge can be from a generation after the cut.
@@ -260,9 +268,15 @@ impl Target<'_> {
         }
         let lost_chains = plan.chains.iter().filter(|chain| omissions.contains_key(&chain.uid));
         let omitted_sessions = lost_chains.map(|chain| (&chain.uid, &chain.session)).chain(&plan.omitted_sessions);
-        let tombstones = omitted_sessions.map(|(uid, session)| (session.clone(), get_omission_tombstone(*uid)));
+        let tombstones = omitted_sessions.map(|(uid, session)| (session.clone(), self.get_omission_tombstone(*uid)));
         self.add_tombstones(plan, tombstones.collect()).await?;
         Ok(omissions)
+    }
+
+    /// It keeps messages, and from cluster version 4 a client's step, from creating an omitted session again. An older shard
+    /// keeps it if a later run restores the session, so there it must not exceed `uid`, or a purge would cover that session.
+    fn get_omission_tombstone(&self, uid: SessionUid) -> ShardSequence {
+        if self.cluster_version >= 4 { ShardSequence::from_omitted_uid(uid) } else { ShardSequence(uid.sequence()) }
     }
 
     async fn add_tombstones(&self, plan: &ShardPlan, tombstones: Vec<(SessionId, ShardSequence)>) -> Result<()> {
@@ -283,7 +297,7 @@ impl Target<'_> {
         let Reply::Tombstone(tombstone) = query(Query::GetTombstone(chain.session.clone())).await? else {
             return Err(Error::from_unexpected_reply("GetTombstone"));
         };
-        let is_deleted = tombstone.is_some_and(|tombstone| tombstone.sequence > get_omission_tombstone(chain.uid));
+        let is_deleted = tombstone.is_some_and(|tombstone| tombstone.sequence > self.get_omission_tombstone(chain.uid));
         let line = format!("session {:?} was left out by an earlier run", chain.session.as_str());
         Ok((!is_deleted).then_some((chain.uid, line)))
     }
@@ -395,10 +409,9 @@ impl Target<'_> {
     }
 }
 
-/// It keeps messages from creating an omitted session again. A shard needs a distinct sequence for each tombstone, and no
-/// delete has that of a uid.
-fn get_omission_tombstone(uid: SessionUid) -> ShardSequence {
-    ShardSequence(uid.sequence())
+/// Whether a forced recovery may have returned the shard to its state before a restore.
+fn is_awaiting_after_recovery(status: &ArchiveStatus) -> bool {
+    status.restore_stage == RestoreStage::Awaiting && status.generation > 0
 }
 
 pub(crate) fn list_bulk_packs(image: &SessionImage) -> impl Iterator<Item = &PackInfo> {

@@ -30,7 +30,7 @@ enum MigrationStatus {
 
 pub async fn run_transaction(router: &Router, request: &SessionRequest) -> Result<Response> {
     let (engine, list, skips_migrations) = (&router.engine, parse_statements(request)?, skips_migrations(request)?);
-    let session = engine.open_bound_session(request.get_target(), true).await?;
+    let session = engine.open_or_create_session(request.get_target()).await?;
     if request.has_unbound_key && session.pages().last_delete().is_some() {
         Box::pin(engine.check_deleted_key(&session, &request.idempotency_key)).await?;
     }

@@ -89,6 +89,11 @@ impl MemoryStore {
         self.tick_control(&mut control);
     }
 
+    /// Acts as `--await-restore` at the creation of the cluster.
+    pub fn await_restore(&self) {
+        self.shards.iter().for_each(|shard| shard.lock().machine.await_restore());
+    }
+
     /// The argument of `recover_shard`.
     pub fn copy_shard(&self, shard: ShardId) -> MemoryStorage {
         let Shard { machine, storage, .. } = &mut *self.shards[usize::from(shard.0)].lock();

@@ -105,8 +105,8 @@ pub struct SessionWorkflows<'a> {
 }
 
 impl SessionWorkflows<'_> {
-    async fn open_session(&self, create: bool) -> Result<Arc<Session>> {
-        self.runtime.engine.open_bound_session(self.target, create).await
+    async fn open_session(&self) -> Result<Arc<Session>> {
+        self.runtime.engine.open_bound_session(self.target, false).await
     }
 
     /// Opens the session for `write_once`. If it does not exist, its shard records the refusal of `request`.
@@ -129,7 +129,7 @@ impl SessionWorkflows<'_> {
     }
 
     async fn open_with_refusals(&self) -> Result<Arc<Session>> {
-        let session = self.open_session(false).await?;
+        let session = self.open_session().await?;
         if session.workflows().refusals.get().is_none() {
             // The list is final once the session's creation is durable. The read fails if the session does not exist.
             let read = async { session.read(|_| Ok::<_, Error>(())).await?.wait().await? };
@@ -154,7 +154,7 @@ impl SessionWorkflows<'_> {
         check_name("workflow id", id)?;
         check_size("input", input, MAX_VALUE_BYTES)?;
         let start_hash = hash_request(&[name], input)? as i64;
-        let session = self.open_session(true).await?;
+        let session = self.runtime.engine.open_or_create_session(self.target).await?;
         if self.has_unbound_key && validation.is_ok() {
             validation = Box::pin(self.runtime.engine.check_deleted_start_key(&session, idempotency_key)).await;
         }
@@ -196,7 +196,7 @@ impl SessionWorkflows<'_> {
     }
 
     pub async fn get_workflow(&self, id: &str, wait_timeout: Duration) -> Result<WorkflowInfo> {
-        let session = self.open_session(false).await?;
+        let session = self.open_session().await?;
         let read = session.read(|step| {
             let key = find_workflow(step.engine(), id)?.key;
             Ok::<_, Error>((key, listing::read_workflow(step.engine(), key)?))
@@ -243,7 +243,7 @@ impl SessionWorkflows<'_> {
         range: PageRange<'_>,
     ) -> Result<WorkflowPage> {
         let (after_key, limit) = range.parse()?;
-        let session = self.open_session(false).await?;
+        let session = self.open_session().await?;
         let read = session.read(|step| match tables::has_tables(step.engine())? {
             true => listing::list_workflows(step.engine(), status, name, after_key, limit),
             false => Ok(WorkflowPage { workflows: Vec::new(), next_cursor: None }),
@@ -253,7 +253,7 @@ impl SessionWorkflows<'_> {
 
     pub async fn get_journal(&self, id: &str, range: PageRange<'_>) -> Result<JournalPage> {
         let (first_index, limit) = range.parse()?;
-        let session = self.open_session(false).await?;
+        let session = self.open_session().await?;
         let read = session.read(|step| {
             listing::list_journal(step.engine(), find_workflow(step.engine(), id)?.journal_key, first_index, limit)
         });

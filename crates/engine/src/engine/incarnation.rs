@@ -37,6 +37,21 @@ impl Engine {
         Ok(session)
     }
 
+    /// Like `open_bound_session`, for a step that creates an absent session. Fails if a restore has left that session out,
+    /// because the step would continue its ledger from an empty state.
+    pub async fn open_or_create_session(self: &Arc<Self>, target: BoundSession<'_>) -> Result<Arc<Session>> {
+        let session = self.open_bound_session(target, true).await?;
+        if session.pages().last_delete().is_some_and(ShardSequence::is_omission) && !session.exists() {
+            let detail = format!(
+                "session {:?} was damaged in the backup, so the restore left it out; import a file or clone a session to \
+                 this id to use it again",
+                target.id.as_str()
+            );
+            return Err(Error::new(ErrorCode::CorruptData, detail).mark_not_committed());
+        }
+        Ok(session)
+    }
+
     /// Whether the shard has a durable step of `session`.
     pub async fn fetch_existence(&self, session: &SessionId) -> Result<bool> {
         let shard = self.find_shard(session);

@@ -1,11 +1,13 @@
 //! The cut that a restore chooses after a forced recovery or a wrong clock, and what it leaves out.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use bytes::Bytes;
 use futures::FutureExt;
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
+use object_store::path::Path;
 use quirelog_backup::{
     Archiver, Bucket, RestorePlan, ShardArchive, fetch_status, finish_remaining_shards, submit_command,
 };
@@ -15,9 +17,10 @@ use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{ArchiveCommand, Cut, Query, Reply, RestoreCommand, RestoreStage};
 use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_state::MemoryStore;
+use serde_json::json;
 
 use crate::backup_fixture::{BackupCluster, DAY_MS};
-use crate::harness::{build_bulk_insert, wait_until};
+use crate::harness::{Api, build_bulk_insert, wait_until};
 
 const SHARDS: [ShardId; 2] = [ShardId(0), ShardId(1)];
 const HOUR_SECONDS: u64 = 3_600;
@@ -186,13 +189,157 @@ async fn shard_that_was_recovered_during_a_restore_opens_only_once_it_is_filled_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn continued_restore_reports_the_omissions_of_a_finished_shard() {
+async fn shard_that_was_recovered_to_its_state_before_a_restore_is_filled_again() {
+    assert_awaiting_shard_is_filled_again(false).await;
+}
+
+/// A known issue: see journal/bug-recovered-shard-awaits-finished-restore.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a forced recovery has undone the restore of a shard")]
+async fn shard_that_was_recovered_to_its_state_before_a_restore_is_filled_again_after_the_release() {
+    assert_awaiting_shard_is_filled_again(true).await;
+}
+
+async fn assert_awaiting_shard_is_filled_again(are_workflows_released: bool) {
     let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    // An empty shard takes any restore, so the other one gets a session too.
+    let is_in_other_shard = |id: &String| SessionId::new(id).unwrap().slot().shard(2) != backup.shard;
+    let other_id = (0..).map(|index| format!("other-{index}")).find(is_in_other_shard).unwrap();
+    backup.api.transact(&other_id, &["CREATE TABLE items(value)"]).await.expect_ok();
+    backup.wait_for_backup().await;
+    let plan = backup.plan_restore(u64::MAX).await.unwrap();
+    let settings = ClusterSettings { cluster_id: ClusterId(2), ..backup.cluster.store.get_settings() };
+    let target = MemoryStore::new(settings);
+    target.await_restore();
+    let survivor = target.copy_shard(backup.shard);
+    plan.restore_cluster(&target, settings.cluster_id, PROTOCOL_VERSION, &|_| {}).await.unwrap();
+    if are_workflows_released {
+        for shard in SHARDS {
+            submit_command(&target, shard, ArchiveCommand::Restore(RestoreCommand::ReleaseWorkflows)).await.unwrap();
+        }
+    }
+    target.recover_shard(backup.shard, survivor);
+    // The source has later cuts than the shard that has finished.
+    backup.wait_for_backup().await;
+
+    let (bucket, point) = (Bucket::new(backup.cluster.bulk.clone()), plan.point);
+    let plan = RestorePlan::create_for_cluster(&bucket, point.source, None, &target, settings).await.unwrap();
+    assert_eq!(plan.point, point);
+    // A serving process tries this at any time, so also before the shard has its session.
+    let finish_shards = |_| {
+        let statuses = SHARDS.map(|shard| fetch_status(&target, shard).now_or_never().unwrap().ok());
+        finish_remaining_shards(&target, &statuses).now_or_never().unwrap().unwrap();
+        let stage = fetch_status(&target, backup.shard).now_or_never().unwrap().unwrap().restore_stage;
+        assert!(stage.is_incomplete(), "the shard has the stage {stage:?} before the restore has filled it");
+    };
+    let omissions = plan.restore_cluster(&target, settings.cluster_id, PROTOCOL_VERSION, &finish_shards).await;
+    assert_eq!(omissions, Ok(Vec::new()));
+    assert_eq!(fetch_status(&target, backup.shard).await.unwrap().restore_stage, RestoreStage::Paused(point));
+    target.query(backup.shard, Query::GetSession(SessionId::new("a").unwrap())).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn interrupted_restore_whose_cut_has_expired_is_refused() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.wait_for_backup().await;
+    let (plan, first_base) = (backup.plan_restore(u64::MAX).await.unwrap(), backup.list_paths("bases").await.remove(0));
+    let settings = ClusterSettings { cluster_id: ClusterId(2), ..backup.cluster.store.get_settings() };
+    let target = MemoryStore::new(settings);
+    let begin = RestoreCommand::Begin { point: plan.point, generation: 1 };
+    submit_command(&target, backup.shard, ArchiveCommand::Restore(begin)).await.unwrap();
+    for _ in 0..4 {
+        backup.advance_to_next_base(4 * DAY_MS).await;
+    }
+    wait_until(async || !backup.list_paths("bases").await.contains(&first_base)).await;
+
+    let bucket = Bucket::new(backup.cluster.bulk.clone());
+    let result = RestorePlan::create_for_cluster(&bucket, plan.point.source, None, &target, settings).await;
+    let error = result.map(|plan| plan.point).unwrap_err();
+    assert!(error.to_string().contains("no complete state"), "{error}");
+    // A run that made its plan before the expiry fails too.
+    plan.restore_cluster(&target, settings.cluster_id, PROTOCOL_VERSION, &|_| {}).await.unwrap_err();
+    assert!(fetch_status(&target, backup.shard).await.unwrap().restore_stage.is_incomplete());
+}
+
+#[tokio::test]
+async fn copy_lacks_its_last_segment_although_the_queue_has_moved_on() {
+    let mut source = CutSource::start(1_000).await;
+    source.create_cuts(&SHARDS, 1..4).await;
+    let status = fetch_status(&*source.store, SHARDS[0]).await.unwrap();
+    source.create_cuts(&SHARDS, 4..6).await;
+    let list_missing_ends = async |bucket| {
+        let archive = ShardArchive::new(bucket, source.store.get_settings().cluster_id, SHARDS[0]);
+        archive.list_missing_segment_ends(&*source.store, &status).await.unwrap()
+    };
+    assert_eq!(list_missing_ends(source.bucket.clone()).await, [].into());
+    assert_eq!(list_missing_ends(Bucket::new(Arc::new(InMemory::new()))).await, [status.start_position].into());
+}
+
+/// Returns a cluster whose session `a` has lost its bulk objects, and those objects.
+async fn start_cluster_with_lost_packs() -> (BackupCluster, Vec<(Path, Bytes)>) {
+    let (backup, mut objects) = (BackupCluster::start().await, Vec::new());
     backup.api.transact("a", &["CREATE TABLE items(value)", &build_bulk_insert(20_000)]).await.expect_ok();
     backup.wait_for_backup().await;
-    for path in backup.list_all_paths().await.iter().filter(|path| path.as_ref().parse::<ObjectKey>().is_ok()) {
-        backup.cluster.bulk.delete(path).await.unwrap();
+    for path in backup.list_all_paths().await.into_iter().filter(|path| path.as_ref().parse::<ObjectKey>().is_ok()) {
+        let bytes = backup.cluster.bulk.get(&path).await.unwrap().bytes().await.unwrap();
+        backup.cluster.bulk.delete(&path).await.unwrap();
+        objects.push((path, bytes));
     }
+    (backup, objects)
+}
+
+async fn assert_steps_are_refused(api: &Api) {
+    let start = json!({"name": "sql_script", "input": {"steps": []}}).to_string();
+    let start_reply = api.send("PUT", "/v1/sessions/a/workflows/w", None, start).await;
+    for reply in [api.transact("a", &["CREATE TABLE IF NOT EXISTS items(value)"]).await, start_reply] {
+        assert_eq!(reply.expect_error(500, "corrupt_data")["outcome"], "not_committed");
+    }
+    api.get("/v1/sessions/a").await.expect_error(404, "not_found");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_an_import_or_a_clone_creates_a_session_that_a_restore_left_out() {
+    let (backup, _) = start_cluster_with_lost_packs().await;
+    backup.api.transact("template", &["CREATE TABLE items(value)"]).await.expect_ok();
+    backup.wait_for_backup().await;
+    let mut target = backup.restore_into_new_cluster(u64::MAX).await;
+    assert_steps_are_refused(&target.api).await;
+    target.set_retention(DAY_MS).await;
+    target.wait_for_backup().await;
+    target = target.restore_into_new_cluster(u64::MAX).await;
+    assert_steps_are_refused(&target.api).await;
+
+    target.api.post("/v1/sessions/template/clone", json!({"target": "a"})).await.expect_ok();
+    assert_eq!(target.insert_values(&["1"]).await, 2);
+    target.delete_session().await;
+    assert_eq!(target.insert_values(&["2"]).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn continued_restore_adds_a_session_that_an_earlier_run_left_out() {
+    let (backup, objects) = start_cluster_with_lost_packs().await;
+    let plan = backup.plan_restore(u64::MAX).await.unwrap();
+    let settings = ClusterSettings { cluster_id: ClusterId(2), ..backup.cluster.store.get_settings() };
+    let target = Arc::new(MemoryStore::new(settings));
+    let survivor = Mutex::new(None);
+    let copy_shard = |_| *survivor.lock().unwrap() = Some(target.copy_shard(backup.shard));
+    let restore =
+        plan.restore_and_report_omissions(&*target, settings.cluster_id, PROTOCOL_VERSION, &|_| {}, &copy_shard);
+    assert_eq!(restore.await.unwrap().len(), 1);
+    target.recover_shard(backup.shard, survivor.into_inner().unwrap().unwrap());
+    for (path, bytes) in objects {
+        backup.cluster.bulk.put(&path, bytes.into()).await.unwrap();
+    }
+    assert_eq!(plan.restore_cluster(&*target, settings.cluster_id, PROTOCOL_VERSION, &|_| {}).await, Ok(Vec::new()));
+    let reply = target.query(backup.shard, Query::GetTombstone(SessionId::new("a").unwrap())).await;
+    assert_eq!(reply, Ok(Reply::Tombstone(None)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn continued_restore_reports_the_omissions_of_a_finished_shard() {
+    let (backup, _) = start_cluster_with_lost_packs().await;
     let plan = backup.plan_restore(u64::MAX).await.unwrap();
     let settings = ClusterSettings { cluster_id: ClusterId(2), ..backup.cluster.store.get_settings() };
     let target = MemoryStore::new(settings);

@@ -201,7 +201,8 @@ fn restore_after_a_forced_recovery_lets_the_lost_history_expire_only_after_the_r
         shard.machine.start_generation();
         archive_cut(&mut shard, 100_000);
         let point = RestorePoint { source: ClusterId(2), cut: Cut { number: 1, time_ms: 1 } };
-        for command in [RestoreCommand::Begin { point, generation: 1 }, RestoreCommand::Finish] {
+        let prepare = RestoreCommand::Prepare { after: None, uids: Vec::new(), is_last: true };
+        for command in [RestoreCommand::Begin { point, generation: 1 }, prepare, RestoreCommand::Finish] {
             shard.apply(Command::Archive(ArchiveCommand::Restore(command))).unwrap();
         }
         assert_eq!(get_archive_status(&shard).ranges_ms, []);

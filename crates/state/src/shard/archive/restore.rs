@@ -125,8 +125,17 @@ impl ShardMachine {
             self.stop_recording();
             self.deleted_keys.clear();
             self.discard_spans();
+            // A forced recovery may have undone this restore here, and not in the other shards, which must not finish it.
+            let is_recovered = self.protocol_version >= 4
+                && stage == RestoreStage::Awaiting
+                && get_generation(self.header.last_sequence) > 0;
+            let stage = if is_recovered {
+                RestoreStage::Recovered { point, has_begun: true }
+            } else {
+                RestoreStage::Restoring(point)
+            };
             let state = &mut self.archive.state;
-            (state.restore_stage, state.enabled_at_ms) = (RestoreStage::Restoring(point), 0);
+            (state.restore_stage, state.enabled_at_ms) = (stage, 0);
         }
         if let RestoreStage::Recovered { has_begun, .. } = &mut self.archive.state.restore_stage {
             *has_begun = true;
@@ -170,8 +179,10 @@ impl ShardMachine {
         // The shard may have given this uid to a session that it removed without a commit.
         self.archive.erasure.forget_deleted_session(uid);
         // An earlier run that left the session out has added this tombstone.
-        let tombstone = ShardSequence(uid.sequence());
-        if self.protocol_version >= 4 && self.tombstones.get(&id) == Some(&tombstone) {
+        if self.protocol_version >= 4
+            && let Some(&tombstone) = self.tombstones.get(&id)
+            && [ShardSequence(uid.sequence()), ShardSequence::from_omitted_uid(uid)].contains(&tombstone)
+        {
             self.tombstones.remove(&id);
             self.unflushed.changed_tombstones.insert(tombstone, None);
         }
