@@ -28,5 +28,6 @@ The refusal stays, although the code that it refuses is more common than the cod
 Steps inside the items, under `join_all` or `try_collect`, avoid it.
 
 **Still open.** Branches that share a counter, and a consumer that overlaps with its stream, keep polling the failed step. The former make the same registrations, polls and wake-ups as independent branches. Telling them apart
-takes running the closure of a committed step again, which for `run` is an external call. Refusing both would refuse every `join_all` of branches with two steps, whose retry acb5a70 documents.
+takes running the closure of a committed step again, which for `run` is an external call. Refusing both was tried: no failure was removed if a committed step began after it.
+That ends the wrong result, but refuses the retry of a `join_all` of branches with two steps, which acb5a70 documents. Seven tests of accepted retries failed, among them `retries_of_sequences_and_joins_of_any_width_are_accepted` at its first program.
 `retry_exchanges_no_results_of_branches_that_share_a_counter` is expected to fail. Derive a step's arguments from its item, or put them in its name.

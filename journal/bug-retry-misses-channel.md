@@ -13,8 +13,14 @@ After the retry each had the result of the other, without a refusal or a pause, 
 
 **Fix.** For the first case, a wake-up by reference is a yield only if no step is registered after it. Otherwise the retry is refused, as before the exemption.
 
-**Test.** In `retry_nesting.rs`: `retry_exchanges_no_results_of_receivers_whose_sender_follows_a_stream`, and the control `retry_of_a_step_that_follows_all_receivers_of_channels_is_accepted`.
+For the second, a dry run counts the wake-ups of every delivery (`channels.rs`), also inside a stream item. It exempts only what a stream can cause right after it has polled a step: one wake-up by value and one by reference.
+If two steps of one kind and name follow any other wake-up in the same delivery, no earlier failure is removed. The replay of a running workflow is unchanged.
 
-**Cost.** A harmless yield that a new step follows in the same delivery can prevent a retry again.
+**Tests.** In `retry_nesting.rs`, those whose names begin with `retry_exchanges_no_results_of_receivers`. The controls are `retry_of_a_step_that_follows_all_receivers_of_channels_is_accepted` and
+`retry_is_accepted_if_a_plain_step_starts_nested_wide_joins_beside_steps_of_one_name`.
 
-**Still open.** The second case. A fix would count the wake-ups of every delivery; none has been tried yet. `retry_exchanges_no_results_of_receivers_whose_sender_follows_a_plain_step` is expected to fail.
+**Cost.** A harmless yield that a new step follows in the same delivery can prevent a retry again. Receivers with steps of one name prevent it under `join_all` too, which would keep their order.
+
+**Still open.** The sender and the receivers are in one stream item, and the sender starts a stream or a wide join right before it sends. That stream's yield has already queued the item, so the channel's wake-ups do not reach the engine.
+It sees the same as for a plain join of a wide join and two steps of one name, whose retry must be accepted.
+`retry_exchanges_no_results_of_receivers_whose_sender_starts_a_wide_join_inside_a_stream_item` is expected to fail.

@@ -3,6 +3,7 @@
 //! Applications use it through the `quirelog` crate, whose `workflow` module has the guide.
 
 mod application_runtime;
+mod channels;
 mod concurrency;
 mod context;
 mod engine_state;

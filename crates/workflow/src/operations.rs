@@ -192,6 +192,9 @@ impl Operations {
 
     /// Returns the operation's outcome if it has one, and otherwise arranges for `waker` to be woken.
     pub fn poll_outcome(&mut self, id: OperationId, waker: &Waker) -> Option<Outcome> {
+        if let Some(channels) = &mut self.sharing.channels {
+            channels.record_poll(waker, !self.pending.contains_key(&id), &self.wake_flag);
+        }
         let Some(operation) = self.pending.get_mut(&id) else {
             self.sharing.record_result(waker, &self.wake_flag);
             return self.completed.remove(&id);
@@ -402,6 +405,9 @@ impl Operations {
     pub fn start_delivery(&mut self, index: u32, step: &StepId) {
         let Some(operation) = self.find(step).and_then(|id| self.pending.get(&id)) else { return };
         self.sharing.record_entry(operation.origin);
+        if let Some(channels) = &mut self.sharing.channels {
+            channels.start_delivery(index);
+        }
         if !operation.waker.as_ref().is_some_and(|waker| self.wake_flag.is_target_of(waker)) {
             self.sharing.delivery = Some(Delivery::new(index, operation.waker.clone(), &self.wake_flag));
         }

@@ -11,6 +11,7 @@ use std::task::Waker;
 
 use rustc_hash::FxHashMap;
 
+use super::channels::ChannelTracker;
 use super::entry::{EntryKind, StepId};
 use super::operations::{OperationId, Origin};
 use super::wake::WakeFlag;
@@ -73,6 +74,8 @@ pub struct SharingTracker {
     /// The entries whose steps wake their branch as they take their result. An index is removed if
     /// that wake-up reaches the function at once, which it does not under `flatten_unordered`.
     pub unverified_yield_indexes: BTreeSet<u32>,
+    /// `None` outside a dry run.
+    pub channels: Option<ChannelTracker>,
 }
 
 impl Delivery {
@@ -122,6 +125,9 @@ impl Delivery {
 
 impl SharingTracker {
     pub fn record_registration(&mut self, id: OperationId, step: &StepId, origin: Origin, wake_flag: &WakeFlag) {
+        if let Some(channels) = &mut self.channels {
+            channels.record_registration(step, wake_flag);
+        }
         if let Some(delivery) = &mut self.delivery {
             delivery.has_late_successor |= wake_flag.get_total_wake_up_count() != delivery.expected_total_wake_up_count;
             delivery.successor_poll_counts.insert(id, 0);
@@ -150,6 +156,9 @@ impl SharingTracker {
     }
 
     pub fn finish_delivery(&mut self, wake_flag: &WakeFlag, is_pending: impl Fn(&OperationId) -> bool) {
+        if let Some(channels) = &mut self.channels {
+            channels.finish_delivery();
+        }
         let entry = self.delivery.take().and_then(|delivery| delivery.build_shared_entry(wake_flag, is_pending));
         self.shared_entries.extend(entry);
     }
@@ -177,7 +186,9 @@ impl SharingTracker {
 
     /// The index of the last ambiguous entry that `list_join_yield_indexes` omits.
     pub fn find_last_ambiguous_index(&self) -> Option<u32> {
-        self.list_ambiguous_entries().rfind(|entry| !entry.is_join_yield).map(|entry| entry.index)
+        let channel_index =
+            self.channels.as_ref().and_then(|channels| channels.find_last_ambiguous_index(self.last_followed_index));
+        self.list_ambiguous_entries().rfind(|entry| !entry.is_join_yield).map(|entry| entry.index).max(channel_index)
     }
 
     /// The entries that are ambiguous unless another replay clears them from `unverified_yield_indexes`.

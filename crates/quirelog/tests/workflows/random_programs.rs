@@ -412,7 +412,8 @@ async fn read_labels(engine: &mut TestEngine) -> Result<Vec<Label>> {
     read_events(engine, SESSION).await?.iter().map(|event| Ok(event.parse()?)).collect()
 }
 
-async fn check_seed(seed: u64, max_label: Label, crash_plan: CrashPlan) -> Result<()> {
+/// Returns whether a retry was accepted.
+async fn check_seed(seed: u64, max_label: Label, crash_plan: CrashPlan) -> Result<bool> {
     let mut generator = Generator {
         random: StdRng::seed_from_u64(seed),
         next_label: 0,
@@ -449,9 +450,10 @@ async fn check_seed(seed: u64, max_label: Label, crash_plan: CrashPlan) -> Resul
     if has_fan_outs {
         engine.advance_clock(random.random_range(0..2) * DEADLINE_DAY_COUNT * DAY).await?;
     }
+    let mut is_retried = false;
     while status == Status::Failed {
         match engine.retry_workflow(SESSION, ID).await {
-            Ok(_) => status = advance_until_inactive(&mut engine).await?,
+            Ok(_) => (status, is_retried) = (advance_until_inactive(&mut engine).await?, true),
             Err(error)
                 if error.downcast_ref().is_some_and(|error: &RequestError| error.code == ErrorCode::InvalidRequest) =>
             {
@@ -475,7 +477,7 @@ async fn check_seed(seed: u64, max_label: Label, crash_plan: CrashPlan) -> Resul
         let repeated_label = environment.repeated_labels.lock().range(body_label..compensation_label).next().copied();
         ensure!(!is_compensated || repeated_label.is_none(), "step {repeated_label:?} ran after its compensation");
     }
-    Ok(())
+    Ok(is_retried)
 }
 
 async fn check_seeds(seeds: std::ops::Range<u64>, max_label: Label, crash_plan: CrashPlan) -> Result<()> {
@@ -512,5 +514,9 @@ async fn steps_of_shared_fan_outs_and_conditional_deadlines_keep_their_results_a
 
 #[tokio::test]
 async fn retries_of_sequences_and_joins_of_any_width_are_accepted() -> Result<()> {
-    check_seeds(RETRYABLE_SEEDS, 200, CrashPlan::Never).await
+    for seed in RETRYABLE_SEEDS {
+        let is_retried = check_seed(seed, 200, CrashPlan::Never).await.with_context(|| format!("seed {seed}"))?;
+        ensure!(is_retried, "the program of seed {seed} was not retried");
+    }
+    Ok(())
 }

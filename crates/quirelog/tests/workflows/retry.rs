@@ -303,12 +303,16 @@ fn create_credit_app() -> App {
 }
 
 /// Lets the transfer fail, and repairs both sessions after `delay`.
-async fn start_failed_transfer(app: App, shape: &str, delay: Duration) -> Result<TestEngine> {
-    let mut engine = TestEngine::start(app).await?;
+async fn fail_transfer(engine: &mut TestEngine, shape: &str, delay: Duration) -> Result<()> {
     engine.start_workflow(SESSION, ID, "main", &shape).await?;
     engine.advance_clock(delay).await?;
-    repair_session(&mut engine).await?;
-    engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
+    repair_session(engine).await?;
+    engine.execute("other", &["CREATE TABLE repaired(n)"]).await
+}
+
+async fn start_failed_transfer(app: App, shape: &str, delay: Duration) -> Result<TestEngine> {
+    let mut engine = TestEngine::start(app).await?;
+    fail_transfer(&mut engine, shape, delay).await?;
     Ok(engine)
 }
 
@@ -356,6 +360,25 @@ async fn retry_before_the_deadline_continues_the_transfer() -> Result<()> {
         assert_eq!(events, ["credit"], "{shape}");
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn accepted_retry_beside_a_deadline_credits_once_under_crashes() {
+    for (shape, delay, expected_events) in [
+        ("conditional", DAY / 2, &["credit"][..]),
+        ("debit_and_call", DAY / 2, &["debit", "credit"]),
+        ("minimum_duration", 2 * DAY, &["credit"]),
+    ] {
+        let scenario = async |engine: &mut TestEngine| {
+            fail_transfer(engine, shape, delay).await?;
+            engine.retry_workflow(SESSION, ID).await?;
+            engine.advance_clock(3 * DAY).await?;
+            assert_eq!(engine.get_output::<i64>(SESSION, ID).await?, 1, "{shape}");
+            assert_eq!(read_transfer_events(engine).await?, expected_events, "{shape}");
+            Ok(())
+        };
+        check_with_crashes(|| create_credit_app().workflow("main", transfer_with_deadline), scenario).await;
+    }
 }
 
 #[tokio::test]

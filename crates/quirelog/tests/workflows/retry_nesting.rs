@@ -66,6 +66,28 @@ async fn retry_is_accepted_for_joined_branches_with_phases_of_wide_joins() -> Re
     Ok(())
 }
 
+/// The yields of the wide joins must not count as the wake-ups of a channel.
+#[tokio::test]
+async fn retry_is_accepted_if_a_plain_step_starts_nested_wide_joins_beside_steps_of_one_name() -> Result<()> {
+    async fn post_beside_check(context: Context, widths: Vec<u32>) -> quirelog::Result<Vec<ResultPair>> {
+        let context = &context;
+        let join_ledgers = |width: u32| {
+            let ledgers =
+                (0..width).map(move |index| join_posts(context, "post", index * width..(index + 1) * width).boxed());
+            join_all(Vec::from_iter(ledgers)).boxed()
+        };
+        let posts = post_index(context, "open", 0, false)
+            .then(|_| join_all(Vec::from_iter(widths.into_iter().map(join_ledgers))));
+        let (check, results) = futures::future::join(post_index(context, "check", 1, true), posts.boxed()).await;
+        check?;
+        Ok(results.into_iter().flatten().collect::<quirelog::Result<Vec<_>>>()?.concat())
+    }
+    for widths in [[31, 2], [2, 31], [31, 31]] {
+        assert!(retry_after_repair(App::new().workflow("main", post_beside_check), &widths).await?, "{widths:?}");
+    }
+    Ok(())
+}
+
 /// The failure of `check` changes the order in which the two branches resume, and each of them starts a wide join.
 #[tokio::test]
 async fn retry_exchanges_no_results_of_wide_joins_after_a_shared_stream() -> Result<()> {
@@ -172,9 +194,9 @@ async fn retry_is_accepted_beside_wide_joins_under_flatten_unordered() {
     assert!(is_accepted, "the retry was refused");
 }
 
-/// The failure of `check` changes the order in which two receivers resume. `is_in_stream` gives the sender's step a stream's waker.
+/// The failure of `check` changes the order in which two receivers resume. `shape` selects the wakers of the steps.
 /// Without `is_check_blocked`, the last step fails instead.
-async fn retry_beside_channels(is_in_stream: bool, is_check_blocked: bool) -> Result<bool> {
+async fn retry_beside_channels(shape: &'static str, is_check_blocked: bool) -> Result<bool> {
     let post_after_channels = move |context: Context, (): ()| async move {
         let context = &context;
         let [(first_sender, first_receiver), (second_sender, second_receiver)] =
@@ -182,15 +204,24 @@ async fn retry_beside_channels(is_in_stream: bool, is_check_blocked: bool) -> Re
         let opener = async move {
             post_index(context, "prepare", 0, false).await?;
             let opening = post_index(context, "open", 0, false);
-            match is_in_stream {
-                true => drop(FuturesUnordered::from_iter([opening]).count().await),
-                false => drop(opening.await?),
+            match shape {
+                "sender_in_stream" => drop(FuturesUnordered::from_iter([opening]).count().await),
+                _ => drop(opening.await?),
             }
-            _ = (first_sender.send(()), second_sender.send(()));
+            let archive = join_posts(context, "archive", if shape.contains("wide_join") { 0..40 } else { 0..0 });
+            let send = async move { _ = (first_sender.send(()), second_sender.send(())) };
+            futures::future::join(archive, send).await.0?;
             post_index(context, "close", 0, false).await
         };
+        let post = move |index| match shape {
+            "receivers_in_streams" => {
+                let posts = FuturesUnordered::from_iter([post_index(context, "post", index, false)]);
+                posts.collect::<Vec<_>>().map(|mut results| results.remove(0)).boxed()
+            }
+            _ => post_index(context, "post", index, false),
+        };
         let [first, second] = [(first_receiver, 100), (second_receiver, 200)]
-            .map(|(receiver, index)| receiver.then(move |_| post_index(context, "post", index, false)).boxed());
+            .map(|(receiver, index)| receiver.then(move |_| post(index)).boxed());
         let mut branches = vec![opener.boxed(), post_index(context, "check", 1, is_check_blocked), first, second];
         let mut results = Vec::new();
         while !branches.is_empty() {
@@ -201,25 +232,54 @@ async fn retry_beside_channels(is_in_stream: bool, is_check_blocked: bool) -> Re
         let pairs = results.into_iter().collect::<quirelog::Result<Vec<_>>>()?;
         post_index(context, "finish", 0, !is_check_blocked).await.map(|_| pairs)
     };
-    retry_after_repair(App::new().workflow("main", post_after_channels), &()).await
+    let main = move |context: Context, (): ()| async move {
+        let pairs = post_after_channels(context, ()).boxed();
+        match shape {
+            "loop_in_stream" | "wide_join_in_stream" => {
+                FuturesUnordered::from_iter([pairs]).collect::<Vec<_>>().await.remove(0)
+            }
+            _ => pairs.await,
+        }
+    };
+    retry_after_repair(App::new().workflow("main", main), &()).await
 }
 
 #[tokio::test]
 async fn retry_of_a_step_that_follows_all_receivers_of_channels_is_accepted() -> Result<()> {
-    for is_in_stream in [false, true] {
-        assert!(retry_beside_channels(is_in_stream, false).await?, "is_in_stream: {is_in_stream}");
+    for shape in ["plain", "sender_in_stream", "receivers_in_streams", "loop_in_stream", "send_after_wide_join"] {
+        assert!(retry_beside_channels(shape, false).await?, "{shape}");
     }
     Ok(())
 }
 
 #[tokio::test]
 async fn retry_exchanges_no_results_of_receivers_whose_sender_follows_a_stream() {
-    retry_beside_channels(true, true).await.unwrap();
+    retry_beside_channels("sender_in_stream", true).await.unwrap();
+}
+
+#[tokio::test]
+async fn retry_exchanges_no_results_of_receivers_whose_sender_follows_a_plain_step() {
+    retry_beside_channels("plain", true).await.unwrap();
+}
+
+#[tokio::test]
+async fn retry_exchanges_no_results_of_receivers_that_start_streams() {
+    retry_beside_channels("receivers_in_streams", true).await.unwrap();
+}
+
+#[tokio::test]
+async fn retry_exchanges_no_results_of_receivers_inside_one_stream_item() {
+    retry_beside_channels("loop_in_stream", true).await.unwrap();
+}
+
+#[tokio::test]
+async fn retry_exchanges_no_results_of_receivers_whose_sender_starts_a_wide_join() {
+    retry_beside_channels("send_after_wide_join", true).await.unwrap();
 }
 
 /// A known issue: see journal/bug-retry-misses-channel.md.
 #[tokio::test]
 #[should_panic(expected = "the retry exchanged results")]
-async fn retry_exchanges_no_results_of_receivers_whose_sender_follows_a_plain_step() {
-    retry_beside_channels(false, true).await.unwrap();
+async fn retry_exchanges_no_results_of_receivers_whose_sender_starts_a_wide_join_inside_a_stream_item() {
+    retry_beside_channels("wide_join_in_stream", true).await.unwrap();
 }

@@ -127,6 +127,7 @@ async fn replay_entries(
     let pool = &session.get_admission().work_memory;
     let _permit = pool.acquire(session.get_key(), (source.input.len() + journal_bytes).min(pool.capacity() / 4)).await;
     let instance = start_instance(runtime, session, row.key, definition, source, marker_mode);
+    instance.lock_operations().sharing.channels = Some(Default::default());
     if let Some(probe) = &mut consumer_probe {
         instance.lock_operations().sharing.unverified_yield_indexes = std::mem::take(&mut probe.join_yield_indexes);
     }
