@@ -1,12 +1,14 @@
-# One `resume` disables the deadline pause for later timers (open)
+# One `resume` disables the deadline pause for later timers
 
 **Found by** an independent model reviewer of the [pause for a missed deadline](bug-retry-misses-absolute-deadline.md).
 
 **Symptom.** A retried workflow paused for a harmless timer. After `resume`, its next race with a missed deadline refunded and credited without a pause, as in acb5a70.
 So did a second transfer after the operator had deployed a later deadline for the first and resumed.
 
-**Cause.** The pause names one timer, but `accept_missed_deadlines` in `tables/ordering.rs` deletes the whole interval of the failure.
+**Cause.** The pause named one timer, but `accept_missed_deadlines` in `tables/ordering.rs` deleted the whole interval of the failure.
 
-**Proposed fix.** Store the accepted timer's `StepId`, and keep the interval. No fix has been tried yet.
+**Fix.** `resume` stores the reason of the pause, and extends the interval to its own time. The check runs again, and passes only if it gives the same reason, which names the timer, the other step and the number of missed timers.
 
-**Test.** `retry::resume_for_one_missed_deadline_keeps_the_pause_for_the_next` is expected to fail.
+**Tests.** In `retry_deadlines.rs`: `resume_for_one_missed_deadline_keeps_the_pause_for_the_next` and `resume_after_extending_one_of_two_missed_deadlines_keeps_the_pause_for_the_other`.
+
+**Cost.** A loop that catches up on missed deadlines beside another step needs one `resume` for each, or code that skips them.

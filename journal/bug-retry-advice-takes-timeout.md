@@ -1,4 +1,4 @@
-# The advice of a refused retry was unsafe (partly open)
+# The advice of a refused retry was unsafe
 
 **Found by** an independent model reviewer of the [refusal of late retries](bug-retry-abandons-next-call.md).
 
@@ -9,8 +9,10 @@
 
 **Fix.** The refusal and the manual say where `pending()` goes, that the code must stay on every process until the workflow has ended, and what to check before a new workflow.
 
-**Test.** `retry::deadline_refusal_says_how_long_to_keep_the_workaround_and_that_a_new_workflow_has_new_keys`.
+The retry also stores the first overdue timer that it expired beside other work. Each later load replays the journal up to that expiry, and repeats the retry's check with the deployed code (`ignored_timers.rs`).
+If that code reacts, the workflow pauses. A `resume` accepts the timeout only if the code still reacts, so one after the workaround is back does not disable the check.
 
-**Still open.** The engine does not enforce the advice. If the original code replays the workflow before the call has ended, after a rollback or a failover during the rollout, the caller refunds and the callee credits, without a pause.
-The journal then equals that of a crash right after an ordinary timeout. A fix would record that the retry ignored the timer, and pause code that reacts to it; it was not attempted.
-`retry::original_code_takes_no_timeout_that_was_ignored_for_a_retry` is expected to fail. Its control, `refused_retry_is_accepted_once_the_deployed_code_ignores_the_deadline`, keeps the workaround deployed.
+**Tests.** In `retry.rs`: `deadline_refusal_says_how_long_to_keep_the_workaround_and_that_a_new_workflow_has_new_keys`, `original_code_takes_no_timeout_that_was_ignored_for_a_retry` and
+`resume_accepts_the_timeout_of_an_ignored_timer_only_under_the_code_that_takes_it`.
+
+**Cost.** One more partial replay for each load of such a workflow. A version marker that is added right after the ignored timer counts as a reaction, and needs a `resume`. Release acb5a70 has no such check.

@@ -20,6 +20,7 @@ If two steps of one kind and name follow any other wake-up in the same delivery,
 `retry_is_accepted_if_a_plain_step_starts_nested_wide_joins_beside_steps_of_one_name`.
 
 **Cost.** A harmless yield that a new step follows in the same delivery can prevent a retry again. Receivers with steps of one name prevent it under `join_all` too, which would keep their order.
+Of 18 retries of channel and `Shared` programs on a real cluster, all are refused, against 14 before; two of the other four had exchanged results. The results of 152 programs of joins, streams and deadlines are unchanged.
 
 **Still open.** The sender and the receivers are in one stream item, and the sender starts a stream or a wide join right before it sends. That stream's yield has already queued the item, so the channel's wake-ups do not reach the engine.
 It sees the same as for a plain join of a wide join and two steps of one name, whose retry must be accepted.

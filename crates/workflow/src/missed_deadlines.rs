@@ -1,56 +1,162 @@
-//! Pauses a retried workflow that starts a timer, beside another step, for a deadline that passed while it was failed.
+//! Pauses a workflow that a retry has made late, before it records a timer that would expire at once while another step is
+//! in progress or can begin. A call and its timeout would both take effect. See journal/bug-retry-misses-absolute-deadline.md.
 //!
-//! The dry run of a retry cannot see such a timer, because it follows the result of a retried step. It would expire at
-//! once, so a call that it races with and its timeout would both take effect. See journal/bug-retry-misses-absolute-deadline.md.
+//! The dry run of a retry cannot see such a timer, because it follows the result of a retried step. A `resume` accepts only
+//! the pause that it ends: the check runs again, and passes if it gives the same reason.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::entry::{Defect, EntryKind, StepId};
-use super::operations::{Operations, Queue};
+use super::operations::{Operations, Queue, Request};
 
 const REASON_PREFIX: &str = "a deadline passed while the workflow was failed: ";
+const IGNORED_TIMER_PREFIX: &str = "the retry was accepted for code that ignores ";
+/// A duration of zero does not show its deadline. Without a limit, a constant one would pause every run of an endless loop.
+const MAX_ZERO_DURATION_DEPTH: u32 = 3;
+
+/// The time that a workflow, or one that it descends from, has lost to a failure.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FailedInterval {
+    /// From the first retried failure to the last retry, or to the last `resume` of a pause for a missed deadline.
+    pub range_ms: RangeInclusive<u64>,
+    /// The number of messages and `continue_as_new` calls between the retried journal and this one.
+    pub depth: u32,
+}
+
+/// The first overdue timer that the dry run of a retry has expired beside other work, without a reaction of the code.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IgnoredTimer {
+    pub step: StepId,
+    pub retried_at_ms: u64,
+}
+
+pub struct NewTimer {
+    pub deadline_ms: u64,
+    /// That is what remains of `due - now` after the deadline.
+    pub has_zero_duration: bool,
+    /// The `Signal` step whose result drops the timer.
+    pub raced_signal: Option<StepId>,
+}
 
 #[derive(Default)]
 pub struct MissedDeadlines {
-    /// From the first retried failure to the last retry.
-    failed_interval_ms: Option<RangeInclusive<u64>>,
-    /// The unchecked `Timer` steps whose deadline is in `failed_interval_ms`.
-    timers: Vec<StepId>,
+    failed_interval: Option<FailedInterval>,
+    /// The reason of the last pause that a `resume` has ended.
+    accepted_reason: Option<String>,
+    pub has_ignored_timers: bool,
+    /// By `Timer` step, the deadlines that have been announced since the last check.
+    deadlines_ms: FxHashMap<StepId, u64>,
+    /// Those of them that were missed, in the order of their registration.
+    missed_timers: Vec<(StepId, NewTimer)>,
+}
+
+impl FailedInterval {
+    /// The interval of a workflow or run that this one starts. Its input may contain a missed deadline.
+    pub fn derive_successor(&self) -> Self {
+        Self { range_ms: self.range_ms.clone(), depth: self.depth.saturating_add(1) }
+    }
 }
 
 impl MissedDeadlines {
-    pub fn new(failed_interval_ms: Option<RangeInclusive<u64>>) -> Self {
-        Self { failed_interval_ms, timers: Vec::new() }
+    pub fn new(
+        failed_interval: Option<FailedInterval>,
+        accepted_reason: Option<String>,
+        has_ignored_timers: bool,
+    ) -> Self {
+        Self { failed_interval, accepted_reason, has_ignored_timers, ..Self::default() }
+    }
+
+    pub fn get_failed_interval(&self) -> Option<&FailedInterval> {
+        self.failed_interval.as_ref()
     }
 }
 
 pub fn is_pause_reason(reason: &str) -> bool {
-    reason.starts_with(REASON_PREFIX)
+    reason.starts_with(REASON_PREFIX) || is_ignored_timer_reason(reason)
+}
+
+pub fn is_ignored_timer_reason(reason: &str) -> bool {
+    reason.starts_with(IGNORED_TIMER_PREFIX)
+}
+
+pub fn format_ignored_timer_reason(timer: &StepId) -> String {
+    format!(
+        "{IGNORED_TIMER_PREFIX}{timer}, but the deployed code reacts to it, so both the retried steps and its timeout could take \
+         effect; deploy the code of the retry again and resume, or cancel the workflow by force; `resume` with the same code \
+         takes the timeout, so use it only if that is safe"
+    )
 }
 
 impl Operations {
     /// Call it right before the `Timer` step `name` is registered.
-    pub fn announce_deadline(&mut self, name: &str, deadline_ms: u64) {
-        if self.missed_deadlines.failed_interval_ms.as_ref().is_some_and(|interval| interval.contains(&deadline_ms)) {
-            let timer = self.get_next_step_id(EntryKind::Timer, name);
-            self.missed_deadlines.timers.push(timer);
+    pub fn announce_timer(&mut self, name: &str, timer: NewTimer) {
+        let Some(interval) = &self.missed_deadlines.failed_interval else { return };
+        let is_missed = interval.range_ms.contains(&timer.deadline_ms)
+            || (timer.has_zero_duration && interval.depth <= MAX_ZERO_DURATION_DEPTH);
+        let step = self.get_next_step_id(EntryKind::Timer, name);
+        self.missed_deadlines.deadlines_ms.insert(step.clone(), timer.deadline_ms);
+        if is_missed {
+            self.missed_deadlines.missed_timers.push((step, timer));
         }
     }
 
-    /// Call it before anything is recorded, so that neither the deadline nor a call that began with it is in the journal.
-    pub fn check_missed_deadlines(&mut self) -> Option<Defect> {
+    /// Whether `check_missed_deadlines` must precede the next record, so that neither a missed deadline nor a call that
+    /// began with it is in the journal.
+    pub fn needs_deadline_check(&mut self) -> bool {
         // A replay would skip an unrecorded marker.
-        if self.missed_deadlines.timers.is_empty() || self.find_due(Queue::Version, 0).is_some() {
-            return None;
+        if self.missed_deadlines.deadlines_ms.is_empty() || self.find_due(Queue::Version, 0).is_some() {
+            return false;
         }
-        let timers = std::mem::take(&mut self.missed_deadlines.timers);
-        let timer = timers.iter().find(|timer| self.find(timer).is_some())?;
-        // A wait counts too: a buffered signal or an earlier timer ends it first, and its branch may then send a call.
-        let step = self.list_pending_steps().find(|&step| step != timer)?;
-        Some(Defect(format!(
-            "{REASON_PREFIX}{timer} would expire at once, so both the branch of {step} and its timeout could take effect; deploy code \
-             that gives this timer a later deadline, or cancel the workflow by force; `resume` with the same code lets the \
-             timer expire, so use it only if that is safe"
-        )))
+        let mut timers = std::mem::take(&mut self.missed_deadlines.missed_timers);
+        timers.retain(|(step, _)| self.find(step).is_some());
+        if timers.is_empty() {
+            self.missed_deadlines.deadlines_ms = FxHashMap::default();
+        }
+        self.missed_deadlines.missed_timers = timers;
+        !self.missed_deadlines.missed_timers.is_empty()
+    }
+
+    /// `arrival_times_ms` has, by inbox name, the arrival of the oldest row that the code waits for.
+    pub fn check_missed_deadlines(&mut self, arrival_times_ms: &FxHashMap<Arc<str>, u64>) -> Option<Defect> {
+        let timers = std::mem::take(&mut self.missed_deadlines.missed_timers);
+        let deadlines_ms = std::mem::take(&mut self.missed_deadlines.deadlines_ms);
+        let (timer, NewTimer { deadline_ms, raced_signal, .. }) =
+            timers.iter().max_by_key(|(_, timer)| timer.deadline_ms)?;
+        // A wait counts only if it ends before the timer, because its branch may then send a call.
+        let can_precede_timer = |step: &&StepId| match (step.kind, self.find(step).and_then(|id| self.get(id))) {
+            (EntryKind::Timer, _) => {
+                *step != timer && deadlines_ms.get(step).is_none_or(|other_ms| other_ms <= deadline_ms)
+            }
+            (kind, operation) => match operation.map(|operation| &operation.request) {
+                Some(Request::Sleep { until_ms }) => until_ms <= deadline_ms,
+                Some(Request::Receive { inbox_name }) if kind == EntryKind::Signal => {
+                    Some(*step) != raced_signal.as_ref()
+                        && arrival_times_ms.get(inbox_name).is_some_and(|arrival_ms| arrival_ms <= deadline_ms)
+                }
+                _ => true,
+            },
+        };
+        let has_begun = |step: &StepId| matches!(step.kind, EntryKind::Reply | EntryKind::Run);
+        let step = self.list_pending_steps().filter(can_precede_timer).min_by_key(|step| !has_begun(step))?;
+        let other_timers = match timers.len() - 1 {
+            0 => String::new(),
+            count => format!(", as would {count} more of the timers that begin with it"),
+        };
+        let effect = match has_begun(step) {
+            true => {
+                "; that step may have taken effect already, and `resume` first delivers the replies that have arrived"
+            }
+            false => "",
+        };
+        let reason = format!(
+            "{REASON_PREFIX}{timer} would expire at once{other_timers}, so both the branch of {step} and its timeout could take \
+             effect{effect}; deploy code that gives this timer a later deadline and resume, or cancel the workflow by force; \
+             `resume` with the same code lets the timer expire, so use it only if that is safe"
+        );
+        (self.missed_deadlines.accepted_reason.as_ref() != Some(&reason)).then_some(Defect(reason))
     }
 }

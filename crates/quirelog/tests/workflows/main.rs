@@ -13,6 +13,7 @@ mod replay_order;
 mod residency;
 mod retention;
 mod retry;
+mod retry_deadlines;
 mod retry_nesting;
 mod routes;
 mod signals;

@@ -13,7 +13,7 @@ use quirelog::{App, Context};
 use crate::fixtures::*;
 
 /// Posts `event`, but fails until `repair_session` has run.
-async fn post_if_repaired(context: &Context, name: &str, event: &str) -> quirelog::Result<i64> {
+pub async fn post_if_repaired(context: &Context, name: &str, event: &str) -> quirelog::Result<i64> {
     context.transact(name, |db| db.execute("DELETE FROM repaired", []).map(|_| insert_event(db, event))?).await
 }
 
@@ -295,7 +295,7 @@ const TIMEOUT_SHAPES: [&str; 9] = [
 ];
 
 /// The callee replies an hour after its credit.
-fn create_credit_app() -> App {
+pub fn create_credit_app() -> App {
     App::new().workflow("credit", async |context: Context, (): ()| {
         let row_id = post_if_repaired(&context, "credit", "credit").await?;
         context.sleep("delay", DAY / 24).await.map(|()| row_id)
@@ -303,20 +303,20 @@ fn create_credit_app() -> App {
 }
 
 /// Lets the transfer fail, and repairs both sessions after `delay`.
-async fn fail_transfer(engine: &mut TestEngine, shape: &str, delay: Duration) -> Result<()> {
+pub async fn fail_transfer(engine: &mut TestEngine, shape: &str, delay: Duration) -> Result<()> {
     engine.start_workflow(SESSION, ID, "main", &shape).await?;
     engine.advance_clock(delay).await?;
     repair_session(engine).await?;
     engine.execute("other", &["CREATE TABLE repaired(n)"]).await
 }
 
-async fn start_failed_transfer(app: App, shape: &str, delay: Duration) -> Result<TestEngine> {
+pub async fn start_failed_transfer(app: App, shape: &str, delay: Duration) -> Result<TestEngine> {
     let mut engine = TestEngine::start(app).await?;
     fail_transfer(&mut engine, shape, delay).await?;
     Ok(engine)
 }
 
-async fn read_transfer_events(engine: &mut TestEngine) -> Result<Vec<String>> {
+pub async fn read_transfer_events(engine: &mut TestEngine) -> Result<Vec<String>> {
     Ok([read_events(engine, SESSION).await?, read_events(engine, "other").await?].concat())
 }
 
@@ -410,17 +410,21 @@ async fn retry_is_accepted_after_the_deadline_of_a_reminder() {
     engine.retry_workflow(SESSION, ID).await.unwrap();
 }
 
+fn create_ignored_deadline_app() -> App {
+    create_credit_app().workflow("main", async |context: Context, _: String| {
+        let deadline = context.sleep("deadline", DAY).then(|_| std::future::pending());
+        match race(context.call::<i64>("other", "credit", &()), deadline).await {
+            Winner::First(result) | Winner::Second(result) => result,
+        }
+    })
+}
+
 /// Follows the advice of a deadline refusal. The callee has then credited, and replies in an hour.
 async fn retry_with_ignored_deadline(shape: &str) -> Result<TestEngine> {
     let app = create_credit_app().workflow("main", transfer_with_deadline);
     let mut engine = start_failed_transfer(app, shape, 2 * DAY).await?;
     expect_refusal(&mut engine, SESSION, ID, "deploy code that does nothing after this timer").await;
-    engine.deploy(create_credit_app().workflow("main", async |context: Context, _: String| {
-        let deadline = context.sleep("deadline", DAY).then(|_| std::future::pending());
-        match race(context.call::<i64>("other", "credit", &()), deadline).await {
-            Winner::First(result) | Winner::Second(result) => result,
-        }
-    }));
+    engine.deploy(create_ignored_deadline_app());
     engine.retry_workflow(SESSION, ID).await?;
     engine.run_until_idle().await?;
     Ok(engine)
@@ -437,16 +441,41 @@ async fn refused_retry_is_accepted_once_the_deployed_code_ignores_the_deadline()
     Ok(())
 }
 
-/// A known issue: see journal/bug-retry-advice-takes-timeout.md.
 #[tokio::test]
-#[should_panic(expected = "the call and its timeout both took effect")]
-async fn original_code_takes_no_timeout_that_was_ignored_for_a_retry() {
-    let mut engine = retry_with_ignored_deadline("conditional").await.unwrap();
-    assert_eq!(read_transfer_events(&mut engine).await.unwrap(), ["credit"]);
-    engine.deploy(create_credit_app().workflow("main", transfer_with_deadline));
-    engine.advance_clock(DAY).await.unwrap();
-    let events = read_transfer_events(&mut engine).await.unwrap();
-    assert_ne!(events, ["refund", "credit"], "the call and its timeout both took effect");
+async fn original_code_takes_no_timeout_that_was_ignored_for_a_retry() -> Result<()> {
+    for shape in ["select", "race", "conditional", "joined_timeout", "suspended_call"] {
+        let mut engine = retry_with_ignored_deadline(shape).await?;
+        engine.deploy(create_credit_app().workflow("main", transfer_with_deadline));
+        engine.advance_clock(DAY).await?;
+        assert_eq!(read_transfer_events(&mut engine).await?, ["credit"], "{shape}");
+        assert!(get_error_message(&mut engine).await?.contains("accepted for code that ignores sleep"), "{shape}");
+        engine.deploy(create_ignored_deadline_app());
+        engine.resume_workflow(SESSION, ID).await?;
+        assert_eq!(engine.get_output::<i64>(SESSION, ID).await?, 1, "{shape}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn resume_accepts_the_timeout_of_an_ignored_timer_only_under_the_code_that_takes_it() {
+    let create_original_app = || create_credit_app().workflow("main", transfer_with_deadline);
+    let scenario = async |engine: &mut TestEngine| {
+        fail_transfer(engine, "race", 2 * DAY).await?;
+        engine.deploy(create_ignored_deadline_app());
+        engine.retry_workflow(SESSION, ID).await?;
+        for resumed_app in [create_ignored_deadline_app(), create_original_app()] {
+            engine.run_until_idle().await?;
+            engine.deploy(create_original_app());
+            engine.send_signal(SESSION, ID, "unused", &()).await?;
+            assert_eq!(get_status(engine).await?, Status::Paused);
+            assert_eq!(read_transfer_events(engine).await?, ["credit"]);
+            engine.deploy(resumed_app);
+            engine.resume_workflow(SESSION, ID).await?;
+        }
+        assert_eq!(read_transfer_events(engine).await?, ["refund", "credit"]);
+        Ok(())
+    };
+    check_with_crashes(create_original_app, scenario).await;
 }
 
 #[tokio::test]
@@ -642,118 +671,4 @@ async fn absolute_deadline_pauses_a_retried_workflow_only_if_it_has_passed_and_o
         assert_eq!(read_transfer_events(&mut engine).await?, ["debit", "credit"], "{shape}");
     }
     Ok(())
-}
-
-/// A known issue: see journal/bug-retry-misses-absolute-deadline.md.
-#[tokio::test]
-#[should_panic(expected = "the call and its timeout both took effect")]
-async fn callee_of_a_retried_workflow_pauses_for_a_past_deadline_in_its_input() {
-    async fn race_credit(context: Context, deadline: jiff::Timestamp) -> quirelog::Result<i64> {
-        match race(context.call("other", "credit", &()), context.sleep_until("deadline", deadline)).await {
-            Winner::First(result) => result,
-            Winner::Second(_) => post_event(&context, "refund").await,
-        }
-    }
-    let debit_and_delegate = async |context: Context, _: String| {
-        let deadline = context.now().await + DAY;
-        post_if_repaired(&context, "debit", "debit").await?;
-        context.call::<i64>(SESSION, "race_credit", &deadline).await
-    };
-    let app = create_credit_app().workflow("main", debit_and_delegate).workflow("race_credit", race_credit);
-    let mut engine = start_failed_transfer(app, "", 2 * DAY).await.unwrap();
-    engine.retry_workflow(SESSION, ID).await.unwrap();
-    engine.advance_clock(DAY).await.unwrap();
-    let events = read_transfer_events(&mut engine).await.unwrap();
-    assert_ne!(events, ["debit", "refund", "credit"], "the call and its timeout both took effect");
-}
-
-/// Retries a debit a day after the deadline. `shape` selects the timers that follow the debit.
-async fn retry_after_missed_deadline(shape: &str) -> Result<TestEngine> {
-    async fn debit_and_transfer(context: Context, shape: String) -> quirelog::Result<i64> {
-        let deadline = context.now().await + DAY;
-        post_if_repaired(&context, "debit", "debit").await?;
-        let timer = match shape.as_str() {
-            "remaining_time" => {
-                // The test clock does not advance during the debit, unlike a real one.
-                context.sleep("latency", Duration::from_secs(1)).await?;
-                let remaining = Duration::try_from(deadline.duration_since(context.now().await)).unwrap_or_default();
-                context.sleep("deadline", remaining).boxed()
-            }
-            "timer_after_read" => async {
-                let deadline = context.transact("read_deadline", |_| Ok(deadline)).await?;
-                context.sleep_until("deadline", deadline).await
-            }
-            .boxed(),
-            "second_timer" => {
-                try_join(post_event(&context, "fee"), context.sleep_until("minimum", deadline - DAY / 2)).await?;
-                context.sleep_until("deadline", deadline).boxed()
-            }
-            _ => {
-                let ticks = [deadline - DAY / 2, deadline].map(|time| context.sleep_until("tick", time));
-                return futures::future::try_join_all(ticks).await.map(|_| 0);
-            }
-        };
-        match race(context.call("other", "credit", &()), timer).await {
-            Winner::First(result) => result,
-            Winner::Second(_) => post_event(&context, "refund").await,
-        }
-    }
-    let app = create_credit_app().workflow("main", debit_and_transfer);
-    let mut engine = start_failed_transfer(app, shape, 2 * DAY).await?;
-    engine.retry_workflow(SESSION, ID).await?;
-    engine.advance_clock(DAY).await?;
-    Ok(engine)
-}
-
-/// A known issue: see journal/bug-resume-disables-deadline-pause.md.
-#[tokio::test]
-#[should_panic(expected = "the call and its timeout both took effect")]
-async fn resume_for_one_missed_deadline_keeps_the_pause_for_the_next() {
-    let mut engine = retry_after_missed_deadline("second_timer").await.unwrap();
-    assert_eq!(get_status(&mut engine).await.unwrap(), Status::Paused);
-    assert_eq!(read_transfer_events(&mut engine).await.unwrap(), ["debit"]);
-    engine.resume_workflow(SESSION, ID).await.unwrap();
-    engine.advance_clock(DAY).await.unwrap();
-    let events = read_transfer_events(&mut engine).await.unwrap();
-    assert_ne!(events, ["debit", "fee", "refund", "credit"], "the call and its timeout both took effect");
-}
-
-/// A known issue: see journal/bug-retry-misses-remaining-time.md.
-#[tokio::test]
-#[should_panic(expected = "the call and its timeout both took effect")]
-async fn retried_workflow_pauses_for_a_sleep_of_the_time_until_a_missed_deadline() {
-    let mut engine = retry_after_missed_deadline("remaining_time").await.unwrap();
-    let events = read_transfer_events(&mut engine).await.unwrap();
-    assert_ne!(events, ["debit", "refund", "credit"], "the call and its timeout both took effect");
-}
-
-/// A known issue: see journal/bug-call-precedes-deadline-pause.md.
-#[tokio::test]
-#[should_panic(expected = "the call took effect before the pause")]
-async fn retried_workflow_sends_no_call_if_a_step_reads_the_missed_deadline() {
-    let mut engine = retry_after_missed_deadline("timer_after_read").await.unwrap();
-    assert_eq!(get_status(&mut engine).await.unwrap(), Status::Paused);
-    let events = read_transfer_events(&mut engine).await.unwrap();
-    assert_ne!(events, ["debit", "credit"], "the call took effect before the pause");
-}
-
-/// A known issue: see journal/bug-needless-deadline-pause.md.
-#[tokio::test]
-#[should_panic(expected = "the workflow paused for timers that race with nothing")]
-async fn retried_workflow_completes_a_join_of_missed_deadlines() {
-    let mut engine = retry_after_missed_deadline("joined_schedule").await.unwrap();
-    let status = get_status(&mut engine).await.unwrap();
-    assert_ne!(status, Status::Paused, "the workflow paused for timers that race with nothing");
-    assert_eq!(status, Status::Completed);
-}
-
-/// A known issue: see journal/bug-rollback-resumes-deadline-pause.md.
-#[tokio::test]
-#[should_panic(expected = "any other release would resume the pause")]
-async fn pause_for_a_missed_deadline_stores_no_release() {
-    let mut engine = retry_after_missed_deadline("second_timer").await.unwrap();
-    assert_eq!(get_status(&mut engine).await.unwrap(), Status::Paused);
-    let sql = "SELECT count(output) FROM _quirelog_workflows";
-    let release_counts = engine.query::<(u32,)>(SESSION, sql).await.unwrap();
-    assert_eq!(release_counts, [(0,)], "any other release would resume the pause");
 }

@@ -15,6 +15,7 @@ use crate::EntryKind;
 use crate::entry::{Entry, StepId};
 use crate::instance::Instance;
 use crate::markers::MarkerMode;
+use crate::missed_deadlines::IgnoredTimer;
 use crate::operations::{Exit, FailedCalls, OperationId, Origin, Queue, Request};
 use crate::tables::journal::{self, StoredEntry};
 use crate::tables::lifecycle::{self, WorkflowRow};
@@ -36,6 +37,10 @@ pub struct DryRun {
     possible_failures: Vec<IndexedStep>,
     withheld_entries: Vec<Entry>,
     consumer_probe: Option<ConsumerProbe>,
+    /// Whether the replay has stopped before an entry.
+    is_partial: bool,
+    /// The first timer that `find_interfering_timer` has expired beside other work.
+    pub first_concurrent_timer: Option<StepId>,
 }
 
 /// Finds a step that began after a withheld failure, and during which the code does not poll the failed step. So does
@@ -99,11 +104,21 @@ fn is_failure_suspended(instance: &mut dyn Instance, step: &StepId, waker_addres
 
 /// Replays the whole journal, as the loader does.
 pub async fn replay_journal(runtime: &Arc<Runtime>, session: &Arc<Session>, row: &WorkflowRow) -> Result<DryRun> {
-    let dry_run = replay_entries(runtime, session, row, MarkerMode::Skip, &[], None).await?;
+    replay_until(runtime, session, row, None).await
+}
+
+/// As `replay_journal`, but it stops before the entry of `end_step`, if there is one.
+pub async fn replay_until(
+    runtime: &Arc<Runtime>,
+    session: &Arc<Session>,
+    row: &WorkflowRow,
+    end_step: Option<&StepId>,
+) -> Result<DryRun> {
+    let dry_run = replay_entries(runtime, session, row, MarkerMode::Skip, &[], None, end_step).await?;
     if !dry_run.is_mismatch || !dry_run.instance.lock_operations().markers.has_skipped {
         return Ok(dry_run);
     }
-    let second_run = replay_entries(runtime, session, row, MarkerMode::Suspend, &[], None).await?;
+    let second_run = replay_entries(runtime, session, row, MarkerMode::Suspend, &[], None, end_step).await?;
     Ok(if second_run.is_mismatch { dry_run } else { second_run })
 }
 
@@ -115,6 +130,7 @@ async fn replay_entries(
     marker_mode: MarkerMode,
     withheld_steps: &[IndexedStep],
     mut consumer_probe: Option<ConsumerProbe>,
+    end_step: Option<&StepId>,
 ) -> Result<DryRun> {
     let read = session.read_ungated(|step| {
         let db = step.engine();
@@ -141,9 +157,11 @@ async fn replay_entries(
         possible_failures,
         withheld_entries,
         consumer_probe,
+        is_partial: false,
+        first_concurrent_timer: None,
     };
     let mut next_index = 0;
-    loop {
+    while !dry_run.is_partial {
         let read = session.read_ungated(|step| {
             journal::read_replay_page(step.engine(), row.journal_key, next_index, PAGE_ENTRY_COUNT)
         });
@@ -152,12 +170,16 @@ async fn replay_entries(
         next_index = last.index + 1;
         announce_markers(&*dry_run.instance, &page);
         for stored in page {
+            if Some(&stored.entry.step) == end_step {
+                dry_run.is_partial = true;
+                break;
+            }
             let is_withheld = withheld_steps.binary_search_by_key(&stored.index, |&(index, _)| index).is_ok();
             dry_run.replay_entry(stored, is_withheld);
         }
     }
     if dry_run.exit.is_none() {
-        dry_run.instance.finish_replay(has_passed_end || !withheld_steps.is_empty());
+        dry_run.instance.finish_replay(has_passed_end || dry_run.is_partial || !withheld_steps.is_empty());
         dry_run.exit = dry_run.instance.advance();
     }
     Ok(dry_run)
@@ -215,7 +237,7 @@ impl DryRun {
         row: &WorkflowRow,
         steps: &[IndexedStep],
     ) -> Result<Self> {
-        replay_entries(runtime, session, row, self.marker_mode, steps, None).await
+        replay_entries(runtime, session, row, self.marker_mode, steps, None, None).await
     }
 
     /// Whether the other entries are independent of the failures `steps`.
@@ -238,7 +260,7 @@ impl DryRun {
             BTreeSet::from_iter(self.instance.lock_operations().sharing.list_join_yield_indexes());
         join_yield_indexes.retain(|&index| Some(index) > first_index);
         let probe = Some(ConsumerProbe { join_yield_indexes, ..ConsumerProbe::default() });
-        let dry_run = replay_entries(runtime, session, row, self.marker_mode, steps, probe).await?;
+        let dry_run = replay_entries(runtime, session, row, self.marker_mode, steps, probe, None).await?;
         let are_yields_verified = dry_run.instance.lock_operations().sharing.unverified_yield_indexes.is_empty();
         Ok(!dry_run.is_mismatch
             && are_yields_verified
@@ -274,8 +296,39 @@ impl DryRun {
         })
     }
 
+    /// Returns a timer that is overdue at `now_ms`, if both its timeout and other work could take effect.
+    pub async fn find_overdue_timeout(
+        &mut self,
+        session: &Arc<Session>,
+        row: &WorkflowRow,
+        now_ms: u64,
+    ) -> Result<Option<StepId>> {
+        self.deliver_timely_replies(session, row, now_ms).await?;
+        let inbox_names = self.list_inbox_names();
+        let read = session.read_ungated(|step| inbox::has_any_row(step.engine(), row.key, &inbox_names));
+        let has_buffered_event = session.run_workflow_transaction(read).await?;
+        Ok(self.find_interfering_timer(now_ms, has_buffered_event))
+    }
+
+    /// Repeats `find_overdue_timeout` for the retry that ignored `timer`. The replay must have stopped before its expiry.
+    pub async fn find_reaction(
+        &mut self,
+        session: &Arc<Session>,
+        row: &WorkflowRow,
+        timer: &IgnoredTimer,
+    ) -> Result<Option<StepId>> {
+        if self.exit.is_some() || self.instance.lock_operations().find(&timer.step).is_none() {
+            return Ok(None);
+        }
+        match self.is_partial {
+            // The events that preceded the expiry are in the journal.
+            true => Ok(self.find_interfering_timer(timer.retried_at_ms, false)),
+            false => self.find_overdue_timeout(session, row, timer.retried_at_ms).await,
+        }
+    }
+
     /// The names of the inbox rows that the code waits for.
-    pub fn list_inbox_names(&self) -> Vec<Arc<str>> {
+    fn list_inbox_names(&self) -> Vec<Arc<str>> {
         self.list_receivers().into_iter().map(|(_, inbox_name)| inbox_name).collect()
     }
 
@@ -290,12 +343,7 @@ impl DryRun {
 
     /// Delivers the buffered replies that the executor would take before it expires a timer that is overdue at `now_ms`.
     /// It stops where the executor would first record a value, and does nothing if a buffered signal could precede them.
-    pub async fn deliver_timely_replies(
-        &mut self,
-        session: &Arc<Session>,
-        row: &WorkflowRow,
-        now_ms: u64,
-    ) -> Result<()> {
+    async fn deliver_timely_replies(&mut self, session: &Arc<Session>, row: &WorkflowRow, now_ms: u64) -> Result<()> {
         let receivers = self.list_receivers();
         let read = session.read_ungated(|step| {
             let mut replies = Vec::new();
@@ -341,7 +389,7 @@ impl DryRun {
     /// progress. Only real results would show whether its branch is a reminder or a timeout of that work.
     ///
     /// A wait for a timer or a signal is no such work, unless `has_buffered_event`: it may end with its timeout.
-    pub fn find_interfering_timer(&mut self, now_ms: u64, has_buffered_event: bool) -> Option<StepId> {
+    fn find_interfering_timer(&mut self, now_ms: u64, has_buffered_event: bool) -> Option<StepId> {
         let is_work = |step: &StepId| has_buffered_event || !matches!(step.kind, EntryKind::Signal | EntryKind::Sleep);
         let timer_ids = self.instance.lock_operations().list_overdue_timers(now_ms);
         let mut last_concurrent_timer = None;
@@ -359,6 +407,7 @@ impl DryRun {
                 return Some(timer);
             }
             last_concurrent_timer = has_work.then_some(timer);
+            self.first_concurrent_timer = self.first_concurrent_timer.take().or(last_concurrent_timer.clone());
         }
         // After a timer, `select` may hold a step without polling it, and drop it later.
         let timer = last_concurrent_timer?;

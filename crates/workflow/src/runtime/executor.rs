@@ -9,8 +9,10 @@ use quirelog_engine::clock::wait_for_clock_check;
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::{Session, StepError};
 use quirelog_format::SessionId;
+use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
+use super::ignored_timers::check_ignored_timers;
 use super::loader::load_workflow;
 use super::writer::{Transaction, Writer};
 use super::{RETRY_BACKOFF, Runtime, Task, WorkflowSession, take_notification, wait_for_retry};
@@ -22,7 +24,7 @@ use crate::message::{ImportContext, OutgoingMessage};
 use crate::operations::{Exit, Operation, OperationId, Queue, Request};
 use crate::sharing::UNKNOWN_POLL_COUNT_REASON;
 use crate::tables::{copies, inbox, journal, ordering};
-use crate::{EntryKind, events};
+use crate::{EntryKind, events, missed_deadlines};
 
 /// A waiting workflow stays in memory this long for each journal entry. Replaying an entry takes about a thousandth
 /// of that, which bounds replay's share of elapsed time however long the journal grows. See journal/workflow-eviction.md.
@@ -56,6 +58,7 @@ struct Executor<'a> {
 }
 
 enum Action {
+    CheckDeadlines,
     Record(OperationId),
     Synchronize,
     ExpireTimer(OperationId),
@@ -121,10 +124,16 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
     if let Some(reason) = loaded.hold_reason {
         return Box::pin(executor.exit(&Exit::Paused(Defect(reason)))).await.map(drop);
     }
+    if executor.needs_ignored_timer_check()
+        && let Some(defect) = Box::pin(check_ignored_timers(runtime, session, key)).await?
+    {
+        executor.instance.lock_operations().exit = Some(Exit::Paused(defect));
+    }
     loop {
         // The workflow reads the clock for its timers outside a step.
         wait_for_clock_check(&*runtime.engine.clock).await;
         let progress = match executor.choose_action() {
+            Action::CheckDeadlines => Box::pin(executor.check_deadlines()).await?,
             Action::Record(id) => executor.record(id).await?,
             Action::Synchronize => executor.synchronize(false).await?,
             Action::ExpireTimer(id) => executor.expire_timer(id).await?,
@@ -162,8 +171,8 @@ impl Executor<'_> {
         let now_ms = self.runtime.engine.clock.now_ms();
         let mut operations = self.instance.lock_operations();
         self.has_unread_events |= take_notification(self.notify) | std::mem::take(&mut operations.has_new_receiver);
-        if let Some(defect) = operations.check_missed_deadlines() {
-            return Action::Exit(Exit::Paused(defect));
+        if operations.needs_deadline_check() {
+            return Action::CheckDeadlines;
         }
         let find_due = |queue| operations.find_due(queue, now_ms);
         if let Some(id) = operations.find_unrecorded() {
@@ -185,6 +194,44 @@ impl Executor<'_> {
             Action::Wait
         } else {
             Action::Synchronize
+        }
+    }
+
+    /// A replay mismatch takes precedence, because matching code resumes it without an operator.
+    fn needs_ignored_timer_check(&self) -> bool {
+        let operations = self.instance.lock_operations();
+        operations.missed_deadlines.has_ignored_timers && !matches!(operations.exit, Some(Exit::Paused(_)))
+    }
+
+    /// A call may have been sent before the missed timer began. Its reply comes first, and may drop that timer.
+    async fn check_deadlines(&mut self) -> Result<Progress> {
+        let (replies, signals): (Vec<_>, Vec<_>) =
+            self.list_receivers().into_iter().partition(|(_, step, _)| step.kind == EntryKind::Reply);
+        let mut arrival_times_ms = FxHashMap::default();
+        if !replies.is_empty() || !signals.is_empty() {
+            let next_timer = self.instance.lock_operations().list_queue(Queue::Sleep).next();
+            let is_late =
+                |sequence| next_timer.is_some_and(|(deadline_ms, _)| deadline_ms < inbox::extract_arrival_ms(sequence));
+            let instance = &mut *self.instance;
+            let write = self.writer.write(|transaction| {
+                transaction.mark_running()?;
+                for (_, _, name) in &signals {
+                    let sequence = inbox::find_oldest_row(transaction.get_connection(), transaction.row.key, name)?;
+                    arrival_times_ms
+                        .extend(sequence.map(|sequence| (name.clone(), inbox::extract_arrival_ms(sequence))));
+                }
+                take_inbox_row(transaction, instance, &replies, is_late)
+            });
+            match write.await.0? {
+                None => return Ok(STOP),
+                Some(Some(entry)) => return Ok(self.deliver(entry)),
+                Some(None) => self.is_synchronized = false,
+            }
+        }
+        let defect = self.instance.lock_operations().check_missed_deadlines(&arrival_times_ms);
+        match defect {
+            Some(defect) => self.exit(&Exit::Paused(defect)).await,
+            None => Ok(CONTINUE),
         }
     }
 
@@ -431,8 +478,12 @@ impl Executor<'_> {
                     })?;
                     row.mark_paused(db, reason, None)?
                 }
-                // A deployment decides neither, so it must not resume the workflow.
-                Exit::Paused(Defect(reason)) if reason == AMBIGUOUS_ORDER_REASON || copies::is_pause_reason(reason) => {
+                // A deployment decides none of these, so it must not resume the workflow.
+                Exit::Paused(Defect(reason))
+                    if reason == AMBIGUOUS_ORDER_REASON
+                        || missed_deadlines::is_pause_reason(reason)
+                        || copies::is_pause_reason(reason) =>
+                {
                     row.mark_paused(db, reason, None)?
                 }
                 Exit::Paused(Defect(reason)) => row.mark_paused(db, reason, Some(release))?,

@@ -168,7 +168,11 @@ async fn replay_workflow(
     let (is_imported, import_context, hold_reason) =
         (source.is_imported, source.import_context.clone(), source.hold_reason.clone());
     let mut instance = start_instance(runtime, session, key, definition, source, marker_mode);
-    instance.lock_operations().missed_deadlines = MissedDeadlines::new(overrides.failed_interval_ms);
+    instance.lock_operations().missed_deadlines = MissedDeadlines::new(
+        overrides.get_failed_interval(),
+        overrides.accepted_reason,
+        !overrides.ignored_timers.is_empty(),
+    );
     let (mut next_index, mut is_mismatch, mut probe_results) = (0, false, Vec::new());
     let mut first_exact_index = if is_exact { 0 } else { entry_count };
     'replay: while next_index < entry_count {

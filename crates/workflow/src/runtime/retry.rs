@@ -17,13 +17,14 @@ use rustc_hash::FxHashMap;
 
 use super::binding::fetch_binding;
 use super::dry_run::replay_journal;
-use super::{Runtime, Task, WorkflowSession};
+use super::{Runtime, Task};
 use crate::Status;
 use crate::entry::Defect;
 use crate::message::{Binding, Caller, Message, OutgoingMessage};
+use crate::missed_deadlines::IgnoredTimer;
 use crate::operations::Exit;
 use crate::tables::lifecycle::{self, WorkflowRow};
-use crate::tables::{self, inbox, journal, ordering, outbox, progress};
+use crate::tables::{self, journal, ordering, outbox, progress};
 
 const REFUSAL_ADVICE: &str = "read the workflow's journal and start a new workflow for the steps that have not committed; \
     its `run` steps get new idempotency keys, so first check the effect of each `run` and `call` that began and did not succeed";
@@ -34,6 +35,7 @@ pub struct RetryPlan {
     /// In ascending order.
     removed_indexes: Vec<u32>,
     callee_retries: Vec<OutgoingMessage>,
+    ignored_timer: Option<IgnoredTimer>,
 }
 
 /// By workflow id, the plan or the reason why there is none.
@@ -76,16 +78,12 @@ impl Runtime {
         }
         require_reliable_time(&*self.engine.clock).await?;
         let now_ms = self.engine.clock.now_ms();
-        dry_run.deliver_timely_replies(session, row, now_ms).await?;
-        let inbox_names = dry_run.list_inbox_names();
-        let read = session.read_ungated(|step| inbox::has_any_row(step.engine(), row.key, &inbox_names));
-        let has_buffered_event = session.run_workflow_transaction(read).await?;
-        if let Some(timer) = dry_run.find_interfering_timer(now_ms, has_buffered_event) {
+        if let Some(timer) = dry_run.find_overdue_timeout(session, row, now_ms).await? {
             return Err(Error::invalid_request(format!(
                 "the retried steps may race with {timer}, whose deadline has passed, so both they and its timeout could \
                  take effect; deploy code that does nothing after this timer (await `std::future::pending()` inside the raced \
                  future), retry, and keep that code on every process until the workflow has ended, because any other code \
-                 would take the timeout; or {REFUSAL_ADVICE}"
+                 pauses the workflow; or {REFUSAL_ADVICE}"
             )));
         }
         let mut callee_retries = Vec::new();
@@ -93,7 +91,8 @@ impl Runtime {
             callee_retries.push(self.build_callee_retry(session, row, target, callee_id).await?);
         }
         let removed_indexes = removed_steps.iter().map(|&(index, _)| index).collect();
-        Ok(RetryPlan { key: row.key, removed_indexes, callee_retries })
+        let ignored_timer = dry_run.first_concurrent_timer.map(|step| IgnoredTimer { step, retried_at_ms: now_ms });
+        Ok(RetryPlan { key: row.key, removed_indexes, ignored_timer, callee_retries })
     }
 
     async fn build_callee_retry(
@@ -167,6 +166,8 @@ impl RetryPlan {
             let (start_ms, end_ms) =
                 overrides.failed_interval_ms.take().map_or((u64::MAX, 0), |range| range.into_inner());
             overrides.failed_interval_ms = Some(start_ms.min(failed_at_ms)..=end_ms.max(step.now_ms()));
+            overrides.failure_depth = 0;
+            overrides.ignored_timers.extend(self.ignored_timer.clone());
         })
     }
 }
