@@ -29,7 +29,7 @@ struct Cli {
 enum Command {
     /// Start a whole local cluster, one process per node
     Dev(DevOptions),
-    /// Format the data directory of a founding store node of a new cluster
+    /// Format the data directory of a founding store node of a new cluster. Use the same options on all, apart from --data-dir and --node-id
     InitStore(InitOptions),
     /// Force a stopped store node to continue without its lost peers. This can lose acknowledged steps
     RecoverStore(RecoverOptions),

@@ -86,6 +86,8 @@ pub enum RequestBody {
     GetVersion,
     /// Between the survivors of a forced recovery. A node that takes part answers `Recovery`, and any other `ReplicaCount`.
     Recovery(Bytes),
+    /// Answered by any running node with `FoundingOptions`. Requires protocol version 4.
+    GetFoundingOptions,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,4 +128,6 @@ pub enum ResponseBody {
         bytes: Bytes,
         is_last: bool,
     },
+    /// The options with which `init-store` formatted the node. `None` if it joined later, or predates their record.
+    FoundingOptions(Option<String>),
 }

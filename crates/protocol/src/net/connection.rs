@@ -12,6 +12,7 @@ use tokio::io::AsyncWriteExt;
 use super::{FrameReader, FrameSender, Stream, Transport, create_invalid_data_error, encode_frame_header};
 use crate::codec::{decode_message, encode_message};
 use crate::control::NodeId;
+use crate::envelope::{Request, RequestBody, Response, ResponseBody};
 use crate::version::{BASE_VERSION, VersionRange};
 
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -55,6 +56,15 @@ impl Connection {
             return Err(io::Error::other(format!("remote node is {:?}, expected {node:?}", self.remote.node)));
         }
         Ok(self)
+    }
+
+    /// Sends one request that a node answers from memory, and closes the connection after its response.
+    pub async fn fetch_response(mut self, body: RequestBody) -> io::Result<ResponseBody> {
+        self.sender.send_message(&Request { id: 0, body }).map_err(io::Error::other)?;
+        let payload = tokio::time::timeout(HANDSHAKE_TIMEOUT, self.read_frame()).await??;
+        let response: Response =
+            decode_message(&payload.ok_or(io::ErrorKind::UnexpectedEof)?).map_err(create_invalid_data_error)?;
+        Ok(response.body)
     }
 
     /// Returns the next payload, or `None` once either side has closed the connection or a write has failed.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use quirelog_protocol::control::NodeId;
+use quirelog_protocol::envelope::{RequestBody, ResponseBody};
 use quirelog_protocol::net::{
     Connection, ConnectionHandler, FrameSender, Identity, SendError, Transport, wait_after_refusal,
 };
@@ -18,6 +19,7 @@ use super::Driver;
 use crate::node::{Input, PeerMessage};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
+const OPTIONS_RECHECK_DELAY: Duration = Duration::from_secs(2);
 /// A connection to a silent node is replaced, since TCP could back off for minutes after a network partition.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -84,7 +86,35 @@ impl Drop for Registration<'_> {
     }
 }
 
+/// Raft takes the initial states of the founding members for equal, so a node whose options differ from its peer's would
+/// apply the same log with other results. Neither sends the other anything, and their groups never start.
+async fn wait_for_equal_founding_options(driver: &Driver, peer: NodeId, address: &str) {
+    let Some(own_options) = &driver.config.founding_options else { return };
+    // As a client, because a peer's connection carries no requests.
+    let get_identity = || Identity { node: None, ..driver.get_identity() };
+    loop {
+        let connection = driver.links.connect(address, Some(peer), get_identity).await;
+        match connection.fetch_response(RequestBody::GetFoundingOptions).await {
+            Ok(ResponseBody::FoundingOptions(Some(peer_options))) if peer_options != *own_options => {
+                metrics::counter!("quirelog_store_founding_option_conflicts_total").increment(1);
+                tracing::error!(
+                    peer = peer.0,
+                    peer_options,
+                    own_options,
+                    "init-store must have the same options on every founding member; stop the node whose options are \
+                     wrong, empty its --data-dir and --runtime-dir, and run init-store again"
+                );
+                sleep(OPTIONS_RECHECK_DELAY).await;
+            }
+            Ok(ResponseBody::FoundingOptions(_)) => return,
+            _ => sleep(RECONNECT_DELAY).await,
+        }
+    }
+}
+
 async fn run_link(driver: Arc<Driver>, peer: NodeId, address: String) {
+    // Once is enough, because a peer that is formatted again makes the check in its new process.
+    wait_for_equal_founding_options(&driver, peer, &address).await;
     let links = &driver.links;
     loop {
         let mut connection = links.connect(&address, Some(peer), || driver.get_identity()).await;

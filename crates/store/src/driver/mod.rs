@@ -159,6 +159,9 @@ impl ConnectionHandler for Driver {
             let count = self.get_status().replicas.len().max(self.opened_replica_count);
             return responder.respond(ResponseBody::ReplicaCount(count as u32));
         }
+        if body == RequestBody::GetFoundingOptions {
+            return responder.respond(ResponseBody::FoundingOptions(self.config.founding_options.clone()));
+        }
         if body == RequestBody::CountReplicas {
             let status = self.get_status();
             return responder.respond(match status.replicas.len() {

@@ -22,6 +22,8 @@ pub(super) const DISK_STALL_TICKS: u64 = to_ticks(5_000);
 pub struct NodeConfig {
     pub node: NodeId,
     pub info: StoreInfo,
+    /// The options that determined this node's initial state. It sends nothing to a node that has other ones.
+    pub founding_options: Option<String>,
     /// The source of all randomness. It must differ on every start, because it also identifies status requests.
     pub seed: u64,
     /// How many [`Input::PeerFound`](super::Input::PeerFound) each partition gets once all seed addresses have answered.
@@ -63,6 +65,7 @@ impl NodeConfig {
         Self {
             node,
             info,
+            founding_options: None,
             seed,
             seed_address_count: 0,
             partition_count: 1,

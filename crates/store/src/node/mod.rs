@@ -269,6 +269,7 @@ impl Node {
                 | RequestBody::GetVersion
                 | RequestBody::Relay(_)
                 | RequestBody::Recovery(_)
+                | RequestBody::GetFoundingOptions
                 | RequestBody::CountReplicas => responder(ResponseBody::Done),
             }
         });

@@ -41,8 +41,26 @@ fn derive_cluster_id(stores: &BTreeMap<NodeId, StoreInfo>) -> ClusterId {
     ClusterId(xxhash_rust::xxh3::xxh3_64(members.join(",").as_bytes()))
 }
 
+/// Lists every option that goes into the initial state, apart from the cluster id, which the handshake compares.
+/// Nodes compare the stored texts, so the format must not change within a cluster version.
+fn describe_founding_options(options: &InitOptions) -> String {
+    let mut members: Vec<_> =
+        options.members.iter().map(|member| format!("{}={}@{}", member.node.0, member.address, member.zone)).collect();
+    members.sort();
+    format!(
+        "members={} shard-count={} hot-budget={} promotion-threshold={} backup-retention={}ms await-restore={}",
+        members.join(","),
+        options.shard_count,
+        options.hot_budget_bytes,
+        options.promotion_threshold_bytes,
+        options.backup_retention.as_millis(),
+        options.await_restore
+    )
+}
+
 /// Formats the data directory of a founding member of a new cluster.
 pub fn initialize_store(options: InitOptions) -> anyhow::Result<()> {
+    let founding_options = Some(describe_founding_options(&options));
     let InitOptions {
         data_dir,
         node_id,
@@ -76,7 +94,7 @@ pub fn initialize_store(options: InitOptions) -> anyhow::Result<()> {
     let disks = open_disks(&data_dir, runtime_directory.path()).with_context(describe_directory)?;
     identity::write_identity(
         &data_dir,
-        KnownCluster { id: cluster_id, version: VersionRange::get_supported().max },
+        KnownCluster { id: cluster_id, version: VersionRange::get_supported().max, founding_options },
         node,
     )?;
     let settings = ClusterSettings { cluster_id, shard_count, hot_budget_bytes, promotion_threshold_bytes };
@@ -115,8 +133,9 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
 
     let (data_directory, threads) = (options.data_dir.clone(), Arc::new(DiskThreads::start()?));
     let stored_cluster = identity::read_identity(&data_directory, node)?;
-    let recovery =
-        stored_cluster.map(|cluster| PendingRecovery::open(&options, cluster.id, config.info.address.clone()));
+    let cluster_id = stored_cluster.as_ref().map(|cluster| cluster.id);
+    config.founding_options = stored_cluster.as_ref().and_then(|cluster| cluster.founding_options.clone());
+    let recovery = cluster_id.map(|id| PendingRecovery::open(&options, id, config.info.address.clone()));
     let describe_recovery = || format!("cannot recover {}", data_directory.display());
     if let Some(recovery) = recovery.transpose().with_context(describe_recovery)?.flatten() {
         tokio::select! {
@@ -132,14 +151,7 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
         let transport = Arc::new(TcpTransport::new(&tls)?);
         let disks =
             open_disks_with_config(&data_dir, &runtime_dir, DiskConfig { erasure_interval, ..DiskConfig::default() })?;
-        anyhow::Ok(Driver::open(DriverParts {
-            config,
-            cluster_id: stored_cluster.map(|cluster| cluster.id),
-            seeds: peers,
-            disks,
-            scheduler,
-            transport,
-        })?)
+        anyhow::Ok(Driver::open(DriverParts { config, cluster_id, seeds: peers, disks, scheduler, transport })?)
     })
     .await?
     .with_context(|| format!("cannot open {}", data_directory.display()))?;
@@ -172,10 +184,12 @@ async fn maintain_identity(
 ) -> anyhow::Result<()> {
     loop {
         if let (Some(id), Some(version)) = (driver.get_identity().cluster_id, driver.get_cluster_version())
-            && stored.is_none_or(|cluster| cluster.version < version)
+            && stored.as_ref().is_none_or(|cluster| cluster.version < version)
         {
             VersionRange::get_supported().check_cluster_version(version)?;
-            let (cluster, data_directory) = (*stored.insert(KnownCluster { id, version }), data_directory.to_owned());
+            let founding_options = stored.and_then(|cluster| cluster.founding_options);
+            let (cluster, data_directory) = (KnownCluster { id, version, founding_options }, data_directory.to_owned());
+            stored = Some(cluster.clone());
             spawn_blocking(move || identity::write_identity(&data_directory, cluster, node)).await??;
         }
         tokio::time::sleep(Duration::from_millis(TICK_MS)).await;

@@ -64,6 +64,14 @@ impl ProcessCluster {
         cluster
     }
 
+    /// Formats the stopped node of `options` again.
+    pub fn reformat_node(&self, options: InitOptions) {
+        std::fs::remove_dir_all(&options.data_dir).unwrap();
+        let _ = std::fs::remove_dir_all(self.get_runtime_directory(options.node_id));
+        let _no_spawn = SPAWN_LOCK.read();
+        initialize_store(options).unwrap();
+    }
+
     pub async fn start(node_count: u64) -> Self {
         let mut cluster = Self::format(node_count);
         (1..=node_count).for_each(|node| cluster.start_node(node));

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod damage;
+mod founding;
 
 use std::time::{Duration, Instant};
 
