@@ -41,12 +41,20 @@ pub struct Forwarder {
     protocol_versions: HeaderValue,
 }
 
-/// Returns the protocol version in which the owner reads and answers a forwarded request.
-pub fn negotiate_version(headers: &HeaderMap) -> Result<u32> {
+/// Returns the protocol version in which the owner reads and answers a forwarded request. A sender that lacks
+/// `cluster_version` is no member, and omits the headers that the checks of that version need.
+pub fn negotiate_version(headers: &HeaderMap, cluster_version: u32) -> Result<u32> {
     let text = headers.get(PROTOCOL_VERSIONS).and_then(|value| value.to_str().ok()).unwrap_or_default();
     let remote = text.parse().map_err(|error| Error::invalid_request(format!("{PROTOCOL_VERSIONS}: {error}")))?;
-    let version = VersionRange::get_supported().negotiate_version(remote);
-    version.map_err(|error| Error::unavailable(format!("the session's owner refused a forwarded request: {error}")))
+    let refuse =
+        |cause: String| Error::unavailable(format!("the session's owner refused a forwarded request: {cause}"));
+    let version = VersionRange::get_supported().negotiate_version(remote).map_err(|error| refuse(error.to_string()))?;
+    if remote.max < cluster_version {
+        return Err(refuse(format!(
+            "its sender supports protocol versions {remote}, but the cluster version is {cluster_version}; upgrade the sender"
+        )));
+    }
+    Ok(version)
 }
 
 pub fn has_unbound_key(headers: &HeaderMap) -> bool {

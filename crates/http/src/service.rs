@@ -212,7 +212,7 @@ impl Service {
         }
         let assignment_version = read_integer_header(&parts.headers, ASSIGNMENT_VERSION)?;
         let result = if let Some(version) = assignment_version {
-            negotiate_version(&parts.headers)?;
+            negotiate_version(&parts.headers, router.engine.membership.get_routes().map.cluster_version)?;
             router.serve_forwarded(&request, version).await
         } else {
             if route == Route::CloneSession {

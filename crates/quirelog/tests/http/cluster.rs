@@ -119,6 +119,7 @@ async fn owner_serves_forwarded_requests_only_from_adjacent_releases() {
         ("4-5", 200, "rows"),
         ("5-6", 503, "too new"),
         ("1-2", 503, "too old"),
+        ("2-3", 503, "the cluster version is 4"),
         ("4-3", 400, "not a range"),
     ] {
         let request = http::Request::post(format!("{}/v1/sessions/a/query", api.url))
