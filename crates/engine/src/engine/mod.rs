@@ -83,7 +83,7 @@ impl Engine {
         let gate = BulkGate::default();
         let history = History::new(store.clone(), bulk.clone(), gate.clone(), settings, membership.server, &config);
         history.start().await?;
-        let store = history.create_fenced_store();
+        let store = history.create_fenced_store(&membership);
         config.pages.read.bulk.gate = gate;
         let bucket = Bucket::with_config(bulk.clone(), config.pages.read.bulk.clone());
         let backup = Backup::new(store.clone(), bucket, settings.shard_count);

@@ -157,7 +157,8 @@ impl StoreClient {
 
 impl Store for StoreClient {
     fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply> {
-        // An older replica would stop at the entry. The cluster version only rises, so a stale map is safe.
+        // An older replica would stop at the entry. A stale map is safe, because only a forced recovery lowers the
+        // cluster version, and no session opens for 10 s after that.
         if let Err(rejection) = command.check_cluster_version(|| self.map.borrow().cluster_version) {
             return Box::pin(std::future::ready(Err(rejection.into())));
         }

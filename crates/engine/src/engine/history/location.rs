@@ -67,8 +67,9 @@ fn includes_location(recorded: &RecordedLocation, own: &BulkLocation) -> bool {
 
 impl History {
     /// The store for all commands that report a change of objects.
-    pub fn create_fenced_store(&self) -> Arc<dyn Store> {
-        Arc::new(FencedStore { store: self.store.clone(), confirmed_version: self.confirmed_version.clone() })
+    pub fn create_fenced_store(&self, membership: &Membership) -> Arc<dyn Store> {
+        let (confirmed_version, routes) = (self.confirmed_version.clone(), membership.routes.clone());
+        Arc::new(FencedStore { store: self.store.clone(), confirmed_version, routes })
     }
 
     pub async fn watch_location(&self, membership: &Membership) {
@@ -88,9 +89,15 @@ impl History {
         membership.wait_for_routes(|routes| routes.map.cluster_version >= MIN_CHECK_VERSION).await;
         loop {
             let started_at = Instant::now();
-            let request = timeout(CONFIRMATION_TIMEOUT, self.call_location(ControlRequest::GetLocation));
-            let deadline = match request.await {
-                Ok(Ok(_)) => started_at,
+            let confirm = async {
+                // After a forced recovery that lowered the cluster version, store nodes may be unable to decode the request.
+                if membership.get_routes().map.cluster_version < MIN_CHECK_VERSION {
+                    return Ok(());
+                }
+                self.call_location(ControlRequest::GetLocation).await.map(drop)
+            };
+            let deadline = match timeout(CONFIRMATION_TIMEOUT, confirm).await {
+                Ok(Ok(())) => started_at,
                 // After a pause, the request has not had its time.
                 _ if started_at.elapsed() > 2 * CONFIRMATION_TIMEOUT => continue,
                 _ => Instant::now() + CONFIRMATION_TIMEOUT,
@@ -178,7 +185,9 @@ impl History {
                 Some(recorded) if is_current(recorded) => return self.check_marker_progress(recorded, marker).await,
                 Some(recorded) if includes_location(recorded, own) => (update_location(recorded), None),
                 Some(recorded) => {
-                    let can_move = recorded.path == own.path || !self.status.borrow().has_read_marker;
+                    let can_move = recorded.path == own.path
+                        || !self.status.borrow().has_read_marker
+                        || self.has_lost_move(recorded, generation);
                     if !self.attempt_move(own, &map, recorded, can_move, &mut attempts).await? {
                         continue;
                     }
@@ -195,6 +204,12 @@ impl History {
             let command = ControlCommand::RecordLocation { expected, location, map_version };
             self.call_location(ControlRequest::Change(command)).await?;
         }
+    }
+
+    /// Whether a forced recovery has lost the move to this process's location, and no process has used `recorded` since.
+    fn has_lost_move(&self, recorded: &RecordedLocation, generation: u64) -> bool {
+        recorded.generation < generation
+            && self.confirmed_version.lock().is_some_and(|version| version.move_count > recorded.move_count)
     }
 
     /// Before `MIN_CHECK_VERSION`, only the marker records the path. The previous release leaves it out when it writes one.

@@ -1,0 +1,74 @@
+//! Serving processes that keep running through a forced recovery from disks with an earlier cluster version or location.
+
+use std::path::Path;
+
+use quirelog_protocol::version::{BASE_VERSION, PROTOCOL_VERSION};
+use quirelog_testkit::{TestCluster, wait_until};
+
+use crate::files::replace_directory;
+use crate::forced_recovery::recover_store;
+use crate::history::{back_up_stores, restore_stores, wait_for_marker_updates};
+use crate::ledger::Ledger;
+use crate::location::{PREFIX, copy_objects};
+use crate::nodes::*;
+use crate::restore::connect_store;
+
+async fn recover_from_backup(cluster: &mut TestCluster) {
+    restore_stores(cluster, &["store-0"]);
+    cluster.kill_node("store-0").unwrap();
+    let output = recover_store(cluster, &["--accept-data-loss"]);
+    assert!(output.status.success(), "{output:?}");
+    resume_cluster(cluster).await;
+}
+
+async fn assert_bulk_writes_succeed(cluster: &TestCluster, session: &str) {
+    let ledger = Ledger::create(&cluster.client, session, 20).await;
+    ledger.promote_packs().await;
+    ledger.assert_intact().await;
+}
+
+async fn set_current_version(cluster: &TestCluster) {
+    wait_until("the version is set", async || cluster.client.set_cluster_version(PROTOCOL_VERSION).await.ok()).await;
+    wait_for_marker_updates(cluster).await;
+}
+
+#[tokio::test]
+async fn running_process_follows_a_recovery_to_the_previous_cluster_version() {
+    let mut cluster = start_cluster(1, |options| options.shard_count = Some(1)).await;
+    cluster.kill_all_nodes().unwrap();
+    let fixture_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/durability/data/v5");
+    for name in ["store-0", "s3"] {
+        replace_directory(&fixture_directory.join(name), &get_data_directory(&cluster, name));
+    }
+    remove_witness(&cluster, "store-0");
+    resume_cluster(&mut cluster).await;
+    wait_for_marker_updates(&cluster).await;
+    back_up_stores(&mut cluster);
+    resume_cluster(&mut cluster).await;
+    set_current_version(&cluster).await;
+    assert_bulk_writes_succeed(&cluster, "lost").await;
+
+    recover_from_backup(&mut cluster).await;
+    assert_eq!(connect_store(&cluster).await.watch_map().borrow().cluster_version, BASE_VERSION);
+    assert_bulk_writes_succeed(&cluster, "recovered").await;
+    set_current_version(&cluster).await;
+    assert_bulk_writes_succeed(&cluster, "upgraded").await;
+}
+
+#[tokio::test]
+async fn running_process_repeats_a_move_that_a_recovery_has_lost() {
+    let mut cluster = start_cluster(1, |options| options.shard_count = Some(1)).await;
+    let ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    ledger.promote_packs().await;
+    back_up_stores(&mut cluster);
+    resume_cluster(&mut cluster).await;
+    stop_node(&mut cluster, "server-0").await;
+    copy_objects(&cluster, PREFIX).await;
+    set_option(&mut cluster, "server-0", "bulk-prefix", Some(PREFIX));
+    resume_cluster(&mut cluster).await;
+    ledger.clone().append_rows(1).await;
+
+    recover_from_backup(&mut cluster).await;
+    ledger.assert_intact().await;
+    assert_bulk_writes_succeed(&cluster, "recovered").await;
+}
