@@ -144,8 +144,16 @@ impl Session {
     /// As `delete`. `preparation` runs after the session's last step.
     pub async fn delete_after(&self, preparation: impl Future<Output = Result<()>>) -> Result<()> {
         let _lock = self.wait_for_write_lock().await?;
-        self.require_present().await?;
-        preparation.await.map_err(Error::mark_not_committed)?;
+        let prepare = async {
+            self.require_present().await?;
+            preparation.await.map_err(Error::mark_not_committed)
+        };
+        // As after a commit's timeout, the requests that await the lock must not each add a timeout of their own.
+        prepare.await.inspect_err(|error| {
+            if error.is_ownership_lost {
+                self.abandon();
+            }
+        })?;
         self.owned.delete().await.map_err(|error| self.convert_error(error))
     }
 

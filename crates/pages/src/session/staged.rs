@@ -29,11 +29,21 @@ impl Session {
             }
             // The session's other steps wait for this one.
             let _step_wait = self.services.pack_store.0.bulk.register_step_wait(self.ownership.uid);
+            self.require_quorum().await?;
             run_requested_job(self, Lane::Hot).await?;
             self.write_packs(&state, pages).await
         };
         let (packs, _memory) = packs.await.map_err(CommitError::not_committed)?;
         self.publish_commit(base, state, summary, packs).await
+    }
+
+    /// Loses the session after one timeout of the store, as an ordinary commit does. A checkpoint's edit waits for several.
+    async fn require_quorum(&self) -> Result<()> {
+        let result = self.check_epoch().await;
+        if let Err(error @ Error::StoreUnavailable(_)) = &result {
+            self.mark_lost(error.clone(), None);
+        }
+        result
     }
 
     /// Writes `pages` to the hot tier if they are under the promotion threshold, and otherwise to bulk storage. The caller
