@@ -22,6 +22,7 @@ pub(super) const NO_LIMIT: usize = usize::MAX;
 pub(super) struct Backlog {
     /// Unanswered commits and `Reservation`s.
     pending_count: AtomicUsize,
+    reservation_count: AtomicUsize,
     /// Changed only with `queue` locked.
     limit: AtomicUsize,
     queue: Mutex<Queue>,
@@ -40,22 +41,23 @@ pub(super) struct Reservation(Arc<Backlog>);
 
 impl Drop for Reservation {
     fn drop(&mut self) {
+        self.0.reservation_count.fetch_sub(1, Relaxed);
         self.0.remove_pending();
     }
 }
 
 impl Backlog {
     pub fn new() -> Self {
-        Self { pending_count: 0.into(), limit: NO_LIMIT.into(), queue: Mutex::default() }
+        Self { pending_count: 0.into(), reservation_count: 0.into(), limit: NO_LIMIT.into(), queue: Mutex::default() }
     }
 
     pub fn get_limit(&self) -> usize {
         self.limit.load(Relaxed)
     }
 
-    /// Only acknowledgements remove the limit, so it is outdated while no commit is pending.
+    /// Only acknowledgements remove the limit, so it is outdated while no commit is unanswered.
     pub fn is_congested(&self) -> bool {
-        self.get_limit() != NO_LIMIT && self.pending_count.load(Relaxed) > 0
+        self.get_limit() != NO_LIMIT && self.pending_count.load(Relaxed) > self.reservation_count.load(Relaxed)
     }
 
     pub fn add_pending(&self) {
@@ -70,6 +72,7 @@ impl Backlog {
     }
 
     pub fn create_reservation(self: &Arc<Self>) -> Reservation {
+        self.reservation_count.fetch_add(1, Relaxed);
         self.add_pending();
         Reservation(self.clone())
     }

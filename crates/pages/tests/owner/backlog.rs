@@ -203,3 +203,21 @@ async fn step_waits_for_late_credit_after_an_overload_has_ended() {
     };
     assert_eq!(tokio::join!(load.sessions[0].0.admit_step(), resume_store).0, Ok(()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn commits_wait_for_late_credit_after_an_overload_has_ended() {
+    let mut load = Load::start().await;
+    assert!(load.run_ticks(700, 2 * CAPACITY, CAPACITY).await.0 > 0);
+    load.queued_steps.clear();
+    load.server.store.resume();
+    // The credit expires between the steps' admission and their commits.
+    sleep(Duration::from_secs(20)).await;
+    load.server.store.intercept(Delivery::DelayReply, |command| matches!(command, Command::RequestCredit { .. }));
+    let resume_store = async {
+        sleep(Duration::from_secs(3)).await;
+        load.server.store.resume();
+    };
+    let commits = (load.sessions[..2].iter_mut())
+        .map(async |(session, model)| model.start_update(session, [1]).await.await.unwrap());
+    tokio::join!(futures::future::join_all(commits), resume_store);
+}
