@@ -9,6 +9,8 @@
 **Fix.** An imported session records each target that has acknowledged a call or that a check has found. The absence of such a target is a loss. The next import deletes the records.
 A target that was lost before the caller found it cannot be told from one that awaits its import, so that call waits until the target is imported again or created.
 
-**Test.** `imported_call_ends_if_the_shard_has_lost_the_import_of_its_target`.
+A model tester then noticed that a check wrote the record without ordering the two shards' cuts. A restore could have had the record without the target, and ended the call. The check now orders them first.
+
+**Tests.** `imported_call_ends_if_the_shard_has_lost_the_import_of_its_target` and `imported_call_records_its_target_only_after_ordering_the_cuts`.
 
 **Cost.** One row for each session that an imported session calls, and one more statement for each acknowledged batch with a call.

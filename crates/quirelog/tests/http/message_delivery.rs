@@ -1,11 +1,11 @@
 //! Messages and signals whose target is being created, has not been imported yet, or commits them slowly.
 
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use quirelog::{App, Context};
-use quirelog_protocol::shard::{Query, Rejection};
+use quirelog_protocol::shard::{ArchiveQuery, Query, Rejection};
 use serde_json::{Value, json};
 
 use crate::harness::{Api, Cluster, wait_until};
@@ -160,6 +160,27 @@ async fn imported_call_ends_if_the_shard_has_lost_the_import_of_its_target() {
     let is_checked_sql = is_checked_sql.replace("> 1", "> 2");
     wait_until(async || api.query_value("a", &is_checked_sql).await == 1).await;
     assert_eq!(api.get("/v1/sessions/a/workflows/w").await.expect_ok()["status"], "waiting");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn imported_call_records_its_target_only_after_ordering_the_cuts() {
+    static REJECTION_COUNT: AtomicU32 = AtomicU32::new(0);
+    let record_count_sql = "SELECT count(*) FROM _quirelog_workflow_senders WHERE origin = 'target:target'";
+    let (sender_file, target_file) = export_waiting_call().await;
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let (api, link) = (cluster.api(0), &cluster.nodes[0].link);
+    import_session(&api, "target", KEEP, target_file).await.expect_ok();
+    link.reject_query.send_replace(|query| {
+        matches!(query, Query::Archive(ArchiveQuery::GetCuts)).then(|| {
+            REJECTION_COUNT.fetch_add(1, Ordering::Relaxed);
+            Rejection::EpochEnding
+        })
+    });
+    import_session(&api, "a", KEEP, sender_file).await.expect_ok();
+    wait_until(async || REJECTION_COUNT.load(Ordering::Relaxed) >= 2).await;
+    assert_eq!(api.query_value("a", record_count_sql).await, 0);
+    link.reject_query.send_replace(|_| None);
+    wait_until(async || api.query_value("a", record_count_sql).await == 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -124,6 +124,10 @@ async fn check_calls(
     // A forced recovery that loses the creation of `target` leaves no tombstone.
     let checks_existence = !has_start && calls.iter().any(|call| call.needs_existence_check);
     let is_absent = checks_existence && !runtime.engine.fetch_existence(target).await?;
+    if checks_existence && !is_absent {
+        // A restore that has the record of `mark_target_found` must have the creation of `target`.
+        runtime.engine.order_commits(target, session.id()).await?;
+    }
     let current = fetch_binding(&runtime.engine, session, target).await?;
     let check = write_tables(session, |step| {
         let (db, now_ms) = (step.engine(), step.now_ms());
