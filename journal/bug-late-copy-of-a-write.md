@@ -54,6 +54,7 @@ Of two different concurrent changes of one subject, one can fail with `supersede
 
 **At cluster version 3** there are no sequences, so the clients send such a call only once. The store client now does too, unless a node has answered that it did not take the command. A call that succeeds or is refused thus leaves no copy behind.
 The cost is that a failover during the call fails it with the outcome `unknown`. The test is `a_change_without_a_sequence_follows_a_redirect_but_leaves_no_copy_behind`.
+A leader that steps down answers `NotLeader` also for a command that it has logged, so that one can apply twice. The log orders its first copy before the second, and so before the call's reply: it can overwrite only a concurrent change.
 
 The one command of such a failed call can still arrive after a later change, as `unknown` allows. That has no fix: it has the same bytes as a new change to that value, and replicas of the previous release must decide alike.
 The expected failure is `late_copy_of_a_command_reverts_no_setting_before_set_version`.

@@ -9,6 +9,6 @@
 **Fix.** A delete whose check times out closes the session, as a commit does, so the requests behind it fail together. A large step checks the epoch before its checkpoint, and gives the session up if that times out.
 If the quorum ends after that check, the edit keeps its three attempts, which let a commit that has uploaded its packs outlast an outage. Such a step can still take 40 s.
 
-**Tests.** `crates/cli/tests/durability/lost_quorum.rs`.
+**Tests.** `crates/cli/tests/durability/lost_quorum.rs`. In the tester's script, the deletes now fail after 20 s and the large steps after 24 s.
 
 **Cost.** One round trip to the shard for each step that is too large for a commit record.
