@@ -6,7 +6,7 @@
 
 **Cause.** The request returned for a finished workflow before it recorded its idempotency key. `resume` had no key at all.
 
-**Fix.** All three record the key even if they change nothing, also at the database's size limit. The key then outlives the finished workflow, so the copy cannot reach a new workflow with that id either.
+**Fix.** All three record the key (a signal [its request id](bug-resent-signal-dropped.md), if it has one) even if they change nothing, also at the database's size limit. The key then outlives the finished workflow, so the copy cannot reach a new workflow with that id either.
 
 Rejected: recording the key of a request that fails, for example with `not_found`. A client that sends a signal again under its own key, once the workflow exists, would lose it.
 

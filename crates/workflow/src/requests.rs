@@ -25,6 +25,8 @@ use super::{Status, WorkflowInfo, check_name, events};
 const MAX_WAIT: Duration = Duration::from_secs(600);
 const MAX_BUFFERED_SIGNAL_COUNT: u32 = 10_000;
 const MAX_PAGE_ROW_COUNT: u32 = 10_000;
+/// The recorded reply of a request that found its workflow finished.
+const IGNORED_REPLY: &[u8] = b"ignored";
 
 /// A page of a listing.
 pub struct PageRange<'a> {
@@ -43,6 +45,14 @@ impl PageRange<'_> {
     }
 }
 
+/// What a request that succeeded has done.
+#[derive(Clone, Copy, PartialEq)]
+enum RequestEffect {
+    Applied,
+    /// The workflow had finished.
+    Ignored,
+}
+
 /// A request that takes effect once for each `idempotency_key`.
 #[derive(Clone, Copy)]
 struct KeyedRequest<'a> {
@@ -50,7 +60,7 @@ struct KeyedRequest<'a> {
     kind: &'a str,
     hash: u64,
     idempotency_key: &'a str,
-    /// The key under which a refusal is recorded, so that a late copy of the request is refused too.
+    /// The key under which a refused or ignored request is recorded, so that a late copy of it has no effect either.
     refusal_key: Option<&'a str>,
 }
 
@@ -69,16 +79,21 @@ impl<'a> KeyedRequest<'a> {
         self.refusal_key.map(|key| xxh3_64_with_seed(canonicalize_key(key).as_bytes(), self.hash))
     }
 
-    /// Returns whether a copy of the request has succeeded, or the error with which one was refused.
-    fn check_repeat(&self, step: &mut Step<'_>) -> Result<bool> {
-        let refusal_key = self.refusal_key.filter(|&key| key != self.idempotency_key);
-        for key in std::iter::once(self.idempotency_key).chain(refusal_key) {
+    /// The keys under which the journal may have a copy of the request.
+    fn iterate_keys(&self) -> impl Iterator<Item = &'a str> + use<'a> {
+        std::iter::once(self.idempotency_key).chain(self.refusal_key.filter(|&key| key != self.idempotency_key))
+    }
+
+    /// Returns the effect of a copy of the request that has succeeded, or the error with which one was refused.
+    fn check_repeat(&self, step: &mut Step<'_>) -> Result<Option<RequestEffect>> {
+        for key in self.iterate_keys() {
             let recorded = step.find_keyed_step(key, self.hash).or_else(|error| match error.code {
                 ErrorCode::IdempotencyConflict => step.find_keyed_step(key, self.get_refusal_hash()),
                 _ => Err(error),
             });
             match recorded? {
-                Some(recorded) if recorded.reply.is_empty() => return Ok(true),
+                Some(recorded) if recorded.reply.is_empty() => return Ok(Some(RequestEffect::Applied)),
+                Some(recorded) if recorded.reply == IGNORED_REPLY => return Ok(Some(RequestEffect::Ignored)),
                 Some(recorded) => {
                     let (code, detail): (_, String) = serde_json::from_slice(&recorded.reply).map_err(|error| {
                         Error::internal(format!("invalid refusal at LSN {}: {error}", recorded.lsn.0))
@@ -91,7 +106,7 @@ impl<'a> KeyedRequest<'a> {
                 None => {}
             }
         }
-        Ok(false)
+        Ok(None)
     }
 }
 
@@ -123,7 +138,9 @@ impl SessionWorkflows<'_> {
             (result, _) => result?,
         };
         if self.has_unbound_key {
-            self.runtime.engine.check_deleted_key(&session, request.idempotency_key).await?;
+            for key in request.iterate_keys() {
+                self.runtime.engine.check_deleted_key(&session, key).await?;
+            }
         }
         Ok(session)
     }
@@ -260,8 +277,8 @@ impl SessionWorkflows<'_> {
         read.await?.wait().await?
     }
 
-    /// `payload` must be valid JSON. A refused signal may be sent again under its key once the workflow exists, so only
-    /// `request_id` identifies its copies.
+    /// `payload` must be valid JSON. A refused or ignored signal may be sent again under its key once the workflow exists
+    /// or has been retried, so only `request_id` identifies its copies.
     pub async fn send_signal(
         &self,
         id: &str,
@@ -281,7 +298,7 @@ impl SessionWorkflows<'_> {
             // The reply shows the status, from which the client can tell that the signal came too late.
             if row.status.is_finished() {
                 step.remove_size_limit();
-                return Ok(());
+                return Ok(RequestEffect::Ignored);
             }
             let db = step.engine();
             if inbox::count_signals(db, row.key)? >= MAX_BUFFERED_SIGNAL_COUNT {
@@ -290,7 +307,7 @@ impl SessionWorkflows<'_> {
             }
             inbox::insert_row(db, row.key, &format_signal_inbox_name(name), &Ok(payload.into()), step.now_ms())?;
             tasks.extend(row.wake(db, step.now_ms())?);
-            Ok(())
+            Ok(RequestEffect::Applied)
         });
         Ok(write.await?.1)
     }
@@ -311,7 +328,7 @@ impl SessionWorkflows<'_> {
         let write = self.write_once(&session, request, |step, row, tasks| {
             step.remove_size_limit();
             if row.status.is_finished() {
-                return Ok(());
+                return Ok(RequestEffect::Ignored);
             }
             let (db, now_ms) = (step.engine(), step.now_ms());
             match row.cancellation {
@@ -328,7 +345,7 @@ impl SessionWorkflows<'_> {
                 tasks.push(Task::Execute(row.key));
                 is_ended.store(true, Ordering::Relaxed);
             }
-            Ok(())
+            Ok(RequestEffect::Applied)
         });
         let (key, workflow) = write.await?;
         if is_ended.into_inner() {
@@ -356,7 +373,7 @@ impl SessionWorkflows<'_> {
                 row.mark_running(step.engine(), step.now_ms())?;
                 tasks.push(Task::Execute(row.key));
             }
-            Ok(())
+            Ok(RequestEffect::Applied)
         });
         Ok(write.await?.1)
     }
@@ -372,8 +389,8 @@ impl SessionWorkflows<'_> {
         let session = self.open_for_request(request).await?;
         let retry_guard = session.workflows().retry_lock.lock().await;
         let read = session.read(|step| match request.check_repeat(step)? {
-            true => Err(Error::invalid_request(format!("idempotency key {idempotency_key:?} has been used"))),
-            false => find_retryable_workflow(step, id),
+            Some(_) => Err(Error::invalid_request(format!("idempotency key {idempotency_key:?} has been used"))),
+            None => find_retryable_workflow(step, id),
         });
         // The write answers a repeat without the plan, and records any other refusal.
         let plan = match read.await?.wait().await? {
@@ -384,7 +401,7 @@ impl SessionWorkflows<'_> {
             let plan = plan.as_ref().map_err(Error::clone)?;
             step.remove_size_limit();
             tasks.extend(plan.apply(step, &find_retryable_workflow(step, id)?)?);
-            Ok(())
+            Ok(RequestEffect::Applied)
         });
         let workflow = write.await?;
         drop(retry_guard);
@@ -392,30 +409,45 @@ impl SessionWorkflows<'_> {
         workflow.map_err(|error| error.with_outcome(Outcome::Unknown))
     }
 
-    /// Commits `body` unless a copy of `request` has been answered. The key is recorded even if `body` changes nothing, since
+    /// Commits `body` unless a copy of `request` has been answered. A key is recorded even if `body` changes nothing, since
     /// a copy may arrive after the workflow has been retried, or after its id has been used again. `body` must not change
     /// anything before it fails with `invalid_request`.
     async fn write_once(
         &self,
         session: &Arc<Session>,
         request: KeyedRequest<'_>,
-        body: impl Fn(&mut Step<'_>, &WorkflowRow, &mut Vec<Task>) -> Result<()> + Sync,
+        body: impl Fn(&mut Step<'_>, &WorkflowRow, &mut Vec<Task>) -> Result<RequestEffect> + Sync,
     ) -> Result<(i64, WorkflowInfo)> {
         let refusals = session.workflows().refusals.get().expect("open_for_request has read the refusals");
         let is_refused = request.compute_identity_hash().is_some_and(|hash| refusals.contains(&hash));
         let write = self.write(session, |step, tasks| {
-            let is_repeat = request.check_repeat(step)?;
+            let earlier_effect = request.check_repeat(step)?;
             let row = find_workflow(step.engine(), request.workflow_id);
-            if is_repeat {
-                return row.map(|row| Ok(row.key));
+            if let Some(effect) = earlier_effect {
+                let row = row?;
+                // A success with an unfinished workflow would tell the client that the request has been applied.
+                if effect == RequestEffect::Ignored && !row.status.is_finished() {
+                    let detail = format!(
+                        "the request was ignored earlier, when workflow {:?} had finished; to apply it now, send it with \
+                         a new idempotency key",
+                        request.workflow_id
+                    );
+                    return Err(Error::new(ErrorCode::IdempotencyConflict, detail));
+                }
+                return Ok(Ok(row.key));
             }
             let row = match is_refused {
                 true => Err(Error::not_found("the request was refused earlier, when its session did not exist")),
                 false => row,
             };
-            let error = match row.and_then(|row| body(step, &row, tasks).map(|()| row.key)) {
-                Ok(key) => {
+            let error = match row.and_then(|row| body(step, &row, tasks).map(|effect| (row.key, effect))) {
+                Ok((key, RequestEffect::Applied)) => {
                     step.append_keyed_journal(request.kind, request.idempotency_key, request.hash, &[])?;
+                    return Ok(Ok(key));
+                }
+                Ok((key, RequestEffect::Ignored)) => {
+                    let journal_key = request.refusal_key.unwrap_or(request.idempotency_key);
+                    step.append_keyed_journal(request.kind, journal_key, request.get_refusal_hash(), IGNORED_REPLY)?;
                     return Ok(Ok(key));
                 }
                 Err(error) => error,

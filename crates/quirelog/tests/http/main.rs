@@ -13,6 +13,7 @@ mod erasure;
 mod failover;
 mod harness;
 mod hot_budget;
+mod ignored_signals;
 mod import_choice;
 mod imported_messages;
 mod incarnations;

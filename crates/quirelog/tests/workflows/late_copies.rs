@@ -34,8 +34,9 @@ async fn ignored_signal_or_cancellation_does_not_reach_the_retried_workflow() ->
     for action in ACTIONS {
         let mut engine = start_failing_workflow().await?;
         assert_eq!(send_action(&mut engine, action).await?, Status::Failed);
+        assert_eq!(send_action(&mut engine, action).await?, Status::Failed);
         engine.retry_workflow(SESSION, ID).await?;
-        send_action(&mut engine, action).await?;
+        assert_eq!(get_error_code(send_action(&mut engine, action).await), ErrorCode::IdempotencyConflict);
         assert_eq!(get_status(&mut engine).await?, Status::Waiting, "{action:?}");
     }
     Ok(())
@@ -49,7 +50,7 @@ async fn ignored_signal_or_cancellation_does_not_reach_the_next_workflow_with_th
         assert_eq!(send_action(&mut engine, action).await?, Status::Failed);
         engine.advance_clock(3 * DAY).await?;
         start_main(&mut engine).await?;
-        send_action(&mut engine, action).await?;
+        assert_eq!(get_error_code(send_action(&mut engine, action).await), ErrorCode::IdempotencyConflict);
         assert_eq!(get_status(&mut engine).await?, Status::Waiting, "{action:?}");
     }
     Ok(())
