@@ -344,11 +344,10 @@ async fn continued_restore_reports_the_omissions_of_a_finished_shard() {
     let settings = ClusterSettings { cluster_id: ClusterId(2), ..backup.cluster.store.get_settings() };
     let target = MemoryStore::new(settings);
     for run_index in 0..2 {
+        let reports = Mutex::new(Vec::new());
         let report_omissions = |omissions: Vec<String>| {
-            if run_index == 0 {
-                let status = fetch_status(&target, backup.shard).now_or_never().unwrap().unwrap();
-                assert_eq!((omissions.len(), status.restore_stage), (1, RestoreStage::Restoring(plan.point)));
-            }
+            let status = fetch_status(&target, backup.shard).now_or_never().unwrap().unwrap();
+            reports.lock().unwrap().push((omissions.len(), status.restore_stage));
         };
         let restore = plan.restore_and_report_omissions(
             &target,
@@ -359,6 +358,10 @@ async fn continued_restore_reports_the_omissions_of_a_finished_shard() {
         );
         let omissions = restore.await.unwrap();
         assert!(matches!(&omissions[..], [line] if line.contains("\"a\" was left out")), "{run_index}: {omissions:?}");
+        if run_index == 0 {
+            let expected_reports = [(1, RestoreStage::Restoring(plan.point))];
+            assert_eq!(*reports.lock().unwrap(), expected_reports, "the omission was not reported before `Finish`");
+        }
     }
     let reply = target.query(backup.shard, Query::GetTombstone(SessionId::new("a").unwrap())).await;
     assert!(matches!(reply, Ok(Reply::Tombstone(Some(_)))), "a message would create the session: {reply:?}");
