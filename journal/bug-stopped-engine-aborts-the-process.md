@@ -8,6 +8,7 @@ A serving process keeps its runtime until it exits, so only tests and embedding 
 
 **Fix.** A panic after the engine has stopped no longer aborts. Any other is written directly to standard error before the abort, so another cause would now be visible.
 
-**Test.** `panic_after_the_engine_has_stopped_does_not_abort_the_process` in `crates/engine/src/engine/supervision.rs`.
+**Tests.** `panic_after_the_engine_has_stopped_does_not_abort_the_process` in `crates/engine/src/engine/supervision.rs` dies of SIGABRT without the fix.
+`panic_before_the_engine_has_stopped_aborts_the_process` checks the abort that must remain, and its message.
 
 **Cost.** None.

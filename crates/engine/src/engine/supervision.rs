@@ -22,7 +22,28 @@ pub async fn run_essential_task(task: impl Future<Output = ()>, stopped: Cancell
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::process::ExitStatusExt;
+    use std::process::Command;
+
     use super::*;
+
+    const CHILD_VARIABLE: &str = "IS_SUPERVISION_CHILD";
+    const SIGABRT: i32 = 6;
+
+    /// Runs itself in a child process, with core dumps disabled.
+    #[tokio::test]
+    async fn panic_before_the_engine_has_stopped_aborts_the_process() {
+        if std::env::var_os(CHILD_VARIABLE).is_some() {
+            return run_essential_task(async { panic!("injected failure") }, CancellationToken::new()).await;
+        }
+        let mut command = Command::new("sh");
+        command.args(["-c", r#"ulimit -c 0 && exec "$0" "$1""#]).arg(std::env::current_exe().unwrap());
+        command.arg("panic_before_the_engine_has_stopped_aborts_the_process").env(CHILD_VARIABLE, "1");
+        let output = command.output().unwrap();
+        assert_eq!(output.status.signal(), Some(SIGABRT), "{output:?}");
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(stderr.contains("a background task panicked: injected failure"), "{output:?}");
+    }
 
     #[tokio::test]
     async fn panic_after_the_engine_has_stopped_does_not_abort_the_process() {
