@@ -49,3 +49,4 @@ and the seeded programs in `random_programs.rs`. `released_workflows.rs` finishe
 
 One more poll for each timer, signal and reply, and one replay for each cancellation. With k finished steps in a stream whose consumer takes steps,
 each item costs k trial polls. None of this was timed. A timer or a wait for a signal that the code holds without polling no longer completes meanwhile.
+This caused `bug-peeked-step-never-completes.md`.

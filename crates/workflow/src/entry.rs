@@ -79,11 +79,21 @@ pub struct TrialPoll {
     /// The number of wake-ups after the first.
     #[serde(default)]
     pub repeat_count: u16,
+    /// Whether `step` becomes the successor of the step that was polled before it. See `poll_links`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_linked: bool,
+    /// The number of steps that follow in the chain of successors, each with one wake-up.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub successor_count: u32,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 impl From<StepId> for TrialPoll {
     fn from(step: StepId) -> Self {
-        Self { step, repeat_count: 0 }
+        Self { step, repeat_count: 0, is_linked: false, successor_count: 0 }
     }
 }
 

@@ -42,7 +42,8 @@ pub trait Instance: Send {
     /// suspended until the next poll.
     fn check_polled(&mut self, id: OperationId) -> bool;
 
-    /// Polls the attempts that have been woken, until one has a result. Returns whether any of them was suspended.
+    /// Polls the attempts that have been woken, until one has a result, or one is suspended while a transaction is due.
+    /// Returns whether any of them was suspended.
     fn poll_attempts(&mut self) -> bool;
 
     /// Runs the body of the `transact` operation `id` on `connection`. The operation stays pending. Returns `None`
@@ -158,8 +159,17 @@ impl Instance for FutureInstance {
             if operations.get(id).is_some_and(|operation| matches!(operation.request, Request::Attempt)) {
                 operations.attempt = Some(id);
                 drop(operations);
-                has_suspended |= !self.check_polled(id);
-                self.lock_operations().attempt = None;
+                let is_polled = self.check_polled(id);
+                let mut operations = self.lock_operations();
+                operations.attempt = None;
+                if !is_polled {
+                    has_suspended = true;
+                    operations.resume_if_peeked(id);
+                    // If that is the step of a stream's consumer, the stream's other attempts would be suspended too.
+                    if operations.find_due(Queue::Transact, 0).is_some() {
+                        break;
+                    }
+                }
             }
         }
         has_suspended
@@ -180,10 +190,18 @@ impl dyn Instance {
         self.lock_operations().cancellation_deferral_count == 0
     }
 
+    /// As `check_polled`, but it accepts a timer or a receiver that the code peeks at too.
+    pub fn check_completable(&mut self, id: OperationId) -> bool {
+        self.check_polled(id) || self.lock_operations().resume_if_peeked(id)
+    }
+
     /// Completes the operation that `entry` belongs to, or all of them for a cancellation. Returns false if the
     /// function is not waiting for such an entry.
     pub fn deliver(&mut self, entry: Entry) -> bool {
         let mut operations = self.lock_operations();
+        for poll in &entry.trial_polls {
+            operations.poll_links.expand_poll(poll);
+        }
         if entry.step.kind == EntryKind::Cancel {
             // A live run records every known value before it takes a cancellation.
             let is_expected = operations.find_due(Queue::Record, 0).is_none();
@@ -222,7 +240,7 @@ impl dyn Instance {
 
     /// Delivers the journal's entry at `index` and returns the origin of its operation, or describes how the code
     /// differs from the journal.
-    pub fn replay(&mut self, index: u32, entry: Entry) -> Result<Origin, Defect> {
+    pub fn replay(&mut self, index: u32, mut entry: Entry) -> Result<Origin, Defect> {
         let step = entry.step.clone();
         let code_behaviour = match self.advance_replay(Some(&step)) {
             Some(Exit::Paused(defect)) => return Err(defect),
@@ -231,7 +249,7 @@ impl dyn Instance {
             Some(Exit::ContinuedAsNew { .. }) => "called continue_as_new".to_string(),
             None => {
                 self.lock_operations().finish_delivery();
-                entry.trial_polls.iter().for_each(|poll| self.repeat_trial_poll(poll));
+                std::mem::take(&mut entry.trial_polls).iter().for_each(|poll| self.repeat_trial_poll(poll));
                 let mut operations = self.lock_operations();
                 let origin = operations.find_origin(&step).unwrap_or_default();
                 operations.next_origin = Origin { entry_index: Some(index), operation_count: 0 };
@@ -249,8 +267,9 @@ impl dyn Instance {
     }
 
     pub fn repeat_trial_poll(&mut self, poll: &TrialPoll) {
-        let Some(id) = self.lock_operations().find(&poll.step) else { return };
-        for _ in 0..=poll.repeat_count {
+        let successors = self.lock_operations().poll_links.expand_poll(poll);
+        for step in std::iter::repeat_n(&poll.step, usize::from(poll.repeat_count) + 1).chain(&successors) {
+            let Some(id) = self.lock_operations().find(step) else { continue };
             self.check_polled(id);
         }
     }

@@ -16,6 +16,8 @@ mod message;
 mod missed_deadlines;
 mod null_markers;
 mod operations;
+mod peeks;
+mod poll_links;
 mod registry;
 mod request_hash;
 mod requests;

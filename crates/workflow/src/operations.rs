@@ -2,7 +2,7 @@
 //!
 //! A step future only registers an operation and waits. The executor completes one operation at a time, in journal
 //! order, and polls the workflow in between. It completes only an operation whose future is being polled, so the code
-//! never has two results to choose from. That makes every deterministic combinator replay identically, and it means
+//! never has two results to choose from, unless it `peeks` at a step. That makes every deterministic combinator replay identically, and it means
 //! that no lock or half-done write lives inside a future that workflow code may drop or stop polling.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +16,8 @@ use super::entry::{Defect, Entry, EntryKind, Outcome, StepId, TrialPoll};
 use super::markers::{MarkerMode, Markers, UNRECORDED_VERSION};
 use super::message::OutgoingMessage;
 use super::missed_deadlines::MissedDeadlines;
+use super::peeks::{PeekTracker, PollHistory};
+use super::poll_links::PollLinks;
 use super::sharing::{Delivery, SharingTracker};
 use super::status::{Wait, WaitKind};
 use super::wake::WakeFlag;
@@ -82,6 +84,9 @@ pub struct Operation {
     pub waker: Option<Waker>,
     pub origin: Origin,
     is_suspended: bool,
+    /// Whether the code was found to peek at this attempt, which its next poll therefore advances.
+    is_peeked_attempt: bool,
+    poll_history: PollHistory,
 }
 
 /// How the workflow function stopped.
@@ -125,6 +130,8 @@ pub struct Operations {
     /// The steps that `wake` has woken since the last completion, in the order of their first wake-ups.
     trial_polls: Vec<TrialPoll>,
     trial_poll_indexes: FxHashMap<OperationId, usize>,
+    pub poll_links: PollLinks,
+    peeks: PeekTracker,
     /// Whether the code must not be polled before the next completion. See `poll_until_idle`.
     pub is_poll_deferred: bool,
     /// Whether two steps of one kind and name have been pending at once.
@@ -179,7 +186,15 @@ impl Operations {
         if kind != EntryKind::Version || !self.markers.is_unrecorded(&step) {
             self.sharing.record_registration(id, &step, origin, &self.wake_flag);
         }
-        let operation = Operation { step: step.clone(), request, waker: None, origin, is_suspended: false };
+        let operation = Operation {
+            step: step.clone(),
+            request,
+            waker: None,
+            origin,
+            is_suspended: false,
+            is_peeked_attempt: false,
+            poll_history: PollHistory::default(),
+        };
         self.queues.insert(operation.get_queue_key(id));
         self.ids_by_step.insert(step.clone(), id);
         self.pending.insert(id, operation);
@@ -200,6 +215,8 @@ impl Operations {
             return self.completed.remove(&id);
         };
         operation.waker = Some(waker.clone());
+        let combinator_waker = Some(waker).filter(|waker| !self.wake_flag.is_target_of(waker));
+        self.peeks.record_poll(&mut operation.poll_history, combinator_waker, !self.trial_polls.is_empty());
         if let Some(delivery) = &mut self.sharing.delivery
             && !self.wake_flag.is_target_of(waker)
         {
@@ -209,6 +226,7 @@ impl Operations {
             poll_log.push(id);
         }
         if std::mem::take(&mut operation.is_suspended) {
+            operation.poll_history.record_resumption();
             self.queues.insert(operation.get_queue_key(id));
             match operation.request {
                 Request::Receive { .. } => self.has_new_receiver = true,
@@ -327,7 +345,7 @@ impl Operations {
 
     /// The entry that must be delivered next.
     pub fn build_entry(&self, step: StepId, outcome: Outcome) -> Entry {
-        Entry { trial_polls: self.trial_polls.clone(), step, outcome }
+        Entry { trial_polls: self.poll_links.compress_polls(&self.trial_polls, &step), step, outcome }
     }
 
     /// Changes whenever the code registers an operation or takes a result.
@@ -355,6 +373,27 @@ impl Operations {
         }
     }
 
+    /// Returns whether the code peeks at the operation `id`, whose trial poll has just failed. A timer or a receiver then returns
+    /// to its queue, and may be completed. An attempt cannot progress before the code polls it.
+    pub fn resume_if_peeked(&mut self, id: OperationId) -> bool {
+        let Some(operation) = self.pending.get_mut(&id) else { return false };
+        let is_peeked = self.peeks.is_peeked(&operation.poll_history);
+        if matches!(operation.request, Request::Attempt) {
+            operation.is_peeked_attempt = is_peeked;
+        } else if is_peeked {
+            operation.is_suspended = false;
+            self.queues.insert(operation.get_queue_key(id));
+        }
+        is_peeked
+    }
+
+    /// Returns whether the current poll of the operation `id` may poll its attempt.
+    pub fn take_attempt_permit(&mut self, id: OperationId) -> bool {
+        let is_peeked =
+            self.pending.get_mut(&id).is_some_and(|operation| std::mem::take(&mut operation.is_peeked_attempt));
+        is_peeked | self.attempt.take_if(|attempt_id| *attempt_id == id).is_some()
+    }
+
     /// Forgets the operation of a dropped future. A marker is recorded nevertheless, because a replay would otherwise
     /// skip it and run the code after it.
     pub fn withdraw(&mut self, id: OperationId) {
@@ -377,6 +416,8 @@ impl Operations {
     pub fn complete(&mut self, id: OperationId, outcome: Outcome) {
         if let Some(mut operation) = self.remove(id) {
             (self.trial_polls, self.trial_poll_indexes, self.is_poll_deferred) = Default::default();
+            self.peeks.record_completion(operation.step.kind);
+            self.poll_links.forget_step(&operation.step);
             let is_unrecorded =
                 operation.step.kind == EntryKind::Version && self.markers.is_unrecorded(&operation.step);
             self.markers.last_unrecorded = is_unrecorded.then(|| operation.step.clone());

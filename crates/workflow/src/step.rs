@@ -71,7 +71,7 @@ impl<'a> PendingStep<'a> {
         self.decode(outcome.await).await
     }
 
-    /// Waits for a `StartAttempt` operation. `attempt` is polled only when the executor asks for that.
+    /// Waits for a `StartAttempt` operation. `attempt` is polled only when the executor asks for that, or in a peek.
     pub async fn wait_for_attempt<T: DeserializeOwned>(
         self,
         attempt: impl Future<Output = Result<Outcome, Defect>>,
@@ -82,7 +82,7 @@ impl<'a> PendingStep<'a> {
             if let Some(outcome) = operations.poll_outcome(self.id, context.waker()) {
                 return Poll::Ready(Ok(outcome));
             }
-            if operations.attempt.take_if(|id| *id == self.id).is_none() {
+            if !operations.take_attempt_permit(self.id) {
                 return Poll::Pending;
             }
             let waker = operations.wake_flag.create_attempt_waker(self.id);

@@ -5,6 +5,7 @@ mod concurrency;
 mod deployments;
 mod external_calls;
 mod fixtures;
+mod held_steps;
 mod late_copies;
 mod messages;
 mod migrations;

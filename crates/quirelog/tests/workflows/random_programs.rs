@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
@@ -25,6 +26,7 @@ const LAST_RELEASE: u32 = 2;
 const RETRYABLE_SEEDS: std::ops::Range<u64> = 10_100..10_150;
 const FIRST_PIPELINE_SEED: u64 = 1_000_000;
 const FIRST_FAN_OUT_SEED: u64 = 2_000_000;
+const FIRST_PEEK_SEED: u64 = 3_000_000;
 /// Longer than any step takes, so only the time before a retry can use it up.
 const DEADLINE_DAY_COUNT: u32 = 20;
 const MAX_DAY_COUNT: u32 = 2_000;
@@ -80,8 +82,22 @@ enum Program {
         stream_depths: [u32; 2],
         is_rotating: bool,
     },
+    /// Polls a stream of `producers` once before each of `batches`, without waiting, and then drains it.
+    Peek {
+        producers: [Vec<Program>; 2],
+        batches: Vec<Program>,
+        combinator: PeekCombinator,
+        has_noop_waker: bool,
+    },
     /// Abandons a step after `DEADLINE_DAY_COUNT` days, if the result of a transaction says so.
     ConditionalDeadline(Box<Program>),
+}
+
+#[derive(Clone, Copy, Debug)]
+enum PeekCombinator {
+    Join,
+    RotatingSelect,
+    Unordered,
 }
 
 struct Generator {
@@ -90,6 +106,7 @@ struct Generator {
     max_label: Label,
     has_pipelines: bool,
     has_fan_outs: bool,
+    has_peeks: bool,
     /// Whether it uses only the shapes for which no retry may be refused.
     is_retryable: bool,
     /// For each `Compensate`, the first label of its body, the first of its compensation, and the first after both.
@@ -140,6 +157,15 @@ impl Generator {
                 branches: Box::new([(); 3].map(|()| self.generate_program(depth / 2))),
                 stream_depths: [(); 2].map(|()| self.random.random_range(0..3)),
                 is_rotating: self.random.random(),
+            };
+        }
+        if self.has_peeks && self.random.random_ratio(1, 2) {
+            let combinators = [PeekCombinator::Join, PeekCombinator::RotatingSelect, PeekCombinator::Unordered];
+            return Program::Peek {
+                producers: [self.generate_list(count, depth.min(1)), self.generate_list(count - 1, 0)],
+                batches: self.generate_list(2 * count, 0),
+                combinator: combinators[self.random.random_range(0..combinators.len())],
+                has_noop_waker: self.random.random(),
             };
         }
         if self.has_pipelines && self.random.random_ratio(1, 3) {
@@ -338,6 +364,33 @@ impl<'a> Interpreter<'a> {
                 };
                 nest_in_streams(join_branches.boxed(), stream_depths[1]).await
             }
+            Program::Peek { producers, batches, combinator, has_noop_waker } => {
+                let [first, second] = producers.each_ref().map(|programs| evaluate_all(programs));
+                let items = match combinator {
+                    PeekCombinator::Join => {
+                        join_all(first.into_iter().chain(second)).map(stream::iter).flatten_stream().boxed()
+                    }
+                    PeekCombinator::RotatingSelect => stream::select(
+                        stream::iter(first).flat_map(stream::once),
+                        stream::iter(second).flat_map(stream::once),
+                    )
+                    .boxed(),
+                    PeekCombinator::Unordered => FuturesUnordered::from_iter(first.into_iter().chain(second)).boxed(),
+                };
+                let (mut items, mut results) = (items.fuse(), Vec::new());
+                for batch in evaluate_all(batches) {
+                    if *has_noop_waker {
+                        results.extend(items.next().now_or_never().flatten());
+                    } else if let Poll::Ready(item) = futures::poll!(items.next()) {
+                        results.extend(item);
+                    }
+                    results.push(batch.await);
+                }
+                while let Some(item) = items.next().await {
+                    results.push(item);
+                }
+                results.into_iter().collect()
+            }
             Program::ConditionalDeadline(step) => {
                 match select(self.evaluate_boxed(step), context.sleep(STEP_NAME, DEADLINE_DAY_COUNT * DAY).boxed())
                     .await
@@ -419,7 +472,8 @@ async fn check_seed(seed: u64, max_label: Label, crash_plan: CrashPlan) -> Resul
         next_label: 0,
         max_label,
         has_pipelines: (FIRST_PIPELINE_SEED..FIRST_FAN_OUT_SEED).contains(&seed),
-        has_fan_outs: seed >= FIRST_FAN_OUT_SEED,
+        has_fan_outs: (FIRST_FAN_OUT_SEED..FIRST_PEEK_SEED).contains(&seed),
+        has_peeks: seed >= FIRST_PEEK_SEED,
         is_retryable: RETRYABLE_SEEDS.contains(&seed),
         compensations: Vec::new(),
     };
@@ -510,6 +564,12 @@ async fn steps_of_nested_streams_and_shared_futures_keep_their_results_and_keys(
 #[tokio::test]
 async fn steps_of_shared_fan_outs_and_conditional_deadlines_keep_their_results_and_keys() -> Result<()> {
     check_seeds(FIRST_FAN_OUT_SEED..FIRST_FAN_OUT_SEED + 600, 20, CrashPlan::Never).await
+}
+
+#[tokio::test]
+async fn peeked_steps_keep_their_results_and_keys() -> Result<()> {
+    check_seeds(FIRST_PEEK_SEED..FIRST_PEEK_SEED + 300, 40, CrashPlan::Never).await?;
+    check_seeds(FIRST_PEEK_SEED + 300..FIRST_PEEK_SEED + 320, 20, CrashPlan::AtEveryCommit).await
 }
 
 #[tokio::test]

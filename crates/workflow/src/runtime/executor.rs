@@ -290,7 +290,7 @@ impl Executor<'_> {
 
     async fn expire_timer(&mut self, id: OperationId) -> Result<Progress> {
         self.has_unread_events |= std::mem::take(&mut self.has_late_events);
-        if !self.instance.check_polled(id) {
+        if !self.instance.check_completable(id) {
             self.is_synchronized = false;
             return Ok(CONTINUE);
         }
@@ -526,7 +526,7 @@ async fn fetch_existence(runtime: &Runtime, session: &Session, target: &SessionI
 /// Journals the oldest inbox row that one of `receivers` waits for, unless its sequence number `is_late`.
 fn take_inbox_row(
     transaction: &mut Transaction<'_, '_>,
-    instance: &mut dyn Instance,
+    instance: &mut (dyn Instance + 'static),
     receivers: &[(OperationId, StepId, Arc<str>)],
     mut is_late: impl FnMut(i64) -> bool,
 ) -> Result<Option<Entry>> {
@@ -537,7 +537,7 @@ fn take_inbox_row(
             continue;
         };
         if oldest.is_none_or(|(oldest_sequence, _)| sequence < oldest_sequence) {
-            if is_late(sequence) || !instance.check_polled(*id) {
+            if is_late(sequence) || !instance.check_completable(*id) {
                 continue;
             }
             oldest = Some((sequence, step));

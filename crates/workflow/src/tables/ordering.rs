@@ -19,8 +19,9 @@ use serde::{Deserialize, Serialize};
 use super::journal::{MAX_ENTRY_COUNT, compute_position};
 use super::lifecycle::WorkflowRow;
 use super::{Json, execute, query_value};
-use crate::entry::{Entry, EntryKind, StepId, TrialPoll};
+use crate::entry::{Entry, StepId, TrialPoll};
 use crate::missed_deadlines::{self, FailedInterval, IgnoredTimer};
+use crate::peeks::needs_trial_poll;
 
 const FIRST_KEY: i64 = -(1 << 48);
 const EXACT_JOURNAL: &str = r#""exact""#;
@@ -53,8 +54,7 @@ fn compute_key(journal_key: i64, index: u32) -> i64 {
 
 /// The trial polls of an entry that has no row.
 fn list_implied_polls(step: &StepId, is_exact: bool) -> Vec<TrialPoll> {
-    use EntryKind::{Reply, Run, Signal, Sleep, Transact};
-    let is_polled = is_exact && matches!(step.kind, Transact | Run | Sleep | Signal | Reply);
+    let is_polled = is_exact && needs_trial_poll(step.kind);
     Vec::from_iter(is_polled.then(|| step.clone().into()))
 }
 

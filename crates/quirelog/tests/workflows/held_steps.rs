@@ -1,0 +1,189 @@
+//! Steps whose futures the code holds while it waits for another step.
+
+use std::pin::pin;
+
+use anyhow::Result;
+use futures::future::{BoxFuture, Either, select, select_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, stream};
+use quirelog::testing::TestEngine;
+use quirelog::{App, Context};
+
+use crate::fixtures::*;
+
+const BATCH_COUNT: u32 = 8;
+
+/// Posts one batch each day until `stop` has completed. `style` is the way in which it checks that.
+async fn post_batches(context: &Context, stop: BoxFuture<'_, ()>, style: &str) -> quirelog::Result<u32> {
+    let mut stop = stop.fuse();
+    for batch_index in 0..BATCH_COUNT {
+        let is_stopped = match style {
+            "select" => futures::select_biased! { () = stop => true, default => false },
+            "poll" => futures::poll!(&mut stop).is_ready(),
+            "take_until" => stream::iter([()]).take_until(&mut stop).next().await.is_none(),
+            _ => (&mut stop).now_or_never().is_some(),
+        };
+        if is_stopped {
+            return Ok(batch_index);
+        }
+        post_event(context, "batch").await?;
+        context.sleep("work", DAY).await?;
+    }
+    Ok(BATCH_COUNT)
+}
+
+/// Sends the signal `stop` during the third batch. `expected_count` is the number of batches that release 0.2.0 posts.
+async fn check_batch_count(
+    workflow: for<'a> fn(&'a Context, &'a str) -> BoxFuture<'a, quirelog::Result<u32>>,
+    style: &'static str,
+    expected_count: u32,
+) {
+    let run_workflow = move |context: Context, (): ()| async move { workflow(&context, style).await };
+    let scenario = async |engine: &mut TestEngine| {
+        start_main(engine).await?;
+        engine.advance_clock(2 * DAY + DAY / 2).await?;
+        engine.send_signal(SESSION, ID, "stop", &()).await?;
+        engine.advance_clock(BATCH_COUNT * DAY).await?;
+        assert_eq!(engine.get_output::<u32>(SESSION, ID).await?, expected_count, "{style}");
+        assert_eq!(read_events(engine, SESSION).await?.len(), expected_count as usize, "{style}");
+        Ok(())
+    };
+    check_with_crashes(|| App::new().workflow("main", run_workflow), scenario).await;
+}
+
+fn wait_for_stop(context: &Context) -> BoxFuture<'_, ()> {
+    context.wait_for_signal::<()>("stop").map(drop).boxed()
+}
+
+#[tokio::test]
+async fn peeked_signal_is_seen_by_the_next_peek() {
+    for style in ["select", "poll", "take_until", "now_or_never"] {
+        check_batch_count(|context, style| post_batches(context, wait_for_stop(context), style).boxed(), style, 3)
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn peeked_timer_is_seen_by_the_first_peek_after_its_deadline() {
+    fn post_until_cutoff<'a>(context: &'a Context, style: &'a str) -> BoxFuture<'a, quirelog::Result<u32>> {
+        post_batches(context, context.sleep("cutoff", 3 * DAY + DAY / 2).map(drop).boxed(), style).boxed()
+    }
+    for style in ["select", "now_or_never"] {
+        check_batch_count(post_until_cutoff, style, 4).await;
+    }
+}
+
+#[tokio::test]
+async fn signal_that_an_item_of_a_stream_peeks_at_is_seen_by_the_next_peek() {
+    fn post_in_stream<'a>(context: &'a Context, style: &'a str) -> BoxFuture<'a, quirelog::Result<u32>> {
+        let items = FuturesUnordered::from_iter([post_batches(context, wait_for_stop(context), style)]);
+        StreamExt::into_future(items).map(|(item, _)| item.expect("the stream has one item")).boxed()
+    }
+    check_batch_count(post_in_stream, "poll", 3).await;
+}
+
+/// The first peek after the signal is what tells this stream from one with a busy consumer.
+#[tokio::test]
+async fn signal_in_a_peeked_stream_is_seen_by_the_second_peek() {
+    fn peek_at_stream<'a>(context: &'a Context, style: &'a str) -> BoxFuture<'a, quirelog::Result<u32>> {
+        let stop = StreamExt::into_future(FuturesUnordered::from_iter([wait_for_stop(context)]));
+        post_batches(context, stop.map(drop).boxed(), style).boxed()
+    }
+    check_batch_count(peek_at_stream, "poll", 4).await;
+}
+
+#[tokio::test]
+async fn peeked_external_call_completes() -> Result<()> {
+    async fn post_during_call(context: Context, (): ()) -> quirelog::Result<u32> {
+        let mut call = pin!(context.run("export", async |_| Ok(())));
+        for batch_index in 0..BATCH_COUNT {
+            if futures::poll!(&mut call).is_ready() {
+                return Ok(batch_index);
+            }
+            post_event(&context, "batch").await?;
+        }
+        Ok(BATCH_COUNT)
+    }
+    let mut engine = TestEngine::start(App::new().workflow("main", post_during_call)).await?;
+    start_main(&mut engine).await?;
+    engine.run_until_idle().await?;
+    assert!(engine.get_output::<u32>(SESSION, ID).await? < BATCH_COUNT);
+    Ok(())
+}
+
+#[tokio::test]
+async fn held_loser_of_a_select_leaves_its_signal_buffered() {
+    async fn remind_and_wait_again(context: Context, (): ()) -> quirelog::Result<u32> {
+        let reminder = async { context.sleep("reminder", DAY).await.and(Ok(context.now().await)) };
+        match select(context.wait_for_signal("paid").boxed(), reminder.boxed()).await {
+            Either::Left((amount, _)) => amount,
+            Either::Right((_, _held_loser)) => {
+                post_event(&context, "reminded").await?;
+                context.wait_for_signal("paid").await
+            }
+        }
+    }
+    let scenario = async |engine: &mut TestEngine| {
+        start_main(engine).await?;
+        engine.advance_clock(2 * DAY).await?;
+        engine.send_signal(SESSION, ID, "paid", &7).await?;
+        engine.run_until_idle().await?;
+        assert_eq!(engine.get_output::<u32>(SESSION, ID).await?, 7);
+        Ok(())
+    };
+    check_with_crashes(|| App::new().workflow("main", remind_and_wait_again), scenario).await;
+}
+
+async fn take_step(context: &Context, kind: &str, name: &str, index: u32) -> quirelog::Result<u32> {
+    match kind {
+        "run" => context.run(name, async |_| Ok(index)).await,
+        "transact" => context.transact(name, |_| Ok(index)).await,
+        _ => context.sleep(name, DAY).await.map(|()| index),
+    }
+}
+
+/// Each item has its own name. The function waits at its end, so that a replay follows.
+async fn consume_stream(context: Context, kinds: [String; 3], item_count: u32) -> quirelog::Result<()> {
+    let (context, [combinator, item_kind, consumer_kind]) = (&context, &kinds);
+    let create_item =
+        |index| async move { take_step(context, item_kind, &format!("pay-{index}"), index).await }.boxed();
+    let items = Vec::from_iter((0..item_count).map(create_item));
+    let mut items = match combinator.as_str() {
+        "select_all" => stream::unfold(items, async |items| match items.is_empty() {
+            true => None,
+            false => Some(select_all(items).map(|(item, _, rest)| (item, rest)).await),
+        })
+        .boxed(),
+        _ => FuturesUnordered::from_iter(items).boxed(),
+    };
+    while let Some(index) = items.next().await.transpose()? {
+        assert_eq!(take_step(context, consumer_kind, "post", index).await?, index);
+    }
+    context.wait_for_signal("end").await
+}
+
+#[tokio::test]
+async fn journal_of_a_stream_with_a_consumer_is_linear() -> Result<()> {
+    const ITEM_COUNT: u32 = 200;
+    let shapes = [
+        ["unordered", "run", "transact"],
+        ["unordered", "run", "run"],
+        ["unordered", "sleep", "transact"],
+        ["unordered", "transact", "run"],
+        ["select_all", "run", "run"],
+    ];
+    for shape in shapes {
+        let workflow = |context, kinds| consume_stream(context, kinds, ITEM_COUNT);
+        let mut engine = TestEngine::start(App::new().workflow("main", workflow)).await?;
+        engine.start_workflow(SESSION, ID, "main", &shape).await?;
+        engine.advance_clock(DAY).await?;
+        engine.crash();
+        engine.send_signal(SESSION, ID, "end", &()).await?;
+        engine.run_until_idle().await?;
+        engine.get_output::<()>(SESSION, ID).await?;
+        let sql = "SELECT sum(length(input)) FROM _quirelog_workflow_inputs";
+        let [(size_bytes,)] = engine.query::<(u32,)>(SESSION, sql).await?[..] else { panic!("expected one row") };
+        assert!(size_bytes < 600 * ITEM_COUNT, "{shape:?} stored {size_bytes} bytes of trial polls");
+    }
+    Ok(())
+}
