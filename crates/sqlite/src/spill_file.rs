@@ -154,6 +154,9 @@ mod tests {
 
     use super::*;
 
+    /// Reservations are process-wide, so it must exceed the limit that a concurrent test fills.
+    const UNREACHED_MEMORY_LIMIT_BYTES: u64 = 2 << 20;
+
     fn create_file(max_process_memory_bytes: u64) -> SpillFile {
         SpillFile::create(&std::env::temp_dir(), max_process_memory_bytes).unwrap()
     }
@@ -170,7 +173,7 @@ mod tests {
 
     #[test]
     fn write_that_fills_the_disk_halfway_keeps_the_earlier_contents() {
-        let (mut file, mut expected) = (create_file(1 << 20), vec![0; 30_005]);
+        let (mut file, mut expected) = (create_file(UNREACHED_MEMORY_LIMIT_BYTES), vec![0; 30_005]);
         for (offset, size_bytes) in [(10, 5_000), (20_000, 100)] {
             file.write_all_at(&vec![7; size_bytes], offset as u64).unwrap();
             expected[offset..][..size_bytes].fill(7);
@@ -189,7 +192,7 @@ mod tests {
 
     #[test]
     fn write_that_fails_halfway_beyond_the_end_keeps_the_earlier_contents() {
-        let (mut file, mut expected) = (create_file(1 << 20), vec![0; 8 * size_of::<Block>()]);
+        let (mut file, mut expected) = (create_file(UNREACHED_MEMORY_LIMIT_BYTES), vec![0; 8 * size_of::<Block>()]);
         expected[10..5_010].fill(7);
         file.write_all_at(&expected[10..5_010], 10).unwrap();
         let (offset, has_failed) = (7 * BLOCK_BYTES, std::cell::Cell::new(false));
