@@ -310,7 +310,10 @@ impl<'a> Transaction<'a> {
             return Ok(BTreeSet::new());
         }
         let (keys, mut tracker) = (sandbox.miscounted_keys.borrow(), sandbox.write_tracker.borrow_mut());
-        keys.find_miscounted_tables(self.engine(), &mut tracker, row_log, sandbox.has_compiled_ddl.get(), changes)
+        let has_compiled_ddl = sandbox.has_compiled_ddl.get();
+        keys.find_miscounted_tables(self.engine(), &mut tracker, row_log, has_compiled_ddl, changes, &|predicate| {
+            self.read_base_state(predicate)
+        })
     }
 
     fn find_nested_writes(&self, changes: Option<&UncheckedChanges>) -> rusqlite::Result<Option<NestedWrites>> {

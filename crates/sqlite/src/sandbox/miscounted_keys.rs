@@ -13,12 +13,13 @@ use rusqlite::{Connection, ffi};
 use super::enforcement::UncheckedChanges;
 use super::foreign_keys::Schema;
 use super::get_lossy_text;
-use super::indexed_trees::{IndexedTree, find_indexed_trees, may_refer_to_itself};
+use super::indexed_trees::{BaseStateCheck, IndexedTree, find_indexed_trees, may_refer_to_itself};
 use super::nested_writes::{
     Execution, Write, WriteTracker, contains_keyword, normalize_name, strip_literals_and_comments,
 };
 use super::orphan_rows::skip_unreadable;
 use super::parent_key::{ParentKey, read_column_collation};
+use super::write_graph::WriteGraph;
 use super::written_rows::RowLog;
 
 /// The parent table of a key with two collations. Names are in lower case.
@@ -28,6 +29,8 @@ struct CollatedParent {
     /// A column's collation may equate two keys, so an insert can subtract the violation of another key's child.
     may_match_other_children: bool,
     has_foreign_key: bool,
+    /// A foreign key names columns of this table, so an upsert that leaves the primary key alone can violate it.
+    has_other_parent_key: bool,
     has_replace_clause: bool,
     has_rowid: bool,
 }
@@ -122,6 +125,7 @@ impl MiscountedKeys {
         row_log: &RowLog,
         has_compiled_ddl: bool,
         changes: Option<&UncheckedChanges>,
+        check_base_state: BaseStateCheck<'_>,
     ) -> rusqlite::Result<BTreeSet<String>> {
         let final_parents = match has_compiled_ddl && !self.compiled_writes.is_empty() {
             true => find_collated_parents(connection, &list_collated_tables(connection)?)?,
@@ -141,17 +145,27 @@ impl MiscountedKeys {
         let executions = tracker.list_executions();
         let may_have_had_violations =
             self.had_violations || executions.iter().any(|execution| execution.has_unknown_writes);
-        let may_miscount = |parent: &&CollatedParent| {
-            self.may_have_removed_key(parent, &executions, has_compiled_ddl)
-                // SQLite subtracts nothing from a count of zero.
-                || (parent.may_match_other_children
-                    && self.compiled_writes.get(&parent.table).is_some_and(|writes| writes.contains(&Write::Insert))
-                    && (may_have_had_violations || parent.has_foreign_key || self.has_compiled_trigger_write))
-        };
-        if !may_have_unknown_parent
-            && !parents.iter().any(may_miscount)
-            && !self.may_miscount_tree(connection, row_log, has_compiled_ddl, changes)?
-        {
+        let mut may_miscount = may_have_unknown_parent;
+        for parent in parents {
+            let Some(writes) = self.compiled_writes.get(&parent.table) else { continue };
+            let has_insert = writes.contains(&Write::Insert);
+            // After DDL, the table may have had other indexes.
+            let may_update_unique_key = || match has_compiled_ddl {
+                true => Ok(writes.iter().any(|write| matches!(write, Write::Update { .. }))),
+                false => may_update_unique_column(connection, &parent.table, writes),
+            };
+            // A REPLACE deletes a row only for an insert into its table or an update of a unique key.
+            may_miscount |= self.may_have_removed_key(parent, &executions, has_compiled_ddl)
+                && (has_insert || writes.contains(&Write::Delete) || may_update_unique_key()?);
+            // SQLite subtracts nothing from a count of zero.
+            may_miscount |= parent.may_match_other_children
+                && has_insert
+                && (may_have_had_violations
+                    || parent.has_foreign_key
+                    || self.has_compiled_trigger_write
+                    || (parent.has_other_parent_key && may_update_unique_key()?));
+        }
+        if !may_miscount && !self.may_miscount_tree(connection, row_log, has_compiled_ddl, changes, check_base_state)? {
             return Ok(BTreeSet::new());
         }
         let mut tables: BTreeSet<_> = self.compiled_writes.keys().cloned().collect();
@@ -173,6 +187,7 @@ impl MiscountedKeys {
         row_log: &RowLog,
         has_compiled_ddl: bool,
         changes: &UncheckedChanges,
+        check_base_state: BaseStateCheck<'_>,
     ) -> rusqlite::Result<bool> {
         let mut updated_columns = Vec::new();
         for (table, writes) in &self.compiled_writes {
@@ -201,7 +216,9 @@ impl MiscountedKeys {
             let is_initial = self.initial_trees.iter().any(|other| other.get_table() == tree.get_table());
             let may_have_used_other_name = may_be_renamed(tree.get_table(), is_initial, changes)
                 && (has_updated(tree.get_table()) || changes.renamed_tables.iter().any(|table| has_updated(table)));
-            if may_have_used_other_name || (has_set_key && tree.may_have_updated_own_parent(connection, row_log)?) {
+            if may_have_used_other_name
+                || (has_set_key && tree.may_have_updated_own_parent(connection, row_log, check_base_state)?)
+            {
                 return Ok(true);
             }
         }
@@ -232,6 +249,20 @@ impl MiscountedKeys {
                 || (may_replace && (has_written_parent || !execution.fired_triggers.is_empty()))
         })
     }
+}
+
+/// Whether `writes` has an update of a column on which the rowid or a unique index of `table` may depend.
+fn may_update_unique_column(connection: &Connection, table: &str, writes: &BTreeSet<Write>) -> rusqlite::Result<bool> {
+    let (compiled_writes, removed_tables) = Default::default();
+    let graph = WriteGraph::read(connection, &compiled_writes, false, &removed_tables)?;
+    for write in writes {
+        if let Write::Update { column } = write
+            && graph.may_cause_conflict(table, column)?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Whether the step may have written `table` under other names of itself or its columns. `is_initial` is false if only
@@ -287,6 +318,8 @@ fn find_collated_parents(
             key_columns: columns.into_iter().map(|column| column.name).collect(),
             may_match_other_children: overridden_collations.iter().any(|name| !name.eq_ignore_ascii_case("BINARY")),
             has_foreign_key: schema.keys.iter().any(|other_key| other_key.child == key.parent),
+            has_other_parent_key: (schema.keys.iter())
+                .any(|other_key| other_key.parent == key.parent && !other_key.parent_columns.is_empty()),
             has_replace_clause: contains_keyword(&strip_literals_and_comments(sql.as_bytes(), true), "replace"),
             has_rowid,
         });

@@ -226,7 +226,7 @@ impl<'a> WriteGraph<'a> {
     }
 
     /// False if neither the primary key of `table` nor one of its unique indexes depends on `column`.
-    fn may_cause_conflict(&self, table: &str, column: &str) -> rusqlite::Result<bool> {
+    pub fn may_cause_conflict(&self, table: &str, column: &str) -> rusqlite::Result<bool> {
         // `column` and the generated columns, by id.
         let (mut may_conflict, mut dependent_columns) = (true, BTreeMap::new());
         self.connection.pragma(Some("main"), "table_xinfo", table, |row| {

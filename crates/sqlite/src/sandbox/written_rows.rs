@@ -62,16 +62,17 @@ impl RowLog {
         rowids.updated_or_deleted.extend((action != ffi::SQLITE_INSERT).then_some(rowid));
     }
 
-    /// Returns the rowids that the step updated in `table`, or `None` if it may have written one of those rows again.
-    pub(super) fn list_rows_updated_once(&self, table: &str) -> Option<Vec<i64>> {
+    /// Returns the rowids that the step may have updated in `table`, each with whether that was its only logged write.
+    /// Returns `None` if the log is incomplete.
+    pub(super) fn list_updated_rows(&self, table: &str) -> Option<Vec<(i64, bool)>> {
         let mut counts = BTreeMap::<i64, (usize, usize)>::new();
         for (_, rowids) in self.rowids_by_table.iter().filter(|(name, _)| normalize_name(name) == table) {
             rowids.inserted_or_updated.iter().for_each(|rowid| counts.entry(*rowid).or_default().0 += 1);
             rowids.updated_or_deleted.iter().for_each(|rowid| counts.entry(*rowid).or_default().1 += 1);
         }
         counts.retain(|_, (first_count, second_count)| *first_count > 0 && *second_count > 0);
-        let is_known = self.write_count < MAX_WRITE_COUNT && counts.values().all(|counts| *counts == (1, 1));
-        is_known.then(|| counts.into_keys().collect())
+        let rows = counts.into_iter().map(|(rowid, counts)| (rowid, counts == (1, 1)));
+        (self.write_count < MAX_WRITE_COUNT).then(|| rows.collect())
     }
 
     /// `after` has the step's result.

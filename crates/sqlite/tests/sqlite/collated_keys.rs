@@ -164,3 +164,38 @@ fn removal_of_a_key_with_one_collation_causes_no_scan() {
             .unwrap_or_else(|error| panic!("{columns}: {error}"));
     }
 }
+
+#[test]
+fn replace_in_another_table_causes_no_scan() {
+    for table_option in TABLE_OPTIONS {
+        let schema = build_schema("BINARY", "NOCASE", table_option, "")
+            + "CREATE UNIQUE INDEX account_name ON account (lower(name)); INSERT INTO line VALUES ('CASH');
+               CREATE TABLE last_note (id PRIMARY KEY, note);
+               CREATE TRIGGER post AFTER INSERT ON note BEGIN
+                   UPDATE account SET balance = balance + 1 WHERE code = 'cash';
+                   INSERT OR REPLACE INTO last_note VALUES (1, new.id);
+               END";
+        let mut database = TestDatabase::create(&create_pool(), &schema);
+        let result = database.execute("UPDATE OR REPLACE account SET name = 'CASH' WHERE code = 'unused'");
+        expect_sql_error(result, "has no row in account");
+        remove_root_page(&mut database, "line");
+        remove_root_page(&mut database, "line_account");
+        for _ in 0..2 {
+            database.run_step(|db| execute_cached(db, "INSERT INTO note VALUES (NULL)")).unwrap();
+        }
+    }
+}
+
+#[test]
+fn upsert_that_updates_another_parent_key_commits_no_orphan() {
+    for table_option in TABLE_OPTIONS {
+        let schema = build_schema("NOCASE", "BINARY", table_option, "")
+            + "CREATE TABLE budget (name REFERENCES account (name));
+               INSERT INTO line VALUES ('cash'); INSERT INTO budget VALUES ('Cash')";
+        let mut database = TestDatabase::create(&create_pool(), &schema);
+        let upsert = "INSERT INTO account VALUES ('cash', 'Till', 1), ('CASH', 'Safe', 1) ON CONFLICT DO UPDATE SET";
+        expect_sql_error(database.execute(&format!("{upsert} name = excluded.name")), "budget(name) = (Cash)");
+        remove_root_page(&mut database, "budget");
+        database.execute("INSERT INTO account (code) VALUES ('cash') ON CONFLICT DO UPDATE SET balance = 1").unwrap();
+    }
+}

@@ -1,7 +1,7 @@
 //! Tables that refer to themselves and have an index on an expression.
 
 use crate::fixture::*;
-use crate::orphan_rows::remove_root_page;
+use crate::orphan_rows::{import_sql, remove_root_page};
 
 fn create_tree(key: &str, index: &str) -> TestDatabase {
     let schema = format!(
@@ -79,6 +79,125 @@ fn update_of_a_row_with_another_parent_causes_no_scan() {
     }
     let result = database.execute("UPDATE node SET id = id WHERE id = 2; INSERT INTO company VALUES (NULL)");
     assert!(matches!(result, Err(quirelog_sqlite::Error::Page(_))), "{result:?}");
+}
+
+/// `node` has no row that is its own parent. A scan of the keys to `company` reads `entry`, which a save does not need.
+fn create_ledger(table_option: &str, extra_schema: &str) -> TestDatabase {
+    let schema = format!(
+        "CREATE TABLE company (id INTEGER PRIMARY KEY);
+         CREATE TABLE item (company PRIMARY KEY REFERENCES company DEFERRABLE INITIALLY DEFERRED) WITHOUT ROWID;
+         CREATE TABLE tag (company REFERENCES company DEFERRABLE INITIALLY DEFERRED);
+         CREATE TABLE node (
+            id INTEGER PRIMARY KEY, name, updated_at, parent INT REFERENCES node DEFERRABLE INITIALLY DEFERRED
+         ) {table_option};
+         CREATE TABLE entry (node INT REFERENCES node, company REFERENCES company); CREATE INDEX entry_node ON entry (node);
+         INSERT INTO node VALUES (1, 'a', 0, NULL), (2, 'b', 0, 1), (3, 'c', 0, 2); {extra_schema}"
+    );
+    TestDatabase::create(&create_pool(), &schema)
+}
+
+const SIBLING_INDEX: &str = "CREATE UNIQUE INDEX node_sibling ON node (parent, lower(name));";
+const UPDATE_TRIGGER: &str =
+    "CREATE TRIGGER node_update AFTER UPDATE ON node BEGIN UPDATE node SET updated_at = 1 WHERE id = new.id; END;";
+
+#[test]
+fn save_of_all_columns_causes_no_scan() {
+    const SAVE: &str = "UPDATE node SET id = 2, name = 'd', parent = 1 WHERE id = 2";
+    for table_option in ["", "WITHOUT ROWID"] {
+        for trigger in ["", UPDATE_TRIGGER] {
+            let mut database = create_ledger(table_option, &format!("{SIBLING_INDEX} {trigger}"));
+            remove_root_page(&mut database, "entry");
+            for sql in [
+                SAVE,
+                &format!("{SAVE}; {SAVE}"),
+                "INSERT INTO node VALUES (2, 'e', 0, 1) ON CONFLICT (id) DO UPDATE SET id = excluded.id, name = 'e'",
+                "UPDATE node SET id = id WHERE id = 1; INSERT INTO node VALUES (4, 'f', 0, 1);
+                 UPDATE node SET id = 4, name = 'g' WHERE id = 4",
+                &format!("{SAVE}; INSERT INTO node VALUES (5, 'h', 0, 1); DELETE FROM node WHERE id = 5"),
+                "UPDATE node SET id = 4, name = 'i' WHERE id = 4; DELETE FROM node WHERE id = 4",
+            ] {
+                let script = format!("{sql}; INSERT INTO company VALUES (NULL)");
+                database.execute(&script).unwrap_or_else(|error| panic!("{table_option} {trigger} {sql}: {error}"));
+            }
+        }
+    }
+}
+
+#[test]
+fn expression_index_without_the_child_column_causes_no_scan_and_hides_no_orphan() {
+    for table_option in ["", "WITHOUT ROWID"] {
+        for parent_index in ["", "CREATE INDEX node_parent ON node (parent);"] {
+            let schema = format!(
+                "CREATE INDEX node_name ON node (lower(name)); {parent_index} UPDATE node SET parent = 1 WHERE id = 1"
+            );
+            let mut database = create_ledger(table_option, &schema);
+            remove_root_page(&mut database, "entry");
+            database.execute("UPDATE node SET id = id; INSERT INTO company VALUES (NULL)").unwrap();
+            expect_sql_error(database.execute("INSERT INTO item VALUES (9); UPDATE node SET id = id"), "FOREIGN KEY");
+        }
+    }
+}
+
+#[test]
+fn row_that_was_its_own_parent_before_or_after_the_step_hides_no_orphan() {
+    for table_option in ["", "WITHOUT ROWID"] {
+        for trigger in ["", UPDATE_TRIGGER] {
+            for (old_parent, suffix) in
+                [(2, ""), (3, "UPDATE node SET parent = 2 WHERE id = 3"), (3, "DELETE FROM node WHERE id = 3")]
+            {
+                let schema = format!("{SIBLING_INDEX} {trigger} UPDATE node SET parent = {old_parent} WHERE id = 3");
+                let script = format!(
+                    "INSERT INTO item VALUES (9); UPDATE node SET parent = 3 WHERE id = 3;
+                     UPDATE node SET id = id WHERE id = 3; {suffix}"
+                );
+                expect_sql_error(create_ledger(table_option, &schema).execute(&script), "FOREIGN KEY");
+            }
+        }
+    }
+}
+
+const TRANSIENT_SELF_REFERENCE: &str = "UPDATE node SET parent = 3 WHERE id = 3; UPDATE node SET id = id WHERE id = 3;
+    UPDATE node SET parent = 2 WHERE id = 3";
+
+#[test]
+fn row_that_is_its_own_parent_only_during_the_step_hides_no_orphan_with_a_rowid() {
+    // The list of imported violations turns off the other lookup of written rows.
+    let imported = import_sql(&format!(
+        "CREATE TABLE company (id INTEGER PRIMARY KEY); CREATE TABLE old (a REFERENCES company); INSERT INTO old VALUES (1);
+         CREATE TABLE tag (company REFERENCES company DEFERRABLE INITIALLY DEFERRED);
+         CREATE TABLE node (id INTEGER PRIMARY KEY, name, parent INT REFERENCES node DEFERRABLE INITIALLY DEFERRED);
+         INSERT INTO node VALUES (2, 'b', NULL), (3, 'c', 2); {SIBLING_INDEX}"
+    ));
+    for mut database in [create_ledger("", SIBLING_INDEX), imported] {
+        let script = format!("INSERT INTO tag VALUES (9); {TRANSIENT_SELF_REFERENCE}");
+        expect_sql_error(database.execute(&script), "tag(company) = (9)");
+    }
+}
+
+/// See `journal/bug-expression-index-hides-orphan.md`.
+#[test]
+#[should_panic(expected = "the step committed an orphan")]
+fn row_that_is_its_own_parent_only_during_the_step_hides_no_orphan_without_a_rowid() {
+    let script = format!("INSERT INTO item VALUES (9); {TRANSIENT_SELF_REFERENCE}");
+    assert!(create_ledger("", SIBLING_INDEX).execute(&script).is_err(), "the step committed an orphan");
+}
+
+/// See `journal/bug-expression-index-hides-orphan.md`.
+#[test]
+#[should_panic(expected = "the valid update failed")]
+fn update_of_a_composite_key_beside_an_expression_index_succeeds() {
+    let schema = "CREATE TABLE account (
+            id INTEGER PRIMARY KEY, company INT, code TEXT, name TEXT, parent TEXT, note,
+            UNIQUE (company, code), FOREIGN KEY (company, parent) REFERENCES account (company, code)
+        );
+        CREATE UNIQUE INDEX account_name ON account (company, lower(name));
+        INSERT INTO account VALUES (1, 1, '1000', 'Assets', NULL, NULL), (2, 1, '1100', 'Cash', '1000', NULL)";
+    let mut database = TestDatabase::create(&create_pool(), schema);
+    database.execute("UPDATE account SET name = 'Assets', parent = NULL, note = 'a' WHERE id = 1").unwrap();
+    let result = database.execute(
+        "UPDATE account SET company = 1, code = '1000', name = 'Assets', parent = NULL, note = 'b' WHERE id = 1",
+    );
+    assert!(result.is_ok(), "the valid update failed: {result:?}");
 }
 
 /// See `journal/bug-expression-index-hides-orphan.md`.

@@ -9,7 +9,7 @@ use crate::import::{create_file, import_file};
 
 const DEFERRED: &str = "DEFERRABLE INITIALLY DEFERRED";
 
-fn import_sql(sql: &str) -> TestDatabase {
+pub fn import_sql(sql: &str) -> TestDatabase {
     let limits = Limits { execution_timeout: Duration::from_secs(3), ..Limits::default() };
     let file = create_file(&format!("PRAGMA foreign_keys = OFF; {sql}"));
     TestDatabase { limits, ..import_file(&create_pool(), &file, &limits).unwrap() }
