@@ -15,3 +15,6 @@ The call itself cannot be held back, because the deadline is unknown when it beg
 **Tests.** In `retry_deadlines.rs`: `resume_delivers_the_reply_of_a_call_that_was_sent_before_the_pause` and `call_after_a_delivered_reply_pauses_again`. They replace a test that expected no call.
 
 **Cost.** One more transaction for a missed timer beside a wait for a reply or a signal.
+
+**Still open.** A `resume` before the reply has arrived refunds and credits. Waiting for the reply would take away the only way to time out a callee that never answers.
+`resume_before_the_reply_of_a_sent_call_takes_no_timeout` is expected to fail.

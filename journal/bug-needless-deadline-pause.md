@@ -12,3 +12,6 @@
 
 **Still open.** In a join of missed timers the earlier one does end first, and only running its branch would show whether that sends a call. That dry run was not built. One `resume` completes the join
 (`one_resume_completes_a_join_of_missed_deadlines`). `retry_deadlines::retried_workflow_completes_a_join_of_missed_deadlines` is expected to fail.
+
+The fix for waits also leaves a gap, which acb5a70 has too. A missed timer that is polled once and then held during a wait for a signal is recorded without a pause, and wins a later race with a call.
+Counting every wait closes it, but pauses each stoppable schedule again. `missed_timer_that_is_held_during_a_wait_pauses_before_its_race` is expected to fail.

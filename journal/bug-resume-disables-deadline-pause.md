@@ -7,8 +7,11 @@ So did a second transfer after the operator had deployed a later deadline for th
 
 **Cause.** The pause named one timer, but `accept_missed_deadlines` in `tables/ordering.rs` deleted the whole interval of the failure.
 
-**Fix.** `resume` stores the reason of the pause, and extends the interval to its own time. The check runs again, and passes only if it gives the same reason, which names the timer, the other step and the number of missed timers.
+**Fix.** `resume` stores the reason of the pause. The check runs again, and passes only if it gives the same reason, which names the timer, the other step and the number of missed timers.
 
 **Tests.** In `retry_deadlines.rs`: `resume_for_one_missed_deadline_keeps_the_pause_for_the_next` and `resume_after_extending_one_of_two_missed_deadlines_keeps_the_pause_for_the_other`.
 
 **Cost.** A loop that catches up on missed deadlines beside another step needs one `resume` for each, or code that skips them.
+
+**Failed attempt.** At first `resume` also extended the interval to its own time. In a running schedule each `resume` then added more missed timers, so the reason never matched: a reviewer's payouts stayed paused
+after 8 of 8 resumes. That was undone (`one_resume_ends_the_pause_of_a_running_schedule`), so [a deadline that passes during the pause](bug-timeout-passes-during-deadline-pause.md) is an ordinary one.

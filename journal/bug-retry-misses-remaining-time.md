@@ -1,4 +1,4 @@
-# A sleep for the time until a missed deadline causes no pause
+# A sleep for the time until a missed deadline causes no pause (open)
 
 **Found by** an independent model reviewer of the [pause for a missed deadline](bug-retry-misses-absolute-deadline.md).
 
@@ -7,10 +7,8 @@
 
 **Cause.** The timer's deadline is the current time, which is just after the interval that `missed_deadlines.rs` checked.
 
-**Fix.** After a retry, a timer of zero duration counts as missed. So that polling for a signal does not pause, [a wait counts only if it can end first](bug-needless-deadline-pause.md),
-and the signal of `wait_for_signal_with_timeout` never counts against its own timer.
+**Failed attempt.** After a retry, a timer of zero duration counted as missed, also in the next three generations of callees. A reviewer then retried a correct program at once, with no deadline missed.
+Its callee credited and paused at a constant `sleep(Duration::ZERO)`, and the caller's ordinary timeout refunded (3 of 3 runs). A batch that polled with a zero timeout needed one `resume` for each item.
+That was worse than this bug, and was undone. A duration does not show whether it came from a deadline, so the manual says to use `sleep_until`.
 
-**Test.** `retry_deadlines::retried_workflow_pauses_for_a_sleep_of_the_time_until_a_missed_deadline`. The control is `timer_that_no_other_step_can_precede_causes_no_pause`.
-
-**Cost.** After a retry, a duration that is always zero needs a `resume` if another step is in progress. The rule ends after three messages or `continue_as_new` calls, so that it does not affect an endless loop for good.
-A remaining time with a positive minimum is an ordinary timeout, and is not checked.
+**Tests.** In `retry_deadlines.rs`: `retried_workflow_pauses_for_a_sleep_of_the_time_until_a_missed_deadline` is expected to fail. `constant_zero_duration_pauses_neither_a_retried_workflow_nor_its_callee` guards against the attempt.

@@ -13,9 +13,8 @@ use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
 use super::concurrency::{Winner, race};
-use super::entry::{Defect, EntryKind, StepId, check_plain_json, encode_plain_value, encode_result, encode_value};
+use super::entry::{Defect, EntryKind, check_plain_json, encode_plain_value, encode_result, encode_value};
 use super::message::{self, Binding, Caller, MAX_PAYLOAD_BYTES, Message, MessageSeed, OutgoingMessage};
-use super::missed_deadlines::NewTimer;
 use super::null_markers::is_plain_json_sufficient;
 use super::operations::{Exit, Operations, Request};
 use super::step::{CancellationDeferral, PendingStep, exit_workflow};
@@ -83,20 +82,16 @@ impl Context {
 
     /// Waits for at least `duration`.
     pub async fn sleep(&self, name: &str, duration: Duration) -> Result<()> {
-        self.wait_for_duration(name, duration, None).await
-    }
-
-    async fn wait_for_duration(&self, name: &str, duration: Duration, raced_signal: Option<StepId>) -> Result<()> {
         let start_ms = self.clamp_time(self.shared.clock.now_ceiling_ms());
         let until_ms = start_ms.saturating_add(convert_to_ms(duration));
         let deadline = convert_to_timestamp(until_ms);
-        self.announce_timer(name, deadline, duration.is_zero(), raced_signal);
+        self.announce_timer(name, deadline, false);
         self.wait_for_deadline(name, self.record(EntryKind::Timer, name, deadline).await).await
     }
 
     /// Waits until `deadline`. The deadline is recorded, so a sleeping workflow keeps it when the code changes.
     pub async fn sleep_until(&self, name: &str, deadline: Timestamp) -> Result<()> {
-        self.announce_timer(name, deadline, false, None);
+        self.announce_timer(name, deadline, true);
         let deadline = self.record(EntryKind::Timer, name, deadline).await;
         self.wait_for_deadline(name, deadline).await
     }
@@ -106,15 +101,14 @@ impl Context {
     /// Pass the previous occurrence as `after` to catch up on missed ones, or [`Context::now`] to skip them.
     pub async fn sleep_until_next(&self, name: &str, schedule: &Schedule, after: Timestamp) -> Result<Timestamp> {
         let timer = schedule.create_timer(after)?;
-        self.announce_timer(name, timer.deadline, false, None);
+        self.announce_timer(name, timer.deadline, true);
         let timer = self.record(EntryKind::Timer, name, timer).await;
         self.wait_for_deadline(name, timer.deadline).await?;
         Ok(timer.occurrence)
     }
 
-    fn announce_timer(&self, name: &str, deadline: Timestamp, has_zero_duration: bool, raced_signal: Option<StepId>) {
-        let timer = NewTimer { deadline_ms: convert_deadline_to_ms(deadline), has_zero_duration, raced_signal };
-        self.shared.operations.lock().announce_timer(name, timer);
+    fn announce_timer(&self, name: &str, deadline: Timestamp, is_absolute: bool) {
+        self.shared.operations.lock().announce_timer(name, convert_deadline_to_ms(deadline), is_absolute);
     }
 
     async fn wait_for_deadline(&self, name: &str, deadline: Timestamp) -> Result<()> {
@@ -143,8 +137,7 @@ impl Context {
         name: &str,
         timeout: Duration,
     ) -> Result<Option<T>> {
-        let signal = self.shared.operations.lock().get_next_step_id(EntryKind::Signal, name);
-        match race(self.wait_for_signal(name), self.wait_for_duration(name, timeout, Some(signal))).await {
+        match race(self.wait_for_signal(name), self.sleep(name, timeout)).await {
             Winner::First(payload) => payload.map(Some),
             Winner::Second(expiry) => expiry.map(|()| None),
         }
@@ -208,13 +201,9 @@ impl Context {
         }
         let workflow_id = self.shared.message_seed.derive_callee_id(&self.shared.session_id, &step, &target, &input);
         let outcome = Ok(format!("\"{workflow_id}\""));
-        let failed_interval = self
-            .shared
-            .operations
-            .lock()
-            .missed_deadlines
-            .get_failed_interval()
-            .map(|interval| Box::new(interval.derive_successor()));
+        // The input may contain a missed deadline.
+        let failed_interval =
+            self.shared.operations.lock().missed_deadlines.get_failed_interval().cloned().map(Box::new);
         let message = Message::Start {
             workflow_id,
             failed_interval,

@@ -15,31 +15,15 @@ use super::operations::{Operations, Queue, Request};
 
 const REASON_PREFIX: &str = "a deadline passed while the workflow was failed: ";
 const IGNORED_TIMER_PREFIX: &str = "the retry was accepted for code that ignores ";
-/// A duration of zero does not show its deadline. Without a limit, a constant one would pause every run of an endless loop.
-const MAX_ZERO_DURATION_DEPTH: u32 = 3;
 
-/// The time that a workflow, or one that it descends from, has lost to a failure.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FailedInterval {
-    /// From the first retried failure to the last retry, or to the last `resume` of a pause for a missed deadline.
-    pub range_ms: RangeInclusive<u64>,
-    /// The number of messages and `continue_as_new` calls between the retried journal and this one.
-    pub depth: u32,
-}
+/// The time that a workflow, or one that it descends from, has lost: from the first retried failure to the last retry.
+pub type FailedInterval = RangeInclusive<u64>;
 
 /// The first overdue timer that the dry run of a retry has expired beside other work, without a reaction of the code.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IgnoredTimer {
     pub step: StepId,
     pub retried_at_ms: u64,
-}
-
-pub struct NewTimer {
-    pub deadline_ms: u64,
-    /// That is what remains of `due - now` after the deadline.
-    pub has_zero_duration: bool,
-    /// The `Signal` step whose result drops the timer.
-    pub raced_signal: Option<StepId>,
 }
 
 #[derive(Default)]
@@ -51,14 +35,7 @@ pub struct MissedDeadlines {
     /// By `Timer` step, the deadlines that have been announced since the last check.
     deadlines_ms: FxHashMap<StepId, u64>,
     /// Those of them that were missed, in the order of their registration.
-    missed_timers: Vec<(StepId, NewTimer)>,
-}
-
-impl FailedInterval {
-    /// The interval of a workflow or run that this one starts. Its input may contain a missed deadline.
-    pub fn derive_successor(&self) -> Self {
-        Self { range_ms: self.range_ms.clone(), depth: self.depth.saturating_add(1) }
-    }
+    missed_timers: Vec<(StepId, u64)>,
 }
 
 impl MissedDeadlines {
@@ -93,14 +70,14 @@ pub fn format_ignored_timer_reason(timer: &StepId) -> String {
 
 impl Operations {
     /// Call it right before the `Timer` step `name` is registered.
-    pub fn announce_timer(&mut self, name: &str, timer: NewTimer) {
+    /// `is_absolute` is false if `deadline_ms` was computed from a duration.
+    pub fn announce_timer(&mut self, name: &str, deadline_ms: u64, is_absolute: bool) {
         let Some(interval) = &self.missed_deadlines.failed_interval else { return };
-        let is_missed = interval.range_ms.contains(&timer.deadline_ms)
-            || (timer.has_zero_duration && interval.depth <= MAX_ZERO_DURATION_DEPTH);
+        let is_missed = is_absolute && interval.contains(&deadline_ms);
         let step = self.get_next_step_id(EntryKind::Timer, name);
-        self.missed_deadlines.deadlines_ms.insert(step.clone(), timer.deadline_ms);
+        self.missed_deadlines.deadlines_ms.insert(step.clone(), deadline_ms);
         if is_missed {
-            self.missed_deadlines.missed_timers.push((step, timer));
+            self.missed_deadlines.missed_timers.push((step, deadline_ms));
         }
     }
 
@@ -121,11 +98,14 @@ impl Operations {
     }
 
     /// `arrival_times_ms` has, by inbox name, the arrival of the oldest row that the code waits for.
-    pub fn check_missed_deadlines(&mut self, arrival_times_ms: &FxHashMap<Arc<str>, u64>) -> Option<Defect> {
+    pub fn check_missed_deadlines(
+        &mut self,
+        arrival_times_ms: &FxHashMap<Arc<str>, u64>,
+        now_ms: u64,
+    ) -> Option<Defect> {
         let timers = std::mem::take(&mut self.missed_deadlines.missed_timers);
         let deadlines_ms = std::mem::take(&mut self.missed_deadlines.deadlines_ms);
-        let (timer, NewTimer { deadline_ms, raced_signal, .. }) =
-            timers.iter().max_by_key(|(_, timer)| timer.deadline_ms)?;
+        let (timer, deadline_ms) = timers.iter().max_by_key(|(_, deadline_ms)| *deadline_ms)?;
         // A wait counts only if it ends before the timer, because its branch may then send a call.
         let can_precede_timer = |step: &&StepId| match (step.kind, self.find(step).and_then(|id| self.get(id))) {
             (EntryKind::Timer, _) => {
@@ -134,8 +114,7 @@ impl Operations {
             (kind, operation) => match operation.map(|operation| &operation.request) {
                 Some(Request::Sleep { until_ms }) => until_ms <= deadline_ms,
                 Some(Request::Receive { inbox_name }) if kind == EntryKind::Signal => {
-                    Some(*step) != raced_signal.as_ref()
-                        && arrival_times_ms.get(inbox_name).is_some_and(|arrival_ms| arrival_ms <= deadline_ms)
+                    arrival_times_ms.get(inbox_name).is_some_and(|arrival_ms| arrival_ms <= deadline_ms)
                 }
                 _ => true,
             },
@@ -152,9 +131,13 @@ impl Operations {
             }
             false => "",
         };
+        // A recorded timeout may have passed during the pause. Naming it makes the next `resume` pause once more.
+        let overdue_timer = self.find_due(Queue::Sleep, now_ms).and_then(|id| self.get(id));
+        let overdue_timer = overdue_timer
+            .map_or_else(String::new, |operation| format!("; {} is overdue and would expire too", operation.step));
         let reason = format!(
             "{REASON_PREFIX}{timer} would expire at once{other_timers}, so both the branch of {step} and its timeout could take \
-             effect{effect}; deploy code that gives this timer a later deadline and resume, or cancel the workflow by force; \
+             effect{effect}{overdue_timer}; deploy code that gives this timer a later deadline and resume, or cancel the workflow by force; \
              `resume` with the same code lets the timer expire, so use it only if that is safe"
         );
         (self.missed_deadlines.accepted_reason.as_ref() != Some(&reason)).then_some(Defect(reason))

@@ -551,6 +551,43 @@ async fn retry_after_a_deadline_is_accepted_only_if_the_raced_reply_arrived_in_t
     Ok(())
 }
 
+/// The timer starts no step by itself, but only together with the reply.
+#[tokio::test]
+async fn buffered_signal_hides_no_timeout_that_a_timely_reply_completes() -> Result<()> {
+    let transfer = async |context: Context, (): ()| {
+        context.wait_for_signal::<()>("start").await?;
+        let timeout = try_join(context.call::<i64>("quotes", "credit", &()), context.sleep("deadline", DAY));
+        match race(context.call::<i64>("other", "credit", &()), timeout).await {
+            Winner::First(result) => result,
+            Winner::Second(_) => post_event(&context, "refund").await,
+        }
+    };
+    let transfer_beside_debit = move |context: Context, (): ()| async move {
+        let debit = async {
+            context.sleep("delay", DAY / 48).await?;
+            post_if_repaired(&context, "debit", "debit").await
+        };
+        try_join(transfer(context.clone(), ()), debit).await
+    };
+    let app =
+        App::new().workflow("main", transfer_beside_debit).workflow("credit", async |context: Context, (): ()| {
+            let delay = if context.session_id() == "quotes" { DAY / 24 } else { 10 * DAY };
+            context.sleep("delay", delay).await?;
+            post_event(&context, "credit").await
+        });
+    let mut engine = TestEngine::start(app).await?;
+    start_main(&mut engine).await?;
+    for name in ["unrelated", "start"] {
+        engine.send_signal(SESSION, ID, name, &()).await?;
+    }
+    for duration in [DAY / 36, DAY / 12, 2 * DAY] {
+        engine.advance_clock(duration).await?;
+    }
+    repair_session(&mut engine).await?;
+    expect_refusal(&mut engine, SESSION, ID, "whose deadline has passed").await;
+    Ok(())
+}
+
 /// A known issue: see journal/bug-retry-refuses-timely-reply.md.
 #[tokio::test]
 #[should_panic(expected = "whose deadline has passed")]

@@ -303,7 +303,9 @@ impl DryRun {
         row: &WorkflowRow,
         now_ms: u64,
     ) -> Result<Option<StepId>> {
-        self.deliver_timely_replies(session, row, now_ms).await?;
+        if let Some(timer) = self.deliver_timely_replies(session, row, now_ms).await? {
+            return Ok(Some(timer));
+        }
         let inbox_names = self.list_inbox_names();
         let read = session.read_ungated(|step| inbox::has_any_row(step.engine(), row.key, &inbox_names));
         let has_buffered_event = session.run_workflow_transaction(read).await?;
@@ -342,24 +344,32 @@ impl DryRun {
     }
 
     /// Delivers the buffered replies that the executor would take before it expires a timer that is overdue at `now_ms`.
-    /// It stops where the executor would first record a value, and does nothing if a buffered signal could precede them.
-    async fn deliver_timely_replies(&mut self, session: &Arc<Session>, row: &WorkflowRow, now_ms: u64) -> Result<()> {
+    /// It stops where the executor would first record a value. If a buffered signal could precede them, the state in which the
+    /// timer expires is unknown, so it delivers none and returns that timer.
+    async fn deliver_timely_replies(
+        &mut self,
+        session: &Arc<Session>,
+        row: &WorkflowRow,
+        now_ms: u64,
+    ) -> Result<Option<StepId>> {
         let receivers = self.list_receivers();
         let read = session.read_ungated(|step| {
             let mut replies = Vec::new();
-            if inbox::count_signals(step.engine(), row.key)? == 0 {
-                for (id, name) in &receivers {
-                    replies
-                        .extend(inbox::find_oldest_row(step.engine(), row.key, name)?.map(|sequence| (*id, sequence)));
-                }
+            for (id, name) in &receivers {
+                replies.extend(inbox::find_oldest_row(step.engine(), row.key, name)?.map(|sequence| (*id, sequence)));
             }
-            Ok(replies)
+            Ok((replies, inbox::count_signals(step.engine(), row.key)? > 0))
         });
-        let mut replies = session.run_workflow_transaction(read).await?;
+        let (mut replies, has_signal) = session.run_workflow_transaction(read).await?;
         while let Some(deadline_ms) = self.find_overdue_deadline(now_ms)
             && let Some(index) =
                 replies.iter().position(|&(_, sequence)| inbox::extract_arrival_ms(sequence) <= deadline_ms)
         {
+            if has_signal {
+                let operations = self.instance.lock_operations();
+                let timer = operations.find_due(Queue::Sleep, now_ms).and_then(|id| operations.get(id));
+                return Ok(timer.map(|timer| timer.step.clone()));
+            }
             let (id, sequence) = replies.remove(index);
             if !self.instance.check_polled(id) {
                 // The executor may take it after a later reply, which would change their order.
@@ -375,7 +385,7 @@ impl DryRun {
                 break;
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// The deadline of the timer that the executor expires next, unless it would first record a value.

@@ -228,7 +228,8 @@ impl Executor<'_> {
                 Some(None) => self.is_synchronized = false,
             }
         }
-        let defect = self.instance.lock_operations().check_missed_deadlines(&arrival_times_ms);
+        let now_ms = self.runtime.engine.clock.now_ms();
+        let defect = self.instance.lock_operations().check_missed_deadlines(&arrival_times_ms, now_ms);
         match defect {
             Some(defect) => self.exit(&Exit::Paused(defect)).await,
             None => Ok(CONTINUE),

@@ -169,7 +169,7 @@ async fn replay_workflow(
         (source.is_imported, source.import_context.clone(), source.hold_reason.clone());
     let mut instance = start_instance(runtime, session, key, definition, source, marker_mode);
     instance.lock_operations().missed_deadlines = MissedDeadlines::new(
-        overrides.get_failed_interval(),
+        overrides.failed_interval_ms,
         overrides.accepted_reason,
         !overrides.ignored_timers.is_empty(),
     );

@@ -166,7 +166,6 @@ impl RetryPlan {
             let (start_ms, end_ms) =
                 overrides.failed_interval_ms.take().map_or((u64::MAX, 0), |range| range.into_inner());
             overrides.failed_interval_ms = Some(start_ms.min(failed_at_ms)..=end_ms.max(step.now_ms()));
-            overrides.failure_depth = 0;
             overrides.ignored_timers.extend(self.ignored_timer.clone());
         })
     }

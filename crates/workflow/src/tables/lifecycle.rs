@@ -202,9 +202,6 @@ impl WorkflowRow {
 
     /// Returns whether the row changed.
     pub fn mark_running(&self, db: &Connection, now_ms: u64) -> Result<bool> {
-        if self.status == Status::Paused {
-            ordering::add_pause_to_failed_interval(db, self, now_ms)?;
-        }
         let is_changed = self.status != Status::Running;
         if is_changed {
             self.set_status(db, Status::Running, Some(now_ms), None)?;
@@ -331,8 +328,8 @@ impl WorkflowRow {
         execute(db, sql, (journal_key, Millis(start_ms), self.journal_key))?;
         execute(db, "UPDATE _quirelog_workflows SET journal_key = ?2 WHERE key = ?1", (self.key, journal_key))?;
         execute(db, "UPDATE _quirelog_workflow_inputs SET input = ?2 WHERE key = ?1", (self.key, input))?;
-        if let Some(interval) = ordering::read_overrides(db, self.journal_key)?.get_failed_interval() {
-            ordering::write_failed_interval(db, journal_key, &interval.derive_successor())?;
+        if let Some(interval) = ordering::read_overrides(db, self.journal_key)?.failed_interval_ms {
+            ordering::write_failed_interval(db, journal_key, &interval)?;
         }
         calls::delete_all(db, self.key)?;
         inbox::delete_replies(db, self.key)?;

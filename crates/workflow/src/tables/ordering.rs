@@ -32,20 +32,11 @@ const EXACT_JOURNAL: &str = r#""exact""#;
 pub struct Overrides {
     /// The number of entries at the last pause with `UNKNOWN_POLL_COUNT_REASON`. A `resume` accepts their replay order.
     pub confirmed_entry_count: u32,
-    /// The `range_ms` of a `FailedInterval`.
-    pub failed_interval_ms: Option<RangeInclusive<u64>>,
-    /// Its `depth`.
-    pub failure_depth: u32,
+    pub failed_interval_ms: Option<FailedInterval>,
     /// The reason of the last pause for a deadline that a `resume` has ended. See `missed_deadlines`.
     pub accepted_reason: Option<String>,
     /// At most one for each retry.
     pub ignored_timers: Vec<IgnoredTimer>,
-}
-
-impl Overrides {
-    pub fn get_failed_interval(&self) -> Option<FailedInterval> {
-        Some(FailedInterval { range_ms: self.failed_interval_ms.clone()?, depth: self.failure_depth })
-    }
 }
 
 fn compute_key(journal_key: i64, index: u32) -> i64 {
@@ -155,22 +146,9 @@ pub fn accept_missed_deadlines(db: &Connection, row: &WorkflowRow) -> Result<()>
     update_overrides(db, row.journal_key, |overrides| overrides.accepted_reason = Some(reason))
 }
 
-/// Call it as a pause ends. If a missed deadline has caused it, the deadlines that have passed since count as missed too.
-pub(super) fn add_pause_to_failed_interval(db: &Connection, row: &WorkflowRow, now_ms: u64) -> Result<()> {
-    if find_deadline_pause_reason(db, row)?.is_none() {
-        return Ok(());
-    }
-    update_overrides(db, row.journal_key, |overrides| {
-        overrides.failed_interval_ms =
-            overrides.failed_interval_ms.take().map(|range| *range.start()..=now_ms.max(*range.end()));
-    })
-}
-
 /// Stores the interval that a new journal inherits.
 pub fn write_failed_interval(db: &Connection, journal_key: i64, interval: &FailedInterval) -> Result<()> {
-    update_overrides(db, journal_key, |overrides| {
-        (overrides.failed_interval_ms, overrides.failure_depth) = (Some(interval.range_ms.clone()), interval.depth);
-    })
+    update_overrides(db, journal_key, |overrides| overrides.failed_interval_ms = Some(interval.clone()))
 }
 
 pub fn update_overrides(db: &Connection, journal_key: i64, update: impl FnOnce(&mut Overrides)) -> Result<()> {
