@@ -87,7 +87,7 @@ impl Drop for Registration<'_> {
 }
 
 /// Raft takes the initial states of the founding members for equal, so a node whose options differ from its peer's would
-/// apply the same log with other results. Neither sends the other anything, and their groups never start.
+/// apply the same log with other results. Neither sends the other anything, and the groups that they share never start.
 async fn wait_for_equal_founding_options(driver: &Driver, peer: NodeId, address: &str) {
     let Some(own_options) = &driver.config.founding_options else { return };
     // As a client, because a peer's connection carries no requests.
