@@ -354,7 +354,12 @@ impl Target<'_> {
             self.submit(plan.get_id(), command).await?;
             after = uids[..end].last().copied();
         }
-        let is_purged = |uid| plan.chains.binary_search_by_key(&uid, |chain| chain.uid).is_err();
+        // The backup of a history of this cluster that a forced recovery lost names the packs of the sessions that it
+        // created, whose uids follow the cut.
+        let is_purged = |uid: SessionUid| {
+            uid.sequence() <= plan.mark.last_sequence.0
+                && plan.chains.binary_search_by_key(&uid, |chain| chain.uid).is_err()
+        };
         delete_orphan_packs(self.store, &plan.archive.bucket, self.cluster, plan.get_id(), is_purged).await
     }
 

@@ -200,6 +200,26 @@ async fn repeated_restore_deletes_its_copies_of_a_session_that_was_purged_since(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn repeated_restore_keeps_the_packs_of_a_session_that_a_forced_recovery_lost() {
+    let source = BackupCluster::start().await;
+    source.wait_for_backup().await;
+    let plan = source.plan_restore(u64::MAX).await.unwrap();
+    let backup = source.restore_into_new_cluster(plan.point.cut.time_ms).await;
+    backup.set_retention(8 * DAY_MS).await;
+    backup.api.transact("a", &["CREATE TABLE items(value)", &build_bulk_insert(20_000)]).await.expect_ok();
+    backup.wait_for_backup().await;
+    assert_eq!(backup.list_problems().await, [] as [String; 0]);
+
+    // The survivors missed the first restore, and their recovery starts a later generation.
+    let settings = backup.cluster.store.get_settings();
+    let survivors = MemoryStore::new(settings);
+    let begin = RestoreCommand::Begin { point: plan.point, generation: backup.fetch_status().await.generation + 1 };
+    submit_command(&survivors, backup.shard, ArchiveCommand::Restore(begin)).await.unwrap();
+    plan.restore_cluster(&survivors, settings.cluster_id, PROTOCOL_VERSION, &|_| {}).await.unwrap();
+    assert_eq!(backup.list_problems().await, [] as [String; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn restored_shard_allocates_above_the_tombstone_of_a_purge_from_a_later_generation() {
     let backup = BackupCluster::start().await;
     backup.insert_values(&["1"]).await;
