@@ -14,12 +14,14 @@ use quirelog_faults::{Defect, has_defect};
 use quirelog_format::ShardId;
 use quirelog_protocol::Store;
 use quirelog_protocol::shard::{ArchiveCommand, ArchiveQuery, ArchiveStatus, Cut, Query, Reply};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::cut_times::MAX_CUT_DISTANCE_MS;
 use crate::{Error, Result, fetch_status, submit_command};
 
 /// A shard without a leader must not keep the others from their cuts.
 const SHARD_TIMEOUT: Duration = Duration::from_secs(1);
+const MARK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct CutClock {
     store: Arc<dyn Store>,
@@ -33,7 +35,13 @@ impl CutClock {
     }
 
     /// Afterwards, a cut that holds a new commit of `effect` holds all commits of `cause` that were durable before.
-    pub async fn order_shards(&self, cause: ShardId, effect: ShardId) -> Result<()> {
+    /// `read_time_ms` returns the time for a new cut.
+    pub async fn order_shards<F: Future<Output = u64>>(
+        &self,
+        cause: ShardId,
+        effect: ShardId,
+        read_time_ms: impl Fn() -> F,
+    ) -> Result<()> {
         if has_defect(Defect::NoCutOrder) {
             return Ok(());
         }
@@ -42,7 +50,22 @@ impl CutClock {
         if !is_marked() && effect != cause {
             self.fetch_announced_cut(effect).await?;
         }
-        if is_marked() { Ok(()) } else { self.mark_cut(effect, cut).await }
+        // A mark includes the commits up to now, so it must not have the time of a cut that was announced before an outage.
+        // The clock of this process may be fast, so the cut's creator first gets `SHARD_TIMEOUT` to mark it or the next one.
+        let deadline = Instant::now() + SHARD_TIMEOUT;
+        while !is_marked() {
+            let time_ms = read_time_ms().await;
+            if time_ms.saturating_sub(cut.time_ms) <= MAX_CUT_DISTANCE_MS {
+                return self.mark_cut(effect, cut).await;
+            }
+            if Instant::now() >= deadline {
+                // With a new number, two shards would keep marking each other's cuts while the backup is off.
+                return self.mark_cut(effect, Cut { time_ms, ..cut }).await;
+            }
+            sleep(MARK_POLL_INTERVAL).await;
+            self.fetch_announced_cut(effect).await?;
+        }
+        Ok(())
     }
 
     /// Returns each shard's status, if it answers in time.
@@ -73,9 +96,15 @@ impl CutClock {
         Ok(announced)
     }
 
-    async fn mark_cut(&self, shard: ShardId, cut: Cut) -> Result<()> {
+    async fn mark_cut(&self, shard: ShardId, mut cut: Cut) -> Result<()> {
+        let started_at = Instant::now();
         submit_command(&*self.store, shard, ArchiveCommand::AnnounceCut(cut)).await?;
         quirelog_faults::reach("cut.announced");
+        // The process was paused, or the shard had no leader. An even increment keeps the parity of `time_ms`.
+        let delay_ms = started_at.elapsed().as_millis() as u64;
+        if delay_ms > MAX_CUT_DISTANCE_MS {
+            cut.time_ms += delay_ms.next_multiple_of(2);
+        }
         submit_command(&*self.store, shard, ArchiveCommand::MarkCut(cut)).await?;
         self.observe_mark(shard, cut);
         Ok(())

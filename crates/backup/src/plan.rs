@@ -139,9 +139,12 @@ impl MarkSearch {
             self.prepend_period(&mut history).await?;
         }
         for (later_count, mark) in marks.iter().rev().enumerate().filter(|(_, mark)| is_usable(mark)) {
-            // A survivor can mark a cut again that the lost history has with another state.
+            // A survivor can mark a cut again that the lost history has with another state. Its first mark can follow an
+            // outage, and then has a later time.
+            let is_first = later_count + 1 == marks.len();
+            let is_same_cut = |cut: Cut| cut == mark.cut || (is_first && cut.number == mark.cut.number);
             let mut earlier_marks = history.marks.iter().rev().skip(marks.len());
-            if starts_generation && earlier_marks.any(|other| other.cut == mark.cut) {
+            if starts_generation && earlier_marks.any(|other| is_same_cut(other.cut)) {
                 continue;
             }
             let timing = loop {

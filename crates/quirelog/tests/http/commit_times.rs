@@ -38,13 +38,13 @@ async fn commit_during_fault(backup: &BackupCluster, set_fault: impl Fn(bool)) -
     [earlier_ms, later_ms]
 }
 
-async fn mark_cut(backup: &BackupCluster, cut: Cut) {
+pub async fn mark_cut(backup: &BackupCluster, cut: Cut) {
     for command in [ArchiveCommand::AnnounceCut(cut), ArchiveCommand::MarkCut(cut)] {
         submit_command(&*backup.cluster.store, backup.shard, command).await.unwrap();
     }
 }
 
-async fn resume_cuts(backup: &BackupCluster) {
+pub async fn resume_cuts(backup: &BackupCluster) {
     backup.cluster.nodes[0].link.reject_query.send_replace(|_| None);
     backup.wait_for_backup().await;
 }

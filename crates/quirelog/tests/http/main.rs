@@ -20,6 +20,7 @@ mod incarnations;
 mod isolation;
 mod key_filters;
 mod large_step_bursts;
+mod late_marks;
 mod late_uploads;
 mod message_delivery;
 mod openapi;

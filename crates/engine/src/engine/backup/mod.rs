@@ -94,7 +94,8 @@ impl Engine {
     /// Call it between a durable commit of `cause` and a commit of `effect` that depends on it, so that no restore has the
     /// second without the first.
     pub async fn order_commits(&self, cause: &SessionId, effect: &SessionId) -> Result<()> {
-        Ok(self.backup.cuts.order_shards(self.find_shard(cause), self.find_shard(effect)).await?)
+        let (cause, effect) = (self.find_shard(cause), self.find_shard(effect));
+        Ok(self.backup.cuts.order_shards(cause, effect, || self.read_cut_time_ms()).await?)
     }
 
     /// False in a restored cluster until its workflows are released. The poll for due sessions then wakes them.
