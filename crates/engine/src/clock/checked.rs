@@ -24,7 +24,6 @@ const JUMP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const INCOMPLETE_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// The answers of a slower check may be too old to correct the system clock.
 const MAX_CORRECTING_CHECK_DURATION: Duration = Duration::from_secs(2);
-const MAX_QUERIED_NODE_COUNT: usize = 5;
 const MAX_UNCHECKED_SPREAD_MS: i64 = 100;
 const LATE_ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
 /// A smaller difference may be the delay of a node's answer.
@@ -90,8 +89,7 @@ impl CheckedClock {
     async fn check_against_stores(&self, transport: &dyn Transport, map: &watch::Receiver<Arc<ClusterMap>>) -> Check {
         let map = map.borrow().clone();
         let identity = Identity { cluster_id: Some(map.settings.cluster_id), node: None };
-        let addresses: Vec<_> = map.stores.values().take(MAX_QUERIED_NODE_COUNT).map(|store| &*store.address).collect();
-        self.check_against_nodes(transport, &addresses, identity).await
+        self.check_against_nodes(transport, &list_reference_addresses(&map), identity).await
     }
 
     async fn check_against_nodes(&self, transport: &dyn Transport, addresses: &[&str], identity: Identity) -> Check {
@@ -165,6 +163,13 @@ impl ClockReading {
             if self.lead_ms.abs() <= TOLERANCE_MS { 0 } else { (self.lead_ms + 500).div_euclid(1_000) * 1_000 };
         Self { lead_ms, ..self }
     }
+}
+
+/// All store nodes, since any subset can be in one zone, apart from drained ones, which may be off for good.
+fn list_reference_addresses(map: &ClusterMap) -> Vec<&str> {
+    let has_replica = |id| map.shard_replicas.iter().flatten().chain(&map.control_replicas).any(|other| other == id);
+    let stores = map.stores.iter().filter(|(id, store)| !store.is_draining || has_replica(*id));
+    stores.map(|(_, store)| &*store.address).collect()
 }
 
 /// Returns the answers up to a majority that agrees. If they differ noticeably, it waits briefly for the others, which
@@ -256,7 +261,8 @@ mod tests {
     use std::io;
 
     use futures::FutureExt;
-    use quirelog_protocol::control::NodeId;
+    use quirelog_format::ClusterId;
+    use quirelog_protocol::control::{ClusterSettings, NodeId, StoreInfo};
     use quirelog_protocol::envelope::RequestBody;
     use quirelog_protocol::net::{Connection, ConnectionHandler, ConnectionId, Listener, Responder, TcpTransport};
 
@@ -419,6 +425,64 @@ mod tests {
         assert!(clock.is_check_pending());
         clock.check_against_nodes(&transport, &[&address, &address, closed_address], Identity::default()).await;
         assert!(!clock.is_check_pending());
+    }
+
+    /// Checks the clock after a jump against store nodes of these `states`, of which the last three have the replicas.
+    /// Returns `may_be_early`.
+    async fn check_after_jump(states: &[NodeState]) -> bool {
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into(), &Default::default()).await.unwrap();
+        let address = listener.get_local_address().unwrap().to_string();
+        tokio::spawn(listener.serve(Arc::new(IdleNode)));
+        let build_store = |state: &NodeState| StoreInfo {
+            name: String::new(),
+            address: if *state == NodeState::Up { address.clone() } else { "127.0.0.1:0".to_owned() },
+            zone: String::new(),
+            is_draining: *state == NodeState::Drained,
+        };
+        let ids: Vec<_> = (1..).map(NodeId).take(states.len()).collect();
+        let replicas = ids[ids.len() - 3..].to_vec();
+        let map = ClusterMap {
+            version: 1,
+            settings: ClusterSettings {
+                cluster_id: ClusterId(1),
+                shard_count: 1,
+                hot_budget_bytes: 0,
+                promotion_threshold_bytes: 0,
+            },
+            stores: ids.into_iter().zip(states.iter().map(build_store)).collect(),
+            control_replicas: replicas.clone(),
+            shard_replicas: vec![replicas],
+            servers: Default::default(),
+            slots: Vec::new(),
+            cluster_version: 4,
+        };
+        let (clock, transport) = (create_clock_after_jump(), TcpTransport::new(&Default::default()).unwrap());
+        assert!(clock.may_be_early());
+        clock.check_against_stores(&transport, &watch::channel(Arc::new(map)).1).await;
+        clock.may_be_early()
+    }
+
+    #[derive(Clone, Copy, PartialEq)]
+    enum NodeState {
+        Up,
+        Down,
+        /// It is also down.
+        Drained,
+    }
+
+    #[tokio::test]
+    async fn jump_is_checked_while_the_first_zone_is_down_or_drained_nodes_are_off() {
+        use NodeState::{Down, Drained, Up};
+        assert!(!check_after_jump(&[Down, Down, Down, Up, Up, Up, Up, Up, Up]).await, "3 of 9 nodes are down");
+        assert!(!check_after_jump(&[Drained, Drained, Drained, Down, Up, Up]).await, "3 of 6 nodes are drained");
+    }
+
+    /// See journal/bug-clock-check-asks-one-zone.md.
+    #[tokio::test]
+    #[should_panic(expected = "workflows wait although every group has a quorum")]
+    async fn jump_is_checked_while_half_of_the_store_nodes_are_down() {
+        use NodeState::{Down, Up};
+        assert!(!check_after_jump(&[Down, Down, Up, Up]).await, "workflows wait although every group has a quorum");
     }
 
     #[test]
