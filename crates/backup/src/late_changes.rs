@@ -130,6 +130,14 @@ mod tests {
         }
     }
 
+    /// See journal/bug-step-back-refuses-history.md.
+    #[test]
+    #[should_panic(expected = "cuts with correct times count as late")]
+    fn step_back_makes_no_cut_since_an_earlier_outage_late() {
+        // An outage of 40 s, and later a clock that is set back by 7 s.
+        assert_eq!(list_late_cuts(&[1, 41, 42, 43, 37]), [], "cuts with correct times count as late");
+    }
+
     #[test]
     fn cuts_between_a_jump_and_its_step_back_are_late() {
         let cases: [(&[u64], &[_]); 5] = [

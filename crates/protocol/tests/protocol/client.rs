@@ -1,16 +1,18 @@
 //! `StoreClient` under a paused clock, so every duration here is simulated time.
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use quirelog_format::{ClusterId, Epoch, PackId, SessionUid, ShardId};
 use quirelog_protocol::control::{ControlCommand, ControlRequest, NodeId};
-use quirelog_protocol::net::MAX_FRAME_BYTES;
+use quirelog_protocol::net::{MAX_FRAME_BYTES, Stream, Transport};
 use quirelog_protocol::shard::{ArchiveCommand, Command, Ownership, Query, Rejection, Reply};
 use quirelog_protocol::{Store, StoreClient, StoreClientConfig, StoreError, StoreFuture};
+use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, sleep};
 
 use crate::mock_cluster::{MockCluster, create_command, create_config, wait_until};
@@ -431,6 +433,38 @@ async fn reply_that_exceeds_a_frame_arrives_directly_and_through_a_relay() {
         }
         assert_eq!(cluster.lock().relay_count > 0, is_relayed);
     }
+}
+
+/// Limits what a client receives to 50 Mbit/s.
+struct ThrottledTransport(MockCluster);
+
+impl Transport for ThrottledTransport {
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        Box::pin(async move {
+            let (mut node_reader, mut node_writer) = tokio::io::split(self.0.connect(address).await?);
+            let (client_end, proxy_end) = tokio::io::duplex(1 << 16);
+            let (mut client_reader, mut client_writer) = tokio::io::split(proxy_end);
+            tokio::spawn(async move { tokio::io::copy(&mut client_reader, &mut node_writer).await });
+            tokio::spawn(async move {
+                while tokio::io::copy(&mut (&mut node_reader).take(62_500), &mut client_writer).await? > 0 {
+                    sleep(Duration::from_millis(10)).await;
+                }
+                io::Result::Ok(())
+            });
+            Ok(Box::new(client_end) as Stream)
+        })
+    }
+}
+
+/// See journal/bug-rebuilt-image-exceeds-a-frame.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the reply does not arrive over a slow link")]
+async fn reply_that_exceeds_a_frame_arrives_over_a_slow_link() {
+    let cluster = MockCluster::create();
+    let client = StoreClient::connect(Arc::new(ThrottledTransport(cluster.clone())), create_config()).await.unwrap();
+    expect_success(submit_commands(&client, 0..1)).await;
+    let expected = set_oversized_blob(&cluster);
+    assert!(read_blob(&client).await == Ok(expected), "the reply does not arrive over a slow link");
 }
 
 #[tokio::test(start_paused = true)]
