@@ -14,3 +14,6 @@ for a new orphan, and the child tables are read only if there is one. An index c
 
 **Cost.** Such a step opens a second connection. In a `WITHOUT ROWID` table it reads that table twice, and the child tables too if any row is its own parent.
 One case that the scan caught is [open again](bug-expression-index-hides-orphan.md): a row that is its own parent only in the middle of a step, beside an orphan that the lookups miss.
+
+**Open.** The search of a `WITHOUT ROWID` table needs all its pages, so such a save got `bulk_unavailable` in a bucket outage with a cold cache. The update hook does not report which rows to look up,
+and without the search the step could commit an orphan. `save_in_a_tree_without_rowids_reads_only_its_own_pages` is expected to fail.

@@ -207,3 +207,22 @@ fn update_of_a_key_beside_a_partial_expression_index_succeeds() {
     let result = create_tree("id", "(-id) WHERE parent NOTNULL").execute("UPDATE node SET id = 3 WHERE id = 3");
     assert!(result.is_ok(), "the valid update failed: {result:?}");
 }
+
+/// See `journal/bug-tree-save-scans-ledger.md`.
+#[test]
+#[should_panic(expected = "the save read the whole tree")]
+fn save_in_a_tree_without_rowids_reads_only_its_own_pages() {
+    let rows = format!("INSERT INTO node SELECT n + 10, 'a', 0, n + 9 FROM {} WHERE n > 1", select_integers(5000));
+    let schema = format!("{SIBLING_INDEX} INSERT INTO node VALUES (11, 'a', 0, 3); {rows}");
+    let mut database = create_ledger("WITHOUT ROWID", &schema);
+    let first_leaves = ["node", "node_sibling"].map(|name| {
+        database.query(&format!("SELECT pageno FROM dbstat WHERE name = '{name}' AND pagetype = 'leaf' ORDER BY path"))
+    });
+    for page_number in first_leaves {
+        database.snapshot.missing_numbers.insert(page_number);
+    }
+    database.database = create_pool().create_database();
+    database.execute("UPDATE node SET name = 'b' WHERE id = 4000").unwrap();
+    let result = database.execute("UPDATE node SET id = 4000, name = 'c' WHERE id = 4000");
+    assert!(result.is_ok(), "the save read the whole tree: {result:?}");
+}
