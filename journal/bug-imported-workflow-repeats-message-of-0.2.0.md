@@ -17,3 +17,11 @@ the new workflow pauses before its first step, and `resume-all` leaves it out. I
 **Still open** if the repeat comes from a workflow that is not in its session's export, but is started again by a message. That workflow is new, and the export may not even have the origin under which 0.2.0 sent its messages.
 Only a search without the receipt's evidence, for every workflow that descends from an imported one, could find the first message. That was not built.
 `relay_that_its_export_lacks_does_not_repeat_a_message_that_was_sent_with_a_random_callee_id` is expected to fail.
+
+**Also open** if the sender's export records its id and 0.2.0 runs the sender afterwards, during an upgrade or after a rollback. Such an export looks like one whose source derives its ids.
+A search for every imported sender would bring [needless holds](bug-holds-recur-after-a-move.md) to moves that never involved 0.2.0, so it was not built.
+`sender_whose_export_records_its_id_does_not_repeat_a_message_with_a_random_callee_id`, the test's first form, is expected to fail.
+
+**Also open** if 0.2.0 sent the message and this release received it. Another model reviewer got two deposits and no hold in 3 of 3 runs. The search takes only rows whose `start_hash` is 0, which means that 0.2.0 received them.
+The test hid that, because the fix had changed it to edit `start_hash` as well as the id. A search that also takes this release's rows from before the target's import was written, but there was no time to test it.
+`repeat_of_a_message_with_a_random_callee_id_is_held_if_this_release_received_it` is expected to fail.

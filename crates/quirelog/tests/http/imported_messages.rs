@@ -42,6 +42,18 @@ fn create_app() -> App {
         let results = quirelog::workflow::join_all(calls).await;
         Ok(results.iter().filter(|result| result.as_ref().is_err_and(|error| error.is_outcome_unknown())).count())
     };
+    let send_fees = async |context: Context, (): ()| {
+        context.sleep("term", Duration::from_millis(HOUR_MS)).await?;
+        for _ in 0..3 {
+            context.call::<usize>("target", "record", &()).await?;
+        }
+        Ok(())
+    };
+    let record_twice = async |context: Context, (): ()| {
+        context.transact("first", |db| Ok(db.execute("INSERT INTO items VALUES (1)", [])?)).await?;
+        context.sleep("term", Duration::from_millis(HOUR_MS)).await?;
+        context.transact("second", |db| Ok(db.execute("INSERT INTO items VALUES (2)", [])?)).await
+    };
     let app = App::new().workflow("pay", pay).workflow("record", record).workflow("send", send);
     app.workflow("call", call)
         .workflow("call_later", call_later)
@@ -50,6 +62,8 @@ fn create_app() -> App {
         .workflow("relay_twice", relay_twice)
         .workflow("call_many", call_many)
         .workflow("send_later", send_later)
+        .workflow("send_fees", send_fees)
+        .workflow("record_twice", record_twice)
 }
 
 async fn start_workflow(api: &Api, id: &str, name: &str, input: &str) {
@@ -540,4 +554,183 @@ async fn relay_that_its_export_lacks_does_not_repeat_a_message_that_was_sent_wit
     wait_for_workflow(&api, "target", &wait_for_delivery(&api, "a", "w").await).await;
     let row_count = api.query_value("ledger", ITEM_COUNT_SQL).await;
     assert_eq!(row_count, 1, "the ledger ran the repeat of a relayed message with a random callee id");
+}
+
+/// Returns the export `file` with ids that are not derived from a sender's step, as when this release receives from 0.2.0.
+fn replace_callee_ids(file: &Bytes) -> Bytes {
+    edit_file(file, "UPDATE _quirelog_workflows SET id = '01900000-0000-7000-8000-00000000000' || key")
+}
+
+/// Returns an export of `a` whose workflow `w` sleeps, and one of `target` that has run the later message of `w`.
+async fn export_around_message() -> (Bytes, Bytes) {
+    let source = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = source.api(0);
+    source.create_ledger("target", 0).await;
+    start_workflow(&api, "w", "send_later", "record").await;
+    wait_until(async || api.get("/v1/sessions/a/workflows/w").await.json()["status"] == "waiting").await;
+    let sender_file = export_session(&api, "a").await;
+    source.clock.offset_ms.store(2 * HOUR_MS, Ordering::Relaxed);
+    let record_id = wait_for_delivery(&api, "a", "w").await;
+    assert_eq!(wait_for_workflow(&api, "target", &record_id).await["status"], "completed");
+    (sender_file, export_session(&api, "target").await)
+}
+
+/// A known issue: see journal/bug-imported-workflow-repeats-message-of-0.2.0.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = r#""output":1,"status":"completed""#)]
+async fn repeat_of_a_message_with_a_random_callee_id_is_held_if_this_release_received_it() {
+    let (sender_file, target_file) = export_around_message().await;
+    let files = [("target", replace_callee_ids(&target_file)), ("a", downgrade_export(&sender_file))];
+    let cluster = import_and_resume(&files).await;
+    wait_for_hold(&cluster.api(0), "0.2.0 may have sent its message already").await;
+    assert_eq!(cluster.api(0).query_value("target", ITEM_COUNT_SQL).await, 1);
+}
+
+/// A known issue: see journal/bug-imported-workflow-repeats-message-of-0.2.0.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the target ran the repeat of a message with a random callee id")]
+async fn sender_whose_export_records_its_id_does_not_repeat_a_message_with_a_random_callee_id() {
+    let (sender_file, target_file) = export_around_message().await;
+    let cluster = import_and_resume(&[("target", replace_callee_ids(&target_file)), ("a", sender_file)]).await;
+    let api = cluster.api(0);
+    wait_for_workflow(&api, "target", &wait_for_delivery(&api, "a", "w").await).await;
+    let row_count = api.query_value("target", ITEM_COUNT_SQL).await;
+    assert_eq!(row_count, 1, "the target ran the repeat of a message with a random callee id");
+}
+
+/// Runs the workflow `name` as `w` in `a` up to its sleep, and returns an export of `a` as 0.2.0 writes it. After that
+/// export, `target` receives an unrelated message from `a`.
+async fn export_before_unrelated_message(source: &Cluster, name: &str, input: Value) -> Bytes {
+    let api = source.api(0);
+    source.create_ledger("target", 0).await;
+    let body = json!({"name": name, "input": input}).to_string();
+    api.send("PUT", "/v1/sessions/a/workflows/w", None, body).await.expect_ok();
+    wait_until(async || api.get("/v1/sessions/a/workflows/w").await.json()["status"] == "waiting").await;
+    let sender_file = downgrade_export(&export_session(&api, "a").await);
+    start_workflow(&api, "later", "call", "pay").await;
+    assert_eq!(wait_for_workflow(&api, "a", "later").await["output"], json!({"Ok": null}));
+    sender_file
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn equal_messages_after_an_import_do_not_hold_each_other() {
+    let source = Cluster::start_app(1, create_app, |_| {}).await;
+    let sender_file = export_before_unrelated_message(&source, "send_fees", Value::Null).await;
+    let target_file = export_session(&source.api(0), "target").await;
+    // In the source cluster, only the sender is imported.
+    for (cluster, is_moved) in [(Cluster::start_app(1, create_app, |_| {}).await, true), (source, false)] {
+        let api = cluster.api(0);
+        if is_moved {
+            import_session(&api, "target", KEEP, target_file.clone()).await.expect_ok();
+        } else {
+            delete_session(&api, "a").await;
+        }
+        cluster.clock.offset_ms.store(2 * HOUR_MS, Ordering::Relaxed);
+        import_session(&api, "a", KEEP, sender_file.clone()).await.expect_ok();
+        if is_moved {
+            start_workflow(&api, "new", "call", "record").await;
+            assert_eq!(wait_for_workflow(&api, "a", "new").await["output"], json!({"Ok": 1}));
+        }
+        assert_eq!(wait_for_workflow(&api, "a", "w").await["status"], "paused");
+        assert_eq!(resume_workflow(&api, "a", "w").await["status"], "completed");
+        assert_eq!(api.query_value("target", ITEM_COUNT_SQL).await, 3 + u32::from(is_moved));
+    }
+}
+
+/// A known issue: see journal/bug-holds-recur-after-a-move.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a message that repeats no workflow was held")]
+async fn message_without_an_equal_workflow_is_not_held_in_a_busy_target() {
+    let source = Cluster::start_app(1, create_app, |_| {}).await;
+    let sender_file = export_before_unrelated_message(&source, "send_later", json!("record")).await;
+    let sql = "WITH RECURSIVE n(i) AS (SELECT 2 UNION ALL SELECT i + 1 FROM n WHERE i <= 10000) \
+        INSERT INTO _quirelog_workflows(key, id, name, status, cancellation, journal_key, created_at_ms, start_hash, output) \
+            SELECT i, 'w' || i, name, status, 0, i, created_at_ms, 2, output FROM n, _quirelog_workflows WHERE key = 1; \
+        INSERT INTO _quirelog_workflow_inputs SELECT key, 'null' FROM _quirelog_workflows WHERE key > 1; \
+        UPDATE _quirelog_workflow_state SET last_key = 10001";
+    let target_file = edit_file(&export_session(&source.api(0), "target").await, sql);
+    let cluster = import_and_resume(&[("target", target_file), ("a", sender_file)]).await;
+    let api = cluster.api(0);
+    let workflow = wait_for_workflow(&api, "target", &wait_for_delivery(&api, "a", "w").await).await;
+    assert_eq!(workflow["status"], "completed", "a message that repeats no workflow was held");
+}
+
+/// Imports a clone under the id `target` with `query`, and then a sender whose message is older than that clone.
+async fn import_cloned_successor(query: &str) -> Cluster {
+    let source = Cluster::start_app(2, create_app, |_| {}).await;
+    let (sender_file, _) = export_pending_message(&source, "send", "record", 0).await;
+    delete_session(&source.api(0), "target").await;
+    source.create_ledger("template", 0).await;
+    source.api(0).post("/v1/sessions/template/clone", json!({"target": "target"})).await.expect_ok();
+    let successor_file = export_session(&source.api(0), "target").await;
+
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    import_session(&cluster.api(0), "target", query, successor_file).await.expect_ok();
+    import_session(&cluster.api(0), "a", KEEP, sender_file).await.expect_ok();
+    cluster
+}
+
+/// A known issue: see journal/bug-imported-message-runs-in-successor.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = r#""output":1,"status":"completed""#)]
+async fn imported_message_is_held_in_a_successor_whose_export_has_no_journal() {
+    let cluster = import_cloned_successor(KEEP).await;
+    wait_for_hold(&cluster.api(0), "may be for a session that was deleted").await;
+    assert_eq!(cluster.api(0).query_value("target", ITEM_COUNT_SQL).await, 0);
+}
+
+/// A known issue: see journal/bug-imported-message-runs-in-successor.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the message ran in the successor of its target")]
+async fn imported_message_does_not_run_in_a_successor_that_was_imported_without_its_engine_state() {
+    let cluster = import_cloned_successor("?engine_state=drop").await;
+    let api = cluster.api(0);
+    wait_for_workflow(&api, "target", &wait_for_delivery(&api, "a", "w").await).await;
+    assert_eq!(api.query_value("target", ITEM_COUNT_SQL).await, 0, "the message ran in the successor of its target");
+}
+
+/// A known issue: see journal/bug-stale-hold-after-a-rollback.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "is held after an import and has taken no step")]
+async fn hold_does_not_pause_a_workflow_that_has_taken_a_step() {
+    let source = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = source.api(0);
+    source.create_ledger("a", 0).await;
+    api.send("PUT", "/v1/sessions/a/workflows/w", None, json!({"name": "record_twice"}).to_string()).await.expect_ok();
+    wait_until(async || api.get("/v1/sessions/a/workflows/w").await.json()["status"] == "waiting").await;
+    // A resume by 0.2.0 leaves this row.
+    let sql = "INSERT INTO _quirelog_workflow_senders SELECT 'hold:' || key, 0 FROM _quirelog_workflows";
+    let file = edit_file(&export_session(&api, "a").await, sql);
+
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    cluster.clock.offset_ms.store(2 * HOUR_MS, Ordering::Relaxed);
+    import_session(&cluster.api(0), "a", KEEP, file).await.expect_ok();
+    let workflow = wait_for_workflow(&cluster.api(0), "a", "w").await;
+    assert_eq!(workflow["status"], "completed", "{workflow}");
+    assert_eq!(cluster.api(0).query_value("a", ITEM_COUNT_SQL).await, 2);
+}
+
+/// A known issue: see journal/bug-import-grows-export-past-the-limit.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the request body exceeds the limit of")]
+async fn export_can_be_imported_after_an_import_has_grown_it_past_the_size_limit() {
+    for page_size in [4_096, 65_536] {
+        let sql = format!("PRAGMA page_size = {page_size}; CREATE TABLE items AS SELECT zeroblob(200000) AS value");
+        let mut file = edit_file(&Bytes::new(), &sql);
+        let limit_bytes = file.len() as u64;
+        let cluster = Cluster::start_with(1, |config| config.limits.sqlite.max_database_size_bytes = limit_bytes).await;
+        let api = cluster.api(0);
+        // Each import with `keep` follows a delete.
+        import_session(&api, "a", "", file.clone()).await.expect_ok();
+        for _ in 0..3 {
+            delete_session(&api, "a").await;
+            import_session(&api, "a", KEEP, file).await.expect_ok();
+            file = export_session(&api, "a").await;
+            assert!(file.len() as u64 > limit_bytes);
+        }
+        assert_eq!(api.query_value("a", "SELECT length(value) FROM items").await, 200_000);
+        import_session(&api, "b", "?engine_state=drop", file).await.expect_error(413, "limit_exceeded");
+        let oversized_file = edit_file(&Bytes::new(), "CREATE TABLE items AS SELECT zeroblob(3000000) AS value");
+        import_session(&api, "b", KEEP, oversized_file).await.expect_error(413, "limit_exceeded");
+    }
 }

@@ -31,7 +31,9 @@ pub fn find_hold_reason(db: &Connection, key: i64) -> Result<Option<String>> {
     let cause = match query_value::<Option<i64>>(db, sql, [key])? {
         None => return Ok(None),
         Some(hold) if hold == Hold::PossibleRepeat as i64 => {
-            "release 0.2.0 may have sent its message already, so look for an earlier workflow with the same name and input"
+            "release 0.2.0 may have sent its message already, but an earlier workflow with the same name and input does not \
+            prove that: it is a repeat only if the source took this same step after the sender's export, and a workflow whose \
+            id is in a sender's journal, or that accounts for another held message, is from another step"
         }
         Some(_) => {
             "this session's export does not show that it had this id when the message was sent, so the message may be for a \
