@@ -110,6 +110,8 @@ pub struct Operations {
     pending: BTreeMap<OperationId, Operation>,
     ids_by_step: FxHashMap<StepId, OperationId>,
     queues: BTreeSet<(Queue, u64, OperationId)>,
+    /// The keys of the timers and receivers that were suspended with a due event, and that the code has polled since.
+    resumed_waits: BTreeSet<(Queue, u64, OperationId)>,
     completed: FxHashMap<OperationId, Outcome>,
     pub transaction: Option<ActiveTransaction>,
     /// The operation whose attempt may be polled during the current poll.
@@ -227,6 +229,9 @@ impl Operations {
         }
         if std::mem::take(&mut operation.is_suspended) {
             operation.poll_history.record_resumption();
+            if matches!(operation.request, Request::Sleep { .. } | Request::Receive { .. }) {
+                self.resumed_waits.insert(operation.get_queue_key(id));
+            }
             self.queues.insert(operation.get_queue_key(id));
             match operation.request {
                 Request::Receive { .. } => self.has_new_receiver = true,
@@ -314,6 +319,24 @@ impl Operations {
         self.find_due(Queue::Version, 0).or_else(|| self.find_due(Queue::Record, 0))
     }
 
+    /// Whether the unrecorded operation `id` is a message, and a resumed wait may have to complete before it. No trial poll
+    /// is possible while `is_poll_deferred` holds.
+    pub fn is_preceded_by_resumed_wait(&self, id: OperationId) -> bool {
+        let is_message = |operation: &Operation| matches!(operation.step.kind, EntryKind::Send | EntryKind::Call);
+        !self.resumed_waits.is_empty() && !self.is_poll_deferred && self.get(id).is_some_and(is_message)
+    }
+
+    /// As `list_queue`, but only the operations that the code has polled since their suspension.
+    pub fn list_resumed_waits(&self, queue: Queue) -> impl Iterator<Item = (u64, OperationId)> {
+        let keys = self.resumed_waits.range((queue, 0, 0)..=(queue, u64::MAX, OperationId::MAX));
+        keys.map(|&(_, due_ms, id)| (due_ms, id))
+    }
+
+    /// The operations stay in their queues.
+    pub fn clear_resumed_waits(&mut self) {
+        self.resumed_waits.clear();
+    }
+
     /// Replaces a pending operation's request, and returns the previous one.
     pub fn replace_request(&mut self, id: OperationId, request: Request) -> Option<Request> {
         let operation = self.pending.get_mut(&id)?;
@@ -369,6 +392,7 @@ impl Operations {
     pub fn suspend(&mut self, id: OperationId) {
         if let Some(operation) = self.pending.get_mut(&id) {
             operation.is_suspended = true;
+            self.resumed_waits.remove(&operation.get_queue_key(id));
             self.queues.remove(&operation.get_queue_key(id));
         }
     }
@@ -409,6 +433,7 @@ impl Operations {
         self.completed.remove(&id);
         let operation = self.pending.remove(&id)?;
         self.queues.remove(&operation.get_queue_key(id));
+        self.resumed_waits.remove(&operation.get_queue_key(id));
         self.ids_by_step.remove(&operation.step);
         Some(operation)
     }

@@ -6,7 +6,8 @@ use anyhow::Result;
 use futures::future::{BoxFuture, Either, select, select_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
-use quirelog::testing::TestEngine;
+use quirelog::testing::{CrashPlan, TestEngine};
+use quirelog::workflow::{Winner, race};
 use quirelog::{App, Context};
 
 use crate::fixtures::*;
@@ -132,6 +133,134 @@ async fn held_loser_of_a_select_leaves_its_signal_buffered() {
         Ok(())
     };
     check_with_crashes(|| App::new().workflow("main", remind_and_wait_again), scenario).await;
+}
+
+/// Returns the output of `step`, or `None` if `stop` wins. The caller keeps `stop`.
+pub async fn race_with_stop<T>(
+    stop: &mut BoxFuture<'_, ()>,
+    step: BoxFuture<'_, T>,
+    combinator: &str,
+    is_stop_first: bool,
+) -> Option<T> {
+    let (stop, step) = (stop.map(|()| None).boxed(), step.map(Some).boxed());
+    let (first, second) = if is_stop_first { (stop, step) } else { (step, stop) };
+    match combinator {
+        "race" => match race(first, second).await {
+            Winner::First(output) | Winner::Second(output) => output,
+        },
+        "select" => select(first, second).await.factor_first().0,
+        _ => futures::select_biased! { output = first.fuse() => output, output = second.fuse() => output },
+    }
+}
+
+pub const RACE_COMBINATORS: [&str; 3] = ["race", "select", "select_biased"];
+
+#[derive(Clone, Copy, Debug)]
+struct PaymentRun {
+    stop_kind: &'static str,
+    step_kind: &'static str,
+    combinator: &'static str,
+    is_stop_first: bool,
+    is_in_stream: bool,
+}
+
+/// Makes one payment each day, and holds `stop` in between. Returns the number of payments.
+async fn pay_until_stop(context: &Context, run: PaymentRun) -> quirelog::Result<u32> {
+    let mut stop = match run.stop_kind {
+        "signal" => wait_for_stop(context),
+        "timer" => context.sleep("cutoff", DAY + DAY / 2).map(drop).boxed(),
+        _ => async {
+            let signal = context.wait_for_signal_with_timeout::<()>("stop", DAY + DAY / 4).await;
+            assert!(matches!(signal, Ok(None)), "a signal that arrived after its timeout won");
+        }
+        .boxed(),
+    };
+    for payment_index in 0..BATCH_COUNT {
+        let payment = async {
+            match run.step_kind {
+                "send" => context.send(SESSION, "pay", &()).await.map(drop),
+                "call" => context.call(SESSION, "pay", &()).await,
+                _ => {
+                    context.run("pay", async |_| Ok(())).await?;
+                    post_event(context, "payment").await.map(drop)
+                }
+            }
+        };
+        match race_with_stop(&mut stop, payment.boxed(), run.combinator, run.is_stop_first).await {
+            Some(result) => result?,
+            None => return Ok(payment_index),
+        }
+        context.sleep("pace", DAY).await?;
+    }
+    Ok(BATCH_COUNT)
+}
+
+fn create_payment_app(run: PaymentRun) -> App {
+    let run_payments = move |context: Context, (): ()| async move {
+        let payments = pay_until_stop(&context, run);
+        let payment_count = match run.is_in_stream {
+            true => FuturesUnordered::from_iter([payments]).next().await.expect("the stream has one item")?,
+            false => payments.await?,
+        };
+        // A replay must repeat the decision.
+        context.sleep("end", DAY).await.map(|()| payment_count)
+    };
+    let pay = async |context: Context, (): ()| post_event(&context, "payment").await.map(drop);
+    App::new().workflow("main", run_payments).workflow("pay", pay)
+}
+
+async fn check_stop_after_second_payment(engine: &mut TestEngine, run: PaymentRun) -> Result<()> {
+    start_main(engine).await?;
+    engine.advance_clock(DAY + DAY / 2).await?;
+    engine.send_signal(SESSION, ID, "stop", &()).await?;
+    engine.advance_clock(BATCH_COUNT * DAY).await?;
+    assert_eq!(engine.get_output::<u32>(SESSION, ID).await?, 2, "{run:?}");
+    assert_eq!(read_events(engine, SESSION).await?.len(), 2, "{run:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn stop_that_became_due_while_it_was_held_wins_the_next_race() -> Result<()> {
+    for stop_kind in ["signal", "timer"] {
+        for step_kind in ["send", "call", "run"] {
+            for combinator in RACE_COMBINATORS {
+                for (is_stop_first, is_in_stream) in [(true, false), (false, false), (true, true)] {
+                    let run = PaymentRun { stop_kind, step_kind, combinator, is_stop_first, is_in_stream };
+                    for crash_plan in [CrashPlan::Never, CrashPlan::AtEveryCommit] {
+                        let mut engine = TestEngine::start(create_payment_app(run)).await?;
+                        engine.set_crash_plan(crash_plan);
+                        check_stop_after_second_payment(&mut engine, run).await?;
+                    }
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn held_stop_prevents_the_next_call_after_a_crash_at_any_commit() {
+    for stop_kind in ["signal", "timer", "timeout"] {
+        let run =
+            PaymentRun { stop_kind, step_kind: "call", combinator: "race", is_stop_first: true, is_in_stream: false };
+        let scenario = async |engine: &mut TestEngine| check_stop_after_second_payment(engine, run).await;
+        check_with_crashes(|| create_payment_app(run), scenario).await;
+    }
+}
+
+/// See `journal/bug-held-stop-sends-one-more.md`.
+#[tokio::test]
+#[should_panic(expected = "a signal that arrived after its timeout won")]
+async fn late_signal_loses_against_a_timeout_that_is_held_between_sends() {
+    let run = PaymentRun {
+        stop_kind: "timeout",
+        step_kind: "send",
+        combinator: "race",
+        is_stop_first: true,
+        is_in_stream: false,
+    };
+    let mut engine = TestEngine::start(create_payment_app(run)).await.unwrap();
+    check_stop_after_second_payment(&mut engine, run).await.unwrap();
 }
 
 async fn take_step(context: &Context, kind: &str, name: &str, index: u32) -> quirelog::Result<u32> {

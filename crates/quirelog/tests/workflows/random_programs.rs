@@ -20,6 +20,7 @@ use rand::{RngExt, SeedableRng};
 use tokio::sync::Notify;
 
 use crate::fixtures::*;
+use crate::held_steps::{RACE_COMBINATORS, race_with_stop};
 
 const STEP_NAME: &str = "step";
 const LAST_RELEASE: u32 = 2;
@@ -27,6 +28,7 @@ const RETRYABLE_SEEDS: std::ops::Range<u64> = 10_100..10_150;
 const FIRST_PIPELINE_SEED: u64 = 1_000_000;
 const FIRST_FAN_OUT_SEED: u64 = 2_000_000;
 const FIRST_PEEK_SEED: u64 = 3_000_000;
+const FIRST_HELD_STOP_SEED: u64 = 4_000_000;
 /// Longer than any step takes, so only the time before a retry can use it up.
 const DEADLINE_DAY_COUNT: u32 = 20;
 const MAX_DAY_COUNT: u32 = 2_000;
@@ -49,6 +51,18 @@ enum Program {
         day_count: u32,
     },
     Now,
+    /// A `call` or a `send` of a workflow that commits `label`.
+    Message {
+        label: Label,
+        is_call: bool,
+    },
+    /// Races the first program of each round with one `stop`, which it holds during the second. `None` is a signal.
+    HeldStop {
+        stop: Option<Box<Program>>,
+        rounds: Vec<[Program; 2]>,
+        combinator: &'static str,
+        is_stop_first: bool,
+    },
     /// A marker that exists from `release` on, and the steps that it guards.
     Marker {
         release: u32,
@@ -107,6 +121,7 @@ struct Generator {
     has_pipelines: bool,
     has_fan_outs: bool,
     has_peeks: bool,
+    has_held_stops: bool,
     /// Whether it uses only the shapes for which no retry may be refused.
     is_retryable: bool,
     /// For each `Compensate`, the first label of its body, the first of its compensation, and the first after both.
@@ -125,6 +140,9 @@ impl Generator {
     fn generate_step(&mut self) -> Program {
         let (label, fails_until_repair) = (self.next_label, self.random.random_ratio(1, 6));
         self.next_label += 1;
+        if self.has_held_stops && self.random.random_ratio(1, 2) {
+            return Program::Message { label, is_call: self.random.random() };
+        }
         match self.random.random_range(0..12) {
             0..4 => Program::Transact { label, fails_until_repair },
             4..8 => Program::Run { label, fails_until_repair, failed_attempt_count: self.random.random_range(0..2) },
@@ -157,6 +175,23 @@ impl Generator {
                 branches: Box::new([(); 3].map(|()| self.generate_program(depth / 2))),
                 stream_depths: [(); 2].map(|()| self.random.random_range(0..3)),
                 is_rotating: self.random.random(),
+            };
+        }
+        if self.has_held_stops && self.random.random_ratio(1, 2) {
+            let stop = match self.random.random_range(0..3) {
+                0 => None,
+                1 => Some(Program::Sleep { day_count: self.random.random_range(1..3) }),
+                _ => Some(self.generate_step()),
+            };
+            let generate_round = |_| match self.random.random() {
+                true => [self.generate_step(), Program::Sleep { day_count: 1 }],
+                false => *self.generate_pair(depth.min(1)),
+            };
+            return Program::HeldStop {
+                stop: stop.map(Box::new),
+                rounds: (0..count).map(generate_round).collect(),
+                combinator: RACE_COMBINATORS[self.random.random_range(0..RACE_COMBINATORS.len())],
+                is_stop_first: self.random.random(),
             };
         }
         if self.has_peeks && self.random.random_ratio(1, 2) {
@@ -285,6 +320,27 @@ impl<'a> Interpreter<'a> {
             Program::Now => {
                 context.now().await;
                 Ok(())
+            }
+            &Program::Message { label, is_call: true } => {
+                self.check_result(label, context.call(SESSION, STEP_NAME, &label).await)
+            }
+            Program::Message { label, is_call: false } => context.send(SESSION, STEP_NAME, label).await.map(drop),
+            Program::HeldStop { stop, rounds, combinator, is_stop_first } => {
+                let mut stop = match stop {
+                    Some(stop) => self.evaluate_boxed(stop).map(drop).boxed(),
+                    None => context.wait_for_signal::<()>(STEP_NAME).map(drop).boxed(),
+                };
+                let mut round_count = 0;
+                for [step, pause] in rounds {
+                    match race_with_stop(&mut stop, self.evaluate_boxed(step), combinator, *is_stop_first).await {
+                        Some(result) => result?,
+                        None => break,
+                    }
+                    self.evaluate_boxed(pause).await?;
+                    round_count += 1;
+                }
+                // A replay that stops in another round differs from the recorded count.
+                self.check_result(round_count, context.transact(STEP_NAME, |_| Ok(round_count)).await)
             }
             Program::Marker { release, body } => {
                 if self.release >= *release && context.version(&format!("release-{release}"), 1).await >= 1 {
@@ -419,7 +475,9 @@ fn nest_in_streams<'a, T: Send + 'a>(future: BoxFuture<'a, T>, depth: u32) -> Bo
 
 fn create_app(program: &Arc<Program>, environment: &Arc<Environment>, release: u32) -> App {
     let (program, environment) = (program.clone(), environment.clone());
-    App::new().workflow("main", move |context: Context, (): ()| {
+    let commit_label =
+        async |context: Context, label: Label| post_event(&context, &label.to_string()).await.map(|_| label);
+    App::new().workflow(STEP_NAME, commit_label).workflow("main", move |context: Context, (): ()| {
         let (program, environment) = (program.clone(), environment.clone());
         async move {
             let (context, environment, foreign_results) = (&context, &*environment, &Mutex::default());
@@ -473,7 +531,8 @@ async fn check_seed(seed: u64, max_label: Label, crash_plan: CrashPlan) -> Resul
         max_label,
         has_pipelines: (FIRST_PIPELINE_SEED..FIRST_FAN_OUT_SEED).contains(&seed),
         has_fan_outs: (FIRST_FAN_OUT_SEED..FIRST_PEEK_SEED).contains(&seed),
-        has_peeks: seed >= FIRST_PEEK_SEED,
+        has_peeks: (FIRST_PEEK_SEED..FIRST_HELD_STOP_SEED).contains(&seed),
+        has_held_stops: seed >= FIRST_HELD_STOP_SEED,
         is_retryable: RETRYABLE_SEEDS.contains(&seed),
         compensations: Vec::new(),
     };
@@ -482,7 +541,7 @@ async fn check_seed(seed: u64, max_label: Label, crash_plan: CrashPlan) -> Resul
         false => generator.generate_list(3, 3),
     };
     let program = Arc::new(Program::JoinAll(branches));
-    let Generator { mut random, compensations, has_fan_outs, is_retryable, .. } = generator;
+    let Generator { mut random, compensations, has_fan_outs, has_held_stops, is_retryable, .. } = generator;
     let environment = Arc::new(Environment::default());
     let mut engine = TestEngine::start(create_app(&program, &environment, 0)).await?;
     engine.set_crash_plan(crash_plan);
@@ -494,6 +553,12 @@ async fn check_seed(seed: u64, max_label: Label, crash_plan: CrashPlan) -> Resul
             engine.set_crash_plan(crash_plan);
         }
         engine.advance_clock(random.random_range(0..2) * DAY).await?;
+        if has_held_stops {
+            engine.advance_clock(DAY / 4).await?;
+            if engine.get_workflow(SESSION, ID).await?.status.is_active() {
+                engine.send_signal(SESSION, ID, STEP_NAME, &()).await?;
+            }
+        }
         engine.deploy(create_app(&program, &environment, release));
     }
     let mut status = advance_until_inactive(&mut engine).await?;
@@ -570,6 +635,16 @@ async fn steps_of_shared_fan_outs_and_conditional_deadlines_keep_their_results_a
 async fn peeked_steps_keep_their_results_and_keys() -> Result<()> {
     check_seeds(FIRST_PEEK_SEED..FIRST_PEEK_SEED + 300, 40, CrashPlan::Never).await?;
     check_seeds(FIRST_PEEK_SEED + 300..FIRST_PEEK_SEED + 320, 20, CrashPlan::AtEveryCommit).await
+}
+
+#[tokio::test]
+async fn steps_that_race_with_a_held_stop_keep_their_results_and_keys() -> Result<()> {
+    check_seeds(FIRST_HELD_STOP_SEED..FIRST_HELD_STOP_SEED + 300, 40, CrashPlan::Never).await
+}
+
+#[tokio::test]
+async fn races_with_a_held_stop_keep_their_winners_if_every_commit_is_followed_by_a_replay() -> Result<()> {
+    check_seeds(FIRST_HELD_STOP_SEED + 300..FIRST_HELD_STOP_SEED + 340, 20, CrashPlan::AtEveryCommit).await
 }
 
 #[tokio::test]

@@ -21,7 +21,7 @@ use crate::entry::{Defect, Entry, StepId};
 use crate::instance::Instance;
 use crate::markers::AMBIGUOUS_ORDER_REASON;
 use crate::message::{ImportContext, OutgoingMessage};
-use crate::operations::{Exit, Operation, OperationId, Queue, Request};
+use crate::operations::{Exit, Operation, OperationId, Operations, Queue, Request};
 use crate::sharing::UNKNOWN_POLL_COUNT_REASON;
 use crate::tables::{copies, inbox, journal, ordering};
 use crate::{EntryKind, events, missed_deadlines};
@@ -59,6 +59,7 @@ struct Executor<'a> {
 
 enum Action {
     CheckDeadlines,
+    CompleteResumedWait,
     Record(OperationId),
     Synchronize,
     ExpireTimer(OperationId),
@@ -134,6 +135,7 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
         wait_for_clock_check(&*runtime.engine.clock).await;
         let progress = match executor.choose_action() {
             Action::CheckDeadlines => Box::pin(executor.check_deadlines()).await?,
+            Action::CompleteResumedWait => Box::pin(executor.complete_resumed_wait()).await?,
             Action::Record(id) => executor.record(id).await?,
             Action::Synchronize => executor.synchronize(false).await?,
             Action::ExpireTimer(id) => executor.expire_timer(id).await?,
@@ -178,6 +180,7 @@ impl Executor<'_> {
         if let Some(id) = operations.find_unrecorded() {
             match operations.get(id).map(|operation| &operation.request) {
                 Some(Request::Pause(defect)) => Action::Exit(Exit::Paused(defect.clone())),
+                _ if operations.is_preceded_by_resumed_wait(id) => Action::CompleteResumedWait,
                 _ => Action::Record(id),
             }
         } else if !operations.has_queued_operations() {
@@ -234,6 +237,37 @@ impl Executor<'_> {
             Some(defect) => self.exit(&Exit::Paused(defect)).await,
             None => Ok(CONTINUE),
         }
+    }
+
+    /// An event that became due while the code held its wait precedes a message, which its result may drop. This takes no
+    /// cancellation, because a replay expects every record before one. See journal/bug-held-stop-sends-one-more.md.
+    async fn complete_resumed_wait(&mut self) -> Result<Progress> {
+        let now_ms = self.runtime.engine.clock.now_ms();
+        let (timer, receivers) = {
+            let operations = self.instance.lock_operations();
+            let timer = operations.list_resumed_waits(Queue::Sleep).next();
+            let receivers = describe_receivers(&operations, operations.list_resumed_waits(Queue::Receive));
+            (timer.filter(|&(deadline_ms, _)| deadline_ms <= now_ms), receivers)
+        };
+        if !receivers.is_empty() {
+            let is_late =
+                |sequence| timer.is_some_and(|(deadline_ms, _)| deadline_ms < inbox::extract_arrival_ms(sequence));
+            let instance = &mut *self.instance;
+            let write = self.writer.write(|transaction| {
+                transaction.mark_running()?;
+                take_inbox_row(transaction, instance, &receivers, is_late)
+            });
+            match write.await.0? {
+                None => return Ok(STOP),
+                Some(Some(entry)) => return Ok(self.deliver(entry)),
+                Some(None) => self.is_synchronized = false,
+            }
+        }
+        if let Some((_, id)) = timer {
+            return self.expire_timer(id).await;
+        }
+        self.instance.lock_operations().clear_resumed_waits();
+        Ok(CONTINUE)
     }
 
     fn deliver(&mut self, entry: Entry) -> Progress {
@@ -426,12 +460,7 @@ impl Executor<'_> {
 
     fn list_receivers(&self) -> Vec<(OperationId, StepId, Arc<str>)> {
         let operations = self.instance.lock_operations();
-        let receivers = operations.list_queue(Queue::Receive).filter_map(|(_, id)| Some((id, operations.get(id)?)));
-        let describe_receiver = |(id, operation): (_, &Operation)| match &operation.request {
-            Request::Receive { inbox_name } => Some((id, operation.step.clone(), inbox_name.clone())),
-            _ => None,
-        };
-        receivers.filter_map(describe_receiver).collect()
+        describe_receivers(&operations, operations.list_queue(Queue::Receive))
     }
 
     /// Waits for a deadline, an event or an attempt, or stops if the workflow should wait outside memory.
@@ -522,6 +551,18 @@ async fn fetch_existence(runtime: &Runtime, session: &Session, target: &SessionI
             Err(error) => wait_for_retry(&mut backoff, session, &error).await,
         }
     }
+}
+
+/// The id, step and inbox name of each receiver in `queue`.
+fn describe_receivers(
+    operations: &Operations,
+    queue: impl Iterator<Item = (u64, OperationId)>,
+) -> Vec<(OperationId, StepId, Arc<str>)> {
+    let describe_receiver = |(id, operation): (_, &Operation)| match &operation.request {
+        Request::Receive { inbox_name } => Some((id, operation.step.clone(), inbox_name.clone())),
+        _ => None,
+    };
+    queue.filter_map(|(_, id)| Some((id, operations.get(id)?))).filter_map(describe_receiver).collect()
 }
 
 /// Journals the oldest inbox row that one of `receivers` waits for, unless its sequence number `is_late`.
