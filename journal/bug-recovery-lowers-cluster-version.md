@@ -9,7 +9,11 @@
 was paused through a move cannot undo it.
 
 **Fix.** A command is wrapped, and the location is polled, only while the current map has version 4. The other uses of the version in a serving process read the current map each time.
-A running process repeats a move if it has confirmed a later one than the control group has, and no process has used the recorded location since the recovery. All checks of a move still apply.
+After a lost move a running process still refuses its prefix, which changes nothing. The manual now has the restart as a step.
+
+**Failed attempt.** A running process repeated a move if it had confirmed a later one than the control group had, and no process had used the recorded location since the recovery. A reviewer paused a process
+through two recoveries. It then moved the cluster to an abandoned prefix, and a confirmed session answered `corrupt_data` (2 of 2 runs). One that was paused through a second move could win with its stale prefix too.
+The attempt only saved a restart, so it was undone.
 
 **Tests.** `crates/cli/tests/durability/recovered_settings.rs`.
 

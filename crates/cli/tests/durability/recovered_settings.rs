@@ -18,7 +18,7 @@ async fn recover_from_backup(cluster: &mut TestCluster) {
     cluster.kill_node("store-0").unwrap();
     let output = recover_store(cluster, &["--accept-data-loss"]);
     assert!(output.status.success(), "{output:?}");
-    resume_cluster(cluster).await;
+    cluster.start_stopped_nodes().unwrap();
 }
 
 async fn assert_bulk_writes_succeed(cluster: &TestCluster, session: &str) {
@@ -49,14 +49,16 @@ async fn running_process_follows_a_recovery_to_the_previous_cluster_version() {
     assert_bulk_writes_succeed(&cluster, "lost").await;
 
     recover_from_backup(&mut cluster).await;
+    resume_cluster(&mut cluster).await;
     assert_eq!(connect_store(&cluster).await.watch_map().borrow().cluster_version, BASE_VERSION);
     assert_bulk_writes_succeed(&cluster, "recovered").await;
     set_current_version(&cluster).await;
     assert_bulk_writes_succeed(&cluster, "upgraded").await;
 }
 
+/// A running process cannot tell whether it has missed a later move.
 #[tokio::test]
-async fn running_process_repeats_a_move_that_a_recovery_has_lost() {
+async fn process_repeats_a_move_that_a_recovery_has_lost_only_after_a_restart() {
     let mut cluster = start_cluster(1, |options| options.shard_count = Some(1)).await;
     let ledger = Ledger::create(&cluster.client, "acme", 20).await;
     ledger.promote_packs().await;
@@ -69,6 +71,8 @@ async fn running_process_repeats_a_move_that_a_recovery_has_lost() {
     ledger.clone().append_rows(1).await;
 
     recover_from_backup(&mut cluster).await;
+    wait_until_unready(&cluster, "server-0", "this is a copy of the objects").await;
+    restart_servers(&mut cluster).await;
     ledger.assert_intact().await;
     assert_bulk_writes_succeed(&cluster, "recovered").await;
 }

@@ -185,9 +185,7 @@ impl History {
                 Some(recorded) if is_current(recorded) => return self.check_marker_progress(recorded, marker).await,
                 Some(recorded) if includes_location(recorded, own) => (update_location(recorded), None),
                 Some(recorded) => {
-                    let can_move = recorded.path == own.path
-                        || !self.status.borrow().has_read_marker
-                        || self.has_lost_move(recorded, generation);
+                    let can_move = recorded.path == own.path || !self.status.borrow().has_read_marker;
                     if !self.attempt_move(own, &map, recorded, can_move, &mut attempts).await? {
                         continue;
                     }
@@ -204,12 +202,6 @@ impl History {
             let command = ControlCommand::RecordLocation { expected, location, map_version };
             self.call_location(ControlRequest::Change(command)).await?;
         }
-    }
-
-    /// Whether a forced recovery has lost the move to this process's location, and no process has used `recorded` since.
-    fn has_lost_move(&self, recorded: &RecordedLocation, generation: u64) -> bool {
-        recorded.generation < generation
-            && self.confirmed_version.lock().is_some_and(|version| version.move_count > recorded.move_count)
     }
 
     /// Before `MIN_CHECK_VERSION`, only the marker records the path. The previous release leaves it out when it writes one.
