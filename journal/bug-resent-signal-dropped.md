@@ -10,6 +10,10 @@
 The record now says that the request was ignored. A repeat then gets `idempotency_conflict` instead of 200 while the workflow is unfinished. An ignored cancellation had the same silent repeat, and gets the same error.
 The check of a deleted session's keys covers the request id too.
 
+**Regressions of the fix,** found by an independent model reviewer. After the delete of a session with over 4,096 journal entries, that check refused every version 4 request id, even beside a new version 7 key.
+Now only a recorded hash refuses a request id, so the copy of an ignored signal that is older than those entries is judged by its key alone. And in an upgrade, an owner of 0.2.0 answered the repeat of an ignored
+cancellation with `idempotency_conflict`. That now happens only if the workflow has failed, where a success could hide a dropped request.
+
 **Tests.** `crates/quirelog/tests/http/ignored_signals.rs`. Two tests in `workflows/late_copies.rs` now expect the error for the late copy, which still has no effect.
 
 **Cost.** A client that sends no request id, as those of 0.2.0, must use a new key for the second signal.

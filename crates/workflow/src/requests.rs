@@ -138,8 +138,9 @@ impl SessionWorkflows<'_> {
             (result, _) => result?,
         };
         if self.has_unbound_key {
-            for key in request.iterate_keys() {
-                self.runtime.engine.check_deleted_key(&session, key).await?;
+            self.runtime.engine.check_deleted_key(&session, request.idempotency_key).await?;
+            if let Some(request_id) = request.refusal_key.filter(|&key| key != request.idempotency_key) {
+                self.runtime.engine.check_deleted_request_id(&session, request_id).await?;
             }
         }
         Ok(session)
@@ -440,14 +441,16 @@ impl SessionWorkflows<'_> {
                 true => Err(Error::not_found("the request was refused earlier, when its session did not exist")),
                 false => row,
             };
-            let error = match row.and_then(|row| body(step, &row, tasks).map(|effect| (row.key, effect))) {
-                Ok((key, RequestEffect::Applied)) => {
+            let error = match row.and_then(|row| body(step, &row, tasks).map(|effect| (row.key, row.status, effect))) {
+                Ok((key, _, RequestEffect::Applied)) => {
                     step.append_keyed_journal(request.kind, request.idempotency_key, request.hash, &[])?;
                     return Ok(Ok(key));
                 }
-                Ok((key, RequestEffect::Ignored)) => {
+                Ok((key, status, RequestEffect::Ignored)) => {
+                    // Version 0.2.0 may answer the repeat with a success unless a retry can revive the workflow.
+                    let hash = if status == Status::Failed { request.get_refusal_hash() } else { request.hash };
                     let journal_key = request.refusal_key.unwrap_or(request.idempotency_key);
-                    step.append_keyed_journal(request.kind, journal_key, request.get_refusal_hash(), IGNORED_REPLY)?;
+                    step.append_keyed_journal(request.kind, journal_key, hash, IGNORED_REPLY)?;
                     return Ok(Ok(key));
                 }
                 Err(error) => error,

@@ -130,25 +130,33 @@ impl Engine {
     /// Fails if `key` may have committed in a deleted incarnation, unless an import has restored it. A restored journal
     /// has the key of every step that its database contains, so there only a recorded hash refuses a key.
     pub async fn check_deleted_key(&self, session: &Session, key: &str) -> Result<()> {
-        self.check_key(session, key, |step| Ok(step.find_keyed_step(key, 0)?.is_some())).await
+        self.check_key(session, key, self.compute_key_cutoff_ms(), |step| is_key_in_journal(step, key)).await
+    }
+
+    /// As `check_deleted_key`, but only a recorded hash refuses `request_id`, which need not be a version 7 UUID.
+    pub async fn check_deleted_request_id(&self, session: &Session, request_id: &str) -> Result<()> {
+        self.check_key(session, request_id, u64::MAX, |step| is_key_in_journal(step, request_id)).await
     }
 
     /// As `check_deleted_key`, for the start of a workflow that does not exist. No journal entry would keep it from running.
     pub async fn check_deleted_start_key(&self, session: &Session, key: &str) -> Result<()> {
-        self.check_key(session, key, |_| Ok(false)).await
+        self.check_key(session, key, self.compute_key_cutoff_ms(), |_| Ok(false)).await
+    }
+
+    fn compute_key_cutoff_ms(&self) -> u64 {
+        self.clock.read_time().earliest_ms().saturating_sub(self.config.limits.retention.as_millis() as u64)
     }
 
     async fn check_key(
         &self,
         session: &Session,
         key: &str,
+        cutoff_ms: u64,
         is_in_journal: impl Fn(&mut Step<'_>) -> Result<bool> + Sync,
     ) -> Result<()> {
         if session.pages().last_delete().is_none() || !self.supports_deleted_keys() {
             return Ok(());
         }
-        let cutoff_ms =
-            self.clock.read_time().earliest_ms().saturating_sub(self.config.limits.retention.as_millis() as u64);
         if !self.may_have_deleted_key(session.id(), key, cutoff_ms).await? {
             return Ok(());
         }
@@ -182,6 +190,10 @@ impl Engine {
     pub fn supports_deleted_keys(&self) -> bool {
         self.membership.get_routes().map.cluster_version >= REQUIRED_CLUSTER_VERSION
     }
+}
+
+fn is_key_in_journal(step: &mut Step<'_>, key: &str) -> Result<bool> {
+    Ok(step.find_keyed_step(key, 0)?.is_some())
 }
 
 fn hash_key(key: &str) -> u64 {

@@ -4,6 +4,7 @@ use http::Request;
 use serde_json::json;
 
 use crate::harness::{Api, Cluster};
+use crate::incarnations::displace_recent_keys;
 
 const WORKFLOWS_PATH: &str = "/v1/sessions/a/workflows";
 const REQUEST_IDS: [&str; 2] = ["3f2c1a9e-5b7d-4c8e-9a10-000000000001", "3f2c1a9e-5b7d-4c8e-9a10-000000000002"];
@@ -73,4 +74,34 @@ async fn late_copy_does_not_reach_a_recreated_session() {
     assert_eq!(send_signal(&api, "first", REQUEST_IDS[0]).await, 409);
     assert_eq!(send_signal(&api, "first", REQUEST_IDS[1]).await, 200);
     assert_final_status(&api, "first", "completed").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn random_request_id_is_accepted_although_a_delete_recorded_only_the_last_keys() {
+    let cluster = start_cluster_with_ignored_signal().await;
+    let api = cluster.api(0);
+    displace_recent_keys(&api).await;
+    api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
+    api.transact("a", &["CREATE TABLE postings(value)"]).await.expect_ok();
+    start_script(&api, "first").await;
+    let request = Request::post(format!("{}{WORKFLOWS_PATH}/first/signals/paid", api.url));
+    let request = request.header("Idempotency-Key", uuid::Uuid::now_v7().to_string());
+    let request = request.header("Quirelog-Request-Id", REQUEST_IDS[1]).body("".into()).unwrap();
+    assert_eq!(api.client.request(request).await.unwrap().status(), 200);
+    assert_final_status(&api, "first", "completed").await;
+}
+
+/// Version 0.2.0 answers a repeat with 200 only if the recorded hash is that of an applied request.
+#[tokio::test(flavor = "multi_thread")]
+async fn cancellation_that_a_cancelled_workflow_ignores_has_the_hash_of_an_applied_one() {
+    let cluster = start_cluster_with_ignored_signal().await;
+    let api = cluster.api(0);
+    start_script(&api, "second").await;
+    for key in ["cancel-1", "cancel-2"] {
+        api.send("POST", &format!("{WORKFLOWS_PATH}/second/cancel"), Some(key), "{}").await.expect_ok();
+        assert_final_status(&api, "second", "cancelled").await;
+    }
+    let sql =
+        "SELECT count(*) || ' ' || count(DISTINCT request_hash) FROM _quirelog_journal WHERE name LIKE 'cancel-_'";
+    assert_eq!(api.query_value("a", sql).await, "2 1");
 }

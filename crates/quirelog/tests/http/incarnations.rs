@@ -462,7 +462,7 @@ async fn lose_replies_after_recreations(write: impl AsyncFn(&Session) -> Result<
 }
 
 /// Commits as many steps as a delete records keys for.
-async fn displace_recent_keys(api: &Api) {
+pub async fn displace_recent_keys(api: &Api) {
     let run_steps = async |_| {
         for _ in 0..512 {
             wait_until(async || api.transact("a", &["SELECT 1"]).await.status == 200).await;
