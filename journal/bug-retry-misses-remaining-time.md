@@ -11,4 +11,4 @@
 Its callee credited and paused at a constant `sleep(Duration::ZERO)`, and the caller's ordinary timeout refunded (3 of 3 runs). A batch that polled with a zero timeout needed one `resume` for each item.
 That was worse than this bug, and was undone. A duration does not show whether it came from a deadline, so the manual says to use `sleep_until`.
 
-**Tests.** In `retry_deadlines.rs`: `retried_workflow_pauses_for_a_sleep_of_the_time_until_a_missed_deadline` is expected to fail. `constant_zero_duration_pauses_neither_a_retried_workflow_nor_its_callee` guards against the attempt.
+**Tests.** In `retry_deadlines.rs`: `retried_workflow_pauses_for_a_sleep_of_the_time_until_a_missed_deadline` is expected to fail, as is its variant for `wait_for_signal_with_timeout`. `constant_zero_duration_pauses_neither_a_retried_workflow_nor_its_callee` guards against the attempt.

@@ -1,6 +1,7 @@
 //! Steps whose futures the code holds while it waits for another step.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::{BoxFuture, Either, select, select_all};
@@ -91,6 +92,55 @@ async fn signal_in_a_peeked_stream_is_seen_by_the_second_peek() {
         post_batches(context, stop.map(drop).boxed(), style).boxed()
     }
     check_batch_count(peek_at_stream, "poll", 4).await;
+}
+
+/// Sends `stop` a day before the workflow's only check of it, and asserts that no payment follows.
+async fn check_stop_before_payment(has_shared_wait: bool, is_peek: bool) {
+    let pay_unless_stopped = move |context: Context, (): ()| async move {
+        let mut stop = wait_for_stop(&context);
+        if has_shared_wait {
+            stop = stop.shared().boxed();
+            assert!(futures::poll!(&mut stop).is_pending());
+        } else {
+            race(&mut stop, context.sleep("objection", DAY)).await;
+        }
+        context.sleep("review", 3 * DAY).await?;
+        let is_stopped = match is_peek {
+            true => (&mut stop).now_or_never().is_some(),
+            false => matches!(race(&mut stop, context.sleep("check", Duration::ZERO)).await, Winner::First(())),
+        };
+        if !is_stopped {
+            post_event(&context, "payment").await?;
+        }
+        Ok::<_, quirelog::Error>(is_stopped)
+    };
+    let mut engine = TestEngine::start(App::new().workflow("main", pay_unless_stopped)).await.unwrap();
+    start_main(&mut engine).await.unwrap();
+    engine.advance_clock(2 * DAY).await.unwrap();
+    engine.send_signal(SESSION, ID, "stop", &()).await.unwrap();
+    engine.advance_clock(3 * DAY).await.unwrap();
+    assert!(engine.get_output::<bool>(SESSION, ID).await.unwrap(), "the check missed an acknowledged signal");
+}
+
+/// A known issue: see journal/bug-peeked-step-never-completes.md.
+#[tokio::test]
+#[should_panic(expected = "the check missed an acknowledged signal")]
+async fn first_peek_after_a_race_sees_the_signal() {
+    check_stop_before_payment(false, true).await;
+}
+
+/// A known issue: see journal/bug-peeked-step-never-completes.md.
+#[tokio::test]
+#[should_panic(expected = "the check missed an acknowledged signal")]
+async fn peek_through_shared_sees_the_signal() {
+    check_stop_before_payment(true, true).await;
+}
+
+#[tokio::test]
+async fn race_with_a_zero_sleep_sees_the_signal_that_a_peek_misses() {
+    for has_shared_wait in [false, true] {
+        check_stop_before_payment(has_shared_wait, false).await;
+    }
 }
 
 #[tokio::test]
@@ -261,6 +311,27 @@ async fn late_signal_loses_against_a_timeout_that_is_held_between_sends() {
     };
     let mut engine = TestEngine::start(create_payment_app(run)).await.unwrap();
     check_stop_after_second_payment(&mut engine, run).await.unwrap();
+}
+
+/// A known issue: see journal/bug-held-stop-sends-one-more.md.
+#[tokio::test]
+#[should_panic(expected = "the deadline won against a timely signal")]
+async fn timely_signal_wins_against_a_held_deadline_beside_a_send() {
+    async fn wait_beside_send(context: Context, (): ()) -> quirelog::Result<bool> {
+        let mut deadline = pin!(context.sleep("deadline", 2 * DAY));
+        race(&mut deadline, context.sleep("first", DAY)).await;
+        context.sleep("second", 3 * DAY).await?;
+        let (winner, result) =
+            futures::join!(race(wait_for_stop(&context), &mut deadline), context.send(SESSION, "notify", &()));
+        result.map(|_| matches!(winner, Winner::First(())))
+    }
+    let app = App::new().workflow("main", wait_beside_send).workflow("notify", async |_: Context, (): ()| Ok(()));
+    let mut engine = TestEngine::start(app).await.unwrap();
+    start_main(&mut engine).await.unwrap();
+    engine.advance_clock(DAY + DAY / 2).await.unwrap();
+    engine.send_signal(SESSION, ID, "stop", &()).await.unwrap();
+    engine.advance_clock(5 * DAY).await.unwrap();
+    assert!(engine.get_output::<bool>(SESSION, ID).await.unwrap(), "the deadline won against a timely signal");
 }
 
 async fn take_step(context: &Context, kind: &str, name: &str, index: u32) -> quirelog::Result<u32> {

@@ -341,6 +341,13 @@ async fn retried_workflow_pauses_for_a_sleep_of_the_time_until_a_missed_deadline
     assert_no_refund(retry_after_missed_deadline("remaining_time").await.unwrap()).await;
 }
 
+/// A known issue: see journal/bug-retry-misses-remaining-time.md.
+#[tokio::test]
+#[should_panic(expected = "a call and its timeout both took effect")]
+async fn retried_workflow_pauses_for_a_signal_timeout_of_the_time_until_a_missed_deadline() {
+    assert_no_refund(retry_after_missed_deadline("signal_timeout").await.unwrap()).await;
+}
+
 #[tokio::test]
 async fn resume_delivers_the_reply_of_a_call_that_was_sent_before_the_pause() {
     let scenario = async |engine: &mut TestEngine| {
