@@ -13,12 +13,11 @@ It is not dropped, because a first incarnation that was created just after the m
 
 The times come from two serving processes of the source. A successor that was created within their clocks' difference after the message is not recognized.
 
-**Tests.** `imported_message_does_not_run_in_a_successor_that_the_source_cluster_created` and `resume_all_leaves_out_a_workflow_that_is_held_after_an_import`.
+Another model reviewer found that the post still ran in a successor without a journal, such as an unwritten clone, because its import recorded no time. Every import with `keep` now does.
 
-**Cost.** A needless hold if the target was created after the message, or has pruned everything from before it.
+**Tests.** `imported_message_does_not_run_in_a_successor_that_the_source_cluster_created`, `imported_message_is_held_in_a_successor_whose_export_has_no_journal` and `resume_all_leaves_out_a_workflow_that_is_held_after_an_import`.
+
+**Cost.** A needless hold if the target was created after the message, has pruned everything from before it, or has no journal.
 
 **Still open** if the successor is imported without `keep`. That import promises a file with only the user's tables, so it has nowhere to record the time. No fix was built.
 `imported_message_does_not_run_in_a_successor_that_was_imported_without_its_engine_state` is expected to fail.
-
-**Also open** if the successor has no journal, like an unwritten clone, as another model reviewer found. Its first import records no time. Recording one in every import with `keep` was written, but there was no time to test it.
-`imported_message_is_held_in_a_successor_whose_export_has_no_journal` is expected to fail.

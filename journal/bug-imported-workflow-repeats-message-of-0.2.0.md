@@ -12,6 +12,11 @@ the new workflow pauses before its first step, and `resume-all` leaves it out. I
 
 **Test.** `resumed_workflow_does_not_repeat_a_message_that_was_sent_with_a_random_callee_id`, on exports that are edited to look like those of 0.2.0.
 
+**A gap in that fix**, found by another model reviewer in 3 of 3 runs: if 0.2.0 sent the message and this release received it, nothing was held, and the ledger had two deposits.
+The search took only rows that 0.2.0 had stored, and the test hid that, because the fix had changed it to edit `start_hash` as well as the id. The search now also takes the rows that this release stored,
+except those from after the target's import and those whose id the sending workflow derived. `repeat_of_a_message_with_a_random_callee_id_is_held_if_this_release_received_it` shows the fix,
+and `equal_messages_after_an_import_do_not_hold_each_other` the exceptions.
+
 **Cost.** After such a receipt, each of these messages reads up to 10,000 workflow rows, and is held if the target has more that could match. The operator decides on each held workflow.
 
 **Still open** if the repeat comes from a workflow that is not in its session's export, but is started again by a message. That workflow is new, and the export may not even have the origin under which 0.2.0 sent its messages.
@@ -21,7 +26,3 @@ Only a search without the receipt's evidence, for every workflow that descends f
 **Also open** if the sender's export records its id and 0.2.0 runs the sender afterwards, during an upgrade or after a rollback. Such an export looks like one whose source derives its ids.
 A search for every imported sender would bring [needless holds](bug-holds-recur-after-a-move.md) to moves that never involved 0.2.0, so it was not built.
 `sender_whose_export_records_its_id_does_not_repeat_a_message_with_a_random_callee_id`, the test's first form, is expected to fail.
-
-**Also open** if 0.2.0 sent the message and this release received it. Another model reviewer got two deposits and no hold in 3 of 3 runs. The search takes only rows whose `start_hash` is 0, which means that 0.2.0 received them.
-The test hid that, because the fix had changed it to edit `start_hash` as well as the id. A search that also takes this release's rows from before the target's import was written, but there was no time to test it.
-`repeat_of_a_message_with_a_random_callee_id_is_held_if_this_release_received_it` is expected to fail.

@@ -31,6 +31,9 @@ const CHUNK_BYTES: usize = 1 << 20;
 const CLONE_MEMORY_FACTOR: u64 = 3;
 /// Stands for the hot bytes of a past state, which are unknown until it has been loaded.
 const PAST_STATE_HOT_BYTES: u64 = 16 << 20;
+/// How far a file for `engine_state=keep` may exceed the size limit. It covers the workflow tables that an earlier import
+/// has added, at the largest page size.
+const RESTORE_SIZE_MARGIN_BYTES: u64 = 2 << 20;
 
 #[derive(Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -64,8 +67,10 @@ pub async fn import_database(engine: &Arc<Engine>, request: &SessionRequest) -> 
     let mut upload = request.take_upload().ok_or_else(|| Error::invalid_request("an import needs a body"))?;
     let pool = &engine.runner.admission.request_memory;
     let mut permit = pool.create_permit(session.get_key());
+    let margin_bytes = if engine_state == Some(EngineState::Keep) { RESTORE_SIZE_MARGIN_BYTES } else { 0 };
+    let max_size_bytes = engine.config.limits.sqlite.max_database_size_bytes.saturating_add(margin_bytes);
     let staging = async {
-        check_body_size(upload.size_hint().lower(), engine.config.limits.sqlite.max_database_size_bytes)?;
+        check_body_size(upload.size_hint().lower(), max_size_bytes)?;
         let timer = TransferTimer::new(pool, engine.config.limits.transfer_timeout);
         let chunks = stream::try_unfold((&mut upload, timer), async |(upload, mut timer)| {
             Ok(read_chunk(upload, &mut timer).await?.map(|chunk| (chunk, (upload, timer))))
@@ -75,7 +80,7 @@ pub async fn import_database(engine: &Arc<Engine>, request: &SessionRequest) -> 
             permit.try_resize(size_bytes.min(SMALL_IMPORT_BYTES))?;
             chunk
         };
-        session.stage_import(chunks.map(charge_chunk)).await
+        session.stage_import(chunks.map(charge_chunk), max_size_bytes).await
     };
     let import = staging.await.inspect_err(|_| discard_body(upload))?;
     let commit = async move {

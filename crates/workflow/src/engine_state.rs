@@ -72,9 +72,11 @@ fn restore_engine_state(session: &Session, step: &mut Step<'_>) -> Result<Lsn> {
     let has_table = |table: &str| objects.iter().any(|(name, ..)| name == table);
     let (journal_schemas, workflow_schemas) = (journal::list_schemas(has_table), restore::list_schemas(has_table));
     check_schema(step.engine(), &objects, journal_schemas.iter().chain(&workflow_schemas))?;
+    // The records of the import must not make it fail for a file at the size limit.
+    step.remove_size_limit();
     if !workflow_schemas.is_empty() {
         restore::restore_workflows(session, step)?;
-    } else if !journal_schemas.is_empty() || session.pages().last_delete().is_some() {
+    } else {
         restore::create_tables(session, step)?;
     }
     if journal_schemas.is_empty() {

@@ -47,11 +47,16 @@ impl Session {
     }
 
     /// Uploads the SQLite database in `chunks` as packs. Unlike the other operations, it may be dropped at any point.
-    pub async fn stage_import(&self, chunks: impl Stream<Item = Result<Bytes>>) -> Result<StagedImport> {
+    pub async fn stage_import(
+        &self,
+        chunks: impl Stream<Item = Result<Bytes>>,
+        max_size_bytes: u64,
+    ) -> Result<StagedImport> {
         let runner = &self.executor.runner;
+        let limits = Limits { max_database_size_bytes: max_size_bytes, ..runner.limits.sqlite };
         let (mut received_bytes, mut permit) = (0, None);
         let mut chunks = std::pin::pin!(chunks);
-        let (mut splitter, mut writer) = (FileSplitter::new(&runner.limits.sqlite), self.owned.start_import());
+        let (mut splitter, mut writer) = (FileSplitter::new(&limits), self.owned.start_import());
         while let Some(chunk) = chunks.try_next().await? {
             received_bytes += chunk.len();
             if received_bytes > SMALL_IMPORT_BYTES && permit.is_none() {

@@ -575,9 +575,7 @@ async fn export_around_message() -> (Bytes, Bytes) {
     (sender_file, export_session(&api, "target").await)
 }
 
-/// A known issue: see journal/bug-imported-workflow-repeats-message-of-0.2.0.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = r#""output":1,"status":"completed""#)]
 async fn repeat_of_a_message_with_a_random_callee_id_is_held_if_this_release_received_it() {
     let (sender_file, target_file) = export_around_message().await;
     let files = [("target", replace_callee_ids(&target_file)), ("a", downgrade_export(&sender_file))];
@@ -670,9 +668,7 @@ async fn import_cloned_successor(query: &str) -> Cluster {
     cluster
 }
 
-/// A known issue: see journal/bug-imported-message-runs-in-successor.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = r#""output":1,"status":"completed""#)]
 async fn imported_message_is_held_in_a_successor_whose_export_has_no_journal() {
     let cluster = import_cloned_successor(KEEP).await;
     wait_for_hold(&cluster.api(0), "may be for a session that was deleted").await;
@@ -689,9 +685,7 @@ async fn imported_message_does_not_run_in_a_successor_that_was_imported_without_
     assert_eq!(api.query_value("target", ITEM_COUNT_SQL).await, 0, "the message ran in the successor of its target");
 }
 
-/// A known issue: see journal/bug-stale-hold-after-a-rollback.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "is held after an import and has taken no step")]
 async fn hold_does_not_pause_a_workflow_that_has_taken_a_step() {
     let source = Cluster::start_app(1, create_app, |_| {}).await;
     let api = source.api(0);
@@ -710,9 +704,7 @@ async fn hold_does_not_pause_a_workflow_that_has_taken_a_step() {
     assert_eq!(cluster.api(0).query_value("a", ITEM_COUNT_SQL).await, 2);
 }
 
-/// A known issue: see journal/bug-import-grows-export-past-the-limit.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the request body exceeds the limit of")]
 async fn export_can_be_imported_after_an_import_has_grown_it_past_the_size_limit() {
     for page_size in [4_096, 65_536] {
         let sql = format!("PRAGMA page_size = {page_size}; CREATE TABLE items AS SELECT zeroblob(200000) AS value");

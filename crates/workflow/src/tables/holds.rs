@@ -6,7 +6,8 @@
 use quirelog_engine::error::Result;
 use rusqlite::Connection;
 
-use super::{Millis, execute, query_value};
+use super::lifecycle::MESSAGE_START_HASH;
+use super::{Millis, execute, journal, query_value};
 use crate::message::SourcePosition;
 
 /// Starts the `error` of a held workflow. A resume of all paused workflows must leave those out.
@@ -26,10 +27,13 @@ pub fn insert_hold(db: &Connection, id: &str, hold: Hold) -> Result<()> {
     execute(db, sql, (id, hold as i64)).map(drop)
 }
 
+/// `None` once the workflow has taken a step: a resume by release 0.2.0 leaves the row of the hold.
 pub fn find_hold_reason(db: &Connection, key: i64) -> Result<Option<String>> {
-    let sql = "SELECT (SELECT sequence FROM _quirelog_workflow_senders WHERE origin = 'hold:' || ?1)";
+    let sql = "SELECT (SELECT sequence FROM _quirelog_workflow_senders, _quirelog_workflows \
+        WHERE origin = 'hold:' || ?1 AND key = ?1 AND journal_key = key)";
     let cause = match query_value::<Option<i64>>(db, sql, [key])? {
         None => return Ok(None),
+        Some(_) if journal::count_entries(db, key)? > 0 => return Ok(None),
         Some(hold) if hold == Hold::PossibleRepeat as i64 => {
             "release 0.2.0 may have sent its message already, but an earlier workflow with the same name and input does not \
             prove that: it is a repeat only if the source took this same step after the sender's export, and a workflow whose \
@@ -73,16 +77,26 @@ pub(super) fn record_history_start(db: &Connection, is_own: bool, now_ms: u64) -
 }
 
 /// Whether the sender's source may have started the workflow `name` with `input` here, under a random id and after the
-/// export at `position`. Such a row has the `start_hash` 0, and `continue_as_new` replaces its input.
+/// export at `position`. `continue_as_new` replaces the input of such a row.
+///
+/// Its `start_hash` is 0 if release 0.2.0 received the message, and `MESSAGE_START_HASH` if this one did. Of the latter rows,
+/// those that follow this session's last import have derived ids. So do those whose UUID starts with the sender's creation time.
 pub fn may_repeat_workflow(db: &Connection, position: &SourcePosition, name: &str, input: &str) -> Result<bool> {
     let sql = "SELECT EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin = ?1 AND sequence > ?2)";
     if !query_value::<bool>(db, sql, (&position.origin, position.last_sequence))? {
         return Ok(false);
     }
+    let sql = "SELECT max(sequence) FROM _quirelog_workflow_senders WHERE origin GLOB 'keys:*'";
+    let max_key = query_value::<Option<i64>>(db, sql, [])?.unwrap_or(i64::MAX);
+    let created_at_ms = position.workflow_created_at_ms;
+    let derived_id_prefix = format!("{:08x}-{:04x}", created_at_ms >> 16, created_at_ms & 0xffff);
     let sql = "SELECT coalesce(max(is_match) OR (count(*) = ?4 AND min(created_at_ms) >= ?3), 0) FROM ( \
-        SELECT created_at_ms, iif(start_hash = 0 AND name = ?1 AND created_at_ms >= ?3, journal_key != key \
+        SELECT created_at_ms, iif(name = ?1 AND created_at_ms >= ?3 AND (start_hash = 0 \
+                OR (start_hash = ?5 AND substr(id, 1, 13) != ?6 AND key <= ?7)), journal_key != key \
             OR (SELECT input = ?2 FROM _quirelog_workflow_inputs WHERE key = workflow.key), 0) AS is_match \
         FROM _quirelog_workflows AS workflow ORDER BY key DESC LIMIT ?4)";
-    let min_created_at = Millis(position.workflow_created_at_ms.saturating_sub(super::copies::CLOCK_MARGIN_MS));
-    query_value(db, sql, (name, input, min_created_at, MAX_INSPECTED_ROW_COUNT))
+    let min_created_at = Millis(created_at_ms.saturating_sub(super::copies::CLOCK_MARGIN_MS));
+    let parameters =
+        (name, input, min_created_at, MAX_INSPECTED_ROW_COUNT, MESSAGE_START_HASH, derived_id_prefix, max_key);
+    query_value(db, sql, parameters)
 }

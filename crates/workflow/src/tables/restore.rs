@@ -85,7 +85,6 @@ pub fn restore_workflows(session: &Session, step: &mut Step<'_>) -> Result<()> {
 
 /// Records the import of a file that has no workflow tables, since an imported message may be for it.
 pub fn create_tables(session: &Session, step: &mut Step<'_>) -> Result<()> {
-    step.remove_size_limit();
     ensure_tables(step.engine(), session.id())?;
     record_history_start(session, step, None)
 }
