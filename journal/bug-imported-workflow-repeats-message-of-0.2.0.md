@@ -18,6 +18,7 @@ except those from after the target's import and those whose id the sending workf
 and `equal_messages_after_an_import_do_not_hold_each_other` the exceptions.
 
 **Cost.** After such a receipt, each of these messages reads up to 10,000 workflow rows, and is held if the target has more that could match. The operator decides on each held workflow.
+An equal message that this release received from another workflow also matches, since its id cannot be told from a random one. A sender whose export records its id is never held this way.
 
 **Still open** if the repeat comes from a workflow that is not in its session's export, but is started again by a message. That workflow is new, and the export may not even have the origin under which 0.2.0 sent its messages.
 Only a search without the receipt's evidence, for every workflow that descends from an imported one, could find the first message. That was not built.
