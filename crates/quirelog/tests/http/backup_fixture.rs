@@ -153,11 +153,12 @@ impl BackupCluster {
 
     /// Returns the first value of `sql` in the state of `a` at `point`, or the code of the error.
     pub async fn query_past_value(&self, point: Value, sql: &str) -> Value {
-        let reply = self.create_snapshot(point).await;
+        let reply = send_after_recovery_is_recorded(async || self.create_snapshot(point.clone()).await).await;
         if reply.status != 200 {
             return reply.json()["code"].take();
         }
-        let value = Self::query_snapshot(&self.api, &reply.json(), sql).await.get_first_value();
+        let query = async || Self::query_snapshot(&self.api, &reply.json(), sql).await;
+        let value = send_after_recovery_is_recorded(query).await.get_first_value();
         self.release_snapshot(&reply.json()).await;
         value
     }
@@ -190,5 +191,20 @@ impl BackupCluster {
     pub async fn list_problems(&self) -> Vec<String> {
         let options = VerifyOptions { skip_pages: false, include_history: true };
         self.plan_restore(u64::MAX).await.unwrap().verify(options, &|_| {}).await.unwrap().problems
+    }
+}
+
+/// A serving process refuses the bucket from the poll at which it notices a forced recovery until it has written the marker.
+/// Only that refusal is repeated.
+async fn send_after_recovery_is_recorded(send: impl AsyncFn() -> HttpReply) -> HttpReply {
+    let deadline = std::time::Instant::now() + Duration::from_secs(30);
+    loop {
+        let reply = send().await;
+        let is_unrecorded = |detail: &str| detail.ends_with("a forced recovery is not yet recorded in the bucket");
+        if reply.status != 503 || !reply.json()["detail"].as_str().is_some_and(is_unrecorded) {
+            return reply;
+        }
+        assert!(std::time::Instant::now() < deadline, "the forced recovery was not recorded within 30 s");
+        tokio::time::sleep(Duration::from_millis(10)).await;
     }
 }
