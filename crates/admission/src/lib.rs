@@ -3,9 +3,9 @@
 //! There are two mechanisms. The [`Scheduler`] orders the starts of work by the CPU time that each session has had. A
 //! [`Pool`] lends a resource that work keeps for a while. [`Admission`] holds the instances of a process.
 
-mod lane;
 mod pool;
 mod scheduler;
+mod work_queue;
 
 pub use pool::{Permit, Pool, PoolExhausted};
 use quirelog_format::{SessionId, SessionUid};

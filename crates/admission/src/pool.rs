@@ -223,8 +223,8 @@ impl Shared {
         let session_amount = previous_amount + added_amount;
         let headroom = self.get_headroom(session_amount);
         let is_within_limit = previous_amount == held_amount || session_amount <= self.session_limit;
-        let has_room = is_within_limit && state.used_amount + added_amount + headroom <= self.capacity;
-        if !has_room && state.used_amount != held_amount {
+        let has_capacity = is_within_limit && state.used_amount + added_amount + headroom <= self.capacity;
+        if !has_capacity && state.used_amount != held_amount {
             state.refusal_count += 1;
             return false;
         }

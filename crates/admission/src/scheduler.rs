@@ -17,7 +17,7 @@ use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::Instant;
 
 use crate::SessionKey;
-use crate::lane::{Decision, Lane};
+use crate::work_queue::{Decision, WorkQueue};
 
 /// About the CPU time of a simple step, and the least that any work is charged.
 const UNIT: Duration = Duration::from_micros(100);
@@ -65,7 +65,7 @@ pub struct Scheduler {
 
 struct State {
     /// By `Class`.
-    lanes: [Lane; Class::ALL.len()],
+    queues: [WorkQueue; Class::ALL.len()],
     /// `Some` while the dispatcher runs.
     round_started_at: Option<Instant>,
 }
@@ -74,8 +74,8 @@ impl Scheduler {
     /// For the workers of `runtime`.
     pub fn new(runtime: &Handle) -> Self {
         let worker_count = runtime.metrics().num_workers();
-        let lanes = Class::ALL.map(|class| Lane::new(class.get_share_units() * worker_count));
-        let state = Arc::new(Mutex::new(State { lanes, round_started_at: None }));
+        let queues = Class::ALL.map(|class| WorkQueue::new(class.get_share_units() * worker_count));
+        let state = Arc::new(Mutex::new(State { queues, round_started_at: None }));
         Self { state, is_timed: runtime.runtime_flavor() == RuntimeFlavor::MultiThread }
     }
 
@@ -110,7 +110,7 @@ impl Scheduler {
     pub fn charge_time(&self, class: Class, session: SessionKey, cpu_time: Duration) {
         if self.is_timed && cpu_time >= 2 * UNIT {
             let mut state = self.state.lock();
-            state.lanes[class as usize].charge_units(session, cpu_time.div_duration_f32(UNIT) as usize);
+            state.queues[class as usize].charge_units(session, cpu_time.div_duration_f32(UNIT) as usize);
             self.ensure_dispatcher(state, class);
         }
     }
@@ -125,16 +125,16 @@ impl Scheduler {
         if class == Class::Connection && !state.is_refusal_backlogged(Instant::now()) {
             return Ok(None);
         }
-        let lane = &mut state.lanes[class as usize];
-        let result = if lane.try_start(session) {
+        let queue = &mut state.queues[class as usize];
+        let result = if queue.try_start(session) {
             Ok(None)
         } else {
             let now = Instant::now();
             let result = match class {
-                Class::Request => lane.check_wait(session, now).map(|()| Some(lane.enqueue(session, now))),
+                Class::Request => queue.check_wait(session, now).map(|()| Some(queue.enqueue(session, now))),
                 // The streams of HTTP/2 connections could make these take any amount of memory.
-                Class::Refusal if lane.is_full() => Ok(None),
-                _ => Ok(Some(lane.enqueue(session, now))),
+                Class::Refusal if queue.is_full() => Ok(None),
+                _ => Ok(Some(queue.enqueue(session, now))),
             };
             if state.round_started_at.is_some_and(|started_at| now - started_at > MAX_ROUND_DURATION) {
                 state.start_round(now);
@@ -146,7 +146,7 @@ impl Scheduler {
     }
 
     fn ensure_dispatcher(&self, mut state: MutexGuard<'_, State>, class: Class) {
-        if state.round_started_at.is_none() && state.lanes[class as usize].needs_round() {
+        if state.round_started_at.is_none() && state.queues[class as usize].needs_round() {
             state.round_started_at = Some(Instant::now());
             drop(state);
             tokio::spawn(dispatch_rounds(self.state.clone(), self.is_timed));
@@ -164,7 +164,7 @@ async fn dispatch_rounds(state: Arc<Mutex<State>>, is_multi_threaded: bool) {
         }
         let mut state = state.lock();
         state.start_round(Instant::now());
-        if !state.lanes.iter().any(Lane::needs_round) {
+        if !state.queues.iter().any(WorkQueue::needs_round) {
             state.round_started_at = None;
             return;
         }
@@ -174,14 +174,14 @@ async fn dispatch_rounds(state: Arc<Mutex<State>>, is_multi_threaded: bool) {
 impl State {
     /// The refusals of a few flooded sessions do not count, since other sessions' clients still need connections.
     fn is_refusal_backlogged(&self, now: Instant) -> bool {
-        self.lanes[Class::Request as usize].is_congested(now) && self.lanes[Class::Refusal as usize].has_waiters()
+        self.queues[Class::Request as usize].is_congested(now) && self.queues[Class::Refusal as usize].has_waiters()
     }
 
     fn start_round(&mut self, now: Instant) {
         self.round_started_at = Some(now);
-        let is_shared = self.lanes.iter().any(Lane::is_shared);
-        for (class, lane) in Class::ALL.into_iter().zip(&mut self.lanes) {
-            lane.start_round(now, class == Class::Request, is_shared);
+        let is_shared = self.queues.iter().any(WorkQueue::is_shared);
+        for (class, queue) in Class::ALL.into_iter().zip(&mut self.queues) {
+            queue.start_round(now, class == Class::Request, is_shared);
         }
     }
 }

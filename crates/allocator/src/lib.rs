@@ -108,12 +108,12 @@ impl Stack {
     #[inline]
     fn push_block(&self, block: *mut u8, size_bytes: usize) -> bool {
         let index = self.block_count.get();
-        let has_room = index < MAX_STACK_BLOCK_COUNT && index * size_bytes < MAX_STACK_SIZE_BYTES;
-        if has_room {
+        let has_capacity = index < MAX_STACK_BLOCK_COUNT && index * size_bytes < MAX_STACK_SIZE_BYTES;
+        if has_capacity {
             self.blocks[index].set(block);
             self.block_count.set(index + 1);
         }
-        has_room
+        has_capacity
     }
 }
 

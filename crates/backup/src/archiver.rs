@@ -38,7 +38,7 @@ const SLOW_UPLOAD_DELAY_FACTOR: u32 = 4;
 const MAX_SLOW_UPLOAD_DELAY: Duration = Duration::from_secs(8);
 /// What awaits an upload must fit in the shard's free room. So the interval shrinks, by up to the second factor, until
 /// a segment takes one part in the first of that room. A segment below the third value is not worth the query.
-const FREE_ROOM_DIVISOR: f64 = 8.0;
+const FREE_CAPACITY_DIVISOR: f64 = 8.0;
 const MAX_INTERVAL_DIVISOR: u32 = 16;
 const MIN_PACED_SEGMENT_BYTES: u64 = 256 << 10;
 
@@ -135,7 +135,7 @@ impl Archiver {
         let Reply::Usage(usage) = self.query(Query::GetUsage).await? else {
             return Err(Error::from_unexpected_reply("GetUsage"));
         };
-        Ok(queue_bytes as f64 * FREE_ROOM_DIVISOR <= usage.hot_budget_bytes.saturating_sub(usage.hot_bytes) as f64)
+        Ok(queue_bytes as f64 * FREE_CAPACITY_DIVISOR <= usage.hot_budget_bytes.saturating_sub(usage.hot_bytes) as f64)
     }
 
     /// The shard produced a segment of `size_bytes` within `period`.
@@ -143,7 +143,7 @@ impl Archiver {
         if size_bytes >= MIN_PACED_SEGMENT_BYTES
             && let Ok(Reply::Usage(usage)) = self.query(Query::GetUsage).await
         {
-            let target_bytes = usage.hot_budget_bytes.saturating_sub(usage.hot_bytes) as f64 / FREE_ROOM_DIVISOR;
+            let target_bytes = usage.hot_budget_bytes.saturating_sub(usage.hot_bytes) as f64 / FREE_CAPACITY_DIVISOR;
             let interval = Duration::try_from_secs_f64(period.as_secs_f64() * target_bytes / size_bytes as f64);
             return interval.unwrap_or(self.interval).clamp(self.interval / MAX_INTERVAL_DIVISOR, self.interval);
         }

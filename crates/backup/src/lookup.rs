@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use quirelog_format::{Lsn, SessionId, SessionUid};
-use quirelog_protocol::shard::{ArchiveHold, ShardSequence, get_position_generation};
+use quirelog_protocol::shard::{RetentionLease, ShardSequence, get_position_generation};
 
 use crate::history::Follower;
 use crate::layout::SegmentKey;
@@ -142,7 +142,7 @@ impl SessionHistory<'_> {
     }
 
     /// Finds the first chain from the base of `hold` that has its state. That base must be the history's first.
-    pub(crate) async fn find_held_state(&mut self, hold: &ArchiveHold) -> Result<Option<PastState>> {
+    pub(crate) async fn find_held_state(&mut self, hold: &RetentionLease) -> Result<Option<PastState>> {
         for index in 0..self.bases.len().min(2) {
             let mut follower = self.start_follower(index).await?;
             for entry in &self.read_period(index).await?.entries {

@@ -287,12 +287,12 @@ impl ShardPlan {
         let mut remaining_chains = &self.chains[..];
         std::iter::from_fn(move || {
             let mut size_bytes = 0;
-            let has_room = |chain: &&Chain| {
-                let has_room = size_bytes < BATCH_BYTES;
+            let has_capacity = |chain: &&Chain| {
+                let has_capacity = size_bytes < BATCH_BYTES;
                 size_bytes += chain.get_size_bytes();
-                has_room
+                has_capacity
             };
-            let count = remaining_chains.iter().take_while(has_room).count();
+            let count = remaining_chains.iter().take_while(has_capacity).count();
             remaining_chains.split_off(..count).filter(|batch| !batch.is_empty())
         })
     }

@@ -47,7 +47,7 @@ pub struct DevOptions {
     /// An extra argument for every store node; may be repeated
     #[arg(long = "store-arg", value_name = "ARGUMENT", allow_hyphen_values = true)]
     pub store_arguments: Vec<String>,
-    /// Use this S3 endpoint, with the AWS_* variables' credentials, instead of starting the stand-in. Name the bucket
+    /// Use this S3 endpoint, with the AWS_* variables' credentials, instead of starting the S3 emulator. Name the bucket
     /// with --server-arg=--bulk-bucket=NAME
     #[arg(long, value_name = "URL")]
     pub bulk_endpoint: Option<String>,

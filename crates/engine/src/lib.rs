@@ -2,16 +2,18 @@
 //!
 //! It knows neither workflows nor HTTP. Applications use it through the `quirelog` crate.
 
+mod backup;
 pub mod cancellation;
 pub mod clock;
 mod engine;
 pub mod error;
 pub mod idempotency_key;
 pub mod journal;
+mod rollback_detection;
 pub mod session;
 pub mod sql;
 pub mod task;
 
-pub use engine::{
-    BackupStatus, BoundSession, Engine, EngineConfig, Limits, PastPoint, SessionWaker, claim_bucket, end_holds,
-};
+pub use backup::{BackupStatus, PastPoint};
+pub use engine::{BoundSession, Engine, EngineConfig, Limits, SessionWaker};
+pub use rollback_detection::{claim_bucket, complete_startup_verification};

@@ -64,7 +64,7 @@ pub async fn handle_request(
     let decode_name = || route.decode_parameter(uri.path(), "{name}").map(String::from);
     let describe_result = || build_json_response(&describe_map(&engine.membership.get_routes().map));
     if route.is_sequenced_change() || matches!(route, Route::SetClusterVersion | Route::ReleaseWorkflows) {
-        engine.history.wait_for_current_cluster().await?;
+        engine.rollback_detector.wait_for_current_cluster().await?;
     }
     let (subject, command) = match route {
         Route::ListSessions => return sessions::list_sessions(engine, uri, prefix).await,

@@ -65,7 +65,7 @@ pub async fn import_database(engine: &Arc<Engine>, request: &SessionRequest) -> 
         }
     })?;
     let mut upload = request.take_upload().ok_or_else(|| Error::invalid_request("an import needs a body"))?;
-    let pool = &engine.runner.admission.request_memory;
+    let pool = &engine.resources.admission.request_memory;
     let mut permit = pool.create_permit(session.get_key());
     let margin_bytes = if engine_state == Some(EngineState::Keep) { RESTORE_SIZE_MARGIN_BYTES } else { 0 };
     let max_size_bytes = engine.config.limits.sqlite.max_database_size_bytes.saturating_add(margin_bytes);
@@ -164,7 +164,7 @@ pub async fn copy_database(engine: &Arc<Engine>, request: &SessionRequest) -> Re
             status.tail_bytes + status.manifest.packs.iter().map(|info| info.hot_size_bytes()).sum::<u64>()
         }
     };
-    let pool = &engine.runner.admission.work_memory;
+    let pool = &engine.resources.admission.work_memory;
     // A larger permit could wait for an empty pool, and then exclude all others. Two of this size do not fit together.
     let size_bytes = (CHUNK_BYTES + (CLONE_MEMORY_FACTOR * hot_bytes) as usize).min(pool.capacity() / 2);
     let permit = pool.acquire((&request.session).into(), size_bytes).await;

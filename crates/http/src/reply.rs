@@ -43,7 +43,7 @@ impl AsRef<[u8]> for Piece {
 }
 
 fn get_pool(engine: &Engine) -> &Pool {
-    &engine.runner.admission.reply_memory
+    &engine.resources.admission.reply_memory
 }
 
 impl ReplyMemory {

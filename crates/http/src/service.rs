@@ -149,9 +149,9 @@ impl Service {
             Ok(router) => router,
             Err(error) => return build_error_response(error),
         };
-        let (cpu, key) = (&router.engine.runner.admission.cpu, SessionKey::from(&session));
+        let (cpu, key) = (&router.engine.resources.admission.cpu, SessionKey::from(&session));
         let mut timer = StageTimer::start_sampled();
-        let mut permit = router.engine.runner.admission.request_memory.create_permit(key);
+        let mut permit = router.engine.resources.admission.request_memory.create_permit(key);
         let mut response = if let Err(error) = reserve_unread_body(&body, parts.version, &mut permit) {
             skip_body(body).await;
             build_error_response(error)
@@ -250,7 +250,7 @@ impl Service {
             Route::CheckHealth => Ok(build_json_response(&json!({"status": "ok"}))),
             Route::CheckReadiness => {
                 let engine = &self.require_router()?.engine;
-                engine.history.check_readiness()?;
+                engine.rollback_detector.check_readiness()?;
                 engine.membership.check_readiness().map_err(Error::unavailable)?;
                 Ok(build_json_response(&json!({"status": "ready"})))
             }
@@ -266,7 +266,7 @@ impl Service {
             }
             _ => {
                 let engine = &self.require_router()?.engine;
-                let mut permit = engine.runner.admission.request_memory.create_permit(SessionKey::PROCESS);
+                let mut permit = engine.resources.admission.request_memory.create_permit(SessionKey::PROCESS);
                 let body = self.read_body(route, body, &mut permit).await?;
                 if route == Route::ArmFaultPoints {
                     quirelog_faults::arm_points(parse_body(&body)?);
@@ -286,7 +286,7 @@ impl Service {
     async fn read_body(&self, route: Route, mut body: Incoming, permit: &mut Permit) -> Result<Bytes> {
         // A refused batch would block its outbox for ever, so the limit on clients' requests does not apply to it.
         let max_bytes = if route == Route::DeliverMessages { MAX_BATCH_BYTES } else { self.limits.max_request_bytes };
-        let pool = &self.require_router()?.engine.runner.admission.request_memory;
+        let pool = &self.require_router()?.engine.resources.admission.request_memory;
         let timer = TransferTimer::new(pool, self.limits.transfer_timeout);
         read_body(&mut body, max_bytes, permit, timer).await.inspect_err(|_| discard_body(body))
     }
@@ -294,7 +294,7 @@ impl Service {
     /// While refusals wait, a new connection would only add to them, so it waits too, in the kernel's queue.
     pub async fn wait_for_connection_turn(&self) {
         if let Some(router) = self.router.get() {
-            router.engine.runner.admission.cpu.wait_for_turn(Class::Connection, SessionKey::PROCESS).await;
+            router.engine.resources.admission.cpu.wait_for_turn(Class::Connection, SessionKey::PROCESS).await;
         }
     }
 

@@ -43,7 +43,7 @@ pub fn count_uncached_bytes(engine: &Engine, status: &SessionStatus) -> Option<u
 
 /// For a query whose reply reaches the client although no session was opened.
 pub async fn query_shard(engine: &Engine, shard: ShardId, query: Query) -> Result<Reply> {
-    engine.history.wait_for_current_history(shard).await?;
+    engine.rollback_detector.wait_for_current_history(shard).await?;
     Ok(engine.store.query(shard, query).await?)
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quirelog_engine::clock::parse_time;
 use quirelog_engine::error::{Error, ErrorCode, Outcome, Result};
-use quirelog_engine::session::Executor;
+use quirelog_engine::session::SessionExecutor;
 use quirelog_engine::{Engine, PastPoint};
 use quirelog_format::{Epoch, Lsn, PageSource, PinId, SessionId, WorkflowSummary};
 use quirelog_pages::View;
@@ -111,7 +111,7 @@ pub async fn query_snapshot(engine: &Engine, request: &SessionRequest) -> Result
         (pin, true) => engine.open_past_snapshot(&request.session, pin).await?,
         (pin, false) => engine.pages.open_pin(&request.session, pin).await?,
     };
-    let executor = Executor::new(&engine.runner, (&request.session).into(), Epoch::default());
+    let executor = SessionExecutor::new(&engine.resources, (&request.session).into(), Epoch::default());
     executor.read(&view, WorkflowSummary::default(), |step| execute_query(engine, request, step, &list), None).await?
 }
 
@@ -137,7 +137,7 @@ pub async fn release_snapshot(engine: &Engine, request: &SessionRequest) -> Resu
 
 /// A pin needs no open session, so nothing else checks that a forced recovery has not replaced its shard.
 async fn wait_for_current_history(engine: &Engine, session: &SessionId) -> Result<()> {
-    engine.history.wait_for_current_history(engine.find_shard(session)).await
+    engine.rollback_detector.wait_for_current_history(engine.find_shard(session)).await
 }
 
 fn format_snapshot_id(pin: PinId, is_archived: bool) -> String {

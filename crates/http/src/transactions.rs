@@ -157,7 +157,7 @@ pub async fn list_journal(engine: &Arc<Engine>, request: &SessionRequest) -> Res
         cursor => cursor.parse().map_err(|_| Error::invalid_request(format!("cursor {cursor:?} is not valid")))?,
     };
     let session = engine.open_bound_session(request.get_target(), false).await?;
-    let gated = session.read(|step| journal::list_entries(step.engine(), after_lsn, limit + 1)).await?;
+    let gated = session.read(|step| journal::list_entries(step.get_engine_connection(), after_lsn, limit + 1)).await?;
     let mut entries = gated.wait().await??;
     let next_cursor = truncate_page(&mut entries, limit).map(|last| last.lsn.to_string());
     Ok(build_json_response(&json!({"entries": entries, "next_cursor": next_cursor})))

@@ -102,7 +102,7 @@ async fn run_transaction(
 ) -> Result<WriteSet, Failure> {
     let limits = Limits { execution_timeout: Duration::from_secs(600), ..Limits::default() };
     loop {
-        match database.write(view.to_source(), &limits, |transaction| transaction.user(&body)) {
+        match database.write(view.to_source(), &limits, |transaction| transaction.run_application_sql(&body)) {
             Err(Error::Page(PageReadError::Miss(number))) => view.fetch_pages(&[number]).await?,
             result => return Ok(result?.1.ok_or("the transaction changed no page")?),
         }

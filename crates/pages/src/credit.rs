@@ -84,7 +84,7 @@ struct Balance {
 }
 
 impl Balance {
-    fn has_room_for_step(&self) -> bool {
+    fn has_capacity_for_step(&self) -> bool {
         self.granted_at.elapsed() < VALIDITY && self.available_bytes + self.grant.free_bytes >= ADMISSION_BYTES
     }
 
@@ -158,7 +158,7 @@ impl Credit {
     /// Overlaps the first request for credit with the open of a session.
     pub fn prefetch(&self, shard: ShardId) {
         for account in &self.accounts[usize::from(shard.0)] {
-            account.check_room(&mut account.balance.lock());
+            account.check_capacity(&mut account.balance.lock());
         }
     }
 }
@@ -177,9 +177,9 @@ impl Account {
         timeout: Duration,
         is_congested: impl Fn() -> bool,
     ) -> Result<()> {
-        let (has_room, usage, is_draining) = {
+        let (has_capacity, usage, is_draining) = {
             let mut balance = self.balance.lock();
-            (self.check_room(&mut balance), balance.grant.usage, balance.is_draining)
+            (self.check_capacity(&mut balance), balance.grant.usage, balance.is_draining)
         };
         let fraction = usage.hot_bytes as f64 / usage.share_bytes.max(1) as f64;
         if self.class == CreditClass::Large && fraction > THROTTLE_START && !is_draining {
@@ -188,9 +188,9 @@ impl Account {
             metrics::counter!("quirelog_throttled_steps_total").increment(1);
             tokio::time::sleep(THROTTLE_DELAY.mul_f64(strength * backlog).min(timeout)).await;
         }
-        if !has_room {
-            let check_room = || self.check_room(&mut self.balance.lock()).then_some(());
-            Box::pin(self.wait_for_credit(check_room, timeout, is_congested)).await?;
+        if !has_capacity {
+            let check_capacity = || self.check_capacity(&mut self.balance.lock()).then_some(());
+            Box::pin(self.wait_for_credit(check_capacity, timeout, is_congested)).await?;
         }
         Ok(())
     }
@@ -246,12 +246,12 @@ impl Account {
     }
 
     /// Returns whether a step may run, and starts a request if it may not or the last reply is half expired.
-    fn check_room(self: &Arc<Self>, balance: &mut Balance) -> bool {
-        let has_room = balance.has_room_for_step();
-        if !has_room || balance.granted_at.elapsed() > VALIDITY / 2 {
+    fn check_capacity(self: &Arc<Self>, balance: &mut Balance) -> bool {
+        let has_capacity = balance.has_capacity_for_step();
+        if !has_capacity || balance.granted_at.elapsed() > VALIDITY / 2 {
             self.start_request(balance);
         }
-        has_room
+        has_capacity
     }
 
     /// Returns whether `size_bytes` can be spent, and starts a request if credit is low or half expired.

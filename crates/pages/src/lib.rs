@@ -5,7 +5,7 @@
 //! commits. A [`Gate`] tells when the output of a step may leave the process.
 
 mod archived;
-mod backup_room;
+mod backup_backpressure;
 mod btree;
 pub mod bulk;
 mod cache;
@@ -14,11 +14,11 @@ mod credit;
 mod damage;
 mod error;
 mod garbage;
-mod holds;
 mod maintenance;
 mod memory;
 mod memory_pool;
 mod open_pacer;
+mod pack_references;
 mod pages;
 mod pin;
 pub mod read;

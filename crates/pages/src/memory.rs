@@ -18,7 +18,7 @@ use tokio::task::AbortHandle;
 use crate::PagesConfig;
 use crate::open_pacer::OpenPacer;
 use crate::read::PackStore;
-use crate::session::Session;
+use crate::session::PageSession;
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
 /// Sessions that are compared to choose one.
@@ -41,7 +41,7 @@ struct Accounting {
     used_bytes: AtomicU64,
     over_limit: Notify,
     /// The sessions whose tail is in memory.
-    sessions: Mutex<BTreeMap<Ownership, Weak<Session>>>,
+    sessions: Mutex<BTreeMap<Ownership, Weak<PageSession>>>,
 }
 
 impl MemoryBudget {
@@ -86,7 +86,7 @@ impl MemoryBudget {
         self.accounting.get_excess_bytes() > self.accounting.borrowable_bytes
     }
 
-    pub fn register_session(&self, session: &Arc<Session>) {
+    pub fn register_session(&self, session: &Arc<PageSession>) {
         self.accounting.sessions.lock().insert(session.ownership, Arc::downgrade(session));
     }
 
@@ -139,7 +139,7 @@ struct Sweeper {
     max_checkpoint_count: u64,
     cursor: Option<Ownership>,
     /// Those that this sweep requested and that have not ended, with the bytes that each will free.
-    checkpoints: Vec<(Weak<Session>, u64)>,
+    checkpoints: Vec<(Weak<PageSession>, u64)>,
 }
 
 impl Sweeper {
@@ -185,7 +185,7 @@ impl Sweeper {
     }
 
     /// Returns the best of the next sessions in a circular order.
-    fn choose_session(&mut self, methods: ReclaimMethods) -> Option<Arc<Session>> {
+    fn choose_session(&mut self, methods: ReclaimMethods) -> Option<Arc<PageSession>> {
         let mut samples = Vec::with_capacity(SAMPLE_COUNT);
         let sessions = self.accounting.sessions.lock();
         let after_cursor = sessions.range((self.cursor.map_or(Unbounded, Excluded), Unbounded));

@@ -9,18 +9,18 @@ use quirelog_protocol::Store;
 use quirelog_protocol::control::{ClusterSettings, ServerId};
 use quirelog_protocol::shard::{Command, OpenRequest, Query, Reply, SessionImage};
 
-use crate::backup_room::BackupRoom;
+use crate::backup_backpressure::BackupBackpressure;
 use crate::bulk::BulkStore;
 use crate::credit::Credit;
 use crate::error::expect_reply;
-use crate::holds::Releaser;
 use crate::maintenance::JobLimits;
 use crate::memory::MemoryBudget;
 use crate::memory_pool::MemoryPools;
 use crate::open_pacer::OpenPacer;
+use crate::pack_references::Releaser;
 use crate::pin::{PinLease, SharedViews};
 use crate::read::PackStore;
-use crate::session::{ReplyQueues, Session};
+use crate::session::{PageSession, ReplyQueues};
 use crate::{Error, OwnedSession, PagesConfig, Result, View, archived, pin};
 
 /// The page layer of one serving process. Clones share it.
@@ -35,7 +35,7 @@ pub(crate) struct Services {
     pub config: PagesConfig,
     pub credit: Credit,
     /// By shard.
-    pub backup_rooms: Vec<BackupRoom>,
+    pub backup_capacities: Vec<BackupBackpressure>,
     pub memory: MemoryBudget,
     pub memory_pools: MemoryPools,
     pub shared_views: SharedViews,
@@ -59,7 +59,7 @@ impl Pages {
         let open_pacer = Arc::new(OpenPacer::new(config.max_opens_per_s));
         Ok(Self(Arc::new(Services {
             credit: Credit::new(&store, server, &settings),
-            backup_rooms: (0..settings.shard_count).map(|_| BackupRoom::default()).collect(),
+            backup_capacities: (0..settings.shard_count).map(|_| BackupBackpressure::default()).collect(),
             memory: MemoryBudget::start(&config, pack_store.clone(), open_pacer.clone()),
             memory_pools: MemoryPools::new(&config),
             shared_views: SharedViews::default(),
@@ -99,7 +99,7 @@ impl Pages {
         expect_reply!(Reply::Opened { epoch, image } = reply?);
         quirelog_faults::reach("open.accepted");
         metrics::counter!("quirelog_session_opens_total").increment(1);
-        Ok(OwnedSession(Session::create(self.0.clone(), epoch, *image)?))
+        Ok(OwnedSession(PageSession::create(self.0.clone(), epoch, *image)?))
     }
 
     /// Pins the last accepted state of `session`, on any process.

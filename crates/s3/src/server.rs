@@ -55,7 +55,7 @@ impl S3Server {
         let is_loopback = options.listen.ip().is_loopback();
         ensure!(
             is_loopback || options.allow_unauthenticated_network,
-            "--listen {} is not a loopback address, and the stand-in checks no credentials; \
+            "--listen {} is not a loopback address, and the S3 emulator checks no credentials; \
              on a private test network, pass --allow-unauthenticated-network",
             options.listen
         );

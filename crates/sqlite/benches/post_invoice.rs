@@ -157,15 +157,16 @@ impl Ledger {
     fn post_invoice(&mut self, invoice: &Invoice) -> (Duration, usize) {
         self.expected_receivable += invoice.postings[0];
         self.write(|transaction| {
-            invoice.check_key(transaction.engine())?;
+            invoice.check_key(transaction.get_engine_connection())?;
             transaction.user_or_abort(|connection| invoice.post(connection))?;
-            invoice.append_journal(transaction.engine())
+            invoice.append_journal(transaction.get_engine_connection())
         })
     }
 
     fn check_balance(&self) {
         let sql = "SELECT balance FROM account WHERE id = 1";
-        let read_balance = |transaction: &mut Transaction| transaction.engine().query_row(sql, [], |row| row.get(0));
+        let read_balance =
+            |transaction: &mut Transaction| transaction.get_engine_connection().query_row(sql, [], |row| row.get(0));
         let balance: i64 = self.database.read(self.source.clone(), &Limits::default(), read_balance).unwrap();
         assert_eq!(balance, self.expected_receivable);
     }
@@ -177,14 +178,14 @@ fn run_thread(ledger_count: usize, history: History, get_pool: &impl Fn() -> Con
         .map(|_| Ledger { database: get_pool().create_database(), source: Arc::default(), expected_receivable: 0 })
         .collect();
     let create_ledger = |(index, ledger): (usize, &Ledger)| {
-        ledger.write(|transaction| transaction.engine().execute_batch(&history.build_sql(index))).0
+        ledger.write(|transaction| transaction.get_engine_connection().execute_batch(&history.build_sql(index))).0
     };
     let creation_time: Duration = ledgers.iter().enumerate().map(create_ledger).sum();
     let mut random = ChaCha8Rng::seed_from_u64(1);
     for ledger in &mut ledgers {
         ledger.post_invoice(&Invoice::generate(1, &mut random));
         if history.is_analyzed {
-            ledger.write(|transaction| transaction.engine().execute_batch("ANALYZE"));
+            ledger.write(|transaction| transaction.get_engine_connection().execute_batch("ANALYZE"));
         }
     }
     let (mut step_time, mut page_count) = (Duration::ZERO, 0);

@@ -149,7 +149,7 @@ impl PooledConnection {
         // A rollback may need memory even when the transaction has exhausted its budget.
         let (used_bytes, has_exhausted_memory) = (budget.get_used_bytes(), get_exceeded_memory_limit().is_some());
         let cleanup_budget = MemoryBudget::start_unlimited();
-        let is_idle = roll_back_if_open(handle).is_ok() && !handle.engine().is_busy();
+        let is_idle = roll_back_if_open(handle).is_ok() && !handle.get_engine_connection().is_busy();
         // A rollback does not restore free pages byte for byte, so the cache matches no state after one.
         if result.is_err() || handle.get_page_cache_size_bytes() > MAX_IDLE_CACHE_SIZE_BYTES {
             handle.reset_page_cache();
@@ -238,36 +238,37 @@ fn configure_connection(handle: &mut Handle) -> rusqlite::Result<SchemaPropertie
     let page_size = handle.context().borrow_overlay().page_size;
     let cache_page_count = handle.context().options.cache_size_bytes / u64::from(page_size);
     // Clones and exports copy free pages, so `secure_delete` keeps deleted rows and dropped tables out of them.
-    handle.engine().execute_batch(&format!(
+    handle.get_engine_connection().execute_batch(&format!(
         "PRAGMA page_size = {page_size}; PRAGMA cache_size = {cache_page_count}; PRAGMA synchronous = OFF;
          PRAGMA temp_store = FILE; PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON;"
     ))?;
     // SQLite ignores the root page of a virtual table, so an imported file may have any.
     let sql = "SELECT count(*) FILTER (WHERE lower(type) = 'table' AND (rootpage < 2 OR sql NOT LIKE 'CREATE TABLE%')), \
         coalesce(group_concat(sql), '') FROM sqlite_schema";
-    let (is_bound_to_state, is_utf8, has_collation_or_key) = handle.engine().query_row(sql, [], |row| {
-        let schema_sql = row.get_ref(1)?;
-        handle.context().sandbox.may_have_nested_writes.set(may_have_nested_writes(schema_sql.as_bytes()?));
-        handle.context().sandbox.may_have_deferred_key.set(contains_keyword(schema_sql.as_bytes()?, "deferrable"));
-        Ok((
-            row.get(0)?,
-            schema_sql.as_str().is_ok(),
-            ["collate", "references"]
-                .map(|word| contains_keyword(schema_sql.as_bytes().unwrap_or_default(), word))
-                .contains(&true),
-        ))
-    })?;
+    let (is_bound_to_state, is_utf8, has_collation_or_key) =
+        handle.get_engine_connection().query_row(sql, [], |row| {
+            let schema_sql = row.get_ref(1)?;
+            handle.context().sandbox.may_have_nested_writes.set(may_have_nested_writes(schema_sql.as_bytes()?));
+            handle.context().sandbox.may_have_deferred_key.set(contains_keyword(schema_sql.as_bytes()?, "deferrable"));
+            Ok((
+                row.get(0)?,
+                schema_sql.as_str().is_ok(),
+                ["collate", "references"]
+                    .map(|word| contains_keyword(schema_sql.as_bytes().unwrap_or_default(), word))
+                    .contains(&true),
+            ))
+        })?;
     if !is_utf8 {
-        mark_non_utf8_schema(handle.engine())?;
+        mark_non_utf8_schema(handle.get_engine_connection())?;
     }
     if has_collation_or_key {
-        handle.context().sandbox.miscounted_keys.replace(MiscountedKeys::read(handle.engine())?);
+        handle.context().sandbox.miscounted_keys.replace(MiscountedKeys::read(handle.get_engine_connection())?);
     }
     handle.context().sandbox.has_set_pragma.set(false);
     handle.record_settings()?;
     Ok(SchemaProperties {
-        reserved_object_count: count_reserved_objects(handle.engine(), "main")?,
+        reserved_object_count: count_reserved_objects(handle.get_engine_connection(), "main")?,
         is_bound_to_state,
-        has_orphan_table: has_orphan_table(handle.engine())?,
+        has_orphan_table: has_orphan_table(handle.get_engine_connection())?,
     })
 }

@@ -34,24 +34,26 @@ impl ConnectionPool {
         let scan_timeout = timeout.saturating_add(Duration::from_secs(size_bytes / MIN_SCANNED_BYTES_PER_SECOND));
         let result = self.create_database().write(source, limits, |transaction| {
             let has_engine_objects = |transaction: &Transaction<'_>| {
-                count_reserved_objects(transaction.engine(), "main").map(|count| count > 0).map_err(Error::Sqlite)
+                count_reserved_objects(transaction.get_engine_connection(), "main")
+                    .map(|count| count > 0)
+                    .map_err(Error::Sqlite)
             };
             let check_tables = |transaction: &Transaction<'_>| {
                 transaction.inspect_schema(timeout, check_user_tables).map_err(Error::Sqlite)
             };
-            check_engine_table_dependents(transaction.engine()).map_err(Error::Sqlite)?;
-            check_root_pages(transaction.engine()).map_err(Error::Sqlite)?;
+            check_engine_table_dependents(transaction.get_engine_connection()).map_err(Error::Sqlite)?;
+            check_root_pages(transaction.get_engine_connection()).map_err(Error::Sqlite)?;
             let is_export = has_engine_objects(transaction)?;
             if !is_export {
                 check_tables(transaction)?;
             }
-            set_user_actions_enabled(transaction.engine(), false).map_err(Error::Sqlite)?;
+            set_user_actions_enabled(transaction.get_engine_connection(), false).map_err(Error::Sqlite)?;
             let drop_sql = format!("DROP TABLE IF EXISTS {ORPHAN_TABLE}");
-            transaction.engine().execute_batch(&drop_sql).map_err(Error::Sqlite)?;
+            transaction.get_engine_connection().execute_batch(&drop_sql).map_err(Error::Sqlite)?;
             let value = body(transaction).map_err(Error::Body)?;
             // The export of a session can always be restored with its engine tables.
             if is_export && !has_engine_objects(transaction)? {
-                set_user_actions_enabled(transaction.engine(), true).map_err(Error::Sqlite)?;
+                set_user_actions_enabled(transaction.get_engine_connection(), true).map_err(Error::Sqlite)?;
                 check_tables(transaction)?;
             }
             transaction.record_imported_orphan_rows(scan_timeout).map_err(Error::Sqlite)?;

@@ -32,21 +32,21 @@ impl<'a> Transaction<'a> {
         inspection: impl FnOnce(&Connection) -> rusqlite::Result<()>,
     ) -> rusqlite::Result<()> {
         self.handle.context().restart_timer(timeout);
-        run_restricted(self.handle, || inspection(self.handle.user()))
+        run_restricted(self.handle, || inspection(self.handle.get_application_connection()))
     }
 
     /// Lists the foreign key violations of an imported file, under a new `timeout`.
     pub(crate) fn record_imported_orphan_rows(&self, timeout: Duration) -> rusqlite::Result<()> {
         self.handle.context().restart_timer(timeout);
         // After it has read a malformed page, a connection can no longer commit.
-        self.read_base_state(|base| record_orphan_rows(base, self.engine()))
+        self.read_base_state(|base| record_orphan_rows(base, self.get_engine_connection()))
     }
 
     /// Must run in autocommit mode. A plain `VACUUM` would copy its output back page by page, through a rollback journal.
     pub(crate) fn vacuum(&self) -> rusqlite::Result<()> {
         let context = self.handle.context();
         context.vacuum_output.replace(Some(context.borrow_overlay().create_empty()));
-        let result = self.engine().execute_batch("VACUUM INTO 'vacuum-output'");
+        let result = self.get_engine_connection().execute_batch("VACUUM INTO 'vacuum-output'");
         let output = context.vacuum_output.take().expect("only this function takes the output");
         result.map(|()| *context.borrow_overlay() = output)
     }
@@ -63,7 +63,7 @@ impl<'a> Transaction<'a> {
     /// exception is a statement that rolls back the whole transaction after earlier writes: then nothing can commit.
     /// A deferred foreign key violation, a forbidden schema change and a full rollback that `body` ignored are reported
     /// here, through `E::from`.
-    pub fn user<T, E: From<rusqlite::Error>>(
+    pub fn run_application_sql<T, E: From<rusqlite::Error>>(
         &mut self,
         body: impl FnOnce(&Connection) -> Result<T, E>,
     ) -> Result<T, E> {
@@ -96,8 +96,8 @@ impl<'a> Transaction<'a> {
     }
 
     /// The unrestricted connection, with its own `prepare_cached` cache. It must not issue transaction control.
-    pub fn engine(&self) -> &Connection {
-        self.handle.engine()
+    pub fn get_engine_connection(&self) -> &Connection {
+        self.handle.get_engine_connection()
     }
 
     /// Makes SQL's `'now'` and `CURRENT_TIMESTAMP` the Unix time `time_ms` for the rest of the transaction.
@@ -125,7 +125,8 @@ impl<'a> Transaction<'a> {
         body: impl FnOnce(&Connection) -> Result<T, E>,
     ) -> Result<T, E> {
         let reserved_object_count = self.require_success(self.enter_sandbox())?;
-        let result = body(self.handle.user()).and_then(|value| Ok(self.flush_virtual_tables().map(|()| value)?));
+        let result = body(self.handle.get_application_connection())
+            .and_then(|value| Ok(self.flush_virtual_tables().map(|()| value)?));
         let has_missed_index_entry = result.is_err() && self.handle.has_missed_index_entry();
         self.handle.context().sandbox.is_active.set(false);
         self.handle.set_max_value_size(u32::MAX);
@@ -138,7 +139,7 @@ impl<'a> Transaction<'a> {
             self.handle.restore_foreign_keys();
         }
         let target_check = match self.properties.may_have_virtual_table(self.handle.context()) {
-            true => self.handle.context().sandbox.check_trigger_targets(self.engine()),
+            true => self.handle.context().sandbox.check_trigger_targets(self.get_engine_connection()),
             false => Ok(()),
         };
         let result = result.and_then(|value| Ok(target_check.map(|()| value)?));
@@ -158,7 +159,7 @@ impl<'a> Transaction<'a> {
     fn check_violation(&self) -> rusqlite::Result<()> {
         let sandbox = &self.handle.context().sandbox;
         sandbox.record_violation(self.handle.restore_required_options());
-        sandbox.record_violation(sandbox.blob_handles.finish_step(self.engine()));
+        sandbox.record_violation(sandbox.blob_handles.finish_step(self.get_engine_connection()));
         // A savepoint does not undo `SQLITE_DBCONFIG_RESET_DATABASE`.
         sandbox.violation.take().map_or(Ok(()), Err).inspect_err(|_| self.handle.context().is_rolled_back.set(true))
     }
@@ -177,7 +178,7 @@ impl<'a> Transaction<'a> {
     fn enter_sandbox(&self) -> rusqlite::Result<i64> {
         let (handle, context) = (self.handle, self.handle.context());
         let reserved_object_count = match context.sandbox.has_compiled_ddl.get() {
-            true => count_reserved_objects(handle.engine(), "main")?,
+            true => count_reserved_objects(handle.get_engine_connection(), "main")?,
             false => self.properties.reserved_object_count,
         };
         let should_expire_statements =
@@ -188,7 +189,7 @@ impl<'a> Transaction<'a> {
         }
         reset_changes(handle)?;
         handle.reset_last_insert_rowid();
-        context.total_changes_at_start.set(handle.engine().total_changes());
+        context.total_changes_at_start.set(handle.get_engine_connection().total_changes());
         handle.set_max_value_size(context.limits.get().max_value_size_bytes);
         context.sandbox.denial_reason.take();
         if !context.is_read_only.get() {
@@ -225,11 +226,13 @@ impl<'a> Transaction<'a> {
         }
         let has_run_ddl = self.handle.context().sandbox.has_compiled_ddl.get();
         let changes = StepChanges { targets, unchecked: unchecked_changes.as_ref(), has_run_ddl };
-        let outdated_keys =
-            match self.properties.has_orphan_table && self.handle.has_written() && has_orphan_table(self.engine())? {
-                true => find_outdated_keys(self.engine(), &changes)?,
-                false => None,
-            };
+        let outdated_keys = match self.properties.has_orphan_table
+            && self.handle.has_written()
+            && has_orphan_table(self.get_engine_connection())?
+        {
+            true => find_outdated_keys(self.get_engine_connection(), &changes)?,
+            false => None,
+        };
         if outdated_keys.is_some() {
             unchecked_changes.get_or_insert_default().has_changed_orphan_rows = true;
         }
@@ -244,7 +247,9 @@ impl<'a> Transaction<'a> {
             let miscounted_tables = self.find_miscounted_tables(unchecked_changes.as_ref(), row_log)?;
             if let Some(nested_writes) = self.find_nested_writes(unchecked_changes.as_ref())? {
                 let changes = unchecked_changes.get_or_insert_default();
-                run_restricted(self.handle, || nested_writes.check_indexes(self.engine(), &changes.renamed_tables))?;
+                run_restricted(self.handle, || {
+                    nested_writes.check_indexes(self.get_engine_connection(), &changes.renamed_tables)
+                })?;
                 changes.has_nested_writes = true;
                 changes.changed_tables.extend(nested_writes.written_tables);
             }
@@ -266,9 +271,9 @@ impl<'a> Transaction<'a> {
             return Err(create_sql_error(ffi::SQLITE_CONSTRAINT_FOREIGNKEY, "FOREIGN KEY constraint failed"));
         }
         if has_run_ddl {
-            check_user_schema(self.engine(), reserved_object_count)?;
+            check_user_schema(self.get_engine_connection(), reserved_object_count)?;
         }
-        outdated_keys.map_or(Ok(()), |keys| keys.update_list(self.engine(), targets))
+        outdated_keys.map_or(Ok(()), |keys| keys.update_list(self.get_engine_connection(), targets))
     }
 
     /// Returns the tables in which the repair of an unlisted violation may have hidden a new one.
@@ -276,11 +281,11 @@ impl<'a> Transaction<'a> {
         if !row_log.had_violations || self.properties.has_orphan_table || self.handle.has_deferred_violations() {
             return Ok(BTreeSet::new());
         }
-        let candidates = row_log.find_candidates(self.engine())?;
+        let candidates = row_log.find_candidates(self.get_engine_connection())?;
         if candidates.is_empty() {
             return Ok(BTreeSet::new());
         }
-        self.read_base_state(|base| find_suspect_tables(base, self.engine(), &candidates))
+        self.read_base_state(|base| find_suspect_tables(base, self.get_engine_connection(), &candidates))
     }
 
     /// Returns false if the step has no tracked writes.
@@ -291,7 +296,7 @@ impl<'a> Transaction<'a> {
         }
         // The tracker misses this statement if user code has replaced the trace callback.
         sandbox.write_tracker.borrow_mut().current_statement = None;
-        run_restricted(self.handle, || self.engine().prepare_cached("SELECT 1 WHERE 0")?.exists([]))?;
+        run_restricted(self.handle, || self.get_engine_connection().prepare_cached("SELECT 1 WHERE 0")?.exists([]))?;
         let mut tracker = sandbox.write_tracker.borrow_mut();
         if tracker.current_statement.is_none() {
             tracker.record_unknown_writes();
@@ -311,9 +316,14 @@ impl<'a> Transaction<'a> {
         }
         let (keys, mut tracker) = (sandbox.miscounted_keys.borrow(), sandbox.write_tracker.borrow_mut());
         let has_compiled_ddl = sandbox.has_compiled_ddl.get();
-        keys.find_miscounted_tables(self.engine(), &mut tracker, row_log, has_compiled_ddl, changes, &|predicate| {
-            self.read_base_state(predicate)
-        })
+        keys.find_miscounted_tables(
+            self.get_engine_connection(),
+            &mut tracker,
+            row_log,
+            has_compiled_ddl,
+            changes,
+            &|predicate| self.read_base_state(predicate),
+        )
     }
 
     fn find_nested_writes(&self, changes: Option<&UncheckedChanges>) -> rusqlite::Result<Option<NestedWrites>> {
@@ -323,15 +333,19 @@ impl<'a> Transaction<'a> {
         }
         let mut tracker = sandbox.write_tracker.borrow_mut();
         let removed_tables = changes.iter().flat_map(|changes| changes.dropped_tables.union(&changes.renamed_tables));
-        tracker.find_nested_writes(self.engine(), sandbox.has_compiled_ddl.get(), &removed_tables.collect())
+        tracker.find_nested_writes(
+            self.get_engine_connection(),
+            sandbox.has_compiled_ddl.get(),
+            &removed_tables.collect(),
+        )
     }
 
     /// Replaces SQLite's count of deferred violations, which has missed `changes`, with a check of the tables.
     fn check_unchecked_changes(&self, mut changes: UncheckedChanges) -> rusqlite::Result<()> {
         changes.affects_all_tables |= self.handle.has_deferred_violations();
-        self.read_base_state(|base| check_foreign_keys(base, self.engine(), &changes))?;
+        self.read_base_state(|base| check_foreign_keys(base, self.get_engine_connection(), &changes))?;
         // Turning the pragma off resets the count.
-        self.engine().execute_batch("PRAGMA defer_foreign_keys = OFF")
+        self.get_engine_connection().execute_batch("PRAGMA defer_foreign_keys = OFF")
     }
 
     /// Runs `body` on a second connection, which sees the state that this transaction started from.
@@ -341,7 +355,7 @@ impl<'a> Transaction<'a> {
     ) -> rusqlite::Result<T> {
         let context = self.handle.context();
         let result = Handle::open(context.create_base_context()).and_then(|base| {
-            let result = body(base.engine());
+            let result = body(base.get_engine_connection());
             if let Some(payload) = base.context().source_panic.take() {
                 context.source_panic.set(Some(payload));
             }
@@ -393,13 +407,13 @@ pub(crate) fn run_restricted<T>(handle: &Handle, code: impl FnOnce() -> T) -> T 
 
 /// Makes `changes()` 0. That takes the write lock.
 pub(crate) fn reset_changes(handle: &Handle) -> rusqlite::Result<()> {
-    if handle.engine().changes() == 0 { Ok(()) } else { execute_cached(handle, RESET_CHANGES_SQL) }
+    if handle.get_engine_connection().changes() == 0 { Ok(()) } else { execute_cached(handle, RESET_CHANGES_SQL) }
 }
 
 pub(crate) fn execute_cached(handle: &Handle, sql: &str) -> rusqlite::Result<()> {
-    handle.engine().prepare_cached(sql)?.execute([]).map(drop)
+    handle.get_engine_connection().prepare_cached(sql)?.execute([]).map(drop)
 }
 
 pub(crate) fn roll_back_if_open(handle: &Handle) -> rusqlite::Result<()> {
-    if handle.engine().is_autocommit() { Ok(()) } else { execute_cached(handle, "ROLLBACK") }
+    if handle.get_engine_connection().is_autocommit() { Ok(()) } else { execute_cached(handle, "ROLLBACK") }
 }

@@ -18,7 +18,7 @@ pub struct TestCluster {
 }
 
 impl TestCluster {
-    /// Starts three serving processes, three store nodes and the stand-in, unless `configure` changes that.
+    /// Starts three serving processes, three store nodes and the S3 emulator, unless `configure` changes that.
     pub async fn start(configure: impl FnOnce(&mut DevOptions)) -> anyhow::Result<Self> {
         let directory = tempfile::Builder::new().prefix("quirelog-test-").tempdir()?;
         let mut options = DevOptions::new(directory.path());

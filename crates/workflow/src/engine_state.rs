@@ -30,11 +30,13 @@ pub fn import_engine_state(session: &Session, step: &mut Step<'_>, choice: Optio
             let detail = format!("engine_state=keep needs an unmodified export: {}", error.detail);
             Error::new(ErrorCode::InvalidDatabase, detail)
         }),
-        None if let Some(description) = find_live_state(step.engine()) => Err(Error::invalid_request(format!(
-            "the file holds {description}; pass engine_state=keep to restore its journal, keys and workflows, or \
+        None if let Some(description) = find_live_state(step.get_engine_connection()) => {
+            Err(Error::invalid_request(format!(
+                "the file holds {description}; pass engine_state=keep to restore its journal, keys and workflows, or \
              engine_state=drop to import only your tables"
-        ))),
-        _ => drop_engine_tables(step.engine()).map(|()| Lsn(1)),
+            )))
+        }
+        _ => drop_engine_tables(step.get_engine_connection()).map(|()| Lsn(1)),
     }
 }
 
@@ -68,10 +70,10 @@ fn is_plain_table(db: &Connection, table: &str) -> rusqlite::Result<bool> {
 }
 
 fn restore_engine_state(session: &Session, step: &mut Step<'_>) -> Result<Lsn> {
-    let objects = list_engine_objects(step.engine())?;
+    let objects = list_engine_objects(step.get_engine_connection())?;
     let has_table = |table: &str| objects.iter().any(|(name, ..)| name == table);
     let (journal_schemas, workflow_schemas) = (journal::list_schemas(has_table), restore::list_schemas(has_table));
-    check_schema(step.engine(), &objects, journal_schemas.iter().chain(&workflow_schemas))?;
+    check_schema(step.get_engine_connection(), &objects, journal_schemas.iter().chain(&workflow_schemas))?;
     // The records of the import must not make it fail for a file at the size limit.
     step.remove_size_limit();
     if !workflow_schemas.is_empty() {
@@ -82,12 +84,12 @@ fn restore_engine_state(session: &Session, step: &mut Step<'_>) -> Result<Lsn> {
     if journal_schemas.is_empty() {
         return Ok(Lsn(1));
     }
-    journal::check_key_filters(step.engine())?;
+    journal::check_key_filters(step.get_engine_connection())?;
     if session.pages().last_delete().is_some() {
-        journal::mark_restored(step.engine())?;
+        journal::mark_restored(step.get_engine_connection())?;
     }
     // LSNs continue after the journal's, so a retried key still gets its first reply.
-    Ok(find_last_lsn(step.engine())?.next())
+    Ok(find_last_lsn(step.get_engine_connection())?.next())
 }
 
 /// The name, the type in lower case, and the SQL of a schema row.

@@ -179,7 +179,7 @@ impl SessionWorkflows<'_> {
         let records_key = self.runtime.engine.supports_deleted_keys();
         let is_started = AtomicBool::new(false);
         let write = self.write(&session, |step, tasks| {
-            let db = step.engine();
+            let db = step.get_engine_connection();
             tables::ensure_tables(db, session.id())?;
             if let Some(row) = lifecycle::find_by_id(db, id)? {
                 if row.start_hash != start_hash {
@@ -190,7 +190,7 @@ impl SessionWorkflows<'_> {
                 if self.has_unbound_key && records_key && !has_attached_key(db, idempotency_key)? {
                     step.remove_size_limit();
                     step.append_journal("workflow_repeated_start", id)?;
-                    attach_key(step.engine(), idempotency_key)?;
+                    attach_key(step.get_engine_connection(), idempotency_key)?;
                 }
                 return Ok(Ok(row.key));
             }
@@ -200,7 +200,7 @@ impl SessionWorkflows<'_> {
             let key = find_workflow(db, id)?.key;
             step.append_journal("workflow_start", id)?;
             if records_key {
-                attach_key(step.engine(), idempotency_key)?;
+                attach_key(step.get_engine_connection(), idempotency_key)?;
             }
             is_started.store(true, Ordering::Relaxed);
             Ok(Ok(key))
@@ -216,8 +216,8 @@ impl SessionWorkflows<'_> {
     pub async fn get_workflow(&self, id: &str, wait_timeout: Duration) -> Result<WorkflowInfo> {
         let session = self.open_session().await?;
         let read = session.read(|step| {
-            let key = find_workflow(step.engine(), id)?.key;
-            Ok::<_, Error>((key, listing::read_workflow(step.engine(), key)?))
+            let key = find_workflow(step.get_engine_connection(), id)?.key;
+            Ok::<_, Error>((key, listing::read_workflow(step.get_engine_connection(), key)?))
         });
         let workflow = read.await?.wait().await??;
         self.wait_for_workflow(&session, workflow, wait_timeout).await
@@ -236,8 +236,12 @@ impl SessionWorkflows<'_> {
         let deadline = tokio::time::Instant::now() + timeout.min(MAX_WAIT);
         let mut watcher = session.workflows().watch(key);
         loop {
-            let read = session
-                .read(|step| listing::read_workflow(step.engine(), find_workflow(step.engine(), &workflow.id)?.key));
+            let read = session.read(|step| {
+                listing::read_workflow(
+                    step.get_engine_connection(),
+                    find_workflow(step.get_engine_connection(), &workflow.id)?.key,
+                )
+            });
             let (result, gate) = read.await?.split();
             if !result.as_ref().is_ok_and(|workflow| workflow.status.is_active())
                 || tokio::time::Instant::now() >= deadline
@@ -262,8 +266,8 @@ impl SessionWorkflows<'_> {
     ) -> Result<WorkflowPage> {
         let (after_key, limit) = range.parse()?;
         let session = self.open_session().await?;
-        let read = session.read(|step| match tables::has_tables(step.engine())? {
-            true => listing::list_workflows(step.engine(), status, name, after_key, limit),
+        let read = session.read(|step| match tables::has_tables(step.get_engine_connection())? {
+            true => listing::list_workflows(step.get_engine_connection(), status, name, after_key, limit),
             false => Ok(WorkflowPage { workflows: Vec::new(), next_cursor: None }),
         });
         read.await?.wait().await?
@@ -273,7 +277,12 @@ impl SessionWorkflows<'_> {
         let (first_index, limit) = range.parse()?;
         let session = self.open_session().await?;
         let read = session.read(|step| {
-            listing::list_journal(step.engine(), find_workflow(step.engine(), id)?.journal_key, first_index, limit)
+            listing::list_journal(
+                step.get_engine_connection(),
+                find_workflow(step.get_engine_connection(), id)?.journal_key,
+                first_index,
+                limit,
+            )
         });
         read.await?.wait().await?
     }
@@ -301,7 +310,7 @@ impl SessionWorkflows<'_> {
                 step.remove_size_limit();
                 return Ok(RequestEffect::Ignored);
             }
-            let db = step.engine();
+            let db = step.get_engine_connection();
             if inbox::count_signals(db, row.key)? >= MAX_BUFFERED_SIGNAL_COUNT {
                 let detail = format!("workflow {id:?} has {MAX_BUFFERED_SIGNAL_COUNT} unconsumed signals");
                 return Err(Error::new(ErrorCode::Overloaded, detail));
@@ -331,7 +340,7 @@ impl SessionWorkflows<'_> {
             if row.status.is_finished() {
                 return Ok(RequestEffect::Ignored);
             }
-            let (db, now_ms) = (step.engine(), step.now_ms());
+            let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
             match row.cancellation {
                 Cancellation::None => {
                     row.set_cancellation(db, Cancellation::Requested)?;
@@ -369,9 +378,9 @@ impl SessionWorkflows<'_> {
                 )));
             }
             if row.status == Status::Paused || row.deferred_at_ms.is_some() {
-                copies::release_paused_copy(step.engine(), row.key)?;
-                ordering::accept_missed_deadlines(step.engine(), row)?;
-                row.mark_running(step.engine(), step.now_ms())?;
+                copies::release_paused_copy(step.get_engine_connection(), row.key)?;
+                ordering::accept_missed_deadlines(step.get_engine_connection(), row)?;
+                row.mark_running(step.get_engine_connection(), step.now_ms())?;
                 tasks.push(Task::Execute(row.key));
             }
             Ok(RequestEffect::Applied)
@@ -423,7 +432,7 @@ impl SessionWorkflows<'_> {
         let is_refused = request.compute_identity_hash().is_some_and(|hash| refusals.contains(&hash));
         let write = self.write(session, |step, tasks| {
             let earlier_effect = request.check_repeat(step)?;
-            let row = find_workflow(step.engine(), request.workflow_id);
+            let row = find_workflow(step.get_engine_connection(), request.workflow_id);
             if let Some(effect) = earlier_effect {
                 let row = row?;
                 // A success with an unfinished workflow would tell the client that the request has been applied.
@@ -481,7 +490,7 @@ impl SessionWorkflows<'_> {
             };
             tables::update_summary(step)?;
             wake_guard.tasks = tasks;
-            Ok::<_, Error>(Ok((key, listing::read_workflow(step.engine(), key)?)))
+            Ok::<_, Error>(Ok((key, listing::read_workflow(step.get_engine_connection(), key)?)))
         });
         let (result, gate) = write.await?.split();
         let result = result.flatten().inspect(|_| wake_guard.wake_tasks(self.runtime));
@@ -495,10 +504,10 @@ fn find_workflow(db: &Connection, id: &str) -> Result<WorkflowRow> {
 }
 
 fn find_retryable_workflow(step: &Step<'_>, id: &str) -> Result<WorkflowRow> {
-    let row = find_workflow(step.engine(), id)?;
+    let row = find_workflow(step.get_engine_connection(), id)?;
     let reason = match row.status {
         Status::Failed if row.is_expired(step) => "its retention has ended".into(),
-        Status::Failed if let Some(caller) = lifecycle::find_caller(step.engine(), row.key)? => format!(
+        Status::Failed if let Some(caller) = lifecycle::find_caller(step.get_engine_connection(), row.key)? => format!(
             "its caller may have compensated for its error; retry the caller in session {:?}, which continues both",
             caller.session.as_str()
         ),

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 
 use crate::cpu::{RoleProcess, read_allowed_cores, set_allowed_cores};
 use crate::credentials::CredentialOptions;
-use crate::floor::FloorProbe;
+use crate::floor::BaselineProbe;
 use crate::stages::StageProbe;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -26,7 +26,7 @@ pub struct ClusterOptions {
     pub tls: bool,
     /// The first `floor-hop` of each chain on the machines of the cluster at --urls, separated by commas
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', requires = "urls")]
-    pub floor_addresses: Vec<String>,
+    pub baseline_addresses: Vec<String>,
     /// The HTTP ports of the store nodes of the cluster at --urls, separated by commas, for their stages of a step
     #[arg(long, value_name = "URL", value_delimiter = ',', env = "QUIRELOG_BENCH_STORE_URLS")]
     pub store_urls: Vec<String>,
@@ -83,7 +83,7 @@ pub struct BenchCluster {
     pub urls: Vec<String>,
     /// Holds the credentials.
     pub client_options: ClientOptions,
-    pub floor: FloorProbe,
+    pub floor: BaselineProbe,
     pub stages: StageProbe,
     /// `None` with `--urls`. The processes come first, so that they end before their files are removed.
     pub local: Option<(LocalCluster, TempDir)>,
@@ -94,7 +94,7 @@ impl BenchCluster {
     pub async fn start(options: &ClusterOptions, configure: impl FnOnce(&mut DevOptions)) -> anyhow::Result<Self> {
         let mut client_options = options.credentials.load_client_options()?;
         if !options.urls.is_empty() {
-            let floor = FloorProbe::new(&options.floor_addresses);
+            let floor = BaselineProbe::new(&options.baseline_addresses);
             let stages = StageProbe::new(options.urls.iter().chain(&options.store_urls), &client_options)?;
             return Ok(Self { urls: options.urls.clone(), client_options, floor, stages, local: None });
         }
@@ -123,7 +123,7 @@ impl BenchCluster {
         let cluster = LocalCluster::start(&dev_options, &binary).await?;
         eprintln!("started a cluster; its nodes are listed in {}/cluster.json", directory.path().display());
         let urls = cluster.list_nodes(Role::Server).into_iter().map(|node| node.url).collect();
-        let floor = FloorProbe::start_local(directory.path())?;
+        let floor = BaselineProbe::start_local(directory.path())?;
         let node_urls = cluster.nodes().iter().filter(|node| node.role != Role::S3).map(|node| &node.url);
         let stages = StageProbe::new(node_urls, &client_options)?;
         Ok(Self { urls, client_options, floor, stages, local: Some((cluster, directory)) })

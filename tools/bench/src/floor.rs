@@ -24,7 +24,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_IN_FLIGHT_COUNT: u32 = 256;
 
 #[derive(clap::Args)]
-pub struct FloorHopOptions {
+pub struct BaselineHopOptions {
     #[arg(long, value_name = "HOST:PORT")]
     listen: String,
     /// Relay each message to the hop at this address
@@ -35,7 +35,7 @@ pub struct FloorHopOptions {
     data_dir: Option<PathBuf>,
 }
 
-pub async fn run_floor_hop(options: FloorHopOptions) -> anyhow::Result<()> {
+pub async fn run_baseline_hop(options: BaselineHopOptions) -> anyhow::Result<()> {
     let hop = match options.next {
         Some(address) => Hop::Relay(address),
         None => Hop::create_writer(&options.data_dir.context("--next or --data-dir is required")?)?,
@@ -98,14 +98,14 @@ fn answer_messages(
 
 /// Sends messages to the first hops of any number of chains.
 #[derive(Clone, Default)]
-pub struct FloorProbe(Vec<Arc<Chain>>);
+pub struct BaselineProbe(Vec<Arc<Chain>>);
 
 struct Chain {
     address: String,
     idle_connections: Mutex<Vec<tokio::net::TcpStream>>,
 }
 
-impl FloorProbe {
+impl BaselineProbe {
     pub fn new(addresses: &[String]) -> Self {
         let create_chain = |address: &String| Chain { address: address.clone(), idle_connections: Mutex::default() };
         Self(addresses.iter().map(create_chain).map(Arc::new).collect())
@@ -158,7 +158,7 @@ impl Chain {
 }
 
 /// Describes `floor`, and the latency of `steps` as multiples of it.
-pub fn format_floor_comparison(floor: &LatencyStats, steps: &LatencyStats) -> String {
+pub fn format_baseline_comparison(floor: &LatencyStats, steps: &LatencyStats) -> String {
     let [p50, p99] = [0.5, 0.99].map(|quantile| floor.get_quantile_ms(quantile));
     let (p50_ratio, p99_ratio) = (steps.get_quantile_ms(0.5) / p50, steps.get_quantile_ms(0.99) / p99);
     format!("floor p50 {p50:.2} p99 {p99:.2} ms (steps take {p50_ratio:.2} and {p99_ratio:.2} times that)")

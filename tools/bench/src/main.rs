@@ -2,7 +2,7 @@
 
 use clap::Parser;
 use quirelog_bench::fleet::{FleetCommand, run_fleet_command};
-use quirelog_bench::floor::{FloorHopOptions, run_floor_hop};
+use quirelog_bench::floor::{BaselineHopOptions, run_baseline_hop};
 use quirelog_bench::operations::{OperationsOptions, run_operations};
 use quirelog_bench::overload::{OverloadOptions, run_overload};
 use quirelog_bench::post_invoice::{PostInvoiceOptions, run_post_invoice};
@@ -29,7 +29,7 @@ enum Command {
     #[command(flatten)]
     Fleet(FleetCommand),
     /// Run one hop of the probe that times three round trips and an fsync between separate machines
-    FloorHop(FloorHopOptions),
+    BaselineHop(BaselineHopOptions),
 }
 
 /// With one worker per core, the thread that paces arrivals spends its time waking them. At 90,000 steps/s it then
@@ -56,7 +56,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
             Command::Sleepers(options) => run_sleepers(options).await,
             Command::LongWorkflow(options) => run_long_workflows(options).await,
             Command::Overload(options) => run_overload(options).await,
-            Command::FloorHop(options) => run_floor_hop(options).await,
+            Command::BaselineHop(options) => run_baseline_hop(options).await,
             Command::Fleet(command) => run_fleet_command(command).await,
         }
     };

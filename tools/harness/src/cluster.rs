@@ -25,7 +25,7 @@ pub struct ClusterOptions {
     pub skip_empty_bucket_check: bool,
 }
 
-/// Starts three serving processes, three store nodes and the stand-in, from the `quirelog` binary beside this program.
+/// Starts three serving processes, three store nodes and the S3 emulator, from the `quirelog` binary beside this program.
 pub async fn start_cluster<'a>(
     options: &ClusterOptions,
     report: &'a Report,

@@ -8,7 +8,7 @@ fn acquire_for_new_sessions(pool: &Pool, first_index: u64, amount: usize) -> Vec
 }
 
 #[test]
-fn any_number_of_heavy_sessions_leaves_room_for_a_lighter_one() {
+fn any_number_of_heavy_sessions_leaves_capacity_for_a_lighter_one() {
     let pool = Pool::new("memory", 100_000);
     let mut permits = Vec::new();
     for (index, amount) in [(0, 30_000), (1_000, 4_000), (2_000, 500), (3_000, 10)] {
@@ -86,7 +86,7 @@ async fn waiter_for_work_memory_is_admitted_when_the_earlier_holders_end() {
 }
 
 #[tokio::test]
-async fn waiter_for_work_memory_delays_only_requests_that_need_its_room_and_only_until_it_is_cancelled() {
+async fn waiter_for_work_memory_delays_only_requests_that_need_its_capacity_and_only_until_it_is_cancelled() {
     let pool = create_work_memory(512);
     let _holder = pool.try_acquire(get_key(0), 150).unwrap();
     let [mut large, mut medium] =

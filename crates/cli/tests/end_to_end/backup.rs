@@ -37,7 +37,7 @@ fn assert_success(output: Output) {
     assert!(output.status.success(), "{output:?}");
 }
 
-/// The files in which the stand-in stores objects that contain `text`.
+/// The files in which the S3 emulator stores objects that contain `text`.
 fn find_object_files(cluster: &TestCluster, text: &str) -> Vec<PathBuf> {
     find_files(&cluster.directory().join("s3/objects"), text)
 }

@@ -1,4 +1,4 @@
-//! Restores and backups through a gateway that makes the stand-in behave like other services.
+//! Restores and backups through a gateway that makes the S3 emulator behave like other services.
 
 use std::process::Output;
 use std::time::Duration;

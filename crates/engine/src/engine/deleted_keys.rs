@@ -54,7 +54,7 @@ impl Engine {
         if !self.supports_deleted_keys() {
             return Ok(());
         }
-        let read = async { session.read(|step| KeySummary::read(step.engine())).await?.wait().await? };
+        let read = async { session.read(|step| KeySummary::read(step.get_engine_connection())).await?.wait().await? };
         let is_urgent = session.pages().has_bulk_packs() && self.is_shard_nearly_full(session).await?;
         let result = if is_urgent { timeout(URGENT_READ_TIMEOUT, read).await } else { Ok(read.await) };
         let keys = match result {
@@ -162,7 +162,7 @@ impl Engine {
         }
         let read = session.read(|step| match is_in_journal(step)? {
             true => Ok(None),
-            false => is_restored(step.engine()).map(Some),
+            false => is_restored(step.get_engine_connection()).map(Some),
         });
         match async { read.await?.wait().await? }.await {
             // The journal has the key, and the step itself compares the request.

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::load_meter::LoadMeter;
 use super::membership::Membership;
 
-pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// The workers cannot log their own stall.
 const STALL_WARNING_MS: u32 = 1_000;
 const LOAD_REPORT_INTERVAL: Duration = Duration::from_secs(1);

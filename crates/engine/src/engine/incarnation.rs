@@ -55,7 +55,7 @@ impl Engine {
     /// Whether the shard has a durable step of `session`.
     pub async fn fetch_existence(&self, session: &SessionId) -> Result<bool> {
         let shard = self.find_shard(session);
-        self.history.wait_for_current_history(shard).await?;
+        self.rollback_detector.wait_for_current_history(shard).await?;
         match self.store.query(shard, Query::GetSession(session.clone())).await.map_err(Error::from) {
             Ok(Reply::Status(status)) => Ok(status.state.lsn != Lsn(0)),
             Ok(_) => Err(Error::from_unexpected_reply("GetSession")),
@@ -67,7 +67,7 @@ impl Engine {
     /// Afterwards this process binds requests to a sequence that covers the tombstone.
     pub async fn fetch_tombstone(&self, session: &SessionId) -> Result<Option<Tombstone>> {
         let shard = self.find_shard(session);
-        self.history.wait_for_current_history(shard).await?;
+        self.rollback_detector.wait_for_current_history(shard).await?;
         let reply = self.store.query(shard, Query::GetTombstone(session.clone())).await;
         let Reply::Tombstone(tombstone) = reply.map_err(|error| Error::from(error).mark_not_committed())? else {
             return Err(Error::from_unexpected_reply("GetTombstone"));

@@ -53,7 +53,7 @@ pub struct Membership {
     pub server: ServerId,
     info: ServerInfo,
     is_draining: AtomicBool,
-    pub(super) routes: Arc<ArcSwap<Routes>>,
+    pub(crate) routes: Arc<ArcSwap<Routes>>,
     routes_changed: Notify,
     /// By shard: the highest `ShardSequence` that this process has seen.
     known_sequences: Box<[AtomicU64]>,

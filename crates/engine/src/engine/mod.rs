@@ -1,11 +1,9 @@
 //! The serving process without its listener: membership, open sessions and background work.
 
 mod background;
-mod backup;
 mod config;
 mod deleted_keys;
 mod heartbeat;
-mod history;
 mod incarnation;
 mod load_meter;
 mod membership;
@@ -18,15 +16,11 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use anyhow::Context;
-use backup::Backup;
-pub use backup::{BackupStatus, PastPoint};
 pub use config::{EngineConfig, Limits};
 use futures::StreamExt;
-use history::History;
-pub use history::{claim_bucket, end_holds};
+pub(crate) use heartbeat::HEARTBEAT_INTERVAL;
 pub use incarnation::BoundSession;
-use membership::Membership;
-pub(crate) use membership::Routes;
+pub(crate) use membership::{Membership, Routes};
 use quirelog_backup::Bucket;
 use quirelog_format::{SLOT_COUNT, SessionId, ShardId};
 use quirelog_pages::Pages;
@@ -39,9 +33,11 @@ use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::backup::Backup;
 use crate::clock::Clock;
 use crate::error::{Error, ErrorCode, Result};
-use crate::session::{Runner, Session};
+use crate::rollback_detection::RollbackDetector;
+use crate::session::{Session, TransactionResources};
 
 /// Bounds each stage of a graceful stop, since the store may be stopping too.
 const STOP_STAGE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -60,13 +56,13 @@ pub struct Engine {
     pub store: Arc<dyn Store>,
     pub pages: Pages,
     pub membership: Membership,
-    pub history: History,
-    pub runner: Arc<Runner>,
-    backup: Backup,
+    pub rollback_detector: RollbackDetector,
+    pub resources: Arc<TransactionResources>,
+    pub(crate) backup: Backup,
     waker: OnceLock<Weak<dyn SessionWaker>>,
-    sessions: SessionTable,
+    pub(crate) sessions: SessionTable,
     pacing: background::Pacing,
-    stopped: CancellationToken,
+    pub(crate) stopped: CancellationToken,
 }
 
 impl Engine {
@@ -81,24 +77,26 @@ impl Engine {
         let membership = Membership::connect(&*store, info).await;
         let settings = membership.get_routes().map.settings;
         let gate = BulkGate::default();
-        let history = History::new(store.clone(), bulk.clone(), gate.clone(), settings, membership.server, &config);
-        history.start().await?;
-        let store = history.create_fenced_store(&membership);
+        let rollback_detector =
+            RollbackDetector::new(store.clone(), bulk.clone(), gate.clone(), settings, membership.server, &config);
+        rollback_detector.start().await?;
+        let store = rollback_detector.create_fenced_store(&membership);
         config.pages.read.bulk.gate = gate;
         let bucket = Bucket::with_config(bulk.clone(), config.pages.read.bulk.clone());
         let backup = Backup::new(store.clone(), bucket, settings.shard_count);
         let pages = Pages::new(store.clone(), bulk, settings, membership.server, config.pages.clone())
             .context("cannot create the page cache")?;
         let pool = ConnectionPool::new(config.pool.clone());
-        let runner = Runner::new(pool, config.limits.clone(), clock.clone(), membership.routes.clone());
+        let resources =
+            TransactionResources::new(pool, config.limits.clone(), clock.clone(), membership.routes.clone());
         let engine = Arc::new(Self {
             config,
             clock,
             store,
             pages,
             membership,
-            history,
-            runner: Arc::new(runner),
+            rollback_detector,
+            resources: Arc::new(resources),
             backup,
             waker: OnceLock::new(),
             sessions: SessionTable::new(),
@@ -137,19 +135,19 @@ impl Engine {
                 return Err(Error::unavailable(detail));
             }
             let shard = self.find_shard(id);
-            self.history.check_shard(shard)?;
-            self.history.wait_for_location(version).await?;
+            self.rollback_detector.check_shard(shard)?;
+            self.rollback_detector.wait_for_location(version).await?;
             if !create {
                 // An absent session has no epoch whose generation could be checked.
-                self.history.wait_for_current_history(shard).await?;
+                self.rollback_detector.wait_for_current_history(shard).await?;
             }
             let owned = self.pages.open_session(id.clone(), version, create).await.map_err(|error| match error {
                 quirelog_pages::Error::NotFound => Error::session_not_found(id),
                 quirelog_pages::Error::StoreUnavailable(_) => Error::ownership_lost(error.to_string()),
                 error => error.into(),
             })?;
-            self.history.wait_for_generation(shard, owned.epoch()).await?;
-            Ok(Session::new(owned, &self.runner, version))
+            self.rollback_detector.wait_for_generation(shard, owned.epoch()).await?;
+            Ok(Session::new(owned, &self.resources, version))
         };
         // Opens are rare, and their future would enlarge that of every step.
         let session = Box::pin(self.sessions.find_or_open(id, version, open)).await?;
@@ -185,7 +183,7 @@ impl Engine {
         if timeout(STOP_STAGE_TIMEOUT, leave).await.is_err() {
             tracing::warn!("the store did not confirm the stop within {STOP_STAGE_TIMEOUT:?}");
         }
-        self.history.publish_final_evidence().await;
+        self.rollback_detector.publish_final_evidence().await;
     }
 
     /// Stops as a crash would: closes every session locally and ends the background tasks.
@@ -232,20 +230,30 @@ impl Engine {
         let worker_stall_meter = stall_meter.clone();
         self.spawn_task(&runtime, |_| async move { worker_stall_meter.record_progress().await });
         self.spawn_task(&heartbeat_runtime, |engine| async move {
-            let load_meter = load_meter::LoadMeter::new(worker_metrics, &engine.runner.step_counts);
+            let load_meter = load_meter::LoadMeter::new(worker_metrics, &engine.resources.step_counts);
             heartbeat::send_heartbeats(&engine.membership, &*heartbeat_store, load_meter, &stall_meter).await
         });
         self.spawn_task(&runtime, |engine| async move { engine.membership.watch_map(&*engine.store).await });
-        self.spawn_task(&runtime, |engine| async move { engine.history.watch_bucket(&engine.membership).await });
-        self.spawn_task(&runtime, |engine| async move { engine.history.watch_location(&engine.membership).await });
         self.spawn_task(
             &runtime,
-            |engine| async move { engine.history.record_marker_progress(&engine.membership).await },
+            |engine| async move { engine.rollback_detector.watch_bucket(&engine.membership).await },
         );
-        self.spawn_task(&runtime, |engine| async move { engine.history.report_access(&engine.membership).await });
-        self.spawn_task(&runtime, |engine| async move { engine.history.exchange_evidence().await });
-        self.spawn_task(&runtime, |engine| async move { engine.history.watch_holds().await });
-        self.spawn_task(&runtime, |engine| async move { engine.history.remove_evidence(&engine.membership).await });
+        self.spawn_task(
+            &runtime,
+            |engine| async move { engine.rollback_detector.watch_location(&engine.membership).await },
+        );
+        self.spawn_task(&runtime, |engine| async move {
+            engine.rollback_detector.record_marker_progress(&engine.membership).await
+        });
+        self.spawn_task(
+            &runtime,
+            |engine| async move { engine.rollback_detector.report_access(&engine.membership).await },
+        );
+        self.spawn_task(&runtime, |engine| async move { engine.rollback_detector.exchange_evidence().await });
+        self.spawn_task(&runtime, |engine| async move { engine.rollback_detector.watch_startup_verifications().await });
+        self.spawn_task(&runtime, |engine| async move {
+            engine.rollback_detector.remove_evidence(&engine.membership).await
+        });
         self.spawn_task(&runtime, background::close_unused_sessions);
         self.spawn_backup_tasks(&runtime);
         quirelog_allocator::start_release_thread(background::MEMORY_RELEASE_INTERVAL);
@@ -253,7 +261,7 @@ impl Engine {
         for shard in self.list_shards() {
             self.spawn_task(&runtime, |engine| background::poll_due_sessions(engine, shard, started_at));
             self.spawn_task(&runtime, |engine| background::collect_garbage(engine, shard));
-            self.spawn_task(&runtime, |engine| async move { engine.history.watch_shard(shard).await });
+            self.spawn_task(&runtime, |engine| async move { engine.rollback_detector.watch_shard(shard).await });
         }
     }
 

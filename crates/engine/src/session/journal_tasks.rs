@@ -57,6 +57,6 @@ async fn run_tasks(session: Arc<Session>, mut task: JournalTask) {
 }
 
 async fn run_task(session: &Session, task: JournalTask) -> Result<()> {
-    let write = session.write(|step| session.executor.journal.run_task(step.engine(), task));
+    let write = session.write(|step| session.executor.journal.run_task(step.get_engine_connection(), task));
     write.await?.into_ungated()
 }

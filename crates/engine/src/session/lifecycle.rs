@@ -52,15 +52,15 @@ impl Session {
         chunks: impl Stream<Item = Result<Bytes>>,
         max_size_bytes: u64,
     ) -> Result<StagedImport> {
-        let runner = &self.executor.runner;
-        let limits = Limits { max_database_size_bytes: max_size_bytes, ..runner.limits.sqlite };
+        let resources = &self.executor.resources;
+        let limits = Limits { max_database_size_bytes: max_size_bytes, ..resources.limits.sqlite };
         let (mut received_bytes, mut permit) = (0, None);
         let mut chunks = std::pin::pin!(chunks);
         let (mut splitter, mut writer) = (FileSplitter::new(&limits), self.owned.start_import());
         while let Some(chunk) = chunks.try_next().await? {
             received_bytes += chunk.len();
             if received_bytes > SMALL_IMPORT_BYTES && permit.is_none() {
-                let pool = &runner.admission.work_memory;
+                let pool = &resources.admission.work_memory;
                 // A larger permit could exclude every clone and replay until the upload ends.
                 permit = Some(pool.acquire(self.get_key(), IMPORT_MEMORY_BYTES.min(pool.capacity() / 2)).await);
             }
@@ -81,9 +81,9 @@ impl Session {
         let import_file = {
             let pages = pages.clone();
             move |session: &Self, limits: &Limits| {
-                let pool = &session.executor.runner.pool;
+                let pool = &session.executor.resources.pool;
                 // The checks run SQL from the file, and `prepare_tables` runs only the engine's.
-                let execution_timeout = session.executor.runner.limits.sqlite.execution_timeout;
+                let execution_timeout = session.executor.resources.limits.sqlite.execution_timeout;
                 pool.import(pages, &Limits { execution_timeout, ..*limits }, |transaction| {
                     transaction.set_execution_timeout(limits.execution_timeout);
                     let mut step =
@@ -112,7 +112,10 @@ impl Session {
         let reset_tables = {
             let pages = pages.clone();
             move |session: &Self, limits: &Limits| {
-                session.executor.database.write(pages, limits, |transaction| drop_engine_tables(transaction.engine()))
+                session
+                    .executor
+                    .database
+                    .write(pages, limits, |transaction| drop_engine_tables(transaction.get_engine_connection()))
             }
         };
         let ((), write_set) = self.run_blocking(&pages, reset_tables).await?;
@@ -186,9 +189,10 @@ impl Session {
         source: &BlockingSource,
         operation: impl FnOnce(&Self, &Limits) -> Result<T, SqliteError<E>> + Send + 'static,
     ) -> Result<T> {
-        let runner = &self.executor.runner;
-        let _permit = runner.admission.step_threads.acquire(self.get_key(), 1).await;
-        let limits = Limits { execution_timeout: REBUILD_TIMEOUT, allows_long_patterns: true, ..runner.limits.sqlite };
+        let resources = &self.executor.resources;
+        let _permit = resources.admission.step_threads.acquire(self.get_key(), 1).await;
+        let limits =
+            Limits { execution_timeout: REBUILD_TIMEOUT, allows_long_patterns: true, ..resources.limits.sqlite };
         let session = self.clone();
         let result = tokio::task::spawn_blocking(move || run_watched(|| operation(&session, &limits))).await;
         let result = result.map_err(|error| Error::unavailable(format!("operation aborted: {error}")))?;

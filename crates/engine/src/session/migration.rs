@@ -173,8 +173,8 @@ fn apply_migration(
         return Ok(false);
     }
     let min_version = if migration.is_breaking { version } else { previous.min_version };
-    step.set_execution_timeout(session.executor.runner.limits.migration_timeout);
-    let result = step.user(|connection| {
+    step.set_execution_timeout(session.executor.resources.limits.migration_timeout);
+    let result = step.run_application_sql(|connection| {
         let result = session.run_migration_code(|| catch_unwind(AssertUnwindSafe(|| (migration.body)(connection))));
         result.unwrap_or_else(|payload| Err(describe_panic(payload))).map_err(Rollback::Migration)?;
         Ok(connection.execute_batch(&format!(
@@ -198,7 +198,7 @@ impl Step<'_> {
 
     /// Reads in the sandbox, because a client can define the view.
     pub fn read_schema_version(&mut self) -> Result<SchemaVersion> {
-        let result = self.user(|connection| {
+        let result = self.run_application_sql(|connection| {
             let sql = "SELECT 1 FROM sqlite_schema WHERE name = 'quirelog_schema' COLLATE NOCASE";
             if !connection.prepare_cached(sql)?.exists([])? {
                 return Ok(SchemaVersion::default());

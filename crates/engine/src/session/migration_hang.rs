@@ -25,17 +25,17 @@ struct HangGuard {
 
 impl Session {
     pub(super) fn has_hung_migration(&self) -> bool {
-        self.executor.runner.hung_migrations.0.lock().contains(self.id())
+        self.executor.resources.hung_migrations.0.lock().contains(self.id())
     }
 
     /// Runs `code`, which calls a migration's body and does not panic. Slow SQL times out before `code` counts as hung.
     pub(super) fn run_migration_code<T>(self: &Arc<Self>, code: impl FnOnce() -> T) -> T {
-        let runner = &self.executor.runner;
+        let resources = &self.executor.resources;
         let guard = Arc::new(HangGuard { session: self.clone(), has_hung: AtomicBool::new(false) });
-        let timeout = runner.limits.migration_timeout;
+        let timeout = resources.limits.migration_timeout;
         let value = run_with_hang_timeout(timeout.saturating_add(timeout / 2), guard.clone(), code);
         if guard.has_hung.load(Ordering::Relaxed) {
-            runner.hung_migrations.0.lock().remove(self.id());
+            resources.hung_migrations.0.lock().remove(self.id());
         }
         value
     }
@@ -44,7 +44,7 @@ impl Session {
 impl HangListener for HangGuard {
     fn report_hang(self: Arc<Self>, _: Duration) {
         self.has_hung.store(true, Ordering::Relaxed);
-        self.session.executor.runner.hung_migrations.0.lock().insert(self.session.id().clone());
+        self.session.executor.resources.hung_migrations.0.lock().insert(self.session.id().clone());
         self.session.abandon();
     }
 }

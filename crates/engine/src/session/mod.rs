@@ -5,13 +5,13 @@
 //! future here may be dropped at any await without leaving half a step.
 
 mod blocking_pages;
+mod execution;
 mod gate;
 mod journal_tasks;
 mod lifecycle;
 mod migration;
 mod migration_hang;
 mod prefetch;
-mod runner;
 mod step;
 mod step_error;
 mod step_queue;
@@ -23,6 +23,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use execution::TransactionRetryState;
+pub use execution::{SessionExecutor, TransactionResources};
 pub use gate::Gated;
 use journal_tasks::JournalTaskQueue;
 pub use lifecycle::SMALL_IMPORT_BYTES;
@@ -33,8 +35,6 @@ use quirelog_admission::{Admission, SessionKey};
 use quirelog_format::{Lsn, PageSource, SessionId, WorkflowSummary, WriteSet, WrittenPages};
 use quirelog_pages::{CommitError, Gate, OwnedSession, View};
 use quirelog_process::{Stage, StageTimer};
-use runner::Execution;
-pub use runner::{Executor, Runner};
 pub use step::Step;
 pub use step_error::{BodyError, StepError};
 use step_queue::StepQueue;
@@ -54,7 +54,7 @@ pub struct Session {
     /// The session table's tick at the last lookup.
     pub last_used_tick: AtomicU64,
     owned: OwnedSession,
-    executor: Executor,
+    executor: SessionExecutor,
     write_lock: Arc<Mutex<()>>,
     step_queue: StepQueue,
     /// The total time for which holders of the write lock have waited for the page layer to admit them.
@@ -65,15 +65,15 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(owned: OwnedSession, runner: &Arc<Runner>, assignment_version: u64) -> Arc<Self> {
+    pub fn new(owned: OwnedSession, resources: &Arc<TransactionResources>, assignment_version: u64) -> Arc<Self> {
         let closed = CancellationToken::new();
         let closed_on_loss = closed.clone();
         owned.set_loss_listener(move |_| closed_on_loss.cancel());
-        let executor = Executor::new(runner, owned.id().into(), owned.epoch());
+        let executor = SessionExecutor::new(resources, owned.id().into(), owned.epoch());
         Arc::new_cyclic(|session| Self {
             assignment_version,
             last_used_tick: AtomicU64::new(0),
-            executor: Executor { journal_tasks: JournalTaskQueue::new(session.clone()), ..executor },
+            executor: SessionExecutor { journal_tasks: JournalTaskQueue::new(session.clone()), ..executor },
             owned,
             write_lock: Arc::default(),
             step_queue: StepQueue::default(),
@@ -93,7 +93,7 @@ impl Session {
     }
 
     pub fn get_admission(&self) -> &Admission {
-        &self.executor.runner.admission
+        &self.executor.resources.admission
     }
 
     /// The state that the layer above keeps for this epoch. It is created on first use, and has one type per process.
@@ -144,12 +144,12 @@ impl Session {
         let has_read_early_time = AtomicBool::new(false);
         let mut body = detect_early_time(&mut body, &has_read_early_time);
         let mut timer = StageTimer::start_sampled();
-        self.owned.wait_for_backlog_room().await?;
-        let mut execution = Execution::new(&self.executor, start_prefetch);
+        self.owned.wait_for_backlog_capacity().await?;
+        let mut execution = TransactionRetryState::new(&self.executor, start_prefetch);
         let mut was_overtaken = false;
         loop {
             let mut lock = self.admit_and_lock().await?;
-            wait_briefly_for_clock_check(&*self.executor.runner.clock).await;
+            wait_briefly_for_clock_check(&*self.executor.resources.clock).await;
             let view = self.get_view().await?;
             timer.end_stage(Stage::SessionLock);
             let attempt;
@@ -173,7 +173,7 @@ impl Session {
             match attempt {
                 Ok(_) if has_read_early_time.load(Ordering::Relaxed) => {
                     drop(lock);
-                    require_reliable_time(&*self.executor.runner.clock).await?;
+                    require_reliable_time(&*self.executor.resources.clock).await?;
                 }
                 Ok(Ok((value, Some(write_set), summary))) => {
                     let gate = self.commit(lock, view, write_set, summary).await?;
@@ -234,7 +234,7 @@ impl Session {
                 return result.map_err(|error| self.convert_error(error));
             }
             drop(result);
-            require_reliable_time(&*self.executor.runner.clock).await?;
+            require_reliable_time(&*self.executor.resources.clock).await?;
         }
     }
 
@@ -258,7 +258,7 @@ impl Session {
         let previous_throttled_us = self.throttled_us.load(Ordering::Relaxed);
         let lock = self.wait_for_write_lock().await?;
         let throttled_time = Duration::from_micros(self.throttled_us.load(Ordering::Relaxed) - previous_throttled_us);
-        let (started_at, throttle_timeout) = (Instant::now(), self.executor.runner.limits.throttle_timeout);
+        let (started_at, throttle_timeout) = (Instant::now(), self.executor.resources.limits.throttle_timeout);
         // Those steps may have used up the window or the credit.
         let admission = timeout(throttle_timeout.saturating_sub(throttled_time), self.owned.admit_step()).await;
         self.throttled_us.fetch_add(started_at.elapsed().as_micros() as u64, Ordering::Relaxed);
@@ -295,7 +295,7 @@ impl Session {
         write_set: WriteSet,
         summary: WorkflowSummary,
     ) -> Result<Gate> {
-        self.executor.runner.step_counts[usize::from(self.id().slot().0)].fetch_add(1, Ordering::Relaxed);
+        self.executor.resources.step_counts[usize::from(self.id().slot().0)].fetch_add(1, Ordering::Relaxed);
         let result = if matches!(write_set.pages, WrittenPages::Memory(_)) {
             self.owned.commit(view, write_set, summary).await
         } else {

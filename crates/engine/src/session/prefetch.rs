@@ -10,7 +10,7 @@ use tokio::sync::Mutex;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::runner::{Execution, MAX_INLINE_MISS_COUNT};
+use super::execution::{MAX_INLINE_MISS_COUNT, TransactionRetryState};
 use super::step_error::Rerun;
 use super::{Session, Step};
 use crate::error::Result;
@@ -45,7 +45,7 @@ impl Session {
 
     /// Returns the number of misses.
     async fn prefetch_pages(&self, statements: &[Statement<'_>], slice_start: &Mutex<Instant>) -> Result<u32> {
-        let execution = Execution::new(&self.executor, None);
+        let execution = TransactionRetryState::new(&self.executor, None);
         let mut body = |step: &mut Step<'_>| step.execute_statements(statements, &mut Vec::new());
         for miss_count in 0..MAX_INLINE_MISS_COUNT {
             // The lock keeps the other statements of this task from running during the yield.

@@ -7,7 +7,7 @@ use quirelog_format::{Epoch, Lsn, WorkflowSummary};
 use quirelog_sqlite::Transaction;
 use rusqlite::Connection;
 
-use super::Executor;
+use super::SessionExecutor;
 use crate::clock::ClockReading;
 use crate::error::{Error, Result};
 use crate::journal::{IdempotencyRecord, KeyedStep, NewEntry, has_commit_times};
@@ -19,7 +19,7 @@ const EARLIEST_TIME_VERSION: u32 = 4;
 /// In a `read`, every write fails.
 pub struct Step<'a> {
     transaction: Transaction<'a>,
-    executor: &'a Executor,
+    executor: &'a SessionExecutor,
     lsn: Lsn,
     summary: WorkflowSummary,
     is_journaled: bool,
@@ -32,7 +32,7 @@ pub struct Step<'a> {
 impl<'a> Step<'a> {
     pub(super) fn new(
         transaction: Transaction<'a>,
-        executor: &'a Executor,
+        executor: &'a SessionExecutor,
         lsn: Lsn,
         summary: WorkflowSummary,
     ) -> Self {
@@ -48,17 +48,17 @@ impl<'a> Step<'a> {
     }
 
     /// Runs application SQL in the sandbox. An error rolls back only what `body` changed.
-    pub fn user<T, E: From<rusqlite::Error>>(
+    pub fn run_application_sql<T, E: From<rusqlite::Error>>(
         &mut self,
         body: impl FnOnce(&Connection) -> Result<T, E>,
     ) -> Result<T, E> {
-        self.transaction.user(body)
+        self.transaction.run_application_sql(body)
     }
 
     /// Runs a client's statements in the sandbox and appends the JSON list of their results to `output`. After an
     /// error the step cannot commit.
     pub fn execute_statements(&mut self, statements: &[Statement<'_>], output: &mut Vec<u8>) -> Result<()> {
-        let max_result_bytes = self.executor.runner.limits.max_result_bytes;
+        let max_result_bytes = self.executor.resources.limits.max_result_bytes;
         let result = self
             .transaction
             .user_or_abort(|connection| execute_statements(connection, statements, max_result_bytes, output));
@@ -74,8 +74,8 @@ impl<'a> Step<'a> {
     }
 
     /// The connection with access to the `_quirelog_*` tables.
-    pub fn engine(&self) -> &Connection {
-        self.transaction.engine()
+    pub fn get_engine_connection(&self) -> &Connection {
+        self.transaction.get_engine_connection()
     }
 
     /// The LSN that a `write` commits at, or that a `read` sees.
@@ -88,14 +88,14 @@ impl<'a> Step<'a> {
     }
 
     pub fn now_ms(&self) -> u64 {
-        let clock = &self.executor.runner.clock;
+        let clock = &self.executor.resources.clock;
         self.has_read_early_time.set(self.has_read_early_time.get() || clock.may_be_early());
         clock.now_ms()
     }
 
     /// For retention, which a wrong clock must not shorten.
     pub fn read_time(&self) -> ClockReading {
-        self.executor.runner.clock.read_time()
+        self.executor.resources.clock.read_time()
     }
 
     pub fn set_sql_time(&mut self, time_ms: u64) {
@@ -115,7 +115,7 @@ impl<'a> Step<'a> {
     /// Returns the step recorded under `key`, or `idempotency_conflict` if its request had another hash.
     pub fn find_keyed_step(&mut self, key: &str, request_hash: u64) -> Result<Option<KeyedStep>> {
         assert!(!self.is_journaled, "keys are looked up before the step is journaled");
-        match self.executor.journal.find_keyed_step(self.engine(), key, request_hash)? {
+        match self.executor.journal.find_keyed_step(self.get_engine_connection(), key, request_hash)? {
             None => crate::idempotency_key::check_new_key(key).map(|()| None),
             step => Ok(step),
         }
@@ -141,31 +141,32 @@ impl<'a> Step<'a> {
     }
 
     pub fn read_database_size_bytes(&self) -> Result<u64> {
-        let read_pragma = |name| self.engine().pragma_query_value(None, name, |row| row.get::<_, u32>(0));
+        let read_pragma =
+            |name| self.get_engine_connection().pragma_query_value(None, name, |row| row.get::<_, u32>(0));
         Ok(u64::from(read_pragma("page_count")?) * u64::from(read_pragma("page_size")?))
     }
 
     fn is_within_size_limit(&self) -> Result<bool> {
-        let limit_bytes = self.executor.runner.limits.sqlite.max_database_size_bytes;
+        let limit_bytes = self.executor.resources.limits.sqlite.max_database_size_bytes;
         Ok(self.read_database_size_bytes()? <= limit_bytes.max(self.initial_size_bytes))
     }
 
     fn append_entry(&mut self, kind: &str, name: &str, record: Option<IdempotencyRecord<'_>>) -> Result<()> {
         assert!(!std::mem::replace(&mut self.is_journaled, true), "a step is journaled once");
-        let (time, retention) = (self.read_time(), self.executor.runner.limits.retention);
-        let commit_time = self.executor.runner.clock.read_commit_time();
-        let has_earliest_time =
-            commit_time.lead_ms != 0 && self.executor.runner.routes.load().map.cluster_version >= EARLIEST_TIME_VERSION;
+        let (time, retention) = (self.read_time(), self.executor.resources.limits.retention);
+        let commit_time = self.executor.resources.clock.read_commit_time();
+        let has_earliest_time = commit_time.lead_ms != 0
+            && self.executor.resources.routes.load().map.cluster_version >= EARLIEST_TIME_VERSION;
         // The new table's page must not make a step fail whose own changes fit. That happens once per session.
-        if has_earliest_time && !has_commit_times(self.engine())? && self.is_within_size_limit()? {
+        if has_earliest_time && !has_commit_times(self.get_engine_connection())? && self.is_within_size_limit()? {
             self.remove_size_limit();
         }
         let earliest_ms = has_earliest_time.then(|| commit_time.compute_lower_bound_ms());
         let entry =
             NewEntry { lsn: self.lsn, committed_at_ms: commit_time.latest_ms(), earliest_ms, kind, name, record };
         let cutoff_ms = time.earliest_ms().saturating_sub(retention.as_millis() as u64);
-        self.executor
-            .journal
-            .append(self.engine(), &entry, cutoff_ms, |task| self.executor.journal_tasks.defer_task(task))
+        self.executor.journal.append(self.get_engine_connection(), &entry, cutoff_ms, |task| {
+            self.executor.journal_tasks.defer_task(task)
+        })
     }
 }

@@ -33,9 +33,9 @@ trait QueuedStep: Send + Sync {
     fn poll_once(&self);
 }
 
-struct Loan<T>(Mutex<LoanState<T>>);
+struct QueuedFuture<T>(Mutex<QueuedFutureState<T>>);
 
-struct LoanState<T> {
+struct QueuedFutureState<T> {
     /// `None` while the queue polls it, and after the step's own task has taken it.
     future: Option<MaybeDone<BoxFuture<'static, T>>>,
     is_returned: bool,
@@ -44,7 +44,7 @@ struct LoanState<T> {
     has_missed_wake: bool,
 }
 
-impl<T: Send> QueuedStep for Loan<T> {
+impl<T: Send> QueuedStep for QueuedFuture<T> {
     fn poll_once(&self) {
         let mut state = self.0.lock();
         let (Some(mut future), waker) = (state.future.take(), state.waker.clone()) else { return };
@@ -75,10 +75,15 @@ impl Session {
         let step = AssertUnwindSafe(step).catch_unwind();
         let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         let future = Some(maybe_done(step.boxed()));
-        let loan = Arc::new(Loan(Mutex::new(LoanState { future, is_returned: false, waker, has_missed_wake: false })));
-        self.enqueue_step(loan.clone());
+        let queued_future = Arc::new(QueuedFuture(Mutex::new(QueuedFutureState {
+            future,
+            is_returned: false,
+            waker,
+            has_missed_wake: false,
+        })));
+        self.enqueue_step(queued_future.clone());
         let take_future = |context: &mut Context<'_>| {
-            let mut state = loan.0.lock();
+            let mut state = queued_future.0.lock();
             if state.is_returned {
                 return Poll::Ready(state.future.take().expect("a returned future is taken once"));
             }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use quirelog_pages::read::count_decompressed_bulk_pages;
 
-use super::runner::Execution;
+use super::execution::TransactionRetryState;
 use super::{Session, Step};
 use crate::error::Error;
 use crate::sql::Statement;
@@ -58,7 +58,7 @@ impl Session {
             let mut body = |step: &mut Step<'_>| {
                 step.execute_statements(statements, &mut Vec::new()).and(Err::<(), _>(Error::internal("discarded")))
             };
-            drop(Execution::new(&self.executor, None).write(&view, self.summary(), &mut body, None));
+            drop(TransactionRetryState::new(&self.executor, None).write(&view, self.summary(), &mut body, None));
         }
     }
 }

@@ -180,7 +180,7 @@ impl Admission {
         let index = priority as usize;
         while let Some(waiter) = state.queues[index].peek() {
             let is_cancelled = waiter.sender.is_closed();
-            if !is_cancelled && !self.has_room(state, priority, waiter.size_bytes) {
+            if !is_cancelled && !self.has_capacity(state, priority, waiter.size_bytes) {
                 return;
             }
             if let (Some(Waiter { size_bytes, sender }), false) = (state.queues[index].pop(), is_cancelled) {
@@ -191,7 +191,7 @@ impl Admission {
         }
     }
 
-    fn has_room(&self, state: &State, priority: Priority, size_bytes: u64) -> bool {
+    fn has_capacity(&self, state: &State, priority: Priority, size_bytes: u64) -> bool {
         let fits = |users: &[Priority], limit: Usage| {
             let usage = || users.iter().map(|user| state.usage[*user as usize]);
             usage().map(|usage| usage.request_count).sum::<u64>() < limit.request_count

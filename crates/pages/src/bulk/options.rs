@@ -11,7 +11,7 @@ use super::s3_store::{S3Store, create_error};
 use super::transport::Transport;
 
 const DEFAULT_REGION: &str = "us-east-1";
-const STAND_IN_BUCKET: &str = "quirelog";
+const EMULATOR_BUCKET: &str = "quirelog";
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Bulk storage")]
@@ -61,8 +61,8 @@ impl BulkOptions {
 
     fn create_builder(&self) -> Result<AmazonS3Builder, object_store::Error> {
         // Bucket names of a public service are global, so a default could name a bucket that someone else owns.
-        let is_stand_in = self.bulk_anonymous && self.bulk_endpoint.is_some();
-        let bucket = self.bulk_bucket.as_deref().or(is_stand_in.then_some(STAND_IN_BUCKET));
+        let is_emulator = self.bulk_anonymous && self.bulk_endpoint.is_some();
+        let bucket = self.bulk_bucket.as_deref().or(is_emulator.then_some(EMULATOR_BUCKET));
         let bucket = bucket.ok_or_else(|| create_error("--bulk-bucket is required"))?;
         // The scheduler owns retries and timeouts, so the client's are set out of the way.
         let mut builder = AmazonS3Builder::from_env()

@@ -8,7 +8,7 @@ use super::runner::JobGuard;
 use crate::bulk::Priority;
 use crate::maintenance::PackBuilder;
 use crate::memory_pool::ChargedReservation;
-use crate::session::Session;
+use crate::session::PageSession;
 use crate::{Error, Result, View};
 
 /// Pages whose deltas are applied, and whose bases are fetched, at a time.
@@ -60,7 +60,7 @@ impl<'a> CapturedTail<'a> {
 
 /// A loaded tail holds only deltas, and the pages that `load_tail_pages` rebuilds from them can be far larger. Few pages
 /// need no reservation, so a small database never waits behind jobs that wait for bulk storage.
-pub(crate) async fn reserve_rebuilt_pages(session: &Session, view: &View) -> Result<Option<ChargedReservation>> {
+pub(crate) async fn reserve_rebuilt_pages(session: &PageSession, view: &View) -> Result<Option<ChargedReservation>> {
     let services = &session.services;
     let size_bytes = view.0.tail.count_lazy_pages() * u64::from(view.0.state.page_size);
     if size_bytes <= services.settings.promotion_threshold_bytes {

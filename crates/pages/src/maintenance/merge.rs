@@ -22,7 +22,7 @@ use super::runner::JobGuard;
 use super::{BuiltPack, PackBuilder, load_tail_pages, publish_edit};
 use crate::bulk::Priority;
 use crate::read::{PackError, PageSelection};
-use crate::session::Session;
+use crate::session::PageSession;
 use crate::{Error, PagesConfig, Result, View};
 
 /// Bytes of pages that a compaction reads between two turns of the pacer.
@@ -267,7 +267,7 @@ pub(super) async fn demote_packs(guard: &JobGuard) -> Result<()> {
 /// Replaces the packs `input_ids` with `packs`. If `view` has a tail, they hold its pages too, and the edit is a
 /// checkpoint: its output goes above all packs, which is also safe for live pages.
 pub(super) async fn publish_merge(
-    session: &Arc<Session>,
+    session: &Arc<PageSession>,
     view: &View,
     input_ids: &[PackId],
     packs: &mut [BuiltPack],
@@ -282,7 +282,7 @@ pub(super) async fn publish_merge(
 }
 
 /// A view of the manifest alone, so that a long job does not keep a tail in memory.
-pub(super) async fn get_packs_view(session: &Arc<Session>) -> Result<View> {
+pub(super) async fn get_packs_view(session: &Arc<PageSession>) -> Result<View> {
     let mut snapshot = Arc::unwrap_or_clone(session.get_view().await?.0);
     snapshot.state = snapshot.packs.manifest().state;
     snapshot.tail = Default::default();

@@ -10,9 +10,9 @@ use bytes::Bytes;
 use quirelog_format::{PackId, PackInfo, PackOptions, PackWriter, Page, StoredPage, Tier};
 
 use super::reserve_pack;
-use crate::holds::PackHold;
+use crate::pack_references::PackReference;
 use crate::read::BulkPackWriter;
-use crate::session::Session;
+use crate::session::PageSession;
 use crate::task::{TaskHandle, spawn_cancellable};
 use crate::{Error, Result};
 
@@ -31,25 +31,25 @@ pub(crate) struct BuiltPack {
     /// The hot blob.
     pub blob: Bytes,
     /// `None` for a hot pack that may travel in the edit.
-    pub hold: Option<Arc<PackHold>>,
+    pub hold: Option<Arc<PackReference>>,
     pub is_staged: bool,
     /// Pages to cache once the pack has its id.
     pub cached_pages: Vec<Page>,
 }
 
 impl BuiltPack {
-    pub fn new(info: PackInfo, blob: Bytes, hold: Option<Arc<PackHold>>) -> Self {
+    pub fn new(info: PackInfo, blob: Bytes, hold: Option<Arc<PackReference>>) -> Self {
         Self { info, blob, hold, is_staged: false, cached_pages: Vec::new() }
     }
 }
 
 enum Writer {
     Hot { writer: PackWriter, cached_pages: Vec<Page> },
-    Bulk { writer: Box<BulkPackWriter>, hold: Arc<PackHold> },
+    Bulk { writer: Box<BulkPackWriter>, hold: Arc<PackReference> },
 }
 
 pub(crate) struct PackBuilder<'a> {
-    session: &'a Session,
+    session: &'a PageSession,
     tier: Tier,
     page_size: u32,
     hot_options: PackOptions,
@@ -61,7 +61,7 @@ pub(crate) struct PackBuilder<'a> {
 }
 
 impl<'a> PackBuilder<'a> {
-    pub fn new(session: &'a Session, tier: Tier, page_size: u32) -> Self {
+    pub fn new(session: &'a PageSession, tier: Tier, page_size: u32) -> Self {
         Self {
             session,
             tier,
@@ -187,7 +187,7 @@ impl<'a> PackBuilder<'a> {
     }
 }
 
-async fn create_writer(session: &Session, tier: Tier, page_size: u32, hot_options: PackOptions) -> Result<Writer> {
+async fn create_writer(session: &PageSession, tier: Tier, page_size: u32, hot_options: PackOptions) -> Result<Writer> {
     Ok(match tier {
         Tier::Hot => Writer::Hot { writer: PackWriter::new(page_size, hot_options), cached_pages: Vec::new() },
         Tier::Bulk => {

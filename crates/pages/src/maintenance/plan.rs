@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use quirelog_protocol::shard::{
-    ShardUsage, get_demotion_room_bytes, get_max_warm_set_bytes, get_reclaimable_bytes, is_warm_set_oversized,
+    ShardUsage, get_demotion_capacity_bytes, get_max_warm_set_bytes, get_reclaimable_bytes, is_warm_set_oversized,
 };
 
 use crate::PagesConfig;
@@ -265,9 +265,9 @@ impl Planner<'_> {
         } else if is_warm_set_oversized(session.warm_page_bytes, self.usage.promotion_threshold_bytes) {
             Some(Job::WarmSetShrink)
         } else {
-            let room_bytes = get_demotion_room_bytes(self.usage.hot_bytes, self.usage.share_bytes);
+            let capacity_bytes = get_demotion_capacity_bytes(self.usage.hot_bytes, self.usage.share_bytes);
             // With more garbage, the shard may have listed the session only for a compaction.
-            ((1..=200).contains(&session.bulk_page_percent) && !may_promote && size_bytes <= room_bytes)
+            ((1..=200).contains(&session.bulk_page_percent) && !may_promote && size_bytes <= capacity_bytes)
                 .then_some(Job::Demotion)
         }
     }

@@ -12,7 +12,7 @@ use super::merge::{MergeInput, find_live_pages, get_packs_view, publish_merge};
 use super::plan::TailStatus;
 use super::runner::JobGuard;
 use super::{BuiltPack, PackBuilder, WarmSetBuilder};
-use crate::session::Session;
+use crate::session::PageSession;
 use crate::{Error, Result, View};
 
 /// How long a checkpoint that is due waits for the upload of the tail: this, plus the time at the following rate.
@@ -63,7 +63,7 @@ pub(super) async fn promote_tail(guard: &JobGuard) -> Result<()> {
     Ok(())
 }
 
-async fn wait_for_tail_status(session: &Session, min_status: TailStatus) {
+async fn wait_for_tail_status(session: &PageSession, min_status: TailStatus) {
     loop {
         let changed = session.changed.notified();
         if session.state.lock().maintenance.tail_status >= min_status {
@@ -74,7 +74,7 @@ async fn wait_for_tail_status(session: &Session, min_status: TailStatus) {
 }
 
 /// Returns the bulk packs, then the warm set, that replace the hot packs of `view` and its tail, if it has one.
-async fn upload_hot_pages(session: &Session, view: &View) -> Result<Vec<BuiltPack>> {
+async fn upload_hot_pages(session: &PageSession, view: &View) -> Result<Vec<BuiltPack>> {
     let mut inputs = find_live_pages(view, |info| info.tier == Tier::Hot).await?;
     let mut input = MergeInput::with_tail(view, &mut inputs).await?;
     let mut promoted_pages: RoaringBitmap = view.0.tail.iterate_pages().map(|(number, _)| number.0).collect();
@@ -121,7 +121,7 @@ async fn upload_hot_pages(session: &Session, view: &View) -> Result<Vec<BuiltPac
     Ok(packs)
 }
 
-async fn publish_promotion(session: &Arc<Session>, view: &View, mut packs: Vec<BuiltPack>) -> Result<()> {
+async fn publish_promotion(session: &Arc<PageSession>, view: &View, mut packs: Vec<BuiltPack>) -> Result<()> {
     let input_ids = list_hot_pack_ids(view);
     let mut result = publish_merge(session, view, &input_ids, &mut packs).await;
     if result == Err(Error::HotTierFull) {

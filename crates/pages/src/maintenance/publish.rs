@@ -11,8 +11,8 @@ use tokio::sync::MutexGuard;
 
 use super::{BuiltPack, dispatch_jobs};
 use crate::error::expect_reply;
-use crate::holds::PackHold;
-use crate::session::{Session, State};
+use crate::pack_references::PackReference;
+use crate::session::{PageSession, State};
 use crate::view::{Retention, Snapshot};
 use crate::{CommitError, Error, Result};
 
@@ -23,7 +23,7 @@ const MAX_ATTEMPT_COUNT: usize = 3;
 const INLINE_DIVISOR: usize = 32;
 
 /// Loses the session if the future that sent an edit is dropped before it has the reply.
-struct EditInFlight<'a>(&'a Session);
+struct EditInFlight<'a>(&'a PageSession);
 
 impl Drop for EditInFlight<'_> {
     fn drop(&mut self) {
@@ -31,20 +31,20 @@ impl Drop for EditInFlight<'_> {
     }
 }
 
-async fn reserve_packs(session: &Session, count: usize) -> Result<Vec<Arc<PackHold>>> {
+async fn reserve_packs(session: &PageSession, count: usize) -> Result<Vec<Arc<PackReference>>> {
     let (ownership, releaser) = (session.ownership, &session.services.releaser);
     let reply = session.submit_command(Command::Reserve { ownership, count: count as u32 }).await?;
     expect_reply!(Reply::Reserved(ids) = reply);
     Ok(ids.into_iter().map(|id| releaser.create_hold(ownership, id, false)).collect())
 }
 
-pub(crate) async fn reserve_pack(session: &Session) -> Result<Arc<PackHold>> {
+pub(crate) async fn reserve_pack(session: &PageSession) -> Result<Arc<PackReference>> {
     expect_reply!(Some(hold) = reserve_packs(session, 1).await?.pop());
     Ok(hold)
 }
 
 /// Stores the pack's hot blob ahead of the edit.
-pub(crate) async fn stage_pack(session: &Session, pack: &mut BuiltPack) -> Result<()> {
+pub(crate) async fn stage_pack(session: &PageSession, pack: &mut BuiltPack) -> Result<()> {
     let id = match &pack.hold {
         Some(hold) => hold.id,
         None => pack.hold.insert(reserve_pack(session).await?).id,
@@ -56,7 +56,7 @@ pub(crate) async fn stage_pack(session: &Session, pack: &mut BuiltPack) -> Resul
 
 /// A failure is `NotCommitted` if the edit was never sent.
 pub(crate) async fn publish_edit(
-    session: &Arc<Session>,
+    session: &Arc<PageSession>,
     kind: EditKind,
     remove: &[PackId],
     packs: &mut [BuiltPack],
@@ -95,7 +95,7 @@ pub(crate) async fn publish_edit(
 
 /// Stages all but a few kilobytes of blobs, one at a time. An edit shares its connection with commits, and a staged
 /// blob does not.
-async fn stage_packs(session: &Session, packs: &mut [BuiltPack]) -> Result<()> {
+async fn stage_packs(session: &PageSession, packs: &mut [BuiltPack]) -> Result<()> {
     let config = &session.services.config;
     let mut unstaged: Vec<_> = packs.iter_mut().filter(|pack| !pack.is_staged).collect();
     let mut inline_bytes: usize = unstaged.iter().map(|pack| pack.blob.len()).sum();
@@ -119,7 +119,7 @@ async fn stage_packs(session: &Session, packs: &mut [BuiltPack]) -> Result<()> {
     Ok(())
 }
 
-async fn prepare_packs(session: &Session, packs: &mut [BuiltPack]) -> Result<Vec<NewPack>> {
+async fn prepare_packs(session: &PageSession, packs: &mut [BuiltPack]) -> Result<Vec<NewPack>> {
     stage_packs(session, packs).await?;
     let mut add = Vec::with_capacity(packs.len());
     for pack in packs {
@@ -134,7 +134,7 @@ async fn prepare_packs(session: &Session, packs: &mut [BuiltPack]) -> Result<Vec
     Ok(add)
 }
 
-async fn send_edit(session: &Session, edit: &Edit) -> Result<Manifest> {
+async fn send_edit(session: &PageSession, edit: &Edit) -> Result<Manifest> {
     let mut attempt_count = 0;
     loop {
         attempt_count += 1;
@@ -149,7 +149,7 @@ async fn send_edit(session: &Session, edit: &Edit) -> Result<Manifest> {
 }
 
 fn install_manifest(
-    session: &Arc<Session>,
+    session: &Arc<PageSession>,
     _edit_guard: &MutexGuard<'_, ()>,
     edit: &Edit,
     manifest: Manifest,

@@ -19,7 +19,7 @@ use super::promotion::{promote_packs, promote_tail};
 use super::requests::confirm_listing;
 use super::schedule::{LaneStatus, Waiter, send_result};
 use super::warm_set::shrink_warm_set;
-use crate::session::{Session, State};
+use crate::session::{PageSession, State};
 use crate::{PagesConfig, Result};
 
 /// What the jobs of all sessions share.
@@ -66,7 +66,7 @@ struct NoPermit;
 
 /// Proof that the schedule lists `plan.job` as running, which gives it the right to its input.
 pub(super) struct JobGuard {
-    pub session: Arc<Session>,
+    pub session: Arc<PageSession>,
     pub plan: Plan,
     started_at: Instant,
     waiters: Vec<Waiter>,
@@ -102,14 +102,14 @@ impl JobGuard {
 }
 
 /// The account of an idle session may have an older use than the shard's request for maintenance.
-pub(super) fn get_planning_usage(session: &Session, state: &State) -> ShardUsage {
+pub(super) fn get_planning_usage(session: &PageSession, state: &State) -> ShardUsage {
     match &state.maintenance.listing {
         Some(listing) => listing.usage,
         None => session.get_account(&state.current).get_usage(),
     }
 }
 
-fn create_planner<'a>(session: &'a Session, state: &State, has_permit: bool) -> Planner<'a> {
+fn create_planner<'a>(session: &'a PageSession, state: &State, has_permit: bool) -> Planner<'a> {
     let services = &session.services;
     let has_promotion_permit = has_permit || services.job_limits.promotion_permits.available_permits() > 0;
     let usage = get_planning_usage(session, state);
@@ -117,14 +117,14 @@ fn create_planner<'a>(session: &'a Session, state: &State, has_permit: bool) -> 
 }
 
 /// The only scheduling that a commit needs: it changes no other fact.
-pub(crate) fn dispatch_after_commit(session: &Arc<Session>, state: &mut State) {
+pub(crate) fn dispatch_after_commit(session: &Arc<PageSession>, state: &mut State) {
     if state.get_tail_status(&session.services.config) != state.maintenance.tail_status {
         dispatch_jobs(session, state);
     }
 }
 
 /// Makes every lane that runs no job wait for the one that is planned now. Call it after changing a fact.
-pub(crate) fn dispatch_jobs(session: &Arc<Session>, state: &mut State) {
+pub(crate) fn dispatch_jobs(session: &Arc<PageSession>, state: &mut State) {
     let (planner, result) = (create_planner(session, state, false), state.check_not_lost());
     let schedule = &mut state.maintenance;
     schedule.tail_status = planner.session.tail_status;
@@ -153,7 +153,7 @@ pub(crate) fn dispatch_jobs(session: &Arc<Session>, state: &mut State) {
 }
 
 /// Holds the session only for short times before the job starts, so that a wait keeps no dropped session alive.
-async fn run_job(weak_session: Weak<Session>, plan: Plan, retry_at: Option<Instant>) -> Option<()> {
+async fn run_job(weak_session: Weak<PageSession>, plan: Plan, retry_at: Option<Instant>) -> Option<()> {
     if let Some(retry_at) = retry_at {
         tokio::time::sleep_until(retry_at).await;
     }
@@ -181,7 +181,7 @@ async fn run_job(weak_session: Weak<Session>, plan: Plan, retry_at: Option<Insta
 }
 
 /// Plans the lane again, and starts its job once no running job conflicts with it.
-async fn start_job(session: &Arc<Session>, lane: Lane, is_admitted: bool) -> Option<JobGuard> {
+async fn start_job(session: &Arc<PageSession>, lane: Lane, is_admitted: bool) -> Option<JobGuard> {
     loop {
         let changed = session.changed.notified();
         {

@@ -12,7 +12,7 @@ use super::plan::get_warm_set_limit_bytes;
 use super::runner::{JobGuard, get_planning_usage};
 use super::{BuiltPack, PackBuilder};
 use crate::btree::{find_rightmost_child, is_index_interior_page, list_children};
-use crate::session::Session;
+use crate::session::PageSession;
 use crate::{Damage, Error, Result, View};
 
 /// Use counts are kept for this many times the pages that fit the warm set.
@@ -39,7 +39,7 @@ impl PageUsage {
 
 /// Chooses a warm set from a stream of pages, in bounded memory. Each page must be offered at most once.
 pub(crate) struct WarmSetBuilder<'a> {
-    session: &'a Session,
+    session: &'a PageSession,
     page_size: u32,
     capacity: usize,
     use_counts: FxHashMap<PageNumber, u32>,
@@ -52,7 +52,7 @@ pub(crate) struct WarmSetBuilder<'a> {
 }
 
 impl<'a> WarmSetBuilder<'a> {
-    pub fn new(session: &'a Session, page_size: u32) -> Self {
+    pub fn new(session: &'a PageSession, page_size: u32) -> Self {
         let use_counts = session.page_usage.lock().0.clone();
         let capacity = get_warm_set_capacity(session, page_size);
         let (interior_pages, leaf_pages, rightmost_children) = Default::default();
@@ -157,13 +157,13 @@ pub(super) async fn shrink_warm_set(guard: &JobGuard) -> Result<()> {
     publish_merge(session, &view, &input_ids, &mut []).await
 }
 
-fn get_warm_set_capacity(session: &Session, page_size: u32) -> usize {
+fn get_warm_set_capacity(session: &PageSession, page_size: u32) -> usize {
     let usage = get_planning_usage(session, &session.state.lock());
     (get_warm_set_limit_bytes(&session.services.config, &usage) / u64::from(page_size.max(1))) as usize
 }
 
 pub(crate) fn record_page_usage(
-    session: &Session,
+    session: &PageSession,
     state: &DatabaseState,
     uses: impl Iterator<Item = (PageNumber, u32)>,
 ) {

@@ -32,8 +32,8 @@ impl PackSet {
         let packs = self.0.packs.iter().filter(|pack| pack.info.tier == Tier::Bulk);
         let size_bytes: u64 = packs.clone().map(|pack| pack.info.size_bytes).sum();
         let absent_bytes: u64 = packs.map(|pack| pack.count_uncached_bulk_bytes()).sum();
-        let has_room = size_bytes <= self.0.store.get_disk_cache_capacity_bytes() / MAX_DISK_SHARE_DIVISOR;
-        has_room.then(|| Duration::from_secs_f64(absent_bytes as f64 / LINK_BYTES_PER_S))
+        let has_capacity = size_bytes <= self.0.store.get_disk_cache_capacity_bytes() / MAX_DISK_SHARE_DIVISOR;
+        has_capacity.then(|| Duration::from_secs_f64(absent_bytes as f64 / LINK_BYTES_PER_S))
     }
 
     /// Does nothing if the disk cache is too small, and stops early if that fails to store a block.

@@ -62,7 +62,7 @@ impl PackSet {
     /// Notes that a reader waits for the pages `numbers`. Enough such misses in bulk storage start filling the set.
     pub fn record_misses(&self, request: &FillRequest, numbers: &[PageNumber]) {
         let shared = &self.0.store.0;
-        let Some(filler) = shared.filler.as_ref().filter(|filler| filler.disk.has_room(MIN_REQUEST_BYTES)) else {
+        let Some(filler) = shared.filler.as_ref().filter(|filler| filler.disk.has_capacity(MIN_REQUEST_BYTES)) else {
             return;
         };
         let miss_count @ 1.. = numbers.iter().filter(|number| self.needs_bulk_read(**number)).count() as u64 else {
@@ -160,14 +160,16 @@ impl Filler {
 
     /// Also unregisters the sessions that have nothing left to fill, which is all of them if the disk cache is full.
     fn choose_pack(&self) -> Option<(Weak<Mutex<SessionProgress>>, Arc<Pack>)> {
-        let has_room = self.disk.has_room(self.max_request_bytes);
+        let has_capacity = self.disk.has_capacity(self.max_request_bytes);
         let mut best = None;
         let mut backlog_bytes = 0;
         self.sessions.lock().retain(|weak_session| {
             let Some(session) = weak_session.upgrade() else { return false };
             let mut session = session.lock();
             let get_absent_bytes = |progress: &PackProgress| progress.pack.count_uncached_bulk_bytes();
-            session.packs.retain(|progress| has_room && !progress.pack.is_removed() && get_absent_bytes(progress) > 0);
+            session
+                .packs
+                .retain(|progress| has_capacity && !progress.pack.is_removed() && get_absent_bytes(progress) > 0);
             let session_bytes: u64 = session.packs.iter().map(get_absent_bytes).sum();
             backlog_bytes += session_bytes;
             let has_started = session.start_at <= Some(Instant::now());

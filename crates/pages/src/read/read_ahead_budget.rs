@@ -36,8 +36,8 @@ impl ReadAheadBudget {
 
     /// Also leaves as much free as it takes, so that other readers get their share.
     pub fn try_reserve_pages(&self, size_bytes: u64) -> Option<Permit> {
-        let has_room = self.get_free_bytes() >= self.pool.capacity() as u64 / RESERVED_DIVISOR + 2 * size_bytes;
-        has_room.then(|| self.try_reserve_requests(size_bytes)).flatten()
+        let has_capacity = self.get_free_bytes() >= self.pool.capacity() as u64 / RESERVED_DIVISOR + 2 * size_bytes;
+        has_capacity.then(|| self.try_reserve_requests(size_bytes)).flatten()
     }
 }
 

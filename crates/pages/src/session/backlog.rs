@@ -77,7 +77,11 @@ impl Backlog {
         Reservation(self.clone())
     }
 
-    pub async fn wait_for_room(&self, count_session_commits: impl FnOnce() -> usize, timeout: Duration) -> Result<()> {
+    pub async fn wait_for_capacity(
+        &self,
+        count_session_commits: impl FnOnce() -> usize,
+        timeout: Duration,
+    ) -> Result<()> {
         if self.pending_count.load(Relaxed) < self.get_limit() / 2 {
             return Ok(());
         }

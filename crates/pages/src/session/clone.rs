@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use quirelog_format::{DatabaseState, Lsn, PackInfo, Tier, WorkflowSummary, WriteSet};
 
-use super::Session;
+use super::PageSession;
 use crate::bulk::Priority;
 use crate::maintenance::{BuiltPack, PackBuilder, load_tail_pages, reserve_pack, reserve_rebuilt_pages};
 use crate::read::PackError;
@@ -14,7 +14,7 @@ use crate::{CommitError, Error, Result, View};
 
 const MAX_CONCURRENT_COPIES: usize = 8;
 
-impl Session {
+impl PageSession {
     pub(super) async fn commit_clone(
         self: &Arc<Self>,
         source: &View,

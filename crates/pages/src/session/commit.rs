@@ -8,7 +8,7 @@ use std::time::Duration;
 use quirelog_format::{CommitRecord, DatabaseState, PageWrite, WorkflowSummary, WriteSet, WrittenPages, encode_deltas};
 use quirelog_protocol::shard::get_record_charge;
 
-use super::{Gate, Session, State};
+use super::{Gate, PageSession, State};
 use crate::maintenance::{dispatch_after_commit, request_checkpoint};
 use crate::{CommitError, Error, Result, View};
 
@@ -19,7 +19,7 @@ const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 static COMMIT_COUNT: LazyLock<metrics::Counter> = LazyLock::new(|| metrics::counter!("quirelog_commits_total"));
 static COMMIT_BYTES: LazyLock<metrics::Counter> = LazyLock::new(|| metrics::counter!("quirelog_commit_bytes_total"));
 
-impl Session {
+impl PageSession {
     pub(super) async fn admit_step(self: &Arc<Self>) -> Result<()> {
         let config = &self.services.config;
         loop {

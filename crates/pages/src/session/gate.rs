@@ -9,12 +9,12 @@ use quirelog_format::Lsn;
 use quirelog_protocol::StoreFuture;
 use quirelog_protocol::shard::Reply;
 
-use super::Session;
+use super::PageSession;
 use crate::{CommitError, Outcome};
 
 /// Resolves when output that depends on `lsn()` may leave the process. Dropping it affects nothing.
 pub struct Gate {
-    session: Arc<Session>,
+    session: Arc<PageSession>,
     lsn: Lsn,
     /// In a mutex only to make the gate `Sync`.
     epoch_check: Option<parking_lot::Mutex<StoreFuture<Reply>>>,
@@ -23,7 +23,7 @@ pub struct Gate {
     registered_waker: Option<Waker>,
 }
 
-impl Session {
+impl PageSession {
     pub fn wait_until_durable(self: &Arc<Self>, lsn: Lsn) -> Gate {
         Gate { session: self.clone(), lsn, epoch_check: None, is_confirmation: false, registered_waker: None }
     }

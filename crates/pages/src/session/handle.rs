@@ -5,14 +5,14 @@ use std::sync::Arc;
 use quirelog_format::{DatabaseState, Epoch, Lsn, SessionId, SessionUid, Tier, WorkflowSummary, WriteSet};
 use quirelog_protocol::shard::{Command, ShardSequence};
 
-use super::{Gate, ImportWriter, Session, StagedImport, Verification};
-use crate::backup_room::find_delayed_bytes;
+use super::{Gate, ImportWriter, PageSession, StagedImport, Verification};
+use crate::backup_backpressure::find_delayed_bytes;
 use crate::maintenance::{Lane, request_bulk_residency, request_listed_jobs, run_listed_jobs, run_requested_job};
 use crate::{CommitError, Error, Result, View};
 
 /// One epoch of one session. Clones share it. Dropping the last clone frees its memory and sends nothing.
 #[derive(Clone)]
-pub struct OwnedSession(pub(crate) Arc<Session>);
+pub struct OwnedSession(pub(crate) Arc<PageSession>);
 
 impl OwnedSession {
     pub fn id(&self) -> &SessionId {
@@ -75,8 +75,8 @@ impl OwnedSession {
 
     /// Waits, or fails with `ShardOverloaded`, while commits queue up at the session's shard. Call it before a client's
     /// step runs.
-    pub async fn wait_for_backlog_room(&self) -> Result<()> {
-        self.0.wait_for_backlog_room().await
+    pub async fn wait_for_backlog_capacity(&self) -> Result<()> {
+        self.0.wait_for_backlog_capacity().await
     }
 
     /// Waits for room in the commit window and for hot tier credit. Call it before a step runs.
@@ -90,9 +90,9 @@ impl OwnedSession {
     /// session. A large one may first wait for the shard's archiver.
     pub async fn commit(&self, view: View, write_set: WriteSet, summary: WorkflowSummary) -> Result<Gate, CommitError> {
         let (session, base) = (&self.0, view.0.state);
-        let room = &session.services.backup_rooms[usize::from(session.shard().0)];
+        let room = &session.services.backup_capacities[usize::from(session.shard().0)];
         let _reservation = match find_delayed_bytes(session, &base, &write_set) {
-            Some(size_bytes) => Some(Box::pin(room.reserve_room(session, &base, size_bytes)).await),
+            Some(size_bytes) => Some(Box::pin(room.reserve_capacity(session, &base, size_bytes)).await),
             None => None,
         };
         session.commit(view, write_set, summary).await

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use quirelog_format::{DatabaseState, Lsn, Manifest, Page, Tier};
 
-use super::Session;
+use super::PageSession;
 use crate::maintenance::{BuiltPack, PackBuilder, WarmSetBuilder};
 use crate::read::PackSet;
 use crate::view::{Retention, Snapshot, Tail};
@@ -14,7 +14,7 @@ use crate::{Result, View};
 
 /// Takes the pages of a database in order, from page 1.
 pub struct ImportWriter<'a> {
-    session: &'a Session,
+    session: &'a PageSession,
     state: DatabaseState,
     /// All pages so far, while the database may still be small enough to stay in the hot tier.
     buffered_pages: Vec<Page>,
@@ -40,7 +40,7 @@ impl StagedImport {
 }
 
 impl<'a> ImportWriter<'a> {
-    pub(super) fn new(session: &'a Session) -> Self {
+    pub(super) fn new(session: &'a PageSession) -> Self {
         Self { session, state: DatabaseState::default(), buffered_pages: Vec::new(), bulk_builders: None }
     }
 

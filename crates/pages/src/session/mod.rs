@@ -39,7 +39,7 @@ use crate::read::FillRequest;
 use crate::view::{Retention, Snapshot};
 use crate::{Error, Result};
 
-pub(crate) struct Session {
+pub(crate) struct PageSession {
     pub services: Arc<Services>,
     pub id: SessionId,
     pub ownership: Ownership,
@@ -94,7 +94,7 @@ impl State {
     }
 }
 
-impl Session {
+impl PageSession {
     pub fn create(services: Arc<Services>, epoch: Epoch, image: SessionImage) -> Result<Arc<Self>> {
         let ownership = Ownership { uid: image.uid, epoch };
         let current = image.tail.last().map_or(image.manifest.state, |record| record.state);
@@ -190,7 +190,7 @@ impl Session {
     }
 }
 
-impl Drop for Session {
+impl Drop for PageSession {
     fn drop(&mut self) {
         self.take_snapshot(&mut self.state.lock());
     }

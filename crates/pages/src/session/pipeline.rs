@@ -16,7 +16,7 @@ use quirelog_protocol::{StoreError, StoreFuture};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use super::Session;
+use super::PageSession;
 use super::backlog::Backlog;
 use super::backlog_controller::BacklogController;
 use crate::PagesConfig;
@@ -81,7 +81,7 @@ impl Pipeline {
 }
 
 struct SentRecord {
-    session: Arc<Session>,
+    session: Arc<PageSession>,
     lsn: Lsn,
     generation: u32,
     sent_at: Instant,
@@ -131,7 +131,7 @@ async fn handle_replies(mut receiver: mpsc::UnboundedReceiver<PendingReply>, bac
     }
 }
 
-impl Session {
+impl PageSession {
     fn get_reply_queue(&self) -> &ReplyQueue {
         &self.services.reply_queues.0[usize::from(self.shard().0)]
     }
@@ -140,9 +140,9 @@ impl Session {
         &self.get_reply_queue().backlog
     }
 
-    pub(super) async fn wait_for_backlog_room(&self) -> crate::Result<()> {
+    pub(super) async fn wait_for_backlog_capacity(&self) -> crate::Result<()> {
         let count_commits = || self.state.lock().pipeline.records.len();
-        self.get_backlog().wait_for_room(count_commits, self.services.config.admission_timeout).await
+        self.get_backlog().wait_for_capacity(count_commits, self.services.config.admission_timeout).await
     }
 
     /// The caller holds the state lock, which keeps submissions in LSN order.

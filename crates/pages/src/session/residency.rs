@@ -7,7 +7,7 @@ use std::sync::Arc;
 use quirelog_format::{PageNumber, Tier};
 use quirelog_protocol::shard::{Query, Reply, SessionImage};
 
-use super::{Session, State};
+use super::{PageSession, State};
 use crate::error::expect_reply;
 use crate::maintenance::{record_page_usage, request_checkpoint};
 use crate::memory::ReclaimMethods;
@@ -25,7 +25,7 @@ enum Reclaim {
     Eviction,
 }
 
-impl Session {
+impl PageSession {
     pub async fn get_view(self: &Arc<Self>) -> Result<View> {
         {
             let mut state = self.state.lock();

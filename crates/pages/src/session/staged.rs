@@ -7,7 +7,7 @@ use std::sync::Arc;
 use quirelog_format::{DatabaseState, Page, SpilledPages, Tier, WorkflowSummary, WrittenPages};
 use quirelog_protocol::shard::EditKind;
 
-use super::{Gate, Session};
+use super::{Gate, PageSession};
 use crate::maintenance::{BuiltPack, Lane, PackBuilder, WarmSetBuilder, publish_edit, run_requested_job, stage_pack};
 use crate::memory_pool::ChargedReservation;
 use crate::{CommitError, Error, Result};
@@ -15,7 +15,7 @@ use crate::{CommitError, Error, Result};
 /// Pages read from a spilled write set at a time.
 const BATCH_PAGE_COUNT: usize = 256;
 
-impl Session {
+impl PageSession {
     pub(super) async fn commit_staged(
         self: &Arc<Self>,
         base: DatabaseState,

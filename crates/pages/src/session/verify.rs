@@ -6,7 +6,7 @@ use futures::TryStreamExt;
 use quirelog_format::Lsn;
 use quirelog_protocol::shard::{Query, Reply};
 
-use super::Session;
+use super::PageSession;
 use crate::error::expect_reply;
 use crate::maintenance::verify_warm_set;
 use crate::view::Snapshot;
@@ -22,7 +22,7 @@ pub struct Verification {
     pub problems: Vec<String>,
 }
 
-impl Session {
+impl PageSession {
     pub(super) async fn verify(self: &Arc<Self>) -> Result<Verification> {
         let pool = &self.services.memory_pools.verifications;
         let _memory = pool.reserve_and_charge(&self.services.memory, self.estimate_verification_bytes()).await?;

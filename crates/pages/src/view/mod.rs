@@ -16,10 +16,10 @@ pub(crate) use tail::Tail;
 
 use crate::archived::ArchivedBlobs;
 use crate::bulk::Priority;
-use crate::holds::PackHold;
+use crate::pack_references::PackReference;
 use crate::pin::PinLease;
 use crate::read::{PackError, PackSet, PackStore};
-use crate::session::Session;
+use crate::session::PageSession;
 use crate::{Damage, Error, Result};
 
 /// One immutable state of a session. Cloning is cheap. As a `PageSource` it never blocks: it reports `Miss`.
@@ -39,8 +39,8 @@ pub(crate) struct Snapshot {
 pub(crate) enum Retention {
     /// One hold for each pack of the manifest.
     Owner {
-        session: Weak<Session>,
-        holds: Vec<Arc<PackHold>>,
+        session: Weak<PageSession>,
+        holds: Vec<Arc<PackReference>>,
     },
     Pin(PinLease),
     /// Without a lease, the state may expire while it is read.

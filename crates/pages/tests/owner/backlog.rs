@@ -60,7 +60,7 @@ impl Load {
             self.step_count += 1;
             let index = session_indexes.start + self.step_count % session_indexes.len();
             let session = self.sessions[index].0.clone();
-            let admission = unconstrained(async move { session.wait_for_backlog_room().await }).boxed();
+            let admission = unconstrained(async move { session.wait_for_backlog_capacity().await }).boxed();
             self.poll_step(Step { index, admission, started_at: Instant::now() }).await;
         }
     }

@@ -221,7 +221,7 @@ async fn open_session_with_refused_checkpoint(cluster: &Cluster, tail_page_count
 }
 
 #[tokio::test(start_paused = true)]
-async fn refused_checkpoint_does_not_starve_the_rewrite_that_frees_room() {
+async fn refused_checkpoint_does_not_starve_the_rewrite_that_frees_capacity() {
     for tail_page_count in [40, 70] {
         let cluster = Cluster::with_limits(4 * BUDGET_BYTES, 128 << 10);
         cluster.set_bulk_outage(true);

@@ -41,7 +41,7 @@ async fn create_ledger() -> Cluster {
     let view = session.get_view().await.unwrap();
     let ((), write_set) = (create_pool().create_database())
         .write(view.to_source(), &Limits::default(), |transaction| {
-            transaction.engine().execute_batch(CREATE_LEDGER_SQL)
+            transaction.get_engine_connection().execute_batch(CREATE_LEDGER_SQL)
         })
         .unwrap();
     session.commit(view, write_set.unwrap(), WorkflowSummary::default()).await.unwrap().await.unwrap();
@@ -66,7 +66,7 @@ async fn run_cold<T: Send + 'static>(
 /// Returns the first value of `sql`, or its number of changed rows.
 fn run_statement(source: Arc<BlockingSource>, sql: &str) -> Value {
     let result = create_pool().create_database().write(source, &Limits::default(), |transaction| {
-        match transaction.engine().prepare(sql)? {
+        match transaction.get_engine_connection().prepare(sql)? {
             mut statement if statement.column_count() > 0 => statement.query_row([], |row| row.get(0)),
             mut statement => statement.execute([]).map(|change_count| Value::Integer(change_count as i64)),
         }

@@ -85,7 +85,7 @@ async fn session_that_has_shrunk_returns_to_the_hot_tier() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn session_promoted_by_a_full_shard_returns_once_there_is_room() {
+async fn session_promoted_by_a_full_shard_returns_once_there_is_capacity() {
     let cluster = Cluster::new();
     let (session, mut model) = (cluster.start_server(create_manual_config()).open_session("a").await, Model::new(1));
     model.resize(&session, 50).await;

@@ -1,4 +1,4 @@
-//! The real S3 client against the stand-in, behind a gateway that answers some requests itself.
+//! The real S3 client against the S3 emulator, behind a gateway that answers some requests itself.
 
 use std::sync::Arc;
 

@@ -7,8 +7,8 @@ use quirelog_process::{Stage, StageTimer};
 use quirelog_random::Backoff;
 use tokio::sync::{mpsc, oneshot};
 
+use super::call_queue::{QueueKey, QueueKind};
 use super::driver::Event;
-use super::lane::{LaneKey, LaneKind};
 use crate::codec::encode_message;
 use crate::control::{ControlCommand, ControlReply, ControlRequest};
 use crate::envelope::{GroupId, RequestBody};
@@ -132,7 +132,7 @@ pub(super) fn create_mismatch_error() -> StoreError {
 #[derive(Clone)]
 pub(super) struct Caller {
     events: mpsc::UnboundedSender<Event>,
-    /// For the lanes that `FlushPacer` paces, so that a call which must wait does not wake the driver.
+    /// For the queues that `FlushPacer` paces, so that a call which must wait does not wake the driver.
     paced_events: mpsc::UnboundedSender<Event>,
 }
 
@@ -165,7 +165,7 @@ impl Caller {
         }
     }
 
-    /// The retries are new calls, so the other calls of the lane do not wait for them, and they end with the future.
+    /// The retries are new calls, so the other calls of the queue do not wait for them, and they end with the future.
     fn retry_until_ready(
         &self,
         send_call: impl Fn(&Self) -> StoreFuture<Reply> + Send + 'static,
@@ -192,12 +192,12 @@ impl Caller {
 
     fn send_command(&self, shard: ShardId, command: &Command) -> StoreFuture<Reply> {
         let (kind, reply_bytes) = match command {
-            Command::Open(request) => (LaneKind::Open, ESTIMATED_REPLY_BYTES + request.preload_bytes as usize),
-            Command::Stage { .. } => (LaneKind::Stage, 0),
-            Command::Pin { .. } => (LaneKind::Commit, PIN_REPLY_BYTES),
+            Command::Open(request) => (QueueKind::Open, ESTIMATED_REPLY_BYTES + request.preload_bytes as usize),
+            Command::Stage { .. } => (QueueKind::Stage, 0),
+            Command::Pin { .. } => (QueueKind::Commit, PIN_REPLY_BYTES),
             // It gets a batch of its own, which can fail without any other call.
-            _ if !is_command_repeatable(command) => (LaneKind::Commit, MAX_FRAME_BYTES),
-            _ => (LaneKind::Commit, 0),
+            _ if !is_command_repeatable(command) => (QueueKind::Commit, MAX_FRAME_BYTES),
+            _ => (QueueKind::Commit, 0),
         };
         let encoded = encode_message(command);
         if encoded.len() > MAX_COMMAND_BYTES {
@@ -221,22 +221,22 @@ impl Caller {
 
     fn send_query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply> {
         let (kind, reply_bytes) = match query {
-            Query::CheckEpoch(_) => (LaneKind::EpochCheck, 0),
-            Query::CheckHistory(_) => (LaneKind::HistoryCheck, 0),
-            _ if query.is_history_status_query() => (LaneKind::HistoryStatus, 0),
-            Query::ReadBlob { size_bytes, .. } => (LaneKind::Read, size_bytes as usize),
+            Query::CheckEpoch(_) => (QueueKind::EpochCheck, 0),
+            Query::CheckHistory(_) => (QueueKind::HistoryCheck, 0),
+            _ if query.is_history_status_query() => (QueueKind::HistoryStatus, 0),
+            Query::ReadBlob { size_bytes, .. } => (QueueKind::Read, size_bytes as usize),
             Query::LoadSession { preload_bytes, .. } | Query::LoadPin { preload_bytes, .. } => {
-                (LaneKind::Read, ESTIMATED_REPLY_BYTES + preload_bytes as usize)
+                (QueueKind::Read, ESTIMATED_REPLY_BYTES + preload_bytes as usize)
             }
-            _ => (LaneKind::Read, ESTIMATED_REPLY_BYTES),
+            _ => (QueueKind::Read, ESTIMATED_REPLY_BYTES),
         };
         self.enqueue_call(GroupId::Shard(shard), kind, |sender| Call::Query { query, reply_bytes, sender })
     }
 
     pub fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {
         let kind = match request {
-            ControlRequest::WatchMap { .. } => LaneKind::MapWatch,
-            _ => LaneKind::Control,
+            ControlRequest::WatchMap { .. } => QueueKind::MapWatch,
+            _ => QueueKind::Control,
         };
         self.enqueue_call(GroupId::Control, kind, |sender| Call::Control { request, sender })
     }
@@ -244,14 +244,14 @@ impl Caller {
     fn enqueue_call<T: Send + 'static>(
         &self,
         group: GroupId,
-        kind: LaneKind,
+        kind: QueueKind,
         create_call: impl FnOnce(ReplySender<T>) -> Call,
     ) -> StoreFuture<T> {
         let (sender, receiver) = oneshot::channel();
-        let is_paced = matches!(kind, LaneKind::Commit | LaneKind::EpochCheck);
+        let is_paced = matches!(kind, QueueKind::Commit | QueueKind::EpochCheck);
         let events = if is_paced { &self.paced_events } else { &self.events };
         // If the driver has stopped, this drops `sender`, which the receiver reports.
-        let _ = events.send(Event::Call(LaneKey { group, kind }, create_call(sender)));
+        let _ = events.send(Event::Call(QueueKey { group, kind }, create_call(sender)));
         Box::pin(async { receiver.await.unwrap_or_else(|_| Err(StoreError::Unavailable("client is closed".into()))) })
     }
 }

@@ -1,4 +1,4 @@
-//! Routes lanes over links: a quorum lane to all replicas, and any other to its group's leader.
+//! Routes queues over links: a quorum queue to all replicas, and any other to its group's leader.
 //!
 //! All batches in flight for a group went to its presumed leader. A slow or silent leader is not abandoned on a
 //! timeout, because resending would add to its load: the driver probes the other replicas, and switches only when one
@@ -16,12 +16,12 @@ use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 
 use super::StoreClientConfig;
 use super::call::{Call, is_request_repeatable};
+use super::call_queue::{CallQueue, QueueKey, QueueKind};
 use super::congestion::Congestion;
 use super::flush_pacer::FlushPacer;
 use super::history::Histories;
-use super::lane::{Lane, LaneKey, LaneKind};
 use super::link::{Destination, Link, LinkKey, Purpose, TrafficClass};
-use super::quorum_lane::QuorumLane;
+use super::quorum_queue::QuorumQueue;
 use crate::codec::encode_message;
 use crate::control::{ClusterMap, NodeId};
 use crate::envelope::{GroupId, Request, RequestBody, Response, ResponseBody};
@@ -32,10 +32,10 @@ const MAX_EVENTS_PER_TURN: usize = 4096;
 /// Stale hints can form a cycle, so after this many redirects in a row the driver waits for a probe.
 const MAX_REDIRECT_COUNT: u32 = 2;
 
-/// The channel of events needs no bound of its own: the driver never waits, lanes refuse excess calls, and windows
+/// The channel of events needs no bound of its own: the driver never waits, queues refuse excess calls, and windows
 /// limit responses.
 pub(super) enum Event {
-    Call(LaneKey, Call),
+    Call(QueueKey, Call),
     Connected(LinkKey, FrameSender),
     Response(LinkKey, Response),
     Closed(LinkKey),
@@ -53,17 +53,17 @@ pub(super) struct Driver {
     config: StoreClientConfig,
     map: watch::Receiver<Arc<ClusterMap>>,
     routes: BTreeMap<GroupId, Route>,
-    lanes: BTreeMap<LaneKey, Lane>,
-    /// In front of the lanes with the same keys.
-    quorum_lanes: BTreeMap<LaneKey, QuorumLane>,
+    call_queues: BTreeMap<QueueKey, CallQueue>,
+    /// In front of the queues with the same keys.
+    quorum_queues: BTreeMap<QueueKey, QuorumQueue>,
     histories: Histories,
     links: Links,
     /// Lanes that may have become able to send during this turn.
-    ready_lanes: BTreeSet<LaneKey>,
+    ready_queues: BTreeSet<QueueKey>,
     /// Groups that had calls and no responsive leader at the last tick.
     probed_groups: BTreeSet<GroupId>,
     /// The request ids of unanswered batches that fail instead of being resent. See `is_request_repeatable`.
-    unrepeatable_batches: BTreeMap<u64, LaneKey>,
+    unrepeatable_batches: BTreeMap<u64, QueueKey>,
     last_request_id: u64,
     sent_batches: Counter,
     sent_calls: Counter,
@@ -125,8 +125,8 @@ impl Driver {
         Self {
             config,
             routes,
-            lanes: BTreeMap::new(),
-            quorum_lanes: BTreeMap::new(),
+            call_queues: BTreeMap::new(),
+            quorum_queues: BTreeMap::new(),
             histories,
             links: Links {
                 transport,
@@ -137,7 +137,7 @@ impl Driver {
                 may_reopen: BTreeMap::new(),
             },
             map,
-            ready_lanes: BTreeSet::new(),
+            ready_queues: BTreeSet::new(),
             probed_groups: BTreeSet::new(),
             unrepeatable_batches: BTreeMap::new(),
             last_request_id: 0,
@@ -161,7 +161,7 @@ impl Driver {
         let (mut pacer, mut flush_timer) = (FlushPacer::new(self.config.flush_interval, now), pin!(sleep_until(now)));
         loop {
             // With nothing in flight a wait would gather no more calls from a caller that awaits each reply.
-            let can_flush = now >= pacer.next_flush_at() || self.quorum_lanes.values().all(QuorumLane::is_idle);
+            let can_flush = now >= pacer.next_flush_at() || self.quorum_queues.values().all(QuorumQueue::is_idle);
             if !can_flush && flush_timer.deadline() != pacer.next_flush_at() {
                 flush_timer.as_mut().reset(pacer.next_flush_at());
             }
@@ -181,8 +181,8 @@ impl Driver {
                 pacer.record_flush(now);
             }
             events.drain(..).chain(paced_events.drain(..)).for_each(|event| self.handle_event(event, now));
-            while let Some(key) = self.ready_lanes.pop_first() {
-                self.advance_quorum_lane(key, now);
+            while let Some(key) = self.ready_queues.pop_first() {
+                self.advance_quorum_queue(key, now);
                 self.send_batches(key, now);
             }
         }
@@ -191,10 +191,10 @@ impl Driver {
     fn handle_event(&mut self, event: Event, now: Instant) {
         match event {
             Event::Call(key, call) if self.routes.contains_key(&key.group) => match (key.group, key.kind) {
-                (GroupId::Shard(shard), LaneKind::Commit | LaneKind::EpochCheck) => {
-                    let create_lane = || QuorumLane::new(shard, self.histories.clone(), now);
-                    self.quorum_lanes.entry(key).or_insert_with(create_lane).push_call(call);
-                    self.ready_lanes.insert(key);
+                (GroupId::Shard(shard), QueueKind::Commit | QueueKind::EpochCheck) => {
+                    let create_queue = || QuorumQueue::new(shard, self.histories.clone(), now);
+                    self.quorum_queues.entry(key).or_insert_with(create_queue).push_call(call);
+                    self.ready_queues.insert(key);
                 }
                 _ => self.push_leader_call(key, call, now),
             },
@@ -203,7 +203,7 @@ impl Driver {
                 if self.links.open.get_mut(&key).is_some_and(|link| link.set_connected(sender)) {
                     self.requeue_link(key);
                 }
-                self.ready_lanes.extend(self.lanes.keys());
+                self.ready_queues.extend(self.call_queues.keys());
             }
             Event::Response(key, response) => self.handle_response(key, response, now),
             Event::Closed(key) => {
@@ -217,8 +217,8 @@ impl Driver {
         match self.links.open.get_mut(&link).and_then(|link| link.record_response(id)) {
             Some(Purpose::Batch(key)) => {
                 self.unrepeatable_batches.remove(&id);
-                let Some(lane) = self.lanes.get_mut(&key) else { return };
-                let Some(sent_at) = lane.find_send_time(id) else { return };
+                let Some(call_queue) = self.call_queues.get_mut(&key) else { return };
+                let Some(sent_at) = call_queue.find_send_time(id) else { return };
                 let route = self.routes.entry(key.group).or_default();
                 if let ResponseBody::NotLeader { leader } = body {
                     route.hint = leader;
@@ -227,22 +227,22 @@ impl Driver {
                     self.change_leader(key.group, leader.filter(|_| may_redirect));
                 } else {
                     route.redirect_count = 0;
-                    if key.kind == LaneKind::Commit && body != ResponseBody::Busy {
+                    if key.kind == QueueKind::Commit && body != ResponseBody::Busy {
                         self.commit_durations.record(now - sent_at);
                     }
                     if body == ResponseBody::Busy {
-                        // The lane requeues the later batches too, which the leader may have admitted.
-                        fail_unrepeatable_batches(&mut self.unrepeatable_batches, id, key, lane);
+                        // The queue requeues the later batches too, which the leader may have admitted.
+                        fail_unrepeatable_batches(&mut self.unrepeatable_batches, id, key, call_queue);
                     }
-                    lane.complete_batch(id, body);
-                    self.ready_lanes.insert(key);
+                    call_queue.complete_batch(id, body);
+                    self.ready_queues.insert(key);
                 }
             }
             Some(Purpose::Vote(key)) => {
                 let votes = if let ResponseBody::Votes(votes) = body { votes } else { Votes::Abstained };
-                if let Some(lane) = self.quorum_lanes.get_mut(&key) {
-                    lane.record_votes(id, link.node, votes, now);
-                    self.ready_lanes.insert(key);
+                if let Some(call_queue) = self.quorum_queues.get_mut(&key) {
+                    call_queue.record_votes(id, link.node, votes, now);
+                    self.ready_queues.insert(key);
                 }
             }
             Some(Purpose::Probe(group)) if self.probed_groups.contains(&group) => match body {
@@ -260,43 +260,45 @@ impl Driver {
         tracing::debug!(%group, ?leader, "presumed leader changed");
         self.routes.entry(group).or_default().leader = leader;
         self.probed_groups.remove(&group);
-        self.requeue_lanes(self.lanes.keys().filter(|lane| lane.group == group).copied().collect());
+        self.requeue_queues(self.call_queues.keys().filter(|call_queue| call_queue.group == group).copied().collect());
     }
 
     fn requeue_link(&mut self, key: LinkKey) {
-        for (lane_key, lane) in self.quorum_lanes.iter_mut().filter(|_| key.class == TrafficClass::Commit) {
-            lane.stop_awaiting(key.node);
-            self.ready_lanes.insert(*lane_key);
+        for (queue_key, call_queue) in self.quorum_queues.iter_mut().filter(|_| key.class == TrafficClass::Commit) {
+            call_queue.stop_awaiting(key.node);
+            self.ready_queues.insert(*queue_key);
         }
-        let lanes = self.lanes.keys().filter(|lane| self.get_link_key(**lane) == Some(key));
-        self.requeue_lanes(lanes.copied().collect());
+        let call_queues = self.call_queues.keys().filter(|call_queue| self.get_link_key(**call_queue) == Some(key));
+        self.requeue_queues(call_queues.copied().collect());
     }
 
-    fn requeue_lanes(&mut self, keys: Vec<LaneKey>) {
+    fn requeue_queues(&mut self, keys: Vec<QueueKey>) {
         for key in keys {
-            if let Some(lane) = self.lanes.get_mut(&key) {
-                fail_unrepeatable_batches(&mut self.unrepeatable_batches, 0, key, lane);
+            if let Some(call_queue) = self.call_queues.get_mut(&key) {
+                fail_unrepeatable_batches(&mut self.unrepeatable_batches, 0, key, call_queue);
             }
-            self.resent_calls.increment(self.lanes.get_mut(&key).map_or(0, Lane::requeue_batches) as u64);
-            self.ready_lanes.insert(key);
+            self.resent_calls.increment(self.call_queues.get_mut(&key).map_or(0, CallQueue::requeue_batches) as u64);
+            self.ready_queues.insert(key);
         }
     }
 
-    fn get_link_key(&self, lane: LaneKey) -> Option<LinkKey> {
-        Some(LinkKey { node: self.routes[&lane.group].leader?, class: lane.kind.get_traffic_class() })
+    fn get_link_key(&self, call_queue: QueueKey) -> Option<LinkKey> {
+        Some(LinkKey { node: self.routes[&call_queue.group].leader?, class: call_queue.kind.get_traffic_class() })
     }
 
-    fn push_leader_call(&mut self, key: LaneKey, call: Call, now: Instant) {
-        let lane = self.lanes.entry(key).or_insert_with(|| Lane::new(key, self.histories.clone()));
-        lane.push_call(call, now, &self.config);
-        self.ready_lanes.insert(key);
+    fn push_leader_call(&mut self, key: QueueKey, call: Call, now: Instant) {
+        let call_queue = self.call_queues.entry(key).or_insert_with(|| CallQueue::new(key, self.histories.clone()));
+        call_queue.push_call(call, now, &self.config);
+        self.ready_queues.insert(key);
     }
 
-    fn advance_quorum_lane(&mut self, key: LaneKey, now: Instant) {
-        let Some(lane) = self.quorum_lanes.get_mut(&key).filter(|lane| !lane.is_idle()) else { return };
+    fn advance_quorum_queue(&mut self, key: QueueKey, now: Instant) {
+        let Some(call_queue) = self.quorum_queues.get_mut(&key).filter(|call_queue| !call_queue.is_idle()) else {
+            return;
+        };
         let mut leader_calls = Vec::new();
-        while let Some(decision) = lane.take_decision(now, &self.config) {
-            if key.kind == LaneKind::Commit && decision.acknowledged_count > 0 {
+        while let Some(decision) = call_queue.take_decision(now, &self.config) {
+            if key.kind == QueueKind::Commit && decision.acknowledged_count > 0 {
                 self.commit_durations.record(decision.duration);
             }
             self.quorum_calls.increment(decision.acknowledged_count as u64);
@@ -304,14 +306,14 @@ impl Driver {
                 .increment(decision.leader_calls.iter().filter(|call| call.is_votable()).count() as u64);
             leader_calls.extend(decision.leader_calls);
         }
-        if lane.has_queued_calls() {
+        if call_queue.has_queued_calls() {
             let replicas = get_replicas(&self.map.borrow(), key.group).to_vec();
             let voters = self.links.list_voters(replicas, &self.config);
-            leader_calls.extend(std::iter::from_fn(|| lane.take_leader_call(now, !voters.is_empty())));
-            while !voters.is_empty() && lane.can_send(now, &self.config) {
+            leader_calls.extend(std::iter::from_fn(|| call_queue.take_leader_call(now, !voters.is_empty())));
+            while !voters.is_empty() && call_queue.can_send(now, &self.config) {
                 self.last_request_id += 1;
                 let id = self.last_request_id;
-                let (body, call_count) = lane.start_batch(id, voters.clone(), now, &self.config);
+                let (body, call_count) = call_queue.start_batch(id, voters.clone(), now, &self.config);
                 let request = Bytes::from(encode_message(&Request { id, body }));
                 for &node in &voters {
                     if let Some(link) = self.links.open.get_mut(&LinkKey { node, class: TrafficClass::Commit }) {
@@ -325,13 +327,13 @@ impl Driver {
         leader_calls.into_iter().for_each(|call| self.push_leader_call(key, call, now));
     }
 
-    fn send_batches(&mut self, key: LaneKey, now: Instant) {
+    fn send_batches(&mut self, key: QueueKey, now: Instant) {
         let Some(link_key) = self.get_link_key(key) else { return };
-        let Some(lane) = self.lanes.get_mut(&key) else { return };
-        while lane.can_send(&self.config) {
+        let Some(call_queue) = self.call_queues.get_mut(&key) else { return };
+        while call_queue.can_send(&self.config) {
             let Some(link) = self.links.get_or_open(link_key) else { return };
             self.last_request_id += 1;
-            let (body, call_count) = lane.start_batch(self.last_request_id, now, &self.config);
+            let (body, call_count) = call_queue.start_batch(self.last_request_id, now, &self.config);
             if call_count == 1 && !is_request_repeatable(&body) {
                 self.unrepeatable_batches.insert(self.last_request_id, key);
             }
@@ -347,18 +349,19 @@ impl Driver {
             self.last_request_id += 1;
             link.check_liveness(self.last_request_id, &self.config);
         }
-        for lane in self.lanes.values_mut() {
-            lane.expire_calls(now, &self.config);
-            lane.is_paused = false;
+        for call_queue in self.call_queues.values_mut() {
+            call_queue.expire_calls(now, &self.config);
+            call_queue.is_paused = false;
         }
-        self.ready_lanes.extend(self.quorum_lanes.iter().filter(|(_, lane)| !lane.is_idle()).map(|(key, _)| *key));
+        self.ready_queues
+            .extend(self.quorum_queues.iter().filter(|(_, call_queue)| !call_queue.is_idle()).map(|(key, _)| *key));
         self.probed_groups.clear();
-        for (&key, lane) in self.lanes.iter().filter(|(_, lane)| !lane.is_idle()) {
+        for (&key, call_queue) in self.call_queues.iter().filter(|(_, call_queue)| !call_queue.is_idle()) {
             let link = self.get_link_key(key).and_then(|link| self.links.open.get(&link));
-            if lane.is_stalled(now, &self.config) || !link.is_some_and(|link| link.is_responsive(&self.config)) {
+            if call_queue.is_stalled(now, &self.config) || !link.is_some_and(|link| link.is_responsive(&self.config)) {
                 self.probed_groups.insert(key.group);
             }
-            self.ready_lanes.insert(key);
+            self.ready_queues.insert(key);
         }
         for group in self.probed_groups.clone() {
             self.probe_replicas(group);
@@ -380,11 +383,16 @@ impl Driver {
     }
 }
 
-/// Fails and removes the `batches` of the lane `key` whose request id is at least `min_request_id`.
-fn fail_unrepeatable_batches(batches: &mut BTreeMap<u64, LaneKey>, min_request_id: u64, key: LaneKey, lane: &mut Lane) {
+/// Fails and removes the `batches` of the queue `key` whose request id is at least `min_request_id`.
+fn fail_unrepeatable_batches(
+    batches: &mut BTreeMap<u64, QueueKey>,
+    min_request_id: u64,
+    key: QueueKey,
+    call_queue: &mut CallQueue,
+) {
     for (request_id, _) in batches.extract_if(min_request_id.., |_, batch_key| *batch_key == key) {
         let message = format!("{} did not answer a change that has no sequence, and may still apply it", key.group);
-        lane.complete_batch(request_id, ResponseBody::Failed(message));
+        call_queue.complete_batch(request_id, ResponseBody::Failed(message));
     }
 }
 

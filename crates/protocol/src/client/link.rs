@@ -14,9 +14,9 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::StoreClientConfig;
+use super::call_queue::QueueKey;
 use super::congestion::Congestion;
 use super::driver::Event;
-use super::lane::LaneKey;
 use crate::codec::encode_message;
 use crate::control::{ClusterMap, NodeId};
 use crate::envelope::{GroupId, Request, RequestBody};
@@ -132,8 +132,8 @@ pub(super) struct LinkKey {
 /// Why a request was sent.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
-    Batch(LaneKey),
-    Vote(LaneKey),
+    Batch(QueueKey),
+    Vote(QueueKey),
     Probe(GroupId),
     Ping,
 }

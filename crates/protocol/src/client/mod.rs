@@ -2,14 +2,14 @@
 //! oneshot: no task, timer or lock per request.
 
 mod call;
+mod call_queue;
 mod congestion;
 mod driver;
 mod flush_pacer;
 mod history;
-mod lane;
 mod link;
 mod map_watcher;
-mod quorum_lane;
+mod quorum_queue;
 mod receipt_file;
 mod receipt_sync;
 

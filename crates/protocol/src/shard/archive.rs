@@ -125,7 +125,7 @@ pub enum ArchiveCommand {
         now_ms: u64,
     },
     /// Keeps an archived state from expiring, like a pin. Replies `ArchiveHeld`.
-    Hold(ArchiveHold),
+    Hold(RetentionLease),
     /// Asks the archiver to erase the deleted incarnations of the session, and ends their snapshots.
     RequestPurge(SessionId),
     /// The segments no longer hold `uids`, so their bulk objects may be deleted. From version 4 that includes every
@@ -216,7 +216,7 @@ impl RestoreStage {
 
 /// A past state that a snapshot or a clone reads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ArchiveHold {
+pub struct RetentionLease {
     pub session: SessionId,
     pub uid: SessionUid,
     pub lsn: Lsn,
@@ -253,7 +253,7 @@ pub enum ArchiveQuery {
     /// Replies `Blob` with some whole events from `position`, which is empty at the end. It is `NotFound` if the leader
     /// does not have them.
     ReadEvents { position: u64 },
-    /// Replies `ArchiveHold`.
+    /// Replies `RetentionLease`.
     GetHold(PinId),
     /// Replies `ArchiveRetention`. Send it only from cluster version 4.
     GetRetention,
@@ -267,7 +267,7 @@ pub enum ArchiveQuery {
 pub struct RetentionStatus {
     /// What `expired_position` would be without `attached_holds`.
     pub needed_position: u64,
-    pub attached_holds: Vec<(PinId, ArchiveHold)>,
+    pub attached_holds: Vec<(PinId, RetentionLease)>,
     pub detached_pins: Vec<PinId>,
     /// The bases before this position were spaced for a longer retention.
     pub shortened_position: u64,

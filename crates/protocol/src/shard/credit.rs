@@ -49,6 +49,6 @@ pub fn is_warm_set_oversized(page_bytes: u64, promotion_threshold_bytes: u64) ->
 }
 
 /// The bytes that small databases may bring back from bulk storage to a shard that holds `used_bytes`.
-pub fn get_demotion_room_bytes(used_bytes: u64, share_bytes: u64) -> u64 {
+pub fn get_demotion_capacity_bytes(used_bytes: u64, share_bytes: u64) -> u64 {
     (share_bytes / 100 * DEMOTION_LIMIT_PERCENT).saturating_sub(used_bytes)
 }

@@ -12,15 +12,15 @@ mod reply;
 mod tombstone;
 
 pub use archive::{
-    ArchiveCommand, ArchiveEvent, ArchiveHold, ArchiveQuery, ArchiveStatus, Catalog, Cut, CutMark, DeleteRecord,
-    IncarnationKeys, Purge, RestoreCommand, RestorePoint, RestoreStage, RetentionStatus, UnarchivedDelete,
+    ArchiveCommand, ArchiveEvent, ArchiveQuery, ArchiveStatus, Catalog, Cut, CutMark, DeleteRecord, IncarnationKeys,
+    Purge, RestoreCommand, RestorePoint, RestoreStage, RetentionLease, RetentionStatus, UnarchivedDelete,
     get_first_position, get_position_generation, get_retention_cutoff_ms,
 };
 pub use command::{
     Command, Edit, EditKind, LeaderCommand, MAX_BLOB_BYTES, MAX_QUEUE_BYTES, NewPack, OpenRequest, Ownership,
 };
 pub use credit::{
-    CREDIT_VALIDITY_MS, CreditClass, get_demotion_room_bytes, get_max_warm_set_bytes, get_reclaimable_bytes,
+    CREDIT_VALIDITY_MS, CreditClass, get_demotion_capacity_bytes, get_max_warm_set_bytes, get_reclaimable_bytes,
     get_record_charge, is_warm_set_oversized,
 };
 pub use ensemble::{BufferId, Ensemble, EnsembleCommand, MIN_MEMBER_COUNT, Members, Quorum, Votes};

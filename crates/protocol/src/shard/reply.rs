@@ -6,7 +6,7 @@ use quirelog_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{ArchiveHold, ArchiveStatus, Cut, HistoryStatus, Receipt, RetentionStatus, ShardSequence, Tombstone};
+use super::{ArchiveStatus, Cut, HistoryStatus, Receipt, RetentionLease, RetentionStatus, ShardSequence, Tombstone};
 use crate::control::ServerId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +32,7 @@ pub enum Reply {
     Cuts { announced: Cut, marked: Cut },
     ArchiveStatus(Box<ArchiveStatus>),
     ArchiveHeld(PinId),
-    ArchiveHold(ArchiveHold),
+    RetentionLease(RetentionLease),
     SnapshotCreated { pin: PinId, lsn: Lsn },
     ArchiveRetention(RetentionStatus),
     HistoryStatus(HistoryStatus),

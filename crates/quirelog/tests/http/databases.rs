@@ -227,7 +227,7 @@ async fn clones_beyond_the_work_memory_run_one_after_another() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn clone_that_exceeds_the_work_memory_leaves_room_for_a_small_one() {
+async fn clone_that_exceeds_the_work_memory_leaves_capacity_for_a_small_one() {
     let cluster = Cluster::start_with(1, |config| config.limits.work_memory_bytes = 6 << 20).await;
     let (api, are_replies_held) = (cluster.api(0), &cluster.nodes[0].link.are_replies_held);
     api.transact("small", &["CREATE TABLE items(value)"]).await.expect_ok();
@@ -280,7 +280,7 @@ async fn import_that_overlaps_a_delete_fails_with_session_deleted() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn import_that_exceeds_the_work_memory_leaves_room_for_a_small_clone() {
+async fn import_that_exceeds_the_work_memory_leaves_capacity_for_a_small_clone() {
     let cluster = Cluster::start_with(1, |config| config.limits.work_memory_bytes = 128 << 20).await;
     let (file, _) = create_database_file("CREATE TABLE documents AS SELECT zeroblob(48 << 20) AS content");
     let api = cluster.api(0);

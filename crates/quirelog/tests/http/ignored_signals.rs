@@ -44,7 +44,7 @@ async fn start_cluster_with_ignored_signal() -> Cluster {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn new_call_reaches_the_retried_workflow_and_a_late_copy_does_not() {
+async fn new_call_reaches_the_retried_workflow_and_a_delayed_duplicate_does_not() {
     let cluster = start_cluster_with_ignored_signal().await;
     let api = cluster.api(0);
     api.post(&format!("{WORKFLOWS_PATH}/first/retry"), json!({})).await.expect_ok();
@@ -65,7 +65,7 @@ async fn new_call_reaches_a_replacement_workflow() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn late_copy_does_not_reach_a_recreated_session() {
+async fn delayed_duplicate_does_not_reach_a_recreated_session() {
     let cluster = start_cluster_with_ignored_signal().await;
     let api = cluster.api(0);
     api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();

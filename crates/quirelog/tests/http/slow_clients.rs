@@ -69,7 +69,7 @@ async fn upload_that_trickles_times_out() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn unread_replies_of_steps_stay_in_the_budget_and_leave_room_for_smaller_ones() {
+async fn unread_replies_of_steps_stay_in_the_budget_and_leave_capacity_for_smaller_ones() {
     let cluster = Cluster::start_with(1, |config| {
         config.limits.request_memory_bytes = 64 << 20;
         config.limits.transfer_timeout = Duration::from_secs(3_600);

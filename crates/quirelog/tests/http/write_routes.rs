@@ -287,7 +287,7 @@ async fn revert_write(cluster: &mut Cluster, route: &WriteRoute) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn late_copy_of_a_write_changes_nothing_after_its_call_has_succeeded() {
+async fn delayed_duplicate_of_a_write_changes_nothing_after_its_call_has_succeeded() {
     let mut operation_ids = Vec::new();
     // No client sends a vacuum twice. The copy of a snapshot's creation has a test of its own.
     let is_tested = |route: &WriteRoute| !matches!(route.operation_id.as_str(), "vacuum_session" | "create_snapshot");
@@ -304,7 +304,7 @@ async fn late_copy_of_a_write_changes_nothing_after_its_call_has_succeeded() {
 /// A known issue: see journal/bug-late-copy-of-a-write.md.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the late copy reverted the hot budget")]
-async fn late_copy_of_a_command_reverts_no_setting_before_set_version() {
+async fn delayed_duplicate_of_a_command_reverts_no_setting_before_set_version() {
     let route = list_write_routes().await.into_iter().find(|route| route.operation_id == "set_hot_budget").unwrap();
     let mut cluster = Cluster::start_at_version(BASE_VERSION, 1, App::new, |_| {}).await;
     let write = RecordedWrite::send(&cluster, &route).await;
@@ -315,7 +315,7 @@ async fn late_copy_of_a_command_reverts_no_setting_before_set_version() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn late_copy_of_a_write_is_refused_by_a_later_incarnation() {
+async fn delayed_duplicate_of_a_write_is_refused_by_a_later_incarnation() {
     let mut wrong_replies = Vec::new();
     // A move concerns a slot, and a snapshot's id is never used again.
     let is_tested = |route: &WriteRoute| {
@@ -338,7 +338,7 @@ async fn late_copy_of_a_write_is_refused_by_a_later_incarnation() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn late_copy_of_a_snapshot_request_creates_no_second_snapshot() {
+async fn delayed_duplicate_of_a_snapshot_request_creates_no_second_snapshot() {
     let route = list_write_routes().await.into_iter().find(|route| route.operation_id == "create_snapshot").unwrap();
     let cluster = start_cluster().await;
     let (api, write) = (cluster.api(0), RecordedWrite::send(&cluster, &route).await);
@@ -415,12 +415,12 @@ async fn list_effective_copies_of_refused_actions(session: &str) -> Vec<&'static
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn late_copy_of_a_request_for_a_missing_workflow_does_not_reach_it_later() {
+async fn delayed_duplicate_of_a_request_for_a_missing_workflow_does_not_reach_it_later() {
     assert_eq!(list_effective_copies_of_refused_actions("a").await, [""; 0]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn late_copy_of_a_request_for_a_missing_session_does_not_reach_it_later() {
+async fn delayed_duplicate_of_a_request_for_a_missing_session_does_not_reach_it_later() {
     assert_eq!(list_effective_copies_of_refused_actions("b").await, [""; 0], "the copy reached the new session");
 }
 

@@ -61,11 +61,11 @@ impl Handle {
         self.owner.context()
     }
 
-    pub fn user(&self) -> &Connection {
+    pub fn get_application_connection(&self) -> &Connection {
         &self.user
     }
 
-    pub fn engine(&self) -> &Connection {
+    pub fn get_engine_connection(&self) -> &Connection {
         &self.engine
     }
 

@@ -65,7 +65,7 @@ unsafe extern "C" fn observe_trace_event(
         // A blob handle returns a row when it is opened. FTS5 opens its own to set an option, within the user's statement.
         // SAFETY: the statement is running.
         if unsafe { is_writable_blob_handle(statement) } && !handle.is_in_nested_statement() {
-            sandbox.record_violation(sandbox.blob_handles.check_new_handle(handle.engine()));
+            sandbox.record_violation(sandbox.blob_handles.check_new_handle(handle.get_engine_connection()));
             sandbox.enforcement.borrow_mut().observe_blob_handle();
         }
         return 0;
@@ -84,7 +84,7 @@ unsafe extern "C" fn observe_trace_event(
         sandbox.record_violation(handle.restore_required_options());
         if sandbox.has_compiled_ddl.get() {
             sandbox.record_violation(
-                sandbox.blob_handles.check_schema(handle.engine(), || handle.has_writable_blob_handle()),
+                sandbox.blob_handles.check_schema(handle.get_engine_connection(), || handle.has_writable_blob_handle()),
             );
         }
     }

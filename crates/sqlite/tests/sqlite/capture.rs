@@ -12,7 +12,7 @@ fn capture(database: &TestDatabase, sql: &str) -> Option<WriteSet> {
     let source = database.get_source();
     database
         .database
-        .write(source, &database.limits, |transaction| transaction.user(|db| db.execute_batch(sql)))
+        .write(source, &database.limits, |transaction| transaction.run_application_sql(|db| db.execute_batch(sql)))
         .unwrap()
         .1
 }
@@ -39,7 +39,7 @@ fn pages_allocated_and_freed_in_one_transaction_are_zeros() {
     let mut database = TestDatabase::create(&create_pool(), "CREATE TABLE t (a)");
     // SQLite skips writing freed pages only outside a savepoint, and `user` always opens one.
     let sql = "INSERT INTO t VALUES (randomblob(200000)); DELETE FROM t WHERE rowid = 1";
-    database.write(|transaction| transaction.engine().execute_batch(sql)).unwrap();
+    database.write(|transaction| transaction.get_engine_connection().execute_batch(sql)).unwrap();
     let zero_page_count =
         database.snapshot.pages.iter().filter(|page| page.to_bytes().iter().all(|byte| *byte == 0)).count();
     assert!(zero_page_count > 40, "zero_page_count is {zero_page_count}");
@@ -143,7 +143,9 @@ fn database_crosses_the_lock_byte_page_in_both_directions() {
     let (source, limits, value) = (Arc::new(source), Limits::default(), vec![7_u8; 300_000]);
 
     let (_, write_set) = database
-        .write(source.clone(), &limits, |t| t.user(|db| db.execute("INSERT INTO t VALUES (?)", [&value])))
+        .write(source.clone(), &limits, |t| {
+            t.run_application_sql(|db| db.execute("INSERT INTO t VALUES (?)", [&value]))
+        })
         .unwrap();
     let grown = Arc::new(source.apply(write_set.unwrap()));
     assert!(grown.state.page_count > LOCK_BYTE_PAGE);
@@ -151,7 +153,8 @@ fn database_crosses_the_lock_byte_page_in_both_directions() {
 
     let shrunk = Arc::new(grown.apply(database.vacuum(grown.clone(), &limits).unwrap().unwrap()));
     assert!(shrunk.state.page_count < 10);
-    let stored: Vec<u8> = database.read(shrunk, &limits, |t| t.user(|db| query_value(db, "SELECT a FROM t"))).unwrap();
+    let stored: Vec<u8> =
+        database.read(shrunk, &limits, |t| t.run_application_sql(|db| query_value(db, "SELECT a FROM t"))).unwrap();
     assert_eq!(stored, value);
 }
 
@@ -169,17 +172,20 @@ fn rolled_back_rows_leave_no_bytes_in_free_pages() {
             let mut database = TestDatabase::open(&pool, snapshot.clone());
             let result = database.write(|transaction| {
                 match rollback {
-                    "savepoint" => {
-                        transaction.user(|db| db.execute_batch(&format!("SAVEPOINT s; {INSERT}; ROLLBACK TO s")))?
-                    }
-                    "statement" => {
-                        transaction.user(|db| Ok::<_, Error>(db.execute_batch(&failing_insert).is_err())).map(drop)?
-                    }
-                    _ => {
-                        drop(transaction.user(|db| db.execute_batch(&format!("{INSERT}; SELECT missing"))).unwrap_err())
-                    }
+                    "savepoint" => transaction
+                        .run_application_sql(|db| db.execute_batch(&format!("SAVEPOINT s; {INSERT}; ROLLBACK TO s")))?,
+                    "statement" => transaction
+                        .run_application_sql(|db| Ok::<_, Error>(db.execute_batch(&failing_insert).is_err()))
+                        .map(drop)?,
+                    _ => drop(
+                        transaction
+                            .run_application_sql(|db| db.execute_batch(&format!("{INSERT}; SELECT missing")))
+                            .unwrap_err(),
+                    ),
                 }
-                transaction.engine().execute_batch("INSERT INTO _quirelog_journal VALUES (zeroblob(2000))")
+                transaction
+                    .get_engine_connection()
+                    .execute_batch("INSERT INTO _quirelog_journal VALUES (zeroblob(2000))")
             });
             result.unwrap();
             let has_text = |page: &Page| page.to_vec().windows(5).any(|bytes| bytes == b"draft");

@@ -25,8 +25,9 @@ fn create_database(trigger_body: &str) -> TestDatabase {
 fn flush_at_each_point(database: &mut TestDatabase) -> [StepResult<()>; 3] {
     [
         database.write(|transaction| transaction.user_or_abort(|db| db.execute_batch(INSERT))),
-        database.write(|transaction| transaction.engine().execute_batch(&format!("{INSERT}; SAVEPOINT s"))),
-        database.write(|transaction| transaction.engine().execute_batch(INSERT)),
+        database
+            .write(|transaction| transaction.get_engine_connection().execute_batch(&format!("{INSERT}; SAVEPOINT s"))),
+        database.write(|transaction| transaction.get_engine_connection().execute_batch(INSERT)),
     ]
 }
 
@@ -51,8 +52,8 @@ fn trigger_that_a_flush_fires_times_out() {
 fn error_in_a_flush_is_the_error_of_the_user_sql() {
     let mut database = create_database("SELECT RAISE(ABORT, 'refused')");
     let step = database.write(|transaction| {
-        let result = transaction.user(|db| db.execute_batch(INSERT));
-        transaction.engine().execute_batch("INSERT INTO _quirelog_journal VALUES ('failed')")?;
+        let result = transaction.run_application_sql(|db| db.execute_batch(INSERT));
+        transaction.get_engine_connection().execute_batch("INSERT INTO _quirelog_journal VALUES ('failed')")?;
         Ok(result)
     });
     assert!(step.unwrap().is_err());

@@ -56,7 +56,7 @@ fn ignored_failure_without_a_savepoint_commits_nothing() {
         let sql = format!("INSERT INTO t VALUES (2); {failing_sql}");
         let result = database.write(|transaction| {
             transaction.user_or_abort(|db| db.execute_batch(&sql)).unwrap_err();
-            transaction.user(|db| db.execute_batch("INSERT INTO t VALUES (3)")).unwrap_err();
+            transaction.run_application_sql(|db| db.execute_batch("INSERT INTO t VALUES (3)")).unwrap_err();
             Ok(())
         });
         assert!(matches!(result, Err(Error::RolledBack)), "{failing_sql}: {result:?}");
@@ -75,8 +75,10 @@ fn engine_rows_commit_after_a_failed_step() {
         let sql = format!("INSERT INTO t SELECT n + 100 FROM {}; {failing_sql}", select_integers(5000));
         database
             .write(|transaction| {
-                let error = transaction.user(|db| db.execute_batch(&sql)).unwrap_err();
-                transaction.engine().execute("INSERT INTO _quirelog_journal VALUES (?)", [error.to_string()])
+                let error = transaction.run_application_sql(|db| db.execute_batch(&sql)).unwrap_err();
+                transaction
+                    .get_engine_connection()
+                    .execute("INSERT INTO _quirelog_journal VALUES (?)", [error.to_string()])
             })
             .unwrap();
         let sql = "SELECT (SELECT count(*) FROM t) || (SELECT count(*) FROM child) || count(*) FROM _quirelog_journal";
@@ -87,9 +89,9 @@ fn engine_rows_commit_after_a_failed_step() {
 #[test]
 fn full_rollback_after_an_engine_write_commits_nothing() {
     let result = create_database().write(|transaction| {
-        transaction.engine().execute_batch("INSERT INTO _quirelog_journal VALUES (1)")?;
-        transaction.user(|db| db.execute_batch(FULL_ROLLBACKS[0])).unwrap_err();
-        transaction.engine().execute_batch("INSERT INTO _quirelog_journal VALUES (2)").unwrap_err();
+        transaction.get_engine_connection().execute_batch("INSERT INTO _quirelog_journal VALUES (1)")?;
+        transaction.run_application_sql(|db| db.execute_batch(FULL_ROLLBACKS[0])).unwrap_err();
+        transaction.get_engine_connection().execute_batch("INSERT INTO _quirelog_journal VALUES (2)").unwrap_err();
         Ok(())
     });
     assert!(matches!(result, Err(Error::RolledBack)), "{result:?}");
@@ -177,7 +179,9 @@ impl PageSource for HookedSource {
 
 fn read_with_hook(database: &TestDatabase, before_read: fn()) -> StepResult<()> {
     let source = Arc::new(HookedSource { snapshot: database.snapshot.clone(), before_read });
-    database.database.read(source, &database.limits, |t| t.user(|db| db.execute_batch("SELECT * FROM child; SELECT 1")))
+    database.database.read(source, &database.limits, |t| {
+        t.run_application_sql(|db| db.execute_batch("SELECT * FROM child; SELECT 1"))
+    })
 }
 
 #[test]
@@ -258,7 +262,9 @@ fn value_size_limit_applies_to_user_sql_only() {
     let mut database = create_database();
     database.limits.max_value_size_bytes = 1000;
     expect_sql_error(database.execute("INSERT INTO t VALUES (randomblob(2000))"), "too big");
-    database.write(|t| t.engine().execute_batch("INSERT INTO _quirelog_journal VALUES (randomblob(2000))")).unwrap();
+    database
+        .write(|t| t.get_engine_connection().execute_batch("INSERT INTO _quirelog_journal VALUES (randomblob(2000))"))
+        .unwrap();
 }
 
 #[test]

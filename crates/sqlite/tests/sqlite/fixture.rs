@@ -85,7 +85,7 @@ impl TestDatabase {
     /// Runs `schema` as the engine.
     pub fn create(pool: &ConnectionPool, schema: &str) -> Self {
         let mut database = Self::open(pool, Snapshot::default());
-        database.write(|transaction| transaction.engine().execute_batch(schema)).unwrap();
+        database.write(|transaction| transaction.get_engine_connection().execute_batch(schema)).unwrap();
         database
     }
 
@@ -104,7 +104,7 @@ impl TestDatabase {
     }
 
     pub fn run_step<T>(&mut self, body: impl FnOnce(&Connection) -> rusqlite::Result<T>) -> StepResult<T> {
-        self.write(|transaction| transaction.user(body))
+        self.write(|transaction| transaction.run_application_sql(body))
     }
 
     pub fn execute(&mut self, sql: &str) -> StepResult<()> {
@@ -112,7 +112,7 @@ impl TestDatabase {
     }
 
     pub fn read<T>(&self, body: impl FnOnce(&Connection) -> rusqlite::Result<T>) -> StepResult<T> {
-        self.database.read(self.get_source(), &self.limits, |transaction| transaction.user(body))
+        self.database.read(self.get_source(), &self.limits, |transaction| transaction.run_application_sql(body))
     }
 
     pub fn query<T: FromSql>(&self, sql: &str) -> T {

@@ -158,10 +158,11 @@ fn cached_statement_is_checked_and_enforced_again_in_the_next_step() {
         db.prepare_cached("INSERT INTO line VALUES (NULL, ?1)")?.execute([invoice])
     };
     let result = database.write(|transaction| {
-        transaction.user(|db| insert_line(db, 1))?;
-        let error = transaction.user(|db| db.execute_batch(OFF).and_then(|()| insert_line(db, 9))).unwrap_err();
+        transaction.run_application_sql(|db| insert_line(db, 1))?;
+        let error =
+            transaction.run_application_sql(|db| db.execute_batch(OFF).and_then(|()| insert_line(db, 9))).unwrap_err();
         assert!(error.to_string().contains("has no row in invoice"), "{error}");
-        transaction.user(|db| insert_line(db, 9))
+        transaction.run_application_sql(|db| insert_line(db, 9))
     });
     expect_sql_error(result, "FOREIGN KEY");
 }
@@ -275,7 +276,9 @@ fn imported_violations_are_tracked_across_renames_until_the_last_is_repaired() {
 /// Earlier releases listed no violations at an import.
 fn import_ledger_without_list(action: &str, table_option: &str) -> TestDatabase {
     let mut database = import_ledger_with_orphans(action, table_option);
-    database.write(|transaction| transaction.engine().execute_batch("DROP TABLE _quirelog_orphan_rows")).unwrap();
+    database
+        .write(|transaction| transaction.get_engine_connection().execute_batch("DROP TABLE _quirelog_orphan_rows"))
+        .unwrap();
     database
 }
 

@@ -32,7 +32,8 @@ pub fn import_file(pool: &ConnectionPool, contents: &[u8], limits: &Limits) -> S
     }
     let reset_sql = "DROP TABLE IF EXISTS _quirelog_journal; CREATE TABLE _quirelog_journal (entry)";
     let source = Arc::new(snapshot.clone());
-    let ((), write_set) = pool.import(source, limits, |transaction| transaction.engine().execute_batch(reset_sql))?;
+    let ((), write_set) =
+        pool.import(source, limits, |transaction| transaction.get_engine_connection().execute_batch(reset_sql))?;
     snapshot.apply(write_set.unwrap());
     Ok(TestDatabase::open(pool, snapshot))
 }

@@ -86,8 +86,8 @@ fn counters_start_at_zero_and_ignore_engine_writes() {
     const COUNTERS_SQL: &str = "SELECT last_insert_rowid() || ',' || changes() || ',' || total_changes()";
     for mut database in create_pair(&create_pool(), SCHEMA) {
         let result = database.write(|transaction| {
-            transaction.engine().execute_batch("INSERT INTO _quirelog_journal VALUES (1), (2), (3)")?;
-            transaction.user(|db| {
+            transaction.get_engine_connection().execute_batch("INSERT INTO _quirelog_journal VALUES (1), (2), (3)")?;
+            transaction.run_application_sql(|db| {
                 assert_eq!((db.last_insert_rowid(), db.changes()), (0, 0));
                 assert_eq!(query_value::<String>(db, COUNTERS_SQL)?, "0,0,0");
                 db.execute_batch("INSERT INTO t VALUES (1), (2)")?;

@@ -101,12 +101,12 @@ fn run_on_database(database: &mut TestDatabase, step: &Step, random: &mut ChaCha
     loop {
         let result = database.write(|transaction| {
             let mut observations = Vec::new();
-            let result = transaction.user(|db| {
+            let result = transaction.run_application_sql(|db| {
                 observations = run_statements(db, step);
                 if step.is_aborted { Err(rusqlite::Error::InvalidQuery) } else { Ok(()) }
             });
             transaction
-                .engine()
+                .get_engine_connection()
                 .prepare_cached("INSERT INTO _quirelog_journal VALUES (?)")?
                 .execute([result.is_ok()])?;
             Ok((observations, result.is_ok()))

@@ -72,7 +72,7 @@ fn forbidden_statements_are_sql_errors() {
 #[test]
 fn denial_reason_names_the_rule() {
     let reason = TestDatabase::create(&create_pool(), SCHEMA).write(|transaction| {
-        transaction.user(|db| db.execute_batch("PRAGMA journal_mode = wal")).unwrap_err();
+        transaction.run_application_sql(|db| db.execute_batch("PRAGMA journal_mode = wal")).unwrap_err();
         Ok(transaction.take_denial_reason())
     });
     assert_eq!(reason.unwrap().unwrap(), "PRAGMA journal_mode cannot be set to wal; remove the statement");
@@ -82,8 +82,8 @@ fn denial_reason_names_the_rule() {
 fn user_code_cannot_reuse_a_cached_engine_statement() {
     const SQL: &str = "DELETE FROM _quirelog_journal";
     let result = TestDatabase::create(&create_pool(), SCHEMA).write(|transaction| {
-        transaction.engine().prepare_cached(SQL)?.execute([])?;
-        transaction.user(|db| db.prepare_cached(SQL)?.execute([]))
+        transaction.get_engine_connection().prepare_cached(SQL)?.execute([])?;
+        transaction.run_application_sql(|db| db.prepare_cached(SQL)?.execute([]))
     });
     expect_sql_error(result, "not authorized");
 }
@@ -91,9 +91,9 @@ fn user_code_cannot_reuse_a_cached_engine_statement() {
 #[test]
 fn user_savepoint_cannot_undo_engine_writes() {
     let result = TestDatabase::create(&create_pool(), SCHEMA).write(|transaction| {
-        transaction.user(|db| db.execute_batch("SAVEPOINT s"))?;
-        transaction.engine().execute_batch("INSERT INTO _quirelog_journal VALUES (2, 'y')")?;
-        transaction.user(|db| db.execute_batch("ROLLBACK TO s"))
+        transaction.run_application_sql(|db| db.execute_batch("SAVEPOINT s"))?;
+        transaction.get_engine_connection().execute_batch("INSERT INTO _quirelog_journal VALUES (2, 'y')")?;
+        transaction.run_application_sql(|db| db.execute_batch("ROLLBACK TO s"))
     });
     expect_sql_error(result, "no such savepoint");
 }
@@ -101,7 +101,7 @@ fn user_savepoint_cannot_undo_engine_writes() {
 #[test]
 fn commit_inside_the_closure_is_vetoed() {
     let result = TestDatabase::create(&create_pool(), SCHEMA).write(|transaction| {
-        transaction.engine().execute_batch("INSERT INTO t VALUES (1); COMMIT").unwrap_err();
+        transaction.get_engine_connection().execute_batch("INSERT INTO t VALUES (1); COMMIT").unwrap_err();
         Ok(())
     });
     assert!(matches!(result, Err(Error::RolledBack)), "{result:?}");
@@ -124,7 +124,7 @@ fn read_transaction_on_the_connection_of_a_write_refuses_its_cached_statement() 
     let insert_row = |db: &rusqlite::Connection| db.prepare_cached("INSERT INTO t VALUES (1)")?.execute([]);
     let initial_count = pool.opened_connection_count();
     for row_count in 1..=3 {
-        database.write(|transaction| transaction.user(insert_row)).unwrap();
+        database.write(|transaction| transaction.run_application_sql(insert_row)).unwrap();
         assert_eq!(database.query::<i64>("SELECT changes() + total_changes() + last_insert_rowid()"), 0);
         expect_sql_error(database.read(insert_row), "readonly");
         assert_eq!(database.query::<i64>("SELECT count(*) FROM t"), row_count);
@@ -136,7 +136,7 @@ fn read_transaction_on_the_connection_of_a_write_refuses_its_cached_statement() 
 fn analyze_skips_engine_tables() {
     let mut database = TestDatabase::create(&create_pool(), "CREATE TABLE t (a); INSERT INTO t VALUES (1)");
     let sql = "CREATE TABLE _quirelog_rows (a UNIQUE); INSERT INTO _quirelog_rows VALUES (1)";
-    database.write(|transaction| transaction.engine().execute_batch(sql)).unwrap();
+    database.write(|transaction| transaction.get_engine_connection().execute_batch(sql)).unwrap();
     database.execute("ANALYZE; ANALYZE _quirelog_rows; PRAGMA optimize = 0x10002").unwrap();
     assert_eq!(database.query::<String>("SELECT group_concat(tbl) FROM sqlite_stat1"), "t");
 }
@@ -237,7 +237,7 @@ fn blob_handle_cannot_write_an_engine_table() {
             let checksum = database.snapshot.state.checksum;
             // The transaction commits, as it does when the engine journals a failed step.
             let result = database.write(|transaction| {
-                Ok(transaction.user(|db| {
+                Ok(transaction.run_application_sql(|db| {
                     db.execute_batch(prefix)?;
                     db.blob_open("main", table, column, 1, false)?.write_at(b"new", 0)?;
                     db.execute_batch(suffix)
@@ -254,8 +254,8 @@ fn blob_handle_can_write_a_user_table_and_read_an_engine_table() {
     for pool in [create_pool(), create_tiny_pool(512)] {
         let mut database = TestDatabase::create(&pool, BLOB_SCHEMA);
         let result = database.write(|transaction| {
-            transaction.engine().execute_batch("INSERT INTO _quirelog_state VALUES ('dirty')")?;
-            transaction.user(|db| {
+            transaction.get_engine_connection().execute_batch("INSERT INTO _quirelog_state VALUES ('dirty')")?;
+            transaction.run_application_sql(|db| {
                 assert_eq!(db.blob_open("main", "_quirelog_state", "a", 2, true)?.len(), 5);
                 db.execute_batch("INSERT INTO memo VALUES ('rent'); INSERT INTO file VALUES (zeroblob(100000))")?;
                 assert_eq!(query_value::<i64>(db, "SELECT count(*) FROM memo ('rent')")?, 1);
@@ -302,7 +302,7 @@ fn db_config_cannot_reset_the_database() {
         let mut database = TestDatabase::create(&create_pool(), BLOB_SCHEMA);
         let checksum = database.snapshot.state.checksum;
         let result = database.write(|transaction| {
-            Ok(transaction.user(|db| {
+            Ok(transaction.run_application_sql(|db| {
                 db.set_db_config(DbConfig::SQLITE_DBCONFIG_RESET_DATABASE, true)?;
                 _ = opens_blob.then(|| db.blob_open("main", "file", "a", 1, false));
                 _ = db.execute_batch(sql);

@@ -120,7 +120,7 @@ impl Budget {
         take_percent(share_bytes, purpose.get_limit_percent()).saturating_sub(committed_bytes)
     }
 
-    pub fn check_room(&self, hot_bytes: u64, purpose: Purpose, size_bytes: u64) -> Result<(), Rejection> {
+    pub fn check_capacity(&self, hot_bytes: u64, purpose: Purpose, size_bytes: u64) -> Result<(), Rejection> {
         if size_bytes <= self.get_free_bytes(hot_bytes, purpose) { Ok(()) } else { Err(Rejection::HotTierFull) }
     }
 
@@ -130,7 +130,7 @@ impl Budget {
 
     /// A record is paid with the account's credit, and with free room for what the credit does not cover.
     pub fn check_credit(&self, hot_bytes: u64, key: AccountKey, charge_bytes: u64) -> Result<(), Rejection> {
-        self.check_room(hot_bytes, Purpose::Step(key.1), charge_bytes.saturating_sub(self.get_balance_bytes(key)))
+        self.check_capacity(hot_bytes, Purpose::Step(key.1), charge_bytes.saturating_sub(self.get_balance_bytes(key)))
     }
 
     pub fn spend_credit(&mut self, key: AccountKey, charge_bytes: u64) {

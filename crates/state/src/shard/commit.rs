@@ -5,7 +5,7 @@ use quirelog_format::{CommitRecord, DatabaseState};
 use quirelog_protocol::shard::{MAX_BLOB_BYTES, Ownership, Rejection, get_record_charge};
 
 use super::index::SessionIndex;
-use super::session::Session;
+use super::session::SessionRecord;
 use super::tail::UnflushedSegments;
 use super::{ShardMachine, ensure_valid};
 
@@ -51,7 +51,7 @@ impl ShardMachine {
     }
 }
 
-impl Session {
+impl SessionRecord {
     pub(super) fn append_record(
         &mut self,
         record: CommitRecord,

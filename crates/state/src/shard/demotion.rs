@@ -1,10 +1,10 @@
 //! Which small sessions return from bulk storage to the hot tier, so that their steps survive an outage.
 
 use quirelog_format::SessionUid;
-use quirelog_protocol::shard::{Ownership, Rejection, get_demotion_room_bytes};
+use quirelog_protocol::shard::{Ownership, Rejection, get_demotion_capacity_bytes};
 
 use super::ShardMachine;
-use super::session::Session;
+use super::session::SessionRecord;
 
 impl ShardMachine {
     pub(super) fn keep_in_bulk(&mut self, ownership: Ownership) -> Result<(), Rejection> {
@@ -14,30 +14,30 @@ impl ShardMachine {
     }
 
     /// Call it after every change but a commit.
-    pub(super) fn expire_bulk_request(&mut self, session: &Session) {
+    pub(super) fn expire_bulk_request(&mut self, session: &SessionRecord) {
         if !session.is_visible() || !self.is_small(session) {
             self.uids_kept_in_bulk.remove(&session.uid);
         }
     }
 
-    fn is_small(&self, session: &Session) -> bool {
+    fn is_small(&self, session: &SessionRecord) -> bool {
         session.state.size_bytes() <= self.header.budget.settings.promotion_threshold_bytes
     }
 
     /// Roughly smallest first, and no more than fit. A serving process at version 3 cannot demote.
-    pub(super) fn iterate_demotable(&self) -> impl Iterator<Item = &Session> {
+    pub(super) fn iterate_demotable(&self) -> impl Iterator<Item = &SessionRecord> {
         let budget = &self.header.budget;
-        let mut room_bytes =
-            get_demotion_room_bytes(self.index.hot_bytes + budget.credit_bytes, budget.get_share_bytes());
-        let max_class = budget.settings.promotion_threshold_bytes.min(room_bytes).checked_ilog2();
+        let mut capacity_bytes =
+            get_demotion_capacity_bytes(self.index.hot_bytes + budget.credit_bytes, budget.get_share_bytes());
+        let max_class = budget.settings.promotion_threshold_bytes.min(capacity_bytes).checked_ilog2();
         (max_class.filter(|_| self.protocol_version >= 4).into_iter())
             .flat_map(|max_class| self.index.by_bulk_size_class.range(..=(max_class, SessionUid(u64::MAX))))
             .filter(|(_, uid)| !self.uids_kept_in_bulk.contains(uid))
             .map(|(_, uid)| &*self.sessions[uid])
             .filter(move |session| {
                 let size_bytes = session.state.size_bytes();
-                let does_fit = self.is_small(session) && size_bytes <= room_bytes;
-                room_bytes -= if does_fit { size_bytes } else { 0 };
+                let does_fit = self.is_small(session) && size_bytes <= capacity_bytes;
+                capacity_bytes -= if does_fit { size_bytes } else { 0 };
                 does_fit
             })
     }

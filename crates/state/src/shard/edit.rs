@@ -12,7 +12,7 @@ use super::budget::Purpose;
 use super::commit::validate_next_state;
 use super::merge_order::validate_merge_order;
 use super::packs::{PackState, report_not_reserved};
-use super::session::Session;
+use super::session::SessionRecord;
 use super::{ShardMachine, ensure_valid};
 use crate::storage::serialize_value;
 
@@ -42,7 +42,7 @@ impl ShardMachine {
         validate_removed_packs(manifest, &edit)?;
         let added_bytes = validate_added_packs(session, &edit.add)?;
         validate_coverage(manifest, &edit)?;
-        self.check_edit_room(session, &edit, added_bytes)?;
+        self.check_edit_capacity(session, &edit, added_bytes)?;
         let (uid, tail_bytes) = (session.uid, session.bytes.tail);
         let is_commit = matches!(edit.kind, EditKind::Commit { .. });
         let checkpointed_page_count = count_checkpointed_pages(&edit);
@@ -52,7 +52,7 @@ impl ShardMachine {
     }
 
     /// Charges the edit its net growth: its new blobs, less the records that it frees.
-    fn check_edit_room(&self, session: &Session, edit: &Edit, added_bytes: u64) -> Result<(), Rejection> {
+    fn check_edit_capacity(&self, session: &SessionRecord, edit: &Edit, added_bytes: u64) -> Result<(), Rejection> {
         let state = get_edited_state(&session.manifest, &edit.kind);
         let charged_pins =
             session.iterate_effective_pins().filter(|pin| !(pin.is_image() && self.are_backup_bytes_exempt()));
@@ -71,7 +71,7 @@ impl ShardMachine {
             false if is_bulk_only && !is_commit => Purpose::Shrink,
             false => Purpose::Growth(budget.get_class(&state)),
         };
-        budget.check_room(self.get_charged_bytes(), purpose, growth_bytes)
+        budget.check_capacity(self.get_charged_bytes(), purpose, growth_bytes)
     }
 
     fn apply_edit(&mut self, edit: Edit, edit_hash: u64) -> Manifest {
@@ -103,7 +103,7 @@ impl ShardMachine {
         })
     }
 
-    fn publish_pack(&mut self, session: &mut Session, pack: NewPack) -> PackInfo {
+    fn publish_pack(&mut self, session: &mut SessionRecord, pack: NewPack) -> PackInfo {
         let (info, blob) = match pack {
             NewPack::Inline { info, blob } => (PackInfo { id: self.allocate_pack(session), ..info }, Some(blob)),
             NewPack::Reserved { info, blob } => (info, blob),
@@ -149,7 +149,7 @@ fn get_edited_state(manifest: &Manifest, kind: &EditKind) -> DatabaseState {
     }
 }
 
-fn validate_state(session: &Session, kind: &EditKind) -> Result<(), Rejection> {
+fn validate_state(session: &SessionRecord, kind: &EditKind) -> Result<(), Rejection> {
     match kind {
         EditKind::Checkpoint(state) => {
             if state.lsn > session.state.lsn {
@@ -193,7 +193,7 @@ fn validate_removed_packs(manifest: &Manifest, edit: &Edit) -> Result<(), Reject
 }
 
 /// Returns the size of the blobs that are not stored yet.
-fn validate_added_packs(session: &Session, packs: &[NewPack]) -> Result<u64, Rejection> {
+fn validate_added_packs(session: &SessionRecord, packs: &[NewPack]) -> Result<u64, Rejection> {
     let mut reserved_ids: BTreeSet<PackId> = BTreeSet::new();
     let mut added_bytes = 0;
     for pack in packs {

@@ -12,7 +12,7 @@ use quirelog_protocol::shard::{Ensemble, EnsembleCommand, Ownership, RecordId, R
 use serde::{Deserialize, Serialize};
 
 use super::ShardMachine;
-use super::session::Session;
+use super::session::SessionRecord;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DirectCommits {
@@ -91,7 +91,7 @@ impl ShardMachine {
     /// Succeeds if the epoch has ended or can end at once. Otherwise seals it.
     pub(super) fn seal_epoch(&mut self, ownership: Ownership, ending: Ending) -> Result<(), Rejection> {
         // No replica acknowledges a session's first record.
-        if !self.find_owned_session(ownership).is_ok_and(Session::is_visible) {
+        if !self.find_owned_session(ownership).is_ok_and(SessionRecord::is_visible) {
             return Ok(());
         }
         let direct_commits = &mut self.direct_commits;

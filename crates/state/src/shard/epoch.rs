@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::ensemble::Ending;
 use super::packs::PackState;
 use super::read::ImageReply;
-use super::session::{Owner, Session};
+use super::session::{Owner, SessionRecord};
 use super::{Answer, ShardMachine, ensure_valid};
 
 const ENDED_EPOCHS_PER_SESSION: usize = 4;
@@ -44,7 +44,7 @@ impl EndedEpochs {
     }
 }
 
-impl Session {
+impl SessionRecord {
     fn end_epoch(&mut self, is_ended_by_delete: bool) {
         let Some(owner) = self.owner.take() else { return };
         let ended =
@@ -77,7 +77,7 @@ impl ShardMachine {
         }
         let uid = *self.uids_by_id.entry(id).or_insert_with_key(|id| {
             let uid = SessionUid::new(shard, self.header.allocate_sequence());
-            self.sessions.insert(uid, Box::new(Session::new(id.clone(), uid)));
+            self.sessions.insert(uid, Box::new(SessionRecord::new(id.clone(), uid)));
             uid
         });
         let sequence = self.header.allocate_sequence();
@@ -190,7 +190,7 @@ impl ShardMachine {
     }
 
     /// Returns the session if `ownership` is its current epoch.
-    pub(super) fn find_owned_session(&self, ownership: Ownership) -> Result<&Session, Rejection> {
+    pub(super) fn find_owned_session(&self, ownership: Ownership) -> Result<&SessionRecord, Rejection> {
         match self.sessions.get(&ownership.uid) {
             Some(session) if session.epoch == ownership.epoch && session.owner.is_some() => Ok(session),
             _ => Err(self.report_fenced(ownership)),

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::pinned_bytes::PinnedBytes;
 use super::pressure::HOT_DATABASE_FLOOR_BYTES;
-use super::session::Session;
+use super::session::SessionRecord;
 
 /// Unpromoted bytes that a session may have on top of twice its size, or twice the threshold, without being due.
 pub const MERGE_SLACK_BYTES: u64 = 64 << 10;
@@ -42,7 +42,7 @@ pub struct IndexEntry {
     has_epoch_resources: bool,
 }
 
-impl Session {
+impl SessionRecord {
     pub fn get_unpromoted_bytes(&self) -> u64 {
         self.bytes.tail + self.bytes.hot_packs
     }
@@ -112,7 +112,7 @@ pub struct SessionIndex {
 }
 
 impl SessionIndex {
-    pub fn replace_entry(&mut self, session: &Session, old: &IndexEntry, new: &IndexEntry) {
+    pub fn replace_entry(&mut self, session: &SessionRecord, old: &IndexEntry, new: &IndexEntry) {
         self.session_count = self.session_count + u64::from(new.is_visible) - u64::from(old.is_visible);
         self.hot_bytes = self.hot_bytes + new.hot_bytes - old.hot_bytes;
         let get_expected_bytes = |entry: &IndexEntry| if entry.may_stay_unmerged { 0 } else { entry.reclaimable_bytes };

@@ -58,7 +58,7 @@ use self::persistence::Unflushed;
 pub use self::read::PendingRead;
 use self::refusals::Refusals;
 pub use self::repair::MissingValue;
-use self::session::Session;
+use self::session::SessionRecord;
 use self::snapshots::SnapshotClaim;
 pub use self::supervisor::ShardSupervisor;
 
@@ -110,7 +110,7 @@ pub struct ShardMachine {
     history: History,
     direct_commits: DirectCommits,
     /// Includes deleted sessions that still have pins.
-    sessions: FxHashMap<SessionUid, Box<Session>>,
+    sessions: FxHashMap<SessionUid, Box<SessionRecord>>,
     /// The highest assignment version that an open has carried.
     slot_versions: BTreeMap<SlotId, u64>,
     /// The last epochs of deleted sessions and placeholders.
@@ -284,7 +284,7 @@ impl ShardMachine {
 
     /// Runs `change` on a session that exists. Then frees what nothing names any more, updates the indexes, and
     /// schedules the session for the next flush. Every change but a commit goes through here.
-    fn update_session<T>(&mut self, uid: SessionUid, change: impl FnOnce(&mut Self, &mut Session) -> T) -> T {
+    fn update_session<T>(&mut self, uid: SessionUid, change: impl FnOnce(&mut Self, &mut SessionRecord) -> T) -> T {
         let mut session = self.sessions.remove(&uid).expect("the caller found the session");
         let entry_before = session.get_index_entry();
         let output = change(self, &mut session);

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::budget::Purpose;
 use super::keys::{BLOB_CHUNK_BYTES, get_chunk_key};
-use super::session::Session;
+use super::session::SessionRecord;
 use super::{ShardMachine, ensure_valid};
 
 /// Bounds the reservations and holds of one epoch.
@@ -71,7 +71,7 @@ impl ShardMachine {
         }))
     }
 
-    pub(super) fn allocate_pack(&mut self, session: &mut Session) -> PackId {
+    pub(super) fn allocate_pack(&mut self, session: &mut SessionRecord) -> PackId {
         let id = self.header.allocate_pack_id();
         session.packs.insert(id, Pack { state: PackState::Reserved, blob_size_bytes: None, object_size_bytes: None });
         self.uids_by_pack.insert(id, session.uid);
@@ -92,13 +92,13 @@ impl ShardMachine {
         let charged_bytes = session.bytes.hot - self.get_exempt_bytes(session.bytes.pinned);
         let is_large = charged_bytes > 2 * budget.settings.promotion_threshold_bytes;
         let class = if is_large { CreditClass::Large } else { budget.get_class(&session.state) };
-        budget.check_room(self.get_charged_bytes(), Purpose::Growth(class), size_bytes as u64)?;
+        budget.check_capacity(self.get_charged_bytes(), Purpose::Growth(class), size_bytes as u64)?;
         self.update_session(ownership.uid, |machine, session| machine.store_blob(session, id, blob));
         Ok(())
     }
 
     /// Blobs are immutable: the first one stored for a pack stays.
-    pub(super) fn store_blob(&mut self, session: &mut Session, id: PackId, blob: Bytes) {
+    pub(super) fn store_blob(&mut self, session: &mut SessionRecord, id: PackId, blob: Bytes) {
         if let Some(pack) = session.packs.get_mut(&id).filter(|pack| pack.blob_size_bytes.is_none()) {
             pack.blob_size_bytes = Some(blob.len() as u32);
             self.unflushed.blob_bytes += blob.len() as u64;
@@ -118,7 +118,7 @@ impl ShardMachine {
     }
 
     /// The only place where a pack dies.
-    pub(super) fn collect_dead_packs(&mut self, session: &mut Session) {
+    pub(super) fn collect_dead_packs(&mut self, session: &mut SessionRecord) {
         self.note_deleted_session(session);
         let pinned_ids: BTreeSet<PackId> =
             session.iterate_effective_pins().flat_map(|pin| &pin.manifest.packs).map(|info| info.id).collect();

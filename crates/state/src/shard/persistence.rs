@@ -16,7 +16,7 @@ use super::claim_table::ClaimTable;
 use super::deleted_keys::DeletedKeys;
 use super::index::IndexEntry;
 use super::refusals::Refusals;
-use super::session::Session;
+use super::session::SessionRecord;
 use super::tail::{UnflushedSegments, decode_segment, decode_segment_headers};
 use super::{ShardMachine, keys};
 use crate::storage::{
@@ -191,7 +191,7 @@ impl ShardMachine {
             Ok(())
         })?;
         storage.scan_prefix(keys::SESSION_PREFIX, &mut |key, value| {
-            let session: Box<Session> = decode_value(key, value)?;
+            let session: Box<SessionRecord> = decode_value(key, value)?;
             machine.sessions.insert(session.uid, session);
             Ok(())
         })?;

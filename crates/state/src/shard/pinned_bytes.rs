@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use super::ShardMachine;
 use super::packs::PackState;
-use super::session::Session;
+use super::session::SessionRecord;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PinnedBytes {
@@ -28,7 +28,7 @@ impl PinnedBytes {
     }
 }
 
-impl Session {
+impl SessionRecord {
     /// Call it after everything that nothing names has been freed. A commit does not change the result.
     pub fn count_pinned_bytes(&self) -> PinnedBytes {
         let mut bytes = PinnedBytes::default();

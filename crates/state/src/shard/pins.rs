@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::archive::IMAGE_PIN_TTL_MS;
 use super::budget::Purpose;
 use super::read::ImageReply;
-use super::session::Session;
+use super::session::SessionRecord;
 use super::tail::LsnRange;
 use super::{Answer, ShardMachine};
 
@@ -46,7 +46,7 @@ impl ShardMachine {
         }
         // A pin adds no bytes, but keeps promotion from freeing the session's.
         let budget = &self.header.budget;
-        budget.check_room(self.get_charged_bytes(), Purpose::Step(budget.get_class(&session.state)), 1)?;
+        budget.check_capacity(self.get_charged_bytes(), Purpose::Step(budget.get_class(&session.state)), 1)?;
 
         let uid = session.uid;
         Ok((self.insert_pin(uid, ttl_ms), uid))
@@ -99,7 +99,7 @@ impl ShardMachine {
         }
     }
 
-    pub(super) fn find_pin(&self, id: PinId) -> Result<(&Session, &Pin), Rejection> {
+    pub(super) fn find_pin(&self, id: PinId) -> Result<(&SessionRecord, &Pin), Rejection> {
         let session = &self.sessions[self.uids_by_pin.get(&id).ok_or(Rejection::PinExpired)?];
         Ok((session, &session.pins[&id]))
     }

@@ -8,7 +8,7 @@ use quirelog_protocol::shard::{get_max_warm_set_bytes, is_warm_set_oversized};
 use super::ShardMachine;
 use super::budget::take_percent;
 use super::index::MERGE_SLACK_BYTES;
-use super::session::Session;
+use super::session::SessionRecord;
 
 /// Over this range of use the promotion threshold falls to its floor. From its start, sessions that a merge would halve
 /// are due.
@@ -87,7 +87,7 @@ impl ShardMachine {
             std::mem::swap(&mut next, &mut other);
             other.next().or_else(|| next.next())
         };
-        let get_key = |session: &Session| (session.id.slot(), session.uid);
+        let get_key = |session: &SessionRecord| (session.id.slot(), session.uid);
         std::iter::from_fn(alternate)
             .chain(self.iterate_oversized_warm_sets(thresholds.promotion_bytes))
             .map(get_key)
@@ -97,7 +97,7 @@ impl ShardMachine {
     }
 
     /// Largest first. A serving process at version 3 has no job that would take such a session off the list.
-    fn iterate_oversized_warm_sets(&self, promotion_bytes: u64) -> impl Iterator<Item = &Session> {
+    fn iterate_oversized_warm_sets(&self, promotion_bytes: u64) -> impl Iterator<Item = &SessionRecord> {
         let is_needed = self.protocol_version >= 4 && self.get_bytes_above(RECLAIM_PERCENT) > 0;
         let is_listed = move |page_bytes| is_needed && is_warm_set_oversized(page_bytes, promotion_bytes);
         let entries = self.index.by_warm_page_bytes.iter().rev();
@@ -106,7 +106,7 @@ impl ShardMachine {
 
     /// Returns the sessions that stay hot and free the most, and no more than the excess calls for. Merging all at once
     /// would slow their steps.
-    fn iterate_reclaimable(&self, thresholds: Thresholds) -> impl Iterator<Item = &Session> {
+    fn iterate_reclaimable(&self, thresholds: Thresholds) -> impl Iterator<Item = &SessionRecord> {
         let mut excess_bytes = self.get_bytes_above(RECLAIM_PERCENT);
         let sessions = self.index.by_reclaim_class.iter().rev().map(|(_, uid)| &*self.sessions[uid]);
         let sessions = (excess_bytes > 0).then_some(sessions).into_iter().flatten();
@@ -120,7 +120,7 @@ impl ShardMachine {
     }
 
     /// A database that stays hot is listed only once a merge would shrink it.
-    pub(super) fn iterate_over_threshold(&self, thresholds: Thresholds) -> impl Iterator<Item = &Session> {
+    pub(super) fn iterate_over_threshold(&self, thresholds: Thresholds) -> impl Iterator<Item = &SessionRecord> {
         let Thresholds { promotion_bytes, hot_database_bytes } = thresholds;
         let merge_limit_bytes = hot_database_bytes.saturating_mul(2).saturating_add(MERGE_SLACK_BYTES);
         self.index.iterate_largest(promotion_bytes).map(|uid| &*self.sessions[&uid]).filter(move |session| {

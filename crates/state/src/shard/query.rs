@@ -10,7 +10,7 @@ use quirelog_protocol::shard::{
 };
 
 use super::read::ImageReply;
-use super::session::Session;
+use super::session::SessionRecord;
 use super::{Answer, ShardMachine};
 
 impl ShardMachine {
@@ -94,7 +94,7 @@ impl ShardMachine {
         }
     }
 
-    pub(super) fn find_visible_session(&self, id: &SessionId) -> Result<&Session, Rejection> {
+    pub(super) fn find_visible_session(&self, id: &SessionId) -> Result<&SessionRecord, Rejection> {
         let session = self.uids_by_id.get(id).map(|uid| &*self.sessions[uid]);
         session.filter(|session| session.is_visible()).ok_or(Rejection::NotFound)
     }
@@ -121,7 +121,7 @@ impl ShardMachine {
         ids.take_while(|id| id.as_str().starts_with(prefix))
             .filter_map(|id| self.find_visible_session(id).ok())
             .take(limit)
-            .map(Session::get_status)
+            .map(SessionRecord::get_status)
             .collect()
     }
 
@@ -160,7 +160,7 @@ impl ShardMachine {
     }
 }
 
-impl Session {
+impl SessionRecord {
     fn get_status(&self) -> SessionStatus {
         SessionStatus {
             session: self.id.clone(),

@@ -8,7 +8,7 @@ use quirelog_format::{CommitRecord, Epoch, Lsn, Manifest, PackId, PinId, Tier, W
 use quirelog_protocol::shard::{Rejection, Reply, SessionImage};
 
 use super::keys::{BLOB_CHUNK_BYTES, get_chunk_key, get_segment_key};
-use super::session::Session;
+use super::session::SessionRecord;
 use super::tail::{LsnRange, decode_segment};
 use super::{Answer, ShardMachine, ensure_valid};
 use crate::storage::{StateStorage, StorageError, decode_payload, get_required, report_corruption};
@@ -160,7 +160,7 @@ impl ShardMachine {
         }
     }
 
-    pub(super) fn read_current_image(&self, session: &Session, preload_bytes: u32, reply: ImageReply) -> Answer {
+    pub(super) fn read_current_image(&self, session: &SessionRecord, preload_bytes: u32, reply: ImageReply) -> Answer {
         self.read_image(session, (&session.manifest, session.get_tail_range(), session.summary), preload_bytes, reply)
     }
 
@@ -172,7 +172,7 @@ impl ShardMachine {
 
     fn read_image(
         &self,
-        session: &Session,
+        session: &SessionRecord,
         (manifest, tail_range, summary): (&Manifest, LsnRange, WorkflowSummary),
         preload_bytes: u32,
         reply: ImageReply,

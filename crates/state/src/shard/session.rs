@@ -54,7 +54,7 @@ pub struct SessionBytes {
 
 /// A commit does not rewrite the stored session, so the stored `state` and `summary` can be older than the tail.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Session {
+pub struct SessionRecord {
     pub id: SessionId,
     pub uid: SessionUid,
     /// The latest epoch. It is current while there is an `owner`.
@@ -74,7 +74,7 @@ pub struct Session {
     pub bytes: SessionBytes,
 }
 
-impl Session {
+impl SessionRecord {
     pub fn new(id: SessionId, uid: SessionUid) -> Self {
         Self {
             id,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::budget::take_percent;
 use super::pins::{MAX_PINS_PER_SESSION, Pin};
-use super::session::Session;
+use super::session::SessionRecord;
 use super::{Answer, ShardMachine};
 
 /// The remaining pins are for exports and clones.
@@ -143,7 +143,7 @@ impl ShardMachine {
     }
 
     /// Returns the incarnations of `id` that have pins, oldest first.
-    fn find_pinned_sessions(&self, id: &SessionId) -> Vec<&Session> {
+    fn find_pinned_sessions(&self, id: &SessionId) -> Vec<&SessionRecord> {
         let uids: BTreeSet<_> = self.uids_by_pin.values().filter(|uid| self.sessions[uid].id == *id).collect();
         uids.into_iter().map(|uid| &*self.sessions[uid]).collect()
     }
@@ -154,11 +154,11 @@ impl ShardMachine {
 }
 
 /// The hot bytes that pins name and the current state does not.
-fn sum_retained_bytes(sessions: &[&Session]) -> u64 {
+fn sum_retained_bytes(sessions: &[&SessionRecord]) -> u64 {
     sessions.iter().map(|session| session.bytes.pinned.retained_by_clients).sum()
 }
 
-fn describe_pin(session: &Session, id: PinId, pin: &Pin) -> PinStatus {
+fn describe_pin(session: &SessionRecord, id: PinId, pin: &Pin) -> PinStatus {
     let (packs, tail_range) = (pin.manifest.packs.iter(), pin.get_tail_range());
     PinStatus {
         pin: id,

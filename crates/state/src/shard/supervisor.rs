@@ -7,7 +7,7 @@ use quirelog_protocol::control::ClusterMap;
 use quirelog_protocol::shard::{CREDIT_VALIDITY_MS, Command, LeaderCommand, Ownership};
 
 use super::ShardMachine;
-use super::session::{Owner, Session};
+use super::session::{Owner, SessionRecord};
 
 const SCAN_INTERVAL_MS: u64 = 50;
 /// A longer gap between ticks means that the leader was paused, with renewals waiting in its sockets.
@@ -96,7 +96,7 @@ impl ShardMachine {
     }
 }
 
-fn get_epoch_timeout_ms(session: &Session, owner: &Owner, map: Option<&ClusterMap>) -> Option<u64> {
+fn get_epoch_timeout_ms(session: &SessionRecord, owner: &Owner, map: Option<&ClusterMap>) -> Option<u64> {
     let assignment = map.and_then(|map| map.slots.get(usize::from(session.id.slot().0)));
     if assignment.is_some_and(|slot| slot.version > owner.assignment_version && slot.server != Some(owner.server)) {
         Some(HANDOVER_TIMEOUT_MS)

@@ -221,7 +221,7 @@ fn enforced_limit_follows_a_lowered_budget_down_and_is_never_exceeded() {
 }
 
 #[test]
-fn small_databases_are_promoted_only_if_nothing_else_can_free_room() {
+fn small_databases_are_promoted_only_if_nothing_else_can_free_capacity() {
     let mut shard = Shard::with_settings(TIGHT_SETTINGS);
     let mut large = shard.create_session("large", LARGE_PAGE_COUNT);
     fill_shard(&mut shard, &mut large);

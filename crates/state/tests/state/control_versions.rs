@@ -37,7 +37,7 @@ fn version_rises_only_while_every_member_reports_it() {
 /// A known issue: see journal/bug-refused-change-takes-effect.md.
 #[test]
 #[should_panic(expected = "the late copy of the refused command was accepted")]
-fn late_copy_of_a_refused_raise_is_refused_after_the_last_upgrade() {
+fn delayed_duplicate_of_a_refused_raise_is_refused_after_the_last_upgrade() {
     let (machine, mut versions) = (create_machine(), MemberVersions::default());
     versions.record_report(0, Member::Store(NodeId(1)), PROTOCOL_VERSION);
     assert!(versions.check_command(0, machine.get_map(), &RAISE).is_err());

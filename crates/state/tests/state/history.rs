@@ -152,7 +152,7 @@ fn snapshot_of_a_lost_state_keeps_a_pack_that_died_before_the_first_cut_after_th
     let (session, uid) = (SessionId::new("a").unwrap(), owner.ownership.uid);
     shard.apply(Command::Delete(owner.ownership)).unwrap();
     // The lost history has started a base above the survivor's positions.
-    let hold = ArchiveHold { session, uid, lsn: Lsn(1), base_position: 1 << 40, ttl_ms: 60_000 };
+    let hold = RetentionLease { session, uid, lsn: Lsn(1), base_position: 1 << 40, ttl_ms: 60_000 };
     shard.apply(Command::Archive(ArchiveCommand::Hold(hold))).unwrap();
     shard.machine.configure_archive(0, 2);
     assert_eq!(shard.get_pack_status(pack), PackStatus::Retained);

@@ -3,8 +3,8 @@
 use quirelog_format::{ClusterId, Lsn, PinId, SessionUid, SlotId};
 use quirelog_protocol::control::{ChangeSubject, ClusterSettings, ControlCommand, ServerId, ServerInfo};
 use quirelog_protocol::shard::{
-    ArchiveCommand, ArchiveEvent, ArchiveHold, ArchiveQuery, Command, Cut, LeaderCommand, PackStatus, Precondition,
-    Query, Rejection, Reply, RestoreCommand, RestorePoint, RetentionChange, SessionImage, ShardSequence,
+    ArchiveCommand, ArchiveEvent, ArchiveQuery, Command, Cut, LeaderCommand, PackStatus, Precondition, Query,
+    Rejection, Reply, RestoreCommand, RestorePoint, RetentionChange, RetentionLease, SessionImage, ShardSequence,
 };
 use quirelog_state::{ControlMachine, MemoryStorage, ShardMachine};
 
@@ -175,7 +175,7 @@ fn shard_stores_a_limited_number_of_refusals_and_removes_only_expired_ones() {
 }
 
 #[test]
-fn base_without_room_for_all_hashes_restores_their_ranges_once() {
+fn base_without_capacity_for_all_hashes_restores_their_ranges_once() {
     let hot_budget_bytes = u64::from(SETTINGS.shard_count) << 20;
     let mut source = Shard::with_settings(ClusterSettings { hot_budget_bytes, ..SETTINGS });
     for index in 0..100 {
@@ -286,7 +286,8 @@ fn repeated_snapshot_command_creates_no_second_snapshot() {
 #[should_panic(expected = "the repeated command created a second snapshot")]
 fn repeated_hold_command_creates_no_second_snapshot() {
     let mut shard = Shard::new();
-    let hold = ArchiveHold { session: parse_id("a"), uid: SessionUid(1), lsn: Lsn(1), base_position: 0, ttl_ms: 2_000 };
+    let hold =
+        RetentionLease { session: parse_id("a"), uid: SessionUid(1), lsn: Lsn(1), base_position: 0, ttl_ms: 2_000 };
     let [first, copy] = [(); 2].map(|()| shard.apply(Command::Archive(ArchiveCommand::Hold(hold.clone()))).unwrap());
     assert_eq!(first, copy, "the repeated command created a second snapshot");
 }

@@ -87,7 +87,7 @@ fn backup_takes_an_image_after_small_records_have_changed_many_pages() {
 }
 
 #[test]
-fn snapshots_of_many_sessions_leave_room_for_steps() {
+fn snapshots_of_many_sessions_leave_capacity_for_steps() {
     // Rewriting first makes the snapshots retain bytes at once, and rewriting last only after all were taken.
     for (session_count, round_count) in [(20, 8), (55, 1)] {
         let mut shard = Shard::with_settings(TIGHT_SETTINGS);

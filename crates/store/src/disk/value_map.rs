@@ -154,12 +154,13 @@ impl ValueMap {
         self.release_retired_files()?;
         let (version, mut live_bytes) = (self.get_version(), 0);
         let files = version.files.range(..=last_id).map(|(_, usage)| usage);
-        let has_room = |usage: &&FileUsage| {
-            let has_room = live_bytes < COMPACTION_BYTES;
+        let has_capacity = |usage: &&FileUsage| {
+            let has_capacity = live_bytes < COMPACTION_BYTES;
             live_bytes += usage.live_bytes;
-            has_room
+            has_capacity
         };
-        let inputs: Vec<_> = files.filter(|usage| usage.live_bytes < usage.value_bytes).take_while(has_room).collect();
+        let inputs: Vec<_> =
+            files.filter(|usage| usage.live_bytes < usage.value_bytes).take_while(has_capacity).collect();
         if inputs.is_empty() {
             *erased_file_id = None;
             return Ok(false);

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::commit_buffer::BufferSummary;
 use super::coverage::ReportProgress;
 use super::incarnation::Incarnation;
-use super::replica::DistanceProbe;
+use super::replica::LatencyProbe;
 use super::restriction::RestrictionRequest;
 use super::verification::ReplicaReport;
 use crate::storage::{Entry, GroupId};
@@ -84,7 +84,7 @@ pub enum MemberMessage {
         generation: u64,
         report: Box<ReplicaReport>,
     },
-    Presence(Presence),
+    PeerHeartbeat(PeerHeartbeat),
     CollectionRequest(CollectionRequest),
     BufferReport(BufferReport),
     /// Requires cluster version 4. From a leader whose own history is confirmed, but which still holds requests.
@@ -121,7 +121,7 @@ pub struct BufferReport {
 
 /// Sent by a verified replica to the other members at every heartbeat. Followers do not hear each other through Raft.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Presence {
+pub struct PeerHeartbeat {
     /// Present if the recipient is the sender's partner.
     pub request: Option<RestrictionRequest>,
     /// Of the recipient's last request that the sender has granted.
@@ -135,7 +135,7 @@ pub struct Presence {
     pub reaches_all_voters: bool,
     /// See `replica::restart`.
     pub is_history_confirmed: bool,
-    pub distance: DistanceProbe,
+    pub distance: LatencyProbe,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

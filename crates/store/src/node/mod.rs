@@ -153,7 +153,7 @@ impl Node {
             Input::Tick => self.handle_tick(),
             Input::PrepareStop => {
                 context.stop_tick.get_or_insert(context.tick);
-                self.update_replicas(Replica::exchange_presence);
+                self.update_replicas(Replica::exchange_peer_heartbeat);
             }
             Input::Persisted(sequence) => {
                 context.release_messages(sequence);

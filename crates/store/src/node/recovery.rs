@@ -144,12 +144,12 @@ pub fn read_buffered_records(disks: &Disks, group: GroupId, cursor: Option<Recor
         Err(error) => return Err(error),
     };
     let (summary, mut size_bytes) = (Vec::new(), 0);
-    let has_room = |record: &&CommitRecord| {
-        let has_room = size_bytes < MAX_PAGE_BYTES;
+    let has_capacity = |record: &&CommitRecord| {
+        let has_capacity = size_bytes < MAX_PAGE_BYTES;
         size_bytes += record.deltas.len();
-        has_room
+        has_capacity
     };
-    Ok(buffer.list_records_beyond(cursor, &summary, None).take_while(has_room).cloned().collect())
+    Ok(buffer.list_records_beyond(cursor, &summary, None).take_while(has_capacity).cloned().collect())
 }
 
 /// `other_records` are those of the other holders' commit buffers. Repeating the call changes nothing.

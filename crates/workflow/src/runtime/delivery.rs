@@ -29,8 +29,8 @@ use crate::{Status, events};
 pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, target: &SessionId) -> Result<()> {
     loop {
         let read = session.read(|step| {
-            let due_calls = calls::list_due_calls(step.engine(), target, step.now_ms())?;
-            Ok::<_, Error>((outbox::read_batch(step.engine(), session.id(), target)?, due_calls))
+            let due_calls = calls::list_due_calls(step.get_engine_connection(), target, step.now_ms())?;
+            Ok::<_, Error>((outbox::read_batch(step.get_engine_connection(), session.id(), target)?, due_calls))
         });
         let (work, gate) = session.run_workflow_transaction(read).await?.split();
         let (batch, due_calls) = work?;
@@ -47,9 +47,9 @@ pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, ta
                 batch.messages.iter().any(|(_, message)| matches!(message, Message::Start { caller: Some(_), .. }));
             let acknowledge = write_tables(session, |step| {
                 if has_call {
-                    calls::mark_target_found(step.engine(), target)?;
+                    calls::mark_target_found(step.get_engine_connection(), target)?;
                 }
-                outbox::delete_messages(step.engine(), target, last_sequence)
+                outbox::delete_messages(step.get_engine_connection(), target, last_sequence)
             });
             acknowledge.await?;
             metrics::counter!("quirelog_workflow_messages_total").increment(batch.messages.len() as u64);
@@ -130,7 +130,7 @@ async fn check_calls(
     }
     let current = fetch_binding(&runtime.engine, session, target).await?;
     let check = write_tables(session, |step| {
-        let (db, now_ms) = (step.engine(), step.now_ms());
+        let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
         if checks_existence && !is_absent {
             calls::mark_target_found(db, target)?;
         }
@@ -207,7 +207,7 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
     let write = session.write(|step| {
         // Every message is work that the cluster has accepted, and a refused one would block the replies behind it.
         step.remove_size_limit();
-        let db = step.engine();
+        let db = step.get_engine_connection();
         let (mut tasks, mut accepted_messages) = (Vec::new(), Vec::new());
         if has_start || must_reply || tables::has_tables(db)? {
             tables::ensure_tables(db, target)?;
@@ -235,8 +235,8 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
 }
 
 async fn read_history_start_ms(session: &Session) -> Result<Option<i64>> {
-    let read = session.read_ungated(|step| match tables::has_tables(step.engine())? {
-        true => holds::find_history_start_ms(step.engine()),
+    let read = session.read_ungated(|step| match tables::has_tables(step.get_engine_connection())? {
+        true => holds::find_history_start_ms(step.get_engine_connection()),
         false => Ok(None),
     });
     read.await
@@ -250,7 +250,7 @@ fn apply_message(
     mut hold: Option<Hold>,
     plans: &CalleePlans,
 ) -> Result<Vec<Task>> {
-    let (db, now_ms) = (step.engine(), step.now_ms());
+    let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
     let task = match message {
         Message::Start { workflow_id: id, name, input, caller, failed_interval, import, .. } => {
             if lifecycle::find_by_id(db, id)?.is_some() {

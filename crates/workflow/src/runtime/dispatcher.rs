@@ -16,7 +16,7 @@ pub async fn dispatch_due_work(runtime: &Arc<Runtime>, session: &Arc<Session>) -
     // Rows whose tasks are running stay due, so the limit must reach past them.
     let limit = MAX_TASK_COUNT + MAX_TASK_COUNT / 8;
     let due_work = session.read_ungated(|step| {
-        let (db, now_ms) = (step.engine(), step.now_ms());
+        let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
         if !tables::has_tables(db)? {
             return Ok(Default::default());
         }
@@ -47,7 +47,7 @@ pub async fn dispatch_due_work(runtime: &Arc<Runtime>, session: &Arc<Session>) -
     if !expired_keys.is_empty() {
         let pruning = session.write(|step| {
             step.remove_size_limit();
-            lifecycle::prune_workflows(step.engine(), &expired_keys, PRUNED_ROW_COUNT)?;
+            lifecycle::prune_workflows(step.get_engine_connection(), &expired_keys, PRUNED_ROW_COUNT)?;
             tables::update_summary(step)
         });
         // Waiting for durability paces the pruning of a long journal.
@@ -67,7 +67,11 @@ async fn postpone_expiry(session: &Session) -> Result<()> {
         let previous_summary = step.summary();
         tables::update_summary(step)?;
         // A summary is committed only with a change of the database.
-        if step.summary() == previous_summary { Ok(()) } else { lifecycle::allocate_key(step.engine()).map(drop) }
+        if step.summary() == previous_summary {
+            Ok(())
+        } else {
+            lifecycle::allocate_key(step.get_engine_connection()).map(drop)
+        }
     });
     session.run_workflow_transaction(update).await?.wait().await?
 }

@@ -133,7 +133,7 @@ async fn replay_entries(
     end_step: Option<&StepId>,
 ) -> Result<DryRun> {
     let read = session.read_ungated(|step| {
-        let db = step.engine();
+        let db = step.get_engine_connection();
         let journal_bytes = journal::count_bytes(db, row.journal_key)?;
         Ok((lifecycle::read_source(db, row.key)?, journal_bytes, progress::has_passed_end(db, row)?))
     });
@@ -163,7 +163,7 @@ async fn replay_entries(
     let mut next_index = 0;
     while !dry_run.is_partial {
         let read = session.read_ungated(|step| {
-            journal::read_replay_page(step.engine(), row.journal_key, next_index, PAGE_ENTRY_COUNT)
+            journal::read_replay_page(step.get_engine_connection(), row.journal_key, next_index, PAGE_ENTRY_COUNT)
         });
         let page = session.run_workflow_transaction(read).await?;
         let Some(last) = page.last() else { break };
@@ -307,7 +307,7 @@ impl DryRun {
             return Ok(Some(timer));
         }
         let inbox_names = self.list_inbox_names();
-        let read = session.read_ungated(|step| inbox::has_any_row(step.engine(), row.key, &inbox_names));
+        let read = session.read_ungated(|step| inbox::has_any_row(step.get_engine_connection(), row.key, &inbox_names));
         let has_buffered_event = session.run_workflow_transaction(read).await?;
         Ok(self.find_interfering_timer(now_ms, has_buffered_event))
     }
@@ -356,9 +356,12 @@ impl DryRun {
         let read = session.read_ungated(|step| {
             let mut replies = Vec::new();
             for (id, name) in &receivers {
-                replies.extend(inbox::find_oldest_row(step.engine(), row.key, name)?.map(|sequence| (*id, sequence)));
+                replies.extend(
+                    inbox::find_oldest_row(step.get_engine_connection(), row.key, name)?
+                        .map(|sequence| (*id, sequence)),
+                );
             }
-            Ok((replies, inbox::count_signals(step.engine(), row.key)? > 0))
+            Ok((replies, inbox::count_signals(step.get_engine_connection(), row.key)? > 0))
         });
         let (mut replies, has_signal) = session.run_workflow_transaction(read).await?;
         while let Some(deadline_ms) = self.find_overdue_deadline(now_ms)
@@ -378,7 +381,7 @@ impl DryRun {
                 }
                 continue;
             }
-            let read = session.read_ungated(|step| inbox::read_row(step.engine(), sequence));
+            let read = session.read_ungated(|step| inbox::read_row(step.get_engine_connection(), sequence));
             let outcome = session.run_workflow_transaction(read).await?;
             self.instance.lock_operations().complete(id, outcome);
             if self.instance.advance().is_some() {

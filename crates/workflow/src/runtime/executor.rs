@@ -98,7 +98,7 @@ impl From<StepError> for Rollback {
     }
 }
 
-/// For `Step::user`, which checks the application's changes.
+/// For `Step::run_application_sql`, which checks the application's changes.
 impl From<rusqlite::Error> for Rollback {
     fn from(error: rusqlite::Error) -> Self {
         Self::Application(Error::from(error).into())
@@ -344,7 +344,7 @@ impl Executor<'_> {
                 return Ok(entry);
             }
             let initial_size_bytes = is_near_size_limit.then(|| transaction.read_database_size_bytes()).transpose()?;
-            let output = transaction.step.user(|connection| {
+            let output = transaction.step.run_application_sql(|connection| {
                 let result = instance.run_transaction(id, connection).ok_or(Rollback::NotPolled)?;
                 result.map_err(Rollback::Defect)?.map_err(Rollback::Application)
             });
@@ -492,7 +492,7 @@ impl Executor<'_> {
         let pause = (self.is_copy && matches!(exit, Exit::Returned(_)))
             .then(|| Exit::Paused(Defect(copies::PAUSE_REASON.into())));
         let write = self.writer.write(|transaction| {
-            let (db, row) = (transaction.step.engine(), &transaction.row);
+            let (db, row) = (transaction.step.get_engine_connection(), &transaction.row);
             let exit = match &pause {
                 Some(pause) if copies::is_copy_of_callee(db, row.key)? => pause,
                 _ => exit,

@@ -71,7 +71,7 @@ impl HangGuard {
         let session = self.runtime.engine.open_session(self.session.id(), false).await?;
         let write = session.write(|step| {
             step.remove_size_limit();
-            let (db, now_ms) = (step.engine(), step.now_ms());
+            let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
             // The session may have been deleted and created again.
             let row = if tables::has_tables(db)? { lifecycle::find_by_id(db, &self.workflow_id)? } else { None };
             let Some(row) = row.filter(|row| row.key == self.key && row.status.is_active()) else { return Ok(()) };

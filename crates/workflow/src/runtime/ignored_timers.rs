@@ -16,8 +16,8 @@ use crate::tables::{lifecycle, ordering};
 /// Returns the pause of workflow `key`, if this process's code reacts to a timer that a retry has ignored.
 pub async fn check_ignored_timers(runtime: &Arc<Runtime>, session: &Arc<Session>, key: i64) -> Result<Option<Defect>> {
     let read = session.read_ungated(|step| {
-        let Some(row) = lifecycle::find_by_key(step.engine(), key)? else { return Ok(None) };
-        Ok(Some((ordering::read_overrides(step.engine(), row.journal_key)?, row)))
+        let Some(row) = lifecycle::find_by_key(step.get_engine_connection(), key)? else { return Ok(None) };
+        Ok(Some((ordering::read_overrides(step.get_engine_connection(), row.journal_key)?, row)))
     });
     let Some((overrides, row)) = session.run_workflow_transaction(read).await? else { return Ok(None) };
     let accepted_reason = overrides.accepted_reason.filter(|reason| is_ignored_timer_reason(reason));
@@ -34,8 +34,8 @@ pub async fn check_ignored_timers(runtime: &Arc<Runtime>, session: &Arc<Session>
     if accepted_reason.is_some() {
         let write = session.write(|step| {
             step.remove_size_limit();
-            if lifecycle::find_by_key(step.engine(), key)?.is_some() {
-                ordering::update_overrides(step.engine(), row.journal_key, |overrides| {
+            if lifecycle::find_by_key(step.get_engine_connection(), key)?.is_some() {
+                ordering::update_overrides(step.get_engine_connection(), row.journal_key, |overrides| {
                     overrides.accepted_reason = None;
                     overrides.ignored_timers.retain(|timer| !accepted_timers.contains(timer));
                 })?;

@@ -134,7 +134,7 @@ async fn replay_workflow(
     permit: &mut Permit,
 ) -> Result<Result<Option<LoadedWorkflow>, NeededMemory>> {
     let read = session.read_ungated(|step| {
-        let db = step.engine();
+        let db = step.get_engine_connection();
         let is_due = |wake_at_ms| wake_at_ms <= step.now_ms();
         let row =
             lifecycle::find_by_key(db, key)?.filter(|row| row.status.is_active() && row.wake_at_ms.is_some_and(is_due));
@@ -178,7 +178,7 @@ async fn replay_workflow(
     'replay: while next_index < entry_count {
         if next_index > 0 {
             let read = session.read_ungated(|step| {
-                journal::read_replay_page(step.engine(), row.journal_key, next_index, PAGE_ENTRY_COUNT)
+                journal::read_replay_page(step.get_engine_connection(), row.journal_key, next_index, PAGE_ENTRY_COUNT)
             });
             page = session.run_workflow_transaction(read).await?;
         }
@@ -268,7 +268,7 @@ pub fn start_instance(
 async fn defer_workflow(session: &Session, key: i64, reason: &str, wait: Wait) -> Result<()> {
     let write = session.write(|step| {
         step.remove_size_limit();
-        let (db, now_ms) = (step.engine(), step.now_ms());
+        let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
         if let Some(row) = lifecycle::find_by_key(db, key)?.filter(|row| row.status.is_active()) {
             let deferred_at_ms = row.deferred_at_ms.unwrap_or(now_ms);
             let delay_ms = now_ms.saturating_sub(deferred_at_ms).clamp(MIN_DEFERRAL_MS, MAX_DEFERRAL_MS);

@@ -84,7 +84,7 @@ async fn check_session(runtime: &Arc<Runtime>, id: &SessionId) -> Result<()> {
     let session = runtime.engine.open_session(id, false).await?;
     let mut after_key = 0;
     while let Some(PausedWorkflow { key, name, reason, release }) =
-        session.read_ungated(|step| lifecycle::find_next_paused(step.engine(), after_key)).await?
+        session.read_ungated(|step| lifecycle::find_next_paused(step.get_engine_connection(), after_key)).await?
     {
         after_key = key;
         let is_other_code =
@@ -97,7 +97,8 @@ async fn check_session(runtime: &Arc<Runtime>, id: &SessionId) -> Result<()> {
 }
 
 async fn resume_if_matching(runtime: &Arc<Runtime>, session: &Arc<Session>, key: i64, reason: &str) -> Result<()> {
-    let Some(row) = session.read_ungated(|step| lifecycle::find_by_key(step.engine(), key)).await? else {
+    let Some(row) = session.read_ungated(|step| lifecycle::find_by_key(step.get_engine_connection(), key)).await?
+    else {
         return Ok(());
     };
     if matches!(replay_journal(runtime, session, &row).await?.exit, Some(Exit::Paused(_))) {
@@ -105,9 +106,9 @@ async fn resume_if_matching(runtime: &Arc<Runtime>, session: &Arc<Session>, key:
     }
     let write = session.write(|step| {
         step.remove_size_limit();
-        let row = lifecycle::find_by_key(step.engine(), key)?.filter(|row| row.status == Status::Paused);
+        let row = lifecycle::find_by_key(step.get_engine_connection(), key)?.filter(|row| row.status == Status::Paused);
         let Some(row) = row else { return Ok(false) };
-        row.mark_running(step.engine(), step.now_ms())?;
+        row.mark_running(step.get_engine_connection(), step.now_ms())?;
         tables::update_summary(step).map(|()| true)
     });
     if write.await?.wait().await?? {

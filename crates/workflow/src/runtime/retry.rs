@@ -120,8 +120,8 @@ impl Runtime {
     ) -> Result<CalleePlans> {
         let mut plans = CalleePlans::default();
         for id in callee_ids.into_iter().filter(|_| session.exists()) {
-            let read = session.read_ungated(|step| match tables::has_tables(step.engine())? {
-                true => lifecycle::find_by_id(step.engine(), id),
+            let read = session.read_ungated(|step| match tables::has_tables(step.get_engine_connection())? {
+                true => lifecycle::find_by_id(step.get_engine_connection(), id),
                 false => Ok(None),
             });
             if let Some(row) = read.await?.filter(|row| row.status == Status::Failed) {
@@ -143,11 +143,11 @@ impl RetryPlan {
             return Err(Error::invalid_request("the workflow cannot be retried, because its retention has ended"));
         }
         self.extend_failed_interval(step, row)?;
-        journal::remove_entries(step.engine(), row.journal_key, &self.removed_indexes)?;
+        journal::remove_entries(step.get_engine_connection(), row.journal_key, &self.removed_indexes)?;
         if !self.removed_indexes.is_empty() {
-            progress::mark_end_passed(step.engine(), row)?;
+            progress::mark_end_passed(step.get_engine_connection(), row)?;
         }
-        row.mark_running(step.engine(), step.now_ms())?;
+        row.mark_running(step.get_engine_connection(), step.now_ms())?;
         let mut tasks = vec![Task::Execute(row.key)];
         for outgoing in &self.callee_retries {
             outbox::enqueue_message(step, outgoing)?;
@@ -158,11 +158,11 @@ impl RetryPlan {
 
     /// The interval begins with the first removed failure, or with the last entry if the error came from the code.
     fn extend_failed_interval(&self, step: &Step<'_>, row: &WorkflowRow) -> Result<()> {
-        let last_index = journal::count_entries(step.engine(), row.journal_key)?.saturating_sub(1);
+        let last_index = journal::count_entries(step.get_engine_connection(), row.journal_key)?.saturating_sub(1);
         let index = self.removed_indexes.first().copied().unwrap_or(last_index);
-        let entry = journal::read_entries(step.engine(), row.journal_key, index, 1)?.pop();
+        let entry = journal::read_entries(step.get_engine_connection(), row.journal_key, index, 1)?.pop();
         let failed_at_ms = entry.map_or(0, |entry| entry.committed_at_ms);
-        ordering::update_overrides(step.engine(), row.journal_key, |overrides| {
+        ordering::update_overrides(step.get_engine_connection(), row.journal_key, |overrides| {
             let (start_ms, end_ms) =
                 overrides.failed_interval_ms.take().map_or((u64::MAX, 0), |range| range.into_inner());
             overrides.failed_interval_ms = Some(start_ms.min(failed_at_ms)..=end_ms.max(step.now_ms()));
@@ -173,12 +173,14 @@ impl RetryPlan {
 
 /// Applies a `Message::Retry`. The caller gets a reply in every case. Returns the tasks to wake.
 pub fn retry_callee(step: &Step<'_>, callee_id: &str, caller: &Caller, plans: &CalleePlans) -> Result<Vec<Task>> {
-    let row = lifecycle::find_by_id(step.engine(), callee_id)?.filter(|row| row.status == Status::Failed);
+    let row =
+        lifecycle::find_by_id(step.get_engine_connection(), callee_id)?.filter(|row| row.status == Status::Failed);
     let Some((row, plan)) = row.zip(plans.get(callee_id)) else {
         return lifecycle::resend_reply(step, callee_id, caller, None).map(Vec::from_iter);
     };
     // The copy of a caller has another session id. The real caller may have compensated, and the reply would go to it.
-    let other_caller = lifecycle::find_caller(step.engine(), row.key)?.filter(|own| own.session != caller.session);
+    let other_caller =
+        lifecycle::find_caller(step.get_engine_connection(), row.key)?.filter(|own| own.session != caller.session);
     let apply_plan = |plan: &RetryPlan| match other_caller {
         Some(Caller { session, .. }) => {
             Err(Error::invalid_request(format!("its caller is in session {:?}", session.as_str())))

@@ -148,16 +148,16 @@ impl<'a> Writer<'a> {
         step: &mut Step<'_>,
         body: &mut impl FnMut(&mut Transaction<'_, '_>) -> Result<T, E>,
     ) -> Result<Option<(T, u32, Vec<Task>)>, E> {
-        let row = lifecycle::find_by_key(step.engine(), self.key)?;
+        let row = lifecycle::find_by_key(step.get_engine_connection(), self.key)?;
         let Some(row) = row.filter(|row| row.status.is_active()) else { return Ok(None) };
         let (entry_count, time_ms) = (self.stored_entry_count, step.now_ms().max(self.min_time_ms));
         step.set_sql_time(time_ms);
         let is_rollback_possible = self.is_rollback_possible;
         if entry_count == 0 && !is_rollback_possible {
-            ordering::mark_exact(step.engine(), row.journal_key)?;
+            ordering::mark_exact(step.get_engine_connection(), row.journal_key)?;
         }
         if self.has_name_collision {
-            ordering::confirm_marker_order(step.engine(), row.journal_key)?;
+            ordering::confirm_marker_order(step.get_engine_connection(), row.journal_key)?;
         }
         let mut transaction = Transaction {
             step,
@@ -189,7 +189,7 @@ impl<'a> Writer<'a> {
 
 impl Transaction<'_, '_> {
     pub fn get_connection(&self) -> &Connection {
-        self.step.engine()
+        self.step.get_engine_connection()
     }
 
     /// Includes this transaction's changes so far.

@@ -55,7 +55,7 @@ pub fn track_call(step: &Step<'_>, target: &SessionId, message: &Message) -> Res
     else {
         return Ok(());
     };
-    let (db, now_ms) = (step.engine(), step.now_ms());
+    let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
     if !has_table(db)? {
         db.execute_batch(SCHEMA)?;
         execute(db, "UPDATE _quirelog_workflow_state SET version = ?1", [SCHEMA_VERSION_WITH_CALLS])?;
@@ -69,7 +69,7 @@ pub fn update_binding(step: &Step<'_>, message: &Message) -> Result<()> {
     let Message::Start { workflow_id, caller: Some(caller), binding, .. } = message else { return Ok(()) };
     let sql = "UPDATE _quirelog_workflow_calls SET binding = ?3, check_at_ms = ?4 WHERE key = ?1 AND callee_id = ?2";
     let check_at = compute_first_check_time(*binding, step.now_ms());
-    execute(step.engine(), sql, (caller.workflow_key, workflow_id, Json(binding), check_at)).map(drop)
+    execute(step.get_engine_connection(), sql, (caller.workflow_key, workflow_id, Json(binding), check_at)).map(drop)
 }
 
 /// Returns false if the call has already ended, or if `created_at_ms` is that of an earlier row.
@@ -95,7 +95,7 @@ pub fn postpone_check(
     target: &SessionId,
     awaits_import: bool,
 ) -> Result<()> {
-    let (db, now_ms) = (step.engine(), step.now_ms());
+    let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
     let age_ms = now_ms.saturating_sub(call.created_at_ms);
     if age_ms >= MIN_RESEND_AGE_MS && target != session {
         let caller = Caller { session: session.clone(), workflow_key: call.workflow_key, is_tracked: true };

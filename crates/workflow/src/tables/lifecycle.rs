@@ -292,7 +292,7 @@ impl WorkflowRow {
         reply: &Outcome,
         retention_ms: u64,
     ) -> Result<Option<Task>> {
-        let db = step.engine();
+        let db = step.get_engine_connection();
         let status = match outcome {
             Ok(_) => Status::Completed,
             Err(error) if error.is_cancelled() => Status::Cancelled,
@@ -380,7 +380,7 @@ pub fn resend_reply(
 ) -> Result<Option<Task>> {
     let sql = "SELECT status, output, error FROM _quirelog_workflows WHERE id = ?1";
     let row: Option<(Status, Option<String>, Option<String>)> =
-        step.engine().prepare_cached(sql)?.query_row([callee_id], |row| row.try_into()).optional()?;
+        step.get_engine_connection().prepare_cached(sql)?.query_row([callee_id], |row| row.try_into()).optional()?;
     let outcome = match row {
         None => Err(Error::outcome_unknown("its reply was lost, and the called workflow no longer exists")),
         Some((status, ..)) if !status.is_finished() => return Ok(None),

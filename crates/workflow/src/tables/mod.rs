@@ -96,10 +96,11 @@ pub fn update_summary(step: &mut Step<'_>) -> Result<()> {
         u32,
         u32,
         i64,
-    ) = step.engine().prepare_cached(sql)?.query_row([], |row| row.try_into())?;
+    ) = step.get_engine_connection().prepare_cached(sql)?.query_row([], |row| row.try_into())?;
     // Wake times are by this process's clock, and expiry also waits for the store nodes' clocks.
     let expiry = expiry.map(|time| Millis(time.0.saturating_add_signed(step.read_time().lead_ms.max(0))));
-    let call_check = if version == SCHEMA_VERSION_WITH_CALLS { calls::find_next_check(step.engine())? } else { None };
+    let call_check =
+        if version == SCHEMA_VERSION_WITH_CALLS { calls::find_next_check(step.get_engine_connection())? } else { None };
     let wake_at_ms = [workflow_wake, expiry, outbox_wake, call_check].into_iter().flatten().map(|time| time.0).min();
     step.set_summary(WorkflowSummary { wake_at_ms, paused_count, failed_count });
     Ok(())

@@ -16,7 +16,7 @@ const MIN_SKIP_PER_GENERATION: i64 = 1 << 32;
 /// After a forced recovery of the shard, the sequence number skips those that receivers may have seen in the lost
 /// history. The messages that survived keep theirs, so they are still recognized as duplicates.
 pub fn enqueue_message(step: &Step<'_>, outgoing: &OutgoingMessage) -> Result<()> {
-    let db = step.engine();
+    let db = step.get_engine_connection();
     advance_sequence(db, step.epoch())?;
     let sql = "INSERT INTO _quirelog_workflow_outbox SELECT last_sequence, ?1, ?2, ?3 FROM _quirelog_workflow_state";
     execute(db, sql, (outgoing.target.as_str(), Millis(step.now_ms()), Json(&outgoing.message)))?;
@@ -42,7 +42,7 @@ fn advance_sequence(db: &Connection, epoch: Epoch) -> Result<()> {
 /// Stores the binding of message `sequence`, which has not been sent in this cluster.
 pub fn update_binding(step: &Step<'_>, sequence: i64, message: &Message) -> Result<()> {
     let sql = "UPDATE _quirelog_workflow_outbox SET message = ?2 WHERE sequence = ?1";
-    execute(step.engine(), sql, (sequence, Json(message)))?;
+    execute(step.get_engine_connection(), sql, (sequence, Json(message)))?;
     calls::update_binding(step, message)
 }
 

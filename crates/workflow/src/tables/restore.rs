@@ -64,7 +64,7 @@ pub fn list_schemas(has_table: impl Fn(&str) -> bool) -> Vec<&'static str> {
 
 /// The tables must match `list_schemas`.
 pub fn restore_workflows(session: &Session, step: &mut Step<'_>) -> Result<()> {
-    let db = step.engine();
+    let db = step.get_engine_connection();
     check_columns(db)?;
     for (rule, sql) in INVARIANTS {
         if db.query_row(sql, [], |row| row.get(0)).ok() != Some(true) {
@@ -85,14 +85,14 @@ pub fn restore_workflows(session: &Session, step: &mut Step<'_>) -> Result<()> {
 
 /// Records the import of a file that has no workflow tables, since an imported message may be for it.
 pub fn create_tables(session: &Session, step: &mut Step<'_>) -> Result<()> {
-    ensure_tables(step.engine(), session.id())?;
+    ensure_tables(step.get_engine_connection(), session.id())?;
     record_history_start(session, step, None)
 }
 
 /// An export that names no session counts as that of `session` only if it is the first incarnation of that id.
 fn record_history_start(session: &Session, step: &Step<'_>, is_same_session: Option<bool>) -> Result<()> {
     let is_own = is_same_session.unwrap_or(session.pages().last_delete().is_none());
-    holds::record_history_start(step.engine(), is_own, step.now_ms())
+    holds::record_history_start(step.get_engine_connection(), is_own, step.now_ms())
 }
 
 /// Both ends of a message or call within the session were restored together, so it continues in the new incarnation.

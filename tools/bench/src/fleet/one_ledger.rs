@@ -14,7 +14,7 @@ use super::cluster::{
 use super::ledger::Ledger;
 use super::ledger_file::{KeyKind, LedgerSpec};
 use super::step::{Invoice, Operation};
-use crate::floor::format_floor_comparison;
+use crate::floor::format_baseline_comparison;
 use crate::load::{LatencyStats, LoadPlan, SATURATED_P50_MS, run_open_loop};
 
 #[derive(clap::Args)]
@@ -66,7 +66,7 @@ pub async fn run_scenario(options: OneLedgerOptions) -> anyhow::Result<()> {
             "{rate} steps/s: {stats}, {} retries",
             cluster.client.get_retry_count() - retry_count_before
         ));
-        lines.extend(floor.map(|floor| format!("  {}", format_floor_comparison(&floor, &stats))));
+        lines.extend(floor.map(|floor| format!("  {}", format_baseline_comparison(&floor, &stats))));
         let stages = cluster.base.stages.take_sample().await.subtract(&stages_before);
         let step_count = stats.get_success_count() as f64;
         let bulk_traffic = format_bulk_traffic(&bulk_before, &cluster.bulk.get_stats().await?, step_count);

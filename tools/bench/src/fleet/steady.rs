@@ -6,7 +6,7 @@ use quirelog_process::parse_duration;
 
 use super::cluster::format_bulk_traffic;
 use super::run::{Fleet, FleetOptions};
-use crate::floor::format_floor_comparison;
+use crate::floor::format_baseline_comparison;
 
 const COUNTERS: [&str; 5] = [
     "quirelog_commits_total",
@@ -51,7 +51,7 @@ pub async fn run_scenario(options: SteadyOptions) -> anyhow::Result<()> {
         let [small, _, large] = fleet.print_latency(&format!("{rate} steps/s"), measured_from_s.., |_| true);
         println!("large p99 is {:.2} times small p99", large.get_quantile_ms(0.99) / small.get_quantile_ms(0.99));
         if let Some(floor) = floor {
-            println!("small ledgers: {}", format_floor_comparison(&floor, &small));
+            println!("small ledgers: {}", format_baseline_comparison(&floor, &small));
         }
         println!("{}", format_bulk_traffic(&bulk_before, &bulk, rate * options.duration.as_secs_f64()));
         let [commit_count, miss_count, forward_count, open_count, cpu_s] =

@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use super::workload::{Backend, ExpectedTotals, Invoice, create_invoice_generator};
 use crate::cpu::{CpuSample, read_stolen_seconds};
 use crate::disk::DiskSample;
-use crate::floor::{FloorProbe, format_floor_comparison};
+use crate::floor::{BaselineProbe, format_baseline_comparison};
 use crate::load::{LatencyStats, LoadPlan, SATURATED_P50_MS, run_open_loop, wait_for_start};
 use crate::stages::StageReport;
 
@@ -70,7 +70,7 @@ impl fmt::Display for RateResult {
         write!(formatter, "{} {}/s: done {throughput:.0}/s, {}", self.system_name, self.rate_per_s, self.stats)?;
         write!(formatter, ", {} retries, aged by {} steps", self.retry_count, self.earlier_step_count)?;
         if let Some(floor) = &self.floor {
-            write!(formatter, ", {}", format_floor_comparison(floor, &self.stats))?;
+            write!(formatter, ", {}", format_baseline_comparison(floor, &self.stats))?;
         }
         if !self.cpu_seconds_by_role.is_empty() {
             let to_us_per_step = |seconds: f64| seconds * 1e6 / step_count;
@@ -90,7 +90,7 @@ impl fmt::Display for RateResult {
 
 struct Run<B> {
     data_directory: Option<PathBuf>,
-    floor: FloorProbe,
+    floor: BaselineProbe,
     backend: B,
     ledger_count: usize,
     expected_totals: ExpectedTotals,
@@ -103,7 +103,7 @@ struct Run<B> {
 pub async fn measure_checked_rates<B: Backend>(
     backend: B,
     data_directory: Option<PathBuf>,
-    floor: FloorProbe,
+    floor: BaselineProbe,
     options: &WorkloadOptions,
     rates_per_s: &[u32],
 ) -> anyhow::Result<Vec<RateResult>> {

@@ -23,7 +23,7 @@ pub(crate) use workload::create_invoice_generator;
 pub use workload::{Backend, ExpectedTotals, Invoice, LedgerTotals};
 
 use crate::cluster::{BenchCluster, ClusterOptions};
-use crate::floor::FloorProbe;
+use crate::floor::BaselineProbe;
 
 /// An upper estimate.
 const POSTGRES_WAL_BYTES_PER_STEP: f64 = 2000.0;
@@ -83,7 +83,7 @@ async fn measure_postgres(options: &PostInvoiceOptions) -> anyhow::Result<Vec<Ra
     cluster.preallocate_wal((2.0 * step_count * POSTGRES_WAL_BYTES_PER_STEP) as u64).await?;
     let backend = PostgresBackend::create_ledgers(cluster, workload.ledgers, postgres).await?;
     let data_directory = Some(options.cluster.parent_dir.clone());
-    measure_checked_rates(backend, data_directory, FloorProbe::default(), workload, &postgres.postgres_rates).await
+    measure_checked_rates(backend, data_directory, BaselineProbe::default(), workload, &postgres.postgres_rates).await
 }
 
 async fn measure_quirelog(options: &PostInvoiceOptions) -> anyhow::Result<Vec<RateResult>> {

@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use quirelog_bench::floor::FloorProbe;
+use quirelog_bench::floor::BaselineProbe;
 use quirelog_bench::load::LatencyStats;
 use quirelog_bench::post_invoice::{Backend, Invoice, LedgerTotals, WorkloadOptions, measure_checked_rates};
 
@@ -52,7 +52,7 @@ async fn lost_step_voids_the_figures() {
         warmup: Duration::ZERO,
         start_at: None,
     };
-    let error = measure_checked_rates(LossyBackend, None, FloorProbe::default(), &options, &[1000])
+    let error = measure_checked_rates(LossyBackend, None, BaselineProbe::default(), &options, &[1000])
         .await
         .err()
         .expect("the check must fail");

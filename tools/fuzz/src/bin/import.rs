@@ -39,7 +39,9 @@ fn check_input(input: &[u8]) {
     assert_eq!(split_file(&contents, 1 + usize::from(*chunk_size) * 3, &limits).ok(), pages);
     if let Some(pages) = pages {
         let sql = "DROP TABLE IF EXISTS _quirelog_journal; CREATE TABLE _quirelog_journal (entry)";
-        let _ = POOL.import(Arc::new(Pages(pages)), &limits, |transaction| transaction.engine().execute_batch(sql));
+        let _ = POOL.import(Arc::new(Pages(pages)), &limits, |transaction| {
+            transaction.get_engine_connection().execute_batch(sql)
+        });
     }
 }
 

@@ -129,9 +129,9 @@ impl Network {
         if is_after_handshake && is_between_stores && self.world.get_time_ms() < state.unreliable_until_ms {
             match self.world.draw_number(0..8) {
                 0 => self.world.count_event("fault.frames_lost"),
-                1 => self.send_late_copy(id, segment),
+                1 => self.send_delayed_duplicate(id, segment),
                 2 => {
-                    self.send_late_copy(id, segment.clone());
+                    self.send_delayed_duplicate(id, segment.clone());
                     self.send_segment(state, id ^ 1, segment);
                 }
                 _ => self.send_segment(state, id ^ 1, segment),
@@ -142,7 +142,7 @@ impl Network {
         Ok(())
     }
 
-    fn send_late_copy(self: &Arc<Self>, id: u64, segment: Bytes) {
+    fn send_delayed_duplicate(self: &Arc<Self>, id: u64, segment: Bytes) {
         self.world.count_event("fault.frames_late_or_duplicated");
         let network = self.clone();
         self.world.schedule_event(self.world.get_time_ms() + self.world.draw_number(1..1_000), move || {

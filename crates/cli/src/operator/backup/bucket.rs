@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use quirelog_backup::{Bucket, RestorePlan, VerifyOptions};
 use quirelog_engine::clock::{format_time, parse_time};
-use quirelog_engine::{claim_bucket, end_holds};
+use quirelog_engine::{claim_bucket, complete_startup_verification};
 use quirelog_format::ClusterId;
 use quirelog_pages::bulk::BulkOptions;
 use quirelog_protocol::net::{TcpTransport, TlsOptions};
@@ -140,7 +140,7 @@ impl RestoreCommand {
         let store = StoreClient::connect(transport, StoreClientConfig::new(self.stores)).await?;
         let settings = store.watch_map().borrow().settings;
         let (bucket, source) = self.source.open_backup(Some(settings.cluster_id)).await?;
-        end_holds(Arc::new(store.clone()), bucket.store.clone(), settings).await;
+        complete_startup_verification(Arc::new(store.clone()), bucket.store.clone(), settings).await;
         let plan = RestorePlan::create_for_cluster(&bucket, source, self.source.at, &store, settings).await?;
         self.source.check_time(&plan)?;
         // The copies would overwrite the packs of another cluster with the same id.

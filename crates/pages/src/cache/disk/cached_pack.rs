@@ -159,7 +159,7 @@ impl CachedPack {
         blocks: Vec<Block>,
         use_count: u8,
     ) -> bool {
-        let permit = self.cache.reserve_queue_room(count_bytes(&blocks)).await;
+        let permit = self.cache.reserve_queue_capacity(count_bytes(&blocks)).await;
         self.queue_write(permit, index, first_block_index, blocks, use_count).await == Ok(true)
     }
 

@@ -102,7 +102,7 @@ impl Directory {
         self.capacity_bytes.load(Relaxed)
     }
 
-    pub fn has_room(&self, size_bytes: u64) -> bool {
+    pub fn has_capacity(&self, size_bytes: u64) -> bool {
         let capacity_bytes = self.get_capacity_bytes();
         let active_bytes = self.used_bytes.load(Relaxed).saturating_sub(self.idle_bytes.load(Relaxed));
         active_bytes + size_bytes <= capacity_bytes - capacity_bytes / HEADROOM_DIVISOR
@@ -175,7 +175,7 @@ impl Directory {
     /// Whether to write `blocks`. Those that nobody has used never displace others.
     pub fn should_admit(&self, blocks: &[Block], use_count: u8) -> bool {
         let size_bytes = count_bytes(blocks);
-        if use_count == 0 { self.has_room(size_bytes) } else { size_bytes <= self.get_capacity_bytes() }
+        if use_count == 0 { self.has_capacity(size_bytes) } else { size_bytes <= self.get_capacity_bytes() }
     }
 
     /// Writes the consecutive `blocks` of the pack that `index` describes.

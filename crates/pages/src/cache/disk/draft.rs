@@ -63,7 +63,7 @@ impl DraftPack {
                 (self.block_sizes.len() as u32, self.size_bytes, count_bytes(&blocks));
             self.block_sizes.extend(blocks.iter().map(|block| block.bytes().len() as u32));
             self.size_bytes += size_bytes;
-            let Ok(permit) = timeout(self.queue_timeout, self.cache.reserve_queue_room(size_bytes)).await else {
+            let Ok(permit) = timeout(self.queue_timeout, self.cache.reserve_queue_capacity(size_bytes)).await else {
                 record_dropped_write(size_bytes);
                 self.queue_timeout = Duration::ZERO;
                 continue;
@@ -73,7 +73,7 @@ impl DraftPack {
                 let mut draft = draft.lock();
                 let max_bytes = directory.get_capacity_bytes() / MAX_SHARE_DIVISOR;
                 let may_evict = use_counts[0] > 0 && draft.allocated_bytes.load(Relaxed) + size_bytes <= max_bytes;
-                if (may_evict || directory.has_room(size_bytes))
+                if (may_evict || directory.has_capacity(size_bytes))
                     && record_write(draft.write_blocks(directory, offset, &blocks), size_bytes)
                 {
                     draft.written_blocks.extend((first_block_index..).zip(use_counts));

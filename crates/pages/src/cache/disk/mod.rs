@@ -95,8 +95,8 @@ impl DiskCache {
     }
 
     /// Whether `size_bytes` fit without evicting a block of a pack that is in use.
-    pub fn has_room(&self, size_bytes: u64) -> bool {
-        self.directory.has_room(size_bytes)
+    pub fn has_capacity(&self, size_bytes: u64) -> bool {
+        self.directory.has_capacity(size_bytes)
     }
 
     pub fn get_capacity_bytes(&self) -> u64 {
@@ -121,7 +121,7 @@ impl DiskCache {
     }
 
     /// The job that holds the blocks drops the permit.
-    async fn reserve_queue_room(&self, size_bytes: u64) -> OwnedSemaphorePermit {
+    async fn reserve_queue_capacity(&self, size_bytes: u64) -> OwnedSemaphorePermit {
         let permit = self.queue_budget.clone().acquire_many_owned(size_bytes.min(MAX_QUEUED_BYTES as u64) as u32);
         permit.await.expect("the semaphore is never closed")
     }

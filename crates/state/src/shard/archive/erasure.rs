@@ -5,13 +5,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quirelog_format::{PackId, PinId, SessionId, SessionUid, get_generation};
-use quirelog_protocol::shard::{ArchiveHold, Purge, RetentionStatus, UnarchivedDelete, get_retention_cutoff_ms};
+use quirelog_protocol::shard::{Purge, RetentionLease, RetentionStatus, UnarchivedDelete, get_retention_cutoff_ms};
 use serde::{Deserialize, Serialize};
 
 use super::unarchived_deletes::UnarchivedDeletes;
 use super::{Archive, RetainedPack};
 use crate::shard::ShardMachine;
-use crate::shard::session::Session;
+use crate::shard::session::SessionRecord;
 
 /// The deleted sessions that are added between two scans for those without objects.
 const PRUNE_INTERVAL_COUNT: usize = 256;
@@ -50,7 +50,7 @@ impl ErasureState {
 
 impl Archive {
     /// The holds whose states are read from the segments.
-    pub(super) fn iterate_attached_holds(&self) -> impl Iterator<Item = (PinId, &ArchiveHold)> {
+    pub(super) fn iterate_attached_holds(&self) -> impl Iterator<Item = (PinId, &RetentionLease)> {
         let holds = self.state.holds.iter().filter(|(pin, _)| !self.erasure.detached_holds.contains_key(pin));
         holds.map(|(pin, (hold, _))| (*pin, hold))
     }
@@ -156,7 +156,7 @@ impl ShardMachine {
     }
 
     /// Call it before packs of `session` die.
-    pub(in crate::shard) fn note_deleted_session(&mut self, session: &Session) {
+    pub(in crate::shard) fn note_deleted_session(&mut self, session: &SessionRecord) {
         let position = self.get_max_retained_position();
         let Archive { erasure, retained_packs, .. } = &mut self.archive;
         if self.protocol_version < 4 || !session.is_deleted || erasure.deleted_sessions.contains_key(&session.uid) {

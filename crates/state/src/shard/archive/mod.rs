@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use quirelog_format::{PackId, PinId, SessionId, SessionUid, get_generation};
 use quirelog_protocol::shard::{
-    ArchiveCommand, ArchiveHold, ArchiveQuery, ArchiveStatus, Cut, Purge, Rejection, Reply, RestoreStage,
+    ArchiveCommand, ArchiveQuery, ArchiveStatus, Cut, Purge, Rejection, Reply, RestoreStage, RetentionLease,
 };
 use serde::{Deserialize, Serialize};
 
@@ -54,7 +54,7 @@ pub struct ArchiveState {
     spans: VecDeque<Span>,
     expired_position: u64,
     /// With the sequence number of the last renewal.
-    holds: BTreeMap<PinId, (ArchiveHold, u64)>,
+    holds: BTreeMap<PinId, (RetentionLease, u64)>,
     purges: BTreeMap<SessionId, Purge>,
     restore_stage: RestoreStage,
 }
@@ -187,7 +187,7 @@ impl ShardMachine {
                 self.deleted_keys.covers_incarnation(session, uid).then_some(Reply::Done).ok_or(Rejection::NotFound)?
             }
             ArchiveQuery::GetHold(pin) => {
-                Reply::ArchiveHold(state.holds.get(&pin).ok_or(Rejection::PinExpired)?.0.clone())
+                Reply::RetentionLease(state.holds.get(&pin).ok_or(Rejection::PinExpired)?.0.clone())
             }
         })
     }

@@ -39,7 +39,7 @@ const MAX_CAPTURE_BYTES: u64 = 16 << 20;
 const MAX_CAPTURE_COUNT: usize = 512;
 /// A base's copy of the deleted keys takes at most one part in this many of the queue's room, so that it cannot keep a
 /// recording from starting, and fits in the base's first segment.
-const DELETED_KEYS_ROOM_DIVISOR: u64 = 4;
+const DELETED_KEYS_CAPACITY_DIVISOR: u64 = 4;
 
 impl Archive {
     fn push_event(&mut self, event: &ArchiveEvent) {
@@ -128,13 +128,13 @@ impl ShardMachine {
 
     /// Call it after every command.
     pub(in crate::shard) fn limit_event_queue(&mut self) {
-        if self.get_queue_room_bytes().is_none() {
+        if self.get_queue_capacity_bytes().is_none() {
             self.stop_recording();
         }
     }
 
     /// Returns `None` if the queue exceeds its limit.
-    fn get_queue_room_bytes(&self) -> Option<u64> {
+    fn get_queue_capacity_bytes(&self) -> Option<u64> {
         let (state, budget) = (&self.archive.state, &self.header.budget);
         let free_bytes = budget.get_enforced_bytes().saturating_sub(self.index.hot_bytes + budget.credit_bytes);
         free_bytes.min(MAX_QUEUE_BYTES).checked_sub(state.end_position - state.start_position)
@@ -154,7 +154,7 @@ impl ShardMachine {
         recording.base = Base { position: state.end_position, time_ms, segment_count: 0, pending_uids };
         recording.note_completion();
         self.archive.push_event(&ArchiveEvent::Base(catalog));
-        let max_bytes = self.get_queue_room_bytes().unwrap_or(0) / DELETED_KEYS_ROOM_DIVISOR;
+        let max_bytes = self.get_queue_capacity_bytes().unwrap_or(0) / DELETED_KEYS_CAPACITY_DIVISOR;
         for (index, record) in self.deleted_keys.copy_records(max_bytes as usize) {
             self.archive.record_deleted_keys(index, record);
         }

@@ -11,7 +11,7 @@ use quirelog_protocol::shard::{
 
 use crate::shard::budget::Purpose;
 use crate::shard::packs::{Pack, PackState};
-use crate::shard::session::Session;
+use crate::shard::session::SessionRecord;
 use crate::shard::{ShardMachine, ensure_valid, validate_record};
 
 /// A sequence number has 8 bits for its generation.
@@ -95,7 +95,7 @@ impl ShardMachine {
             (RestoreCommand::AddBlob { pack, blob }, _) => {
                 let uid = *self.uids_by_pack.get(&pack).ok_or(Rejection::PackMissing(pack))?;
                 if self.sessions[&uid].packs[&pack].blob_size_bytes.is_none() {
-                    self.check_restore_room(blob.len() as u64)?;
+                    self.check_restore_capacity(blob.len() as u64)?;
                     self.update_session(uid, |machine, session| machine.store_blob(session, pack, blob));
                 }
             }
@@ -148,8 +148,8 @@ impl ShardMachine {
         Ok(())
     }
 
-    fn check_restore_room(&self, size_bytes: u64) -> Result<(), Rejection> {
-        self.header.budget.check_room(self.get_charged_bytes(), Purpose::Step(CreditClass::Small), size_bytes)
+    fn check_restore_capacity(&self, size_bytes: u64) -> Result<(), Rejection> {
+        self.header.budget.check_capacity(self.get_charged_bytes(), Purpose::Step(CreditClass::Small), size_bytes)
     }
 
     fn restore_session(
@@ -187,7 +187,7 @@ impl ShardMachine {
             self.unflushed.changed_tombstones.insert(tombstone, None);
         }
         self.uids_by_id.insert(id.clone(), uid);
-        self.sessions.insert(uid, Box::new(Session::new(id, uid)));
+        self.sessions.insert(uid, Box::new(SessionRecord::new(id, uid)));
         self.update_session(uid, |machine, session| {
             for info in &manifest.packs {
                 let object_size_bytes = (info.tier == Tier::Bulk).then_some(info.size_bytes);
@@ -204,7 +204,7 @@ impl ShardMachine {
         let state = self.sessions.get(&record.uid).ok_or(Rejection::NotFound)?.state;
         if record.state.lsn > state.lsn {
             validate_record(&state, &record)?;
-            self.check_restore_room(get_record_charge(&record))?;
+            self.check_restore_capacity(get_record_charge(&record))?;
             let session = self.sessions.get_mut(&record.uid).expect("the session was found above");
             session.append_record(record, &mut self.index, &mut self.unflushed.segments);
         }

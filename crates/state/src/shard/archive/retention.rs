@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use quirelog_faults::{Defect, has_defect};
 use quirelog_format::{PackId, PinId, SessionId, SessionUid, get_generation};
 use quirelog_protocol::shard::{
-    ArchiveHold, CutMark, LeaderCommand, PinStatus, Purge, Rejection, get_position_generation,
+    CutMark, LeaderCommand, PinStatus, Purge, Rejection, RetentionLease, get_position_generation,
 };
 
 use super::{Archive, ArchiveState, RetainedPack, Span};
@@ -137,7 +137,7 @@ impl ShardMachine {
         }
     }
 
-    pub(super) fn create_hold(&mut self, hold: ArchiveHold) -> Result<PinId, Rejection> {
+    pub(super) fn create_hold(&mut self, hold: RetentionLease) -> Result<PinId, Rejection> {
         let state = &mut self.archive.state;
         let is_purged = |purge: &Purge| purge.covers_incarnation(&hold.session, hold.uid);
         if hold.base_position < state.expired_position || state.purges.get(&hold.session).is_some_and(is_purged) {

@@ -248,7 +248,7 @@ impl Replica {
         let record = &mut self.raft.mut_store().record;
         (record.term, record.vote) = (term, vote);
         self.write_record(context);
-        self.exchange_presence(context);
+        self.exchange_peer_heartbeat(context);
         self.schedule_campaign(context);
     }
 }

@@ -4,7 +4,7 @@ use quirelog_faults::{Defect, has_defect};
 use quirelog_protocol::control::NodeId;
 
 use super::Replica;
-use super::presence::PresenceState;
+use super::peer_heartbeat::PeerHeartbeatState;
 use crate::node::context::Context;
 use crate::node::incarnation::Incarnation;
 use crate::node::message::{GroupMessage, MemberMessage};
@@ -62,7 +62,8 @@ impl Replica {
         }
         self.last_message_ticks.insert(from, context.tick);
         // The sequence numbers of a presence mean something only to the incarnation that it was sent to.
-        !matches!(message, MemberMessage::Presence(_)) || !self.get_incarnation(self.get_node()).is_after(recipient)
+        !matches!(message, MemberMessage::PeerHeartbeat(_))
+            || !self.get_incarnation(self.get_node()).is_after(recipient)
     }
 
     /// `node` is another node.
@@ -103,7 +104,7 @@ impl Replica {
         self.update_leadership(context);
         self.reports.clear();
         self.buffer.replace_id(context, self.raft.store().record.loss.is_some());
-        self.presence = PresenceState::new(context);
+        self.presence = PeerHeartbeatState::new(context);
         self.write_record(context);
     }
 }

@@ -8,7 +8,7 @@ use raft::RawNode;
 
 use super::Replica;
 use super::flush::FlushState;
-use super::presence::PresenceState;
+use super::peer_heartbeat::PeerHeartbeatState;
 use super::repair::Repair;
 use crate::node::commit_buffer::{CommitBuffer, read_whole_entries};
 use crate::node::context::Context;
@@ -157,7 +157,7 @@ impl Replica {
             last_message_ticks: Default::default(),
             election_timeout_ticks: context.config.election_ticks,
             leaderless_ticks: 0,
-            presence: PresenceState::new(context),
+            presence: PeerHeartbeatState::new(context),
             flush: FlushState::new(context, applied.index),
             repair: Repair::new(applied.index),
             download: None,

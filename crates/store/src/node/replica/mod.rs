@@ -6,7 +6,6 @@
 mod collection;
 mod control;
 mod diagnosis;
-mod distance;
 mod election;
 mod ensemble;
 mod fencing;
@@ -14,8 +13,9 @@ mod flush;
 mod garbage;
 mod lifecycle;
 mod map_history;
+mod peer_heartbeat;
+mod peer_latency;
 mod placement;
-mod presence;
 mod repair;
 mod replication;
 mod requests;
@@ -32,12 +32,12 @@ use raft::{RawNode, StateRole};
 use serde::Serialize;
 
 pub(super) use self::collection::HeldRequest;
-pub(super) use self::distance::DistanceProbe;
 use self::flush::FlushState;
 pub(super) use self::lifecycle::read_readable_entries;
 use self::lifecycle::read_unapplied_entries;
-use self::presence::PresenceState;
-pub use self::presence::RestrictionStatus;
+use self::peer_heartbeat::PeerHeartbeatState;
+pub use self::peer_heartbeat::RestrictionStatus;
+pub(super) use self::peer_latency::LatencyProbe;
 use self::repair::{Repair, RepairStatus};
 use self::requests::Leadership;
 use self::snapshot::Download;
@@ -86,7 +86,7 @@ pub struct Replica {
     last_message_ticks: BTreeMap<NodeId, u64>,
     election_timeout_ticks: u64,
     leaderless_ticks: u64,
-    presence: PresenceState,
+    presence: PeerHeartbeatState,
     flush: FlushState,
     repair: Repair,
     download: Option<Download>,
@@ -202,7 +202,7 @@ impl Replica {
             MemberMessage::Report { .. } => {}
             MemberMessage::CollectionRequest(request) => self.collection_request = Some((from, request)),
             MemberMessage::BufferReport(report) => self.handle_buffer_report(context, from, report),
-            MemberMessage::Presence(presence) => self.handle_presence(context, from, presence),
+            MemberMessage::PeerHeartbeat(presence) => self.handle_peer_heartbeat(context, from, presence),
             MemberMessage::OwnHistoryConfirmed => self.record_confirmed_member(context, from, false),
         }
     }
@@ -225,7 +225,7 @@ impl Replica {
         self.supervise_cluster(context);
         if context.is_heartbeat_tick() {
             self.raft.ping();
-            self.exchange_presence(context);
+            self.exchange_peer_heartbeat(context);
             self.supervise_shard(context);
             self.expire_uploads(context);
             self.reconcile_placement(context);

@@ -211,12 +211,12 @@ impl Replica {
 
     fn start_log_reads(&mut self, context: &mut Context) {
         for (first_index, continuation) in self.raft.store().requested_reads.take() {
-            let has_room = self.raft.raft.prs().iter().any(|(_, progress)| {
+            let has_capacity = self.raft.raft.prs().iter().any(|(_, progress)| {
                 progress.next_idx == first_index && progress.ins.count() < MAX_CATCH_UP_MESSAGE_COUNT
             });
             // Lost messages are never acknowledged, and only a further append makes the follower report the gap.
             let is_stalled = context.tick - self.last_log_read_tick >= context.config.heartbeat_ticks;
-            if !(has_room || is_stalled) || !self.log_reads.insert(first_index) {
+            if !(has_capacity || is_stalled) || !self.log_reads.insert(first_index) {
                 continue;
             }
             self.last_log_read_tick = context.tick;

@@ -126,10 +126,10 @@ impl Replica {
 
     /// Returns `responder` if this replica leads and has room for a request. Otherwise makes the client resend.
     pub fn admit_request(&self, context: &Context, responder: Responder) -> Option<Responder> {
-        let has_room = self.leadership.as_ref().is_some_and(|leadership| {
+        let has_capacity = self.leadership.as_ref().is_some_and(|leadership| {
             leadership.count_requests() + self.reply_read_count < context.config.max_request_count
         });
-        if has_room {
+        if has_capacity {
             return Some(responder);
         }
         responder(match self.leadership {

@@ -89,7 +89,7 @@ impl Replica {
             self.confirm_history(context);
             // A leader that does not hear the third voter holds requests until it learns of this.
             if !was_confirmed {
-                self.exchange_presence(context);
+                self.exchange_peer_heartbeat(context);
             }
         }
     }

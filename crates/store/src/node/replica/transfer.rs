@@ -102,7 +102,8 @@ impl Replica {
         let node = self.get_node();
         // The data for a recovering follower delays its presences, and would delay a successor's too.
         let is_unreachable = |voter: &NodeId| {
-            let is_heard = self.find_recent_presence(context, *voter).is_some_and(|presence| presence.hears_recipient);
+            let is_heard =
+                self.find_recent_peer_heartbeat(context, *voter).is_some_and(|presence| presence.hears_recipient);
             *voter != node && !is_heard && self.list_recovering_followers(context).all(|follower| follower != *voter)
         };
         if is_cut_off && self.get_newest_membership().voters.iter().any(is_unreachable) {

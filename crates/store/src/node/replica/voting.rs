@@ -74,7 +74,7 @@ impl Replica {
         let (Some((Machine::Shard(machine), _)), Ok(commands)) = (&self.state, batch.decode()) else {
             return responder(ResponseBody::Votes(Votes::Abstained));
         };
-        let has_room = self.buffer.get_size_bytes() < context.config.max_proposal_bytes as u64;
+        let has_capacity = self.buffer.get_size_bytes() < context.config.max_proposal_bytes as u64;
         let (mut candidates, mut records) = (Vec::with_capacity(commands.len()), Vec::with_capacity(commands.len()));
         for command in commands {
             let Command::Commit(record) = command else { return responder(ResponseBody::Votes(Votes::Abstained)) };
@@ -84,7 +84,7 @@ impl Replica {
                 Err(Votes::NoEnsemble) => false,
                 Err(_) => machine.find_owner(ownership) == server,
             };
-            let is_admitted = has_room && is_from_owner && machine.has_credit_for(&record);
+            let is_admitted = has_capacity && is_from_owner && machine.has_credit_for(&record);
             let applied_state = find_unsealed_state(machine, ownership).filter(|_| is_admitted);
             records.extend(applied_state.filter(|state| lsn > state.lsn).map(|_| record));
             candidates.push(applied_state.map(|state| (ownership, state, lsn)));

@@ -71,7 +71,7 @@ fn credit_does_not_expire_while_its_records_cannot_be_collected() {
 
 /// As after a pause of the owner between its debit and its send.
 #[test]
-fn room_of_expired_credit_is_not_used_before_its_late_records_are_collected() {
+fn capacity_of_expired_credit_is_not_used_before_its_late_records_are_collected() {
     let (mut cluster, mut ledger, [leader, first, second], pack) = create_small_shard();
     let get_applied_index = |cluster: &Cluster| cluster.get_replica(leader, SHARD).unwrap().applied_index;
     // The expiry is the next entry, and the leader applies it before the followers.

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::marker::{Bucket, BucketError};
 use super::receipt_objects::ReceiptObjects;
-use super::{History, Status};
+use super::{RollbackDetector, Status};
 
 pub(super) const EXCHANGE_INTERVAL: Duration = Duration::from_millis(500);
 /// A stop must not wait long for a bucket that is down.
@@ -32,7 +32,7 @@ pub struct Evidence {
 
 pub type EvidenceObjects = BTreeMap<Path, Evidence>;
 
-impl History {
+impl RollbackDetector {
     /// Uses the bucket only while a shard is silent.
     pub async fn exchange_evidence(&self) {
         let publish_evidence = async {

@@ -7,29 +7,29 @@ use quirelog_protocol::control::NodeId;
 use serde::Serialize;
 
 use super::Replica;
-use super::distance::Distances;
+use super::peer_latency::PeerLatencies;
 use crate::node::context::Context;
-use crate::node::message::{MemberMessage, Presence};
+use crate::node::message::{MemberMessage, PeerHeartbeat};
 use crate::node::record::Membership;
 use crate::node::restriction::{Requirement, Restriction, RestrictionRequest, Restrictions};
 use crate::node::verification::find_newest_membership;
 
-pub struct PresenceState {
+pub struct PeerHeartbeatState {
     /// A member that has sent nothing counts as silent since this tick.
     start_tick: u64,
     /// The last presence from each member that knows this replica's incarnation, and its tick.
-    received: BTreeMap<NodeId, (Presence, u64)>,
+    received: BTreeMap<NodeId, (PeerHeartbeat, u64)>,
     /// Fixed for one restriction, so that the partner reaches it under load.
     requirement: Option<Requirement>,
-    pub(super) distances: Distances,
+    pub(super) peer_latencies: PeerLatencies,
     /// The members that have reported a confirmed history since a voter last took a new incarnation; see `restart`.
     pub(super) confirmed_members: BTreeSet<NodeId>,
 }
 
-impl PresenceState {
+impl PeerHeartbeatState {
     pub fn new(context: &Context) -> Self {
-        let (received, distances, confirmed_members) = Default::default();
-        Self { start_tick: context.tick, received, requirement: None, distances, confirmed_members }
+        let (received, peer_latencies, confirmed_members) = Default::default();
+        Self { start_tick: context.tick, received, requirement: None, peer_latencies, confirmed_members }
     }
 }
 
@@ -59,23 +59,23 @@ impl Replica {
         self.get_restrictions().list_restricted_voters(self.get_newest_membership().index)
     }
 
-    pub(super) fn find_presence_tick(&self, member: NodeId) -> Option<u64> {
+    pub(super) fn find_peer_heartbeat_tick(&self, member: NodeId) -> Option<u64> {
         self.presence.received.get(&member).map(|(_, tick)| *tick)
     }
 
-    pub(super) fn find_recent_presence(&self, context: &Context, member: NodeId) -> Option<&Presence> {
+    pub(super) fn find_recent_peer_heartbeat(&self, context: &Context, member: NodeId) -> Option<&PeerHeartbeat> {
         let (presence, tick) = self.presence.received.get(&member)?;
         (context.tick - tick <= context.config.get_liveness_ticks()).then_some(presence)
     }
 
     /// Whether `node`, which may be this one, and each other voter hear each other.
     pub(super) fn reaches_all_voters(&self, context: &Context, node: NodeId) -> bool {
-        let find_presence = |member| self.find_recent_presence(context, member);
+        let find_peer_heartbeat = |member| self.find_recent_peer_heartbeat(context, member);
         if node != self.get_node() {
-            return find_presence(node).is_some_and(|presence| presence.reaches_all_voters);
+            return find_peer_heartbeat(node).is_some_and(|presence| presence.reaches_all_voters);
         }
         let mut others = self.get_newest_membership().voters.iter().filter(|&&voter| voter != node);
-        others.all(|&voter| find_presence(voter).is_some_and(|presence| presence.hears_recipient))
+        others.all(|&voter| find_peer_heartbeat(voter).is_some_and(|presence| presence.hears_recipient))
     }
 
     /// Whether Raft messages from `node` are ignored. No quorum counts a learner.
@@ -130,7 +130,7 @@ impl Replica {
             context.tick - last_tick > timeout_ticks.max(config.get_liveness_ticks())
         };
         let is_available =
-            |voter| self.find_recent_presence(context, voter).is_some_and(|presence| !presence.is_stopping);
+            |voter| self.find_recent_peer_heartbeat(context, voter).is_some_and(|presence| !presence.is_stopping);
         // A registration lets the partner alone confirm this replica's history.
         let [first, second] = self.list_other_voters().filter(|_| self.is_history_confirmed())?;
         let mut pairs = [(first, second), (second, first)].into_iter();
@@ -178,10 +178,10 @@ impl Replica {
     }
 
     /// Called at every heartbeat.
-    pub fn exchange_presence(&mut self, context: &mut Context) {
+    pub fn exchange_peer_heartbeat(&mut self, context: &mut Context) {
         if self.get_vote_floor().is_some() {
             self.update_restriction(context);
-            self.send_presence(context);
+            self.send_peer_heartbeat(context);
         }
     }
 
@@ -194,21 +194,21 @@ impl Replica {
         Some((partner, RestrictionRequest { sequence, requirement: Some(requirement).filter(|_| !is_releasing) }))
     }
 
-    fn send_presence(&mut self, context: &mut Context) {
+    fn send_peer_heartbeat(&mut self, context: &mut Context) {
         let (request, reaches_all_voters) = (self.create_request(), self.reaches_all_voters(context, self.get_node()));
         for member in self.get_reported_membership().list_nodes().filter(|&member| member != self.get_node()) {
             let mut partners = request.map(|(partner, _)| partner).into_iter().chain(self.list_restricted_voters());
-            let presence = Presence {
+            let presence = PeerHeartbeat {
                 request: request.filter(|(partner, _)| *partner == member).map(|(_, request)| request),
                 granted_sequence: self.get_restrictions().get_granted_sequence(member),
                 excludes_recipient: partners.any(|partner| partner != member),
                 is_stopping: context.stop_tick.is_some(),
-                hears_recipient: self.find_recent_presence(context, member).is_some(),
+                hears_recipient: self.find_recent_peer_heartbeat(context, member).is_some(),
                 reaches_all_voters,
                 is_history_confirmed: self.can_report_confirmed_history(),
-                distance: self.create_distance_probe(context, member),
+                distance: self.create_latency_probe(context, member),
             };
-            self.send_to_member(context, 0, member, MemberMessage::Presence(presence));
+            self.send_to_member(context, 0, member, MemberMessage::PeerHeartbeat(presence));
             if self.is_history_confirmed()
                 && !presence.is_history_confirmed
                 && context.map.as_ref().is_some_and(|map| map.cluster_version >= 4)
@@ -218,9 +218,9 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_presence(&mut self, context: &mut Context, from: NodeId, presence: Presence) {
+    pub(super) fn handle_peer_heartbeat(&mut self, context: &mut Context, from: NodeId, presence: PeerHeartbeat) {
         self.presence.received.insert(from, (presence, context.tick));
-        self.handle_distance_probe(context, from, presence.distance);
+        self.handle_latency_probe(context, from, presence.distance);
         if self.get_vote_floor().is_none() {
             return;
         }
@@ -240,7 +240,7 @@ impl Replica {
         // A restriction starts only at a heartbeat. Its later steps do not wait for one.
         let has_changed = self.get_restrictions().get_own().is_some() && self.update_restriction(context);
         if has_changed || granted_request.is_some() {
-            self.send_presence(context);
+            self.send_peer_heartbeat(context);
         }
     }
 

@@ -1,6 +1,6 @@
 //! Sends one shard's commit records, or its epoch checks, to all replicas, and completes each with a quorum of votes.
 //!
-//! Any call that gets no quorum goes on to the leader's lane, as do the other commands, which pass through here only to
+//! Any call that gets no quorum goes on to the leader's queue, as do the other commands, which pass through here only to
 //! keep their order: each leaves after the records before it are acknowledged or have gone to the leader themselves.
 
 use std::collections::VecDeque;
@@ -17,7 +17,7 @@ use crate::control::NodeId;
 use crate::envelope::{CommandBatch, RequestBody};
 use crate::shard::{Query, Quorum, Reply, Votes};
 
-/// How long the lane sends everything to the leader after it learned that the shard has no ensemble.
+/// How long the queue sends everything to the leader after it learned that the shard has no ensemble.
 const SUSPENSION: Duration = Duration::from_millis(500);
 
 struct Batch {
@@ -46,7 +46,7 @@ impl Batch {
     }
 }
 
-pub(super) struct QuorumLane {
+pub(super) struct QuorumQueue {
     shard: ShardId,
     histories: Histories,
     queue: VecDeque<Call>,
@@ -62,7 +62,7 @@ pub(super) struct Decision {
     pub leader_calls: Vec<Call>,
 }
 
-impl QuorumLane {
+impl QuorumQueue {
     pub fn new(shard: ShardId, histories: Histories, now: Instant) -> Self {
         Self { shard, histories, queue: VecDeque::new(), in_flight: VecDeque::new(), suspended_until: now }
     }

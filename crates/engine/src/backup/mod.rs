@@ -24,8 +24,8 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::Engine;
 use crate::clock::{format_time, wait_briefly_for_clock_check};
+use crate::engine::Engine;
 use crate::error::{Error, ErrorCode, Outcome, Result};
 use crate::session::Session;
 
@@ -195,7 +195,7 @@ impl Engine {
         status
     }
 
-    pub(super) fn spawn_backup_tasks(self: &Arc<Self>, runtime: &Handle) {
+    pub(crate) fn spawn_backup_tasks(self: &Arc<Self>, runtime: &Handle) {
         self.spawn_task(runtime, create_cuts);
         self.spawn_task(runtime, record_latest_cuts);
         for shard in self.list_shards() {
@@ -282,7 +282,7 @@ async fn record_latest_cuts(engine: Arc<Engine>) {
 
 async fn archive_shard(engine: Arc<Engine>, shard: ShardId) {
     let (archiver, interval) = (engine.create_archiver(shard), engine.config.backup_interval);
-    engine.history.wait_for_replacement_check(shard, &engine.membership).await;
+    engine.rollback_detector.wait_for_replacement_check(shard, &engine.membership).await;
     // The random start keeps the shards from being read at the same time.
     let first_upload_at = Instant::now() + interval.mul_f64(quirelog_random::draw_value());
     wait_until_upload_is_due(&*engine.store, shard, first_upload_at).await;

@@ -9,7 +9,6 @@ mod completeness;
 mod evidence;
 mod fenced_store;
 mod generation;
-mod hold;
 mod identity;
 mod location;
 mod marker;
@@ -17,6 +16,7 @@ mod monitor;
 mod quiet_period;
 mod receipt_objects;
 mod replacement;
+mod startup_verification;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -39,7 +39,7 @@ use self::evidence::EvidenceObjects;
 use self::identity::describe_store_failure;
 use self::location::LocationStatus;
 use self::marker::{Bucket, BucketError, Marker};
-use super::EngineConfig;
+use crate::engine::EngineConfig;
 use crate::error::{Error, Result};
 
 /// How long a starting process waits for the bucket before it serves small sessions without it.
@@ -48,7 +48,7 @@ const START_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The cluster version from which the store knows of holds, of the location and of access to the bucket.
 const MIN_CHECK_VERSION: u32 = 4;
 
-pub struct History {
+pub struct RollbackDetector {
     store: Arc<dyn Store>,
     bucket: Bucket,
     gate: BulkGate,
@@ -102,22 +102,22 @@ pub async fn claim_bucket(
     bulk: Arc<dyn BulkStore>,
     settings: ClusterSettings,
 ) -> anyhow::Result<()> {
-    let history = History::create_for_tool(store, bulk, settings);
-    history.start().await?;
-    if history.status.borrow().marker.is_err() {
-        history.load_marker().await?;
+    let detector = RollbackDetector::create_for_tool(store, bulk, settings);
+    detector.start().await?;
+    if detector.status.borrow().marker.is_err() {
+        detector.load_marker().await?;
     }
     Ok(())
 }
 
 /// For a process that uses the shards while no serving process may run. Checks the bucket once for each shard that awaits
 /// that after a reboot.
-pub async fn end_holds(store: Arc<dyn Store>, bulk: Arc<dyn BulkStore>, settings: ClusterSettings) {
-    let history = History::create_for_tool(store, bulk, settings);
-    history.report_bucket_check(history.list_shards().collect()).await;
+pub async fn complete_startup_verification(store: Arc<dyn Store>, bulk: Arc<dyn BulkStore>, settings: ClusterSettings) {
+    let detector = RollbackDetector::create_for_tool(store, bulk, settings);
+    detector.report_bucket_check(detector.list_shards().collect()).await;
 }
 
-impl History {
+impl RollbackDetector {
     pub fn new(
         store: Arc<dyn Store>,
         bulk: Arc<dyn BulkStore>,

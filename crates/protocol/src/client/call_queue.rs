@@ -1,4 +1,4 @@
-//! A lane is the FIFO of one group's calls of one kind. It forms batches, and resends go-back-N: after any failure,
+//! A queue is the FIFO of one group's calls of one kind. It forms batches, and resends go-back-N: after any failure,
 //! every unanswered call returns to the queue in call order, and responses to the earlier copies are ignored.
 
 use std::collections::VecDeque;
@@ -16,7 +16,7 @@ use crate::codec::encode_message;
 use crate::envelope::{CommandBatch, GroupId, RequestBody, ResponseBody};
 use crate::shard::{Query, Rejection, Reply};
 
-/// A lane with many commits sends further batches, so that a commit does not first wait for another's round trip. Each
+/// A queue with many commits sends further batches, so that a commit does not first wait for another's round trip. Each
 /// needs this many more calls than the one before, so batches still grow when a shard slows down.
 const CALLS_PER_EXTRA_BATCH: usize = 6;
 const MAX_EXTRA_BATCH_COUNT: usize = 6;
@@ -29,7 +29,7 @@ const STAGE_WINDOW: usize = 2;
 const CONTROL_WINDOW: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum LaneKind {
+pub(super) enum QueueKind {
     /// Every command except `Open` and `Stage`.
     Commit,
     EpochCheck,
@@ -44,7 +44,7 @@ pub(super) enum LaneKind {
     MapWatch,
 }
 
-impl LaneKind {
+impl QueueKind {
     pub fn get_traffic_class(self) -> TrafficClass {
         match self {
             Self::Commit | Self::EpochCheck => TrafficClass::Commit,
@@ -72,9 +72,9 @@ impl LaneKind {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct LaneKey {
+pub(super) struct QueueKey {
     pub group: GroupId,
-    pub kind: LaneKind,
+    pub kind: QueueKind,
 }
 
 struct QueuedCall {
@@ -91,8 +91,8 @@ struct Batch {
     response: Option<ResponseBody>,
 }
 
-pub(super) struct Lane {
-    key: LaneKey,
+pub(super) struct CallQueue {
+    key: QueueKey,
     histories: Histories,
     queue: VecDeque<QueuedCall>,
     in_flight: VecDeque<Batch>,
@@ -102,8 +102,8 @@ pub(super) struct Lane {
     pub is_paused: bool,
 }
 
-impl Lane {
-    pub fn new(key: LaneKey, histories: Histories) -> Self {
+impl CallQueue {
+    pub fn new(key: QueueKey, histories: Histories) -> Self {
         Self { key, histories, queue: VecDeque::new(), in_flight: VecDeque::new(), size_bytes: 0, is_paused: false }
     }
 
@@ -122,7 +122,7 @@ impl Lane {
 
     pub fn can_send(&self, config: &StoreClientConfig) -> bool {
         let extra_batch_count = match self.key.kind {
-            LaneKind::Commit => count_extra_batches(self.queue.len()),
+            QueueKind::Commit => count_extra_batches(self.queue.len()),
             _ => 0,
         };
         !self.is_paused
@@ -132,7 +132,7 @@ impl Lane {
 
     /// Whether a response is overdue. A map watch is a long poll, so its age says nothing.
     pub fn is_stalled(&self, now: Instant, config: &StoreClientConfig) -> bool {
-        self.key.kind != LaneKind::MapWatch
+        self.key.kind != QueueKind::MapWatch
             && self.in_flight.front().is_some_and(|batch| now - batch.sent_at >= config.probe_delay)
     }
 
@@ -165,7 +165,7 @@ impl Lane {
         }
         // A rejection may be due to an earlier batch that the node dropped. If so, both are about to be resent.
         let has_rejection = matches!(&response, ResponseBody::Replies(results) if results.iter().any(Result::is_err));
-        if index > 0 && has_rejection && self.key.kind == LaneKind::Commit {
+        if index > 0 && has_rejection && self.key.kind == QueueKind::Commit {
             self.in_flight[index].response = Some(response);
             return;
         }
@@ -248,7 +248,7 @@ fn refuse_call(call: Call, shard: ShardId, rejection: &Rejection) {
     call.fail(error);
 }
 
-/// All calls of a lane are of the same variant.
+/// All calls of a queue are of the same variant.
 fn build_request(group: GroupId, calls: &[QueuedCall], histories: &Histories) -> RequestBody {
     let (mut commands, mut queries) = (Vec::new(), Vec::new());
     for queued in calls {

@@ -25,9 +25,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::fenced_store::FencedStore;
 use super::identity::describe_store_failure;
 use super::marker::{BucketError, Marker};
-use super::{History, MIN_CHECK_VERSION};
+use super::{MIN_CHECK_VERSION, RollbackDetector};
+use crate::engine::HEARTBEAT_INTERVAL;
 use crate::engine::Membership;
-use crate::engine::heartbeat::HEARTBEAT_INTERVAL;
 use crate::error::{Error, Result};
 
 /// For stopped processes to leave the map, or for a running one to find this process's endpoint in the marker. An attempt
@@ -65,7 +65,7 @@ fn includes_location(recorded: &RecordedLocation, own: &BulkLocation) -> bool {
     recorded.path == own.path && recorded.endpoint_hashes.contains(&own.endpoint_hash)
 }
 
-impl History {
+impl RollbackDetector {
     /// The store for all commands that report a change of objects.
     pub fn create_fenced_store(&self, membership: &Membership) -> Arc<dyn Store> {
         let (confirmed_version, routes) = (self.confirmed_version.clone(), membership.routes.clone());

@@ -11,9 +11,9 @@ use quirelog_protocol::shard::{Command, KnownHistory, LocationVersion, Query, Re
 use quirelog_protocol::{Store, StoreFuture};
 
 use super::MIN_CHECK_VERSION;
-use crate::engine::membership::Routes;
+use crate::engine::Routes;
 
-/// `History` attaches the receipt file to `store` itself.
+/// `RollbackDetector` attaches the receipt file to `store` itself.
 pub(super) struct FencedStore {
     pub store: Arc<dyn Store>,
     pub confirmed_version: Arc<Mutex<Option<LocationVersion>>>,

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::identity::describe_store_failure;
 use super::marker::{BucketError, Marker};
-use super::{History, MIN_CHECK_VERSION};
+use super::{MIN_CHECK_VERSION, RollbackDetector};
 
 const PAGE_OBJECT_COUNT: u32 = 65_536;
 const PAGE_SESSION_COUNT: u32 = 256;
@@ -38,7 +38,7 @@ fn describe_last_segment(shard: ShardId) -> String {
     format!("the last backup segment of shard {shard}")
 }
 
-impl History {
+impl RollbackDetector {
     /// Returns what the copy with `marker` lacks to replace `recorded`. `generation` is that of the map. Each shard
     /// first gets `fence`, so that it names no further object of `recorded` after the comparison.
     pub(super) async fn list_objects_missing_for_move(

@@ -23,9 +23,9 @@ const MIN_LOSS_RATIO: u64 = 3;
 /// How long a replica stays remote after it was last found to be.
 const REMOTE_TICKS: u64 = to_ticks(10_000);
 
-/// Part of a `Presence`.
+/// Part of a `PeerHeartbeat`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct DistanceProbe {
+pub struct LatencyProbe {
     tick: u64,
     /// The `tick` of the recipient's last probe, plus the ticks since that arrived.
     echoed_tick: Option<u64>,
@@ -36,20 +36,21 @@ pub struct DistanceProbe {
 }
 
 #[derive(Default)]
-pub struct Distances {
+pub struct PeerLatencies {
     /// For each member, the last round trips in a row that were slow.
     slow_counts: BTreeMap<NodeId, u32>,
     remote_until_tick: u64,
 }
 
 impl Replica {
-    pub(super) fn create_distance_probe(&self, context: &Context, recipient: NodeId) -> DistanceProbe {
+    pub(super) fn create_latency_probe(&self, context: &Context, recipient: NodeId) -> LatencyProbe {
         let is_near = |voter: &NodeId| {
-            self.presence.distances.slow_counts.get(voter) == Some(&0)
-                && self.find_recent_presence(context, *voter).is_some()
+            self.presence.peer_latencies.slow_counts.get(voter) == Some(&0)
+                && self.find_recent_peer_heartbeat(context, *voter).is_some()
         };
-        let received = self.find_recent_presence(context, recipient).zip(self.find_presence_tick(recipient));
-        DistanceProbe {
+        let received =
+            self.find_recent_peer_heartbeat(context, recipient).zip(self.find_peer_heartbeat_tick(recipient));
+        LatencyProbe {
             tick: context.tick,
             echoed_tick: received
                 .map(|(presence, received_tick)| presence.distance.tick + context.tick - received_tick),
@@ -64,29 +65,30 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_distance_probe(&mut self, context: &Context, from: NodeId, probe: DistanceProbe) {
+    pub(super) fn handle_latency_probe(&mut self, context: &Context, from: NodeId, probe: LatencyProbe) {
         let Some(echoed_tick) = probe.echoed_tick else { return };
-        let slow_count = self.presence.distances.slow_counts.entry(from).or_default();
+        let slow_count = self.presence.peer_latencies.slow_counts.entry(from).or_default();
         *slow_count = if echoed_tick < context.tick { slow_count.saturating_add(1) } else { 0 };
-        let is_far =
-            |voter| self.presence.distances.slow_counts.get(voter).is_some_and(|&count| count >= SLOW_ROUND_TRIP_COUNT);
+        let is_far = |voter| {
+            self.presence.peer_latencies.slow_counts.get(voter).is_some_and(|&count| count >= SLOW_ROUND_TRIP_COUNT)
+        };
         let loses_fewer_packets = |voter: &NodeId| {
-            let presence = self.find_recent_presence(context, *voter);
+            let presence = self.find_recent_peer_heartbeat(context, *voter);
             presence.is_some_and(|presence| {
                 context.loss_permille >= MIN_LOSS_PERMILLE.max(MIN_LOSS_RATIO * presence.distance.loss_permille)
             })
         };
         let mut other_voters = self.get_newest_membership().voters.iter().filter(|&&voter| voter != self.get_node());
         if probe.has_near_voter && (other_voters.clone().all(is_far) || other_voters.all(loses_fewer_packets)) {
-            self.presence.distances.remote_until_tick = context.tick + REMOTE_TICKS;
+            self.presence.peer_latencies.remote_until_tick = context.tick + REMOTE_TICKS;
         }
     }
 
     /// `node` may be this one.
     pub(super) fn is_remote(&self, context: &Context, node: NodeId) -> bool {
         if node == self.get_node() {
-            return context.tick < self.presence.distances.remote_until_tick;
+            return context.tick < self.presence.peer_latencies.remote_until_tick;
         }
-        self.find_recent_presence(context, node).is_some_and(|presence| presence.distance.is_remote)
+        self.find_recent_peer_heartbeat(context, node).is_some_and(|presence| presence.distance.is_remote)
     }
 }

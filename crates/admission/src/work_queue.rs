@@ -30,7 +30,7 @@ const MAX_WAITER_COUNT: usize = 8_192;
 
 pub type Decision = Result<(), Refusal>;
 
-pub struct Lane {
+pub struct WorkQueue {
     round_units: usize,
     remaining_units: usize,
     /// The sessions that have waiters, a debt, or work in this round.
@@ -79,7 +79,7 @@ impl Congestion {
 }
 
 impl Account {
-    /// Returns the expected cost. The expectation decays, unless `Lane::charge_units` confirms it.
+    /// Returns the expected cost. The expectation decays, unless `WorkQueue::charge_units` confirms it.
     fn record_start(&mut self) -> usize {
         let units = 1 + self.extra_units;
         self.used_units += units;
@@ -88,7 +88,7 @@ impl Account {
     }
 }
 
-impl Lane {
+impl WorkQueue {
     pub fn new(round_units: usize) -> Self {
         Self {
             round_units,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quirelog_protocol::control::{BucketAccess, ControlRequest};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{History, MIN_CHECK_VERSION};
+use super::{MIN_CHECK_VERSION, RollbackDetector};
 use crate::engine::Membership;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -19,7 +19,7 @@ pub(super) struct CheckSeries {
     last_started_at: Instant,
 }
 
-impl History {
+impl RollbackDetector {
     pub(super) fn record_access(&self, has_access: bool, started_at: Instant) {
         let mut series = self.access_checks.lock();
         let current = series.filter(|series| series.has_access == has_access);

@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::completeness::ComparisonScope;
 use super::marker::BucketError;
-use super::{History, MIN_CHECK_VERSION, START_TIMEOUT};
+use super::{MIN_CHECK_VERSION, RollbackDetector, START_TIMEOUT};
 use crate::engine::Membership;
 
 /// After this time the process starts, and repeats the check in the background. `wait_for_segment` can take 5 s of it.
@@ -30,7 +30,7 @@ const UNCHECKED_RECORD_NAME: &str = "unchecked-since";
 /// A late PUT can advance the time of the record. Each object in this directory is written once, so its time cannot change.
 const UNCHECKED_ATTEMPT_DIRECTORY: &str = "unchecked-since-attempts";
 
-impl History {
+impl RollbackDetector {
     /// Fails only for an incomplete copy. A shard or a bucket that is down must not prevent the start.
     pub(super) async fn check_replacement_at_start(&self) -> Result<(), BucketError> {
         // A shard that holds its requests after a reboot needs the published receipts meanwhile.
@@ -38,7 +38,7 @@ impl History {
         let result = tokio::select! {
             biased;
             result = timeout(START_CHECK_TIMEOUT, self.check_replacement()) => result,
-            _ = async { futures::join!(watch_shards, self.exchange_evidence(), self.watch_holds()) } => Ok(Ok(())),
+            _ = async { futures::join!(watch_shards, self.exchange_evidence(), self.watch_startup_verifications()) } => Ok(Ok(())),
         };
         self.silent_shards.send_modify(|shards| shards.clear());
         if let Ok(Err(error @ BucketError::Mismatch(_))) = result {

@@ -10,7 +10,7 @@ use quirelog_format::{Lsn, PinId, SessionId, SessionUid, ShardId};
 use quirelog_pages::{Pages, View};
 use quirelog_protocol::StoreError;
 use quirelog_protocol::shard::{
-    ArchiveCommand, ArchiveHold, ArchiveQuery, ArchiveStatus, Command, Query, Rejection, Reply, SessionImage,
+    ArchiveCommand, ArchiveQuery, ArchiveStatus, Command, Query, Rejection, Reply, RetentionLease, SessionImage,
     get_first_position,
 };
 use tokio::sync::Semaphore;
@@ -75,13 +75,13 @@ impl ImageCache {
 }
 
 /// Releases a hold if the request that created it is cancelled.
-struct HoldGuard {
+struct RetentionLeaseGuard {
     pages: Pages,
     pin: PinId,
     should_release: bool,
 }
 
-impl HoldGuard {
+impl RetentionLeaseGuard {
     fn into_pin(mut self) -> PinId {
         self.should_release = false;
         self.pin
@@ -94,7 +94,7 @@ impl HoldGuard {
     }
 }
 
-impl Drop for HoldGuard {
+impl Drop for RetentionLeaseGuard {
     fn drop(&mut self) {
         if self.should_release
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
@@ -170,10 +170,10 @@ impl Engine {
         Ok(load?)
     }
 
-    pub async fn fetch_hold(&self, session: &SessionId, pin: PinId) -> Result<ArchiveHold> {
+    pub async fn fetch_hold(&self, session: &SessionId, pin: PinId) -> Result<RetentionLease> {
         match self.store.query(pin.shard(), Query::Archive(ArchiveQuery::GetHold(pin))).await? {
-            Reply::ArchiveHold(hold) if hold.session == *session => Ok(hold),
-            Reply::ArchiveHold(_) => Err(quirelog_pages::Error::PinExpired.into()),
+            Reply::RetentionLease(hold) if hold.session == *session => Ok(hold),
+            Reply::RetentionLease(_) => Err(quirelog_pages::Error::PinExpired.into()),
             _ => Err(Error::from_unexpected_reply("GetHold")),
         }
     }
@@ -267,16 +267,21 @@ impl Search<'_> {
         self.create_hold(state).await.map(|(guard, view)| (guard.into_pin(), view))
     }
 
-    async fn create_hold(&self, state: &PastState) -> Result<(HoldGuard, View)> {
+    async fn create_hold(&self, state: &PastState) -> Result<(RetentionLeaseGuard, View)> {
         let (engine, session, lsn) = (self.engine, self.session.clone(), state.get_lsn());
-        let hold =
-            ArchiveHold { session, uid: state.get_uid(), lsn, base_position: state.base_position, ttl_ms: self.ttl_ms };
+        let hold = RetentionLease {
+            session,
+            uid: state.get_uid(),
+            lsn,
+            base_position: state.base_position,
+            ttl_ms: self.ttl_ms,
+        };
         let (reply, pages) =
             (engine.store.submit(self.shard, Command::Archive(ArchiveCommand::Hold(hold))), engine.pages.clone());
         // Only the reply names the hold, so it is awaited even after a cancellation.
         let creation = tokio::spawn(async move {
             reply.await.map(|reply| match reply {
-                Reply::ArchiveHeld(pin) => Some(HoldGuard { pages, pin, should_release: true }),
+                Reply::ArchiveHeld(pin) => Some(RetentionLeaseGuard { pages, pin, should_release: true }),
                 _ => None,
             })
         });

@@ -14,7 +14,7 @@ use super::Search;
 use crate::clock::{TOLERANCE_MS, format_time};
 use crate::error::{Error, ErrorCode, Result};
 use crate::journal::find_earliest_time_ms;
-use crate::session::{Executor, Step};
+use crate::session::{SessionExecutor, Step};
 
 /// The client's clock may be this far ahead.
 const MAX_FUTURE_MS: u64 = 2_000;
@@ -195,8 +195,9 @@ impl Search<'_> {
     ) -> Result<Neighbors> {
         let time_ms = time.time_ms;
         let (guard, view) = self.create_hold(state).await?;
-        let executor = Executor::new(&self.engine.runner, self.session.into(), Epoch::default());
-        let read_journal = |step: &mut Step<'_>| read_neighbors(step.engine(), after_lsn, time_ms, cut_ms);
+        let executor = SessionExecutor::new(&self.engine.resources, self.session.into(), Epoch::default());
+        let read_journal =
+            |step: &mut Step<'_>| read_neighbors(step.get_engine_connection(), after_lsn, time_ms, cut_ms);
         let neighbors = executor.read(&view, WorkflowSummary::default(), read_journal, None).await.flatten();
         guard.release_hold().await?;
         if let Ok(Neighbors { later_lsn: Some(lsn), later_time_ms, is_later_uncertain, .. }) = neighbors

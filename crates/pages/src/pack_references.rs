@@ -15,20 +15,20 @@ use tokio::sync::{mpsc, oneshot};
 const MAX_BATCH_SIZE: usize = 4096;
 
 /// An epoch has one hold per pack, shared through an `Arc`.
-pub(crate) struct PackHold {
+pub(crate) struct PackReference {
     pub id: PackId,
     ownership: Ownership,
     is_in_manifest: AtomicBool,
     releaser: Releaser,
 }
 
-impl PackHold {
+impl PackReference {
     pub fn set_in_manifest(&self, is_in_manifest: bool) {
         self.is_in_manifest.store(is_in_manifest, Ordering::Relaxed);
     }
 }
 
-impl Drop for PackHold {
+impl Drop for PackReference {
     fn drop(&mut self) {
         if !*self.is_in_manifest.get_mut() {
             // The task ends before its senders only when the runtime shuts down.
@@ -54,8 +54,8 @@ impl Releaser {
         Self(sender)
     }
 
-    pub fn create_hold(&self, ownership: Ownership, id: PackId, is_in_manifest: bool) -> Arc<PackHold> {
-        Arc::new(PackHold { id, ownership, is_in_manifest: is_in_manifest.into(), releaser: self.clone() })
+    pub fn create_hold(&self, ownership: Ownership, id: PackId, is_in_manifest: bool) -> Arc<PackReference> {
+        Arc::new(PackReference { id, ownership, is_in_manifest: is_in_manifest.into(), releaser: self.clone() })
     }
 
     /// Waits until the release of every hold dropped so far has been attempted.

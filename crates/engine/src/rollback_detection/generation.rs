@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::marker::{BucketError, Marker, ShardRecord};
 use super::monitor::SHARD_TIMEOUT;
 use super::quiet_period::QuietPeriod;
-use super::{History, ShardStatus};
+use super::{RollbackDetector, ShardStatus};
 use crate::error::{Error, Result};
 
 const GENERATION_TIMEOUT: Duration = Duration::from_secs(15);
@@ -33,7 +33,7 @@ pub(super) struct OldRecords {
     change_count: u32,
 }
 
-impl History {
+impl RollbackDetector {
     /// Waits until no other history of `shard` than that of `epoch` can be the current one.
     pub async fn wait_for_generation(&self, shard: ShardId, epoch: Epoch) -> Result<()> {
         self.wait_until_open(shard, get_generation(epoch.0)).await

@@ -2,7 +2,9 @@
 //! expiring, the archiver copies the state to an object of its own and detaches the hold.
 
 use quirelog_format::PinId;
-use quirelog_protocol::shard::{ArchiveCommand, ArchiveHold, RetentionStatus, SessionImage, get_position_generation};
+use quirelog_protocol::shard::{
+    ArchiveCommand, RetentionLease, RetentionStatus, SessionImage, get_position_generation,
+};
 
 use crate::layout::parse_last_number;
 use crate::segment::{Image, decode_checked, encode_checked};
@@ -13,7 +15,7 @@ const COPY_SIZE_HINT_BYTES: u64 = 32 << 20;
 
 impl ShardArchive {
     /// Loads the state that the hold `pin` keeps.
-    pub async fn load_held_state(&self, pin: PinId, hold: &ArchiveHold) -> Result<SessionImage> {
+    pub async fn load_held_state(&self, pin: PinId, hold: &RetentionLease) -> Result<SessionImage> {
         if let Some(image) = self.read_copy(pin, hold).await? {
             return Ok(image);
         }
@@ -25,7 +27,7 @@ impl ShardArchive {
     }
 
     /// The result depends only on `hold`, so that two archivers write the same copy.
-    async fn assemble_held_state(&self, hold: &ArchiveHold) -> Result<SessionImage> {
+    async fn assemble_held_state(&self, hold: &RetentionLease) -> Result<SessionImage> {
         let archive = self.clone().skip_to(hold.base_position);
         let mut history = archive.open_history(&hold.session, get_position_generation(hold.base_position)).await?;
         match history.find_held_state(hold).await? {
@@ -34,7 +36,7 @@ impl ShardArchive {
         }
     }
 
-    async fn read_copy(&self, pin: PinId, hold: &ArchiveHold) -> Result<Option<SessionImage>> {
+    async fn read_copy(&self, pin: PinId, hold: &RetentionLease) -> Result<Option<SessionImage>> {
         let (path, decode) =
             (self.layout.get_copy_path(pin), |bytes: bytes::Bytes| decode_checked::<Image>(&bytes, pin.0));
         match self.bucket.read_object(&path, None, COPY_SIZE_HINT_BYTES, decode).await {
@@ -50,7 +52,7 @@ impl Archiver {
         fetch_retention(&*self.store, self.shard).await
     }
 
-    pub(crate) async fn detach_holds(&self, holds: Vec<(PinId, ArchiveHold)>) -> Result<()> {
+    pub(crate) async fn detach_holds(&self, holds: Vec<(PinId, RetentionLease)>) -> Result<()> {
         let ShardArchive { bucket, layout, .. } = &self.archive;
         for (pin, hold) in holds {
             let image = Image::from(self.archive.load_held_state(pin, &hold).await?);

@@ -12,15 +12,15 @@ use tokio::time::{Instant, sleep, timeout};
 use super::evidence::{EXCHANGE_INTERVAL, Evidence, EvidenceObjects};
 use super::marker::{Bucket, BucketError};
 use super::monitor::SHARD_TIMEOUT;
-use super::{History, MIN_CHECK_VERSION};
+use super::{MIN_CHECK_VERSION, RollbackDetector};
 
 const MAX_CONCURRENT_READS: usize = 64;
 /// A process that keeps replacing its object is running. Within this time it finds the shard silent, and publishes the
 /// shard's receipts in an object that it does not replace.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(4);
 
-impl History {
-    pub async fn watch_holds(&self) {
+impl RollbackDetector {
+    pub async fn watch_startup_verifications(&self) {
         match self.report_bucket_checks(|| self.wait_for_silent_shards()).await {}
     }
 

@@ -12,10 +12,10 @@ use quirelog_protocol::StoreError;
 use quirelog_protocol::control::{ControlCommand, ControlReply, ControlRequest};
 use quirelog_protocol::shard::{KnownHistory, PackStatus, Query, Reply};
 
-use super::History;
+use super::RollbackDetector;
 use super::marker::{BucketError, Marker};
 
-impl History {
+impl RollbackDetector {
     /// Returns the marker of this cluster, after creating it if necessary.
     pub(super) async fn load_marker(&self) -> Result<Marker, BucketError> {
         // The marker is read first, so that one which a peer has just written never meets an absent identity.

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::generation::OldRecords;
 use super::marker::{BucketError, Marker, ShardRecord};
-use super::{History, Status};
+use super::{RollbackDetector, Status};
 use crate::engine::Membership;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -47,7 +47,7 @@ impl MarkerWriter {
     }
 }
 
-impl History {
+impl RollbackDetector {
     pub async fn watch_shard(&self, shard: ShardId) {
         loop {
             if timeout(SHARD_TIMEOUT, self.poll_shard(shard)).await != Ok(true) {

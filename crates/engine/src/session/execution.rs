@@ -43,7 +43,7 @@ const BUSY_SESSION_BUDGET_DIVISOR: u32 = 10;
 const PRIVATE_MEMORY_THREAD_COUNT: usize = 32;
 
 /// What the transactions of all sessions share.
-pub struct Runner {
+pub struct TransactionResources {
     pub limits: Limits,
     pub admission: Admission,
     pub clock: Arc<dyn Clock>,
@@ -60,7 +60,7 @@ pub struct Runner {
     blocking_counter: Counter,
 }
 
-impl Runner {
+impl TransactionResources {
     pub fn new(pool: ConnectionPool, limits: Limits, clock: Arc<dyn Clock>, routes: Arc<ArcSwap<Routes>>) -> Self {
         Self {
             clock,
@@ -84,8 +84,8 @@ impl Runner {
 }
 
 /// Runs transactions on the views of one session.
-pub struct Executor {
-    pub(super) runner: Arc<Runner>,
+pub struct SessionExecutor {
+    pub(super) resources: Arc<TransactionResources>,
     pub(super) database: Database,
     pub(super) journal: Journal,
     pub(super) journal_tasks: JournalTaskQueue,
@@ -95,11 +95,11 @@ pub struct Executor {
     pub(super) key: SessionKey,
 }
 
-impl Executor {
-    pub fn new(runner: &Arc<Runner>, key: SessionKey, epoch: Epoch) -> Self {
+impl SessionExecutor {
+    pub fn new(resources: &Arc<TransactionResources>, key: SessionKey, epoch: Epoch) -> Self {
         Self {
-            runner: runner.clone(),
-            database: runner.pool.create_database(),
+            resources: resources.clone(),
+            database: resources.pool.create_database(),
             journal: Journal::default(),
             journal_tasks: JournalTaskQueue::default(),
             decompression_meter: DecompressionMeter::default(),
@@ -116,8 +116,8 @@ impl Executor {
         mut body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
         start_prefetch: Option<StartPrefetch<'_>>,
     ) -> Result<Result<T, E>> {
-        let mut execution = Execution::new(self, start_prefetch);
-        let threads = &self.runner.admission.query_threads;
+        let mut execution = TransactionRetryState::new(self, start_prefetch);
+        let threads = &self.resources.admission.query_threads;
         if threads.get_session_amount(self.key) >= MAX_SESSION_THREAD_COUNT {
             execution.inline_budget /= BUSY_SESSION_BUDGET_DIVISOR;
         }
@@ -141,8 +141,8 @@ impl Executor {
 }
 
 /// The progress of one transaction across its runs.
-pub(super) struct Execution<'a> {
-    executor: &'a Executor,
+pub(super) struct TransactionRetryState<'a> {
+    executor: &'a SessionExecutor,
     miss_count: u32,
     has_bulk_miss: bool,
     inline_budget: Duration,
@@ -154,9 +154,9 @@ pub(super) struct Execution<'a> {
     prefetch: Option<AbortOnDropHandle<()>>,
 }
 
-impl<'a> Execution<'a> {
-    pub fn new(executor: &'a Executor, start_prefetch: Option<StartPrefetch<'a>>) -> Self {
-        let inline_budget = executor.runner.limits.inline_budget;
+impl<'a> TransactionRetryState<'a> {
+    pub fn new(executor: &'a SessionExecutor, start_prefetch: Option<StartPrefetch<'a>>) -> Self {
+        let inline_budget = executor.resources.limits.inline_budget;
         Self {
             executor,
             miss_count: 0,
@@ -216,18 +216,18 @@ impl<'a> Execution<'a> {
     }
 
     async fn fetch_page(&mut self, page: PageNumber, view: View) -> Result<()> {
-        let runner = &self.executor.runner;
-        runner.miss_counter.increment(1);
-        runner.waiting_counter.increment(u64::from(self.miss_count == 0));
+        let resources = &self.executor.resources;
+        resources.miss_counter.increment(1);
+        resources.waiting_counter.increment(u64::from(self.miss_count == 0));
         if !self.has_bulk_miss && view.needs_bulk_read(page) {
             self.has_bulk_miss = true;
-            runner.bulk_waiting_counter.increment(1);
+            resources.bulk_waiting_counter.increment(1);
         }
         self.miss_count += 1;
         if self.miss_count > MAX_MISS_COUNT {
             return Err(Error::unavailable(format!("the transaction missed {MAX_MISS_COUNT} pages")));
         }
-        self.is_blocking = runner.can_block && self.miss_count > MAX_INLINE_MISS_COUNT;
+        self.is_blocking = resources.can_block && self.miss_count > MAX_INLINE_MISS_COUNT;
         Ok(view.into_page_fetch(page).await?)
     }
 
@@ -237,14 +237,14 @@ impl<'a> Execution<'a> {
         lock: Option<&ReleasableLock>,
         transaction: impl FnOnce(Arc<dyn PageSource>, &quirelog_sqlite::Limits) -> Result<T, SqliteError<E>>,
     ) -> Attempt<T, E> {
-        let runner = &self.executor.runner;
+        let resources = &self.executor.resources;
         let mut limits =
-            quirelog_sqlite::Limits { allows_long_patterns: self.allows_long_patterns, ..runner.limits.sqlite };
+            quirelog_sqlite::Limits { allows_long_patterns: self.allows_long_patterns, ..resources.limits.sqlite };
         if !self.is_blocking {
-            limits.inline_budget = runner.can_block.then_some(self.inline_budget);
+            limits.inline_budget = resources.can_block.then_some(self.inline_budget);
             return classify_result(run_watched(|| transaction(view.to_source(), &limits)), None, identity);
         }
-        runner.blocking_counter.increment(1);
+        resources.blocking_counter.increment(1);
         let source = view.create_blocking_source();
         lock.inspect(|lock| lock.release_on_bulk_wait(&source));
         let pages = Arc::new(BlockingPages::new(source.clone(), self.cancellation.clone()));

@@ -10,7 +10,7 @@ use quirelog_protocol::shard::{ArchiveQuery, MAX_QUEUE_BYTES, Query, Reply};
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
-use crate::session::Session;
+use crate::session::PageSession;
 
 /// A commit that writes fewer bytes of pages sends no query and never waits.
 const MIN_DELAYED_BYTES: u64 = 1 << 20;
@@ -23,7 +23,7 @@ const MIN_BACKUP_SHARE_DIVISOR: u64 = 8;
 
 /// One process's large commits in one shard.
 #[derive(Default)]
-pub(crate) struct BackupRoom {
+pub(crate) struct BackupBackpressure {
     /// Held by the commit that polls the shard, so that commits proceed in order of arrival.
     poll_lock: Mutex<()>,
     /// The bytes of the commits that have proceeded and not yet ended.
@@ -34,19 +34,19 @@ pub(crate) struct BackupRoom {
 }
 
 /// Drop it after the commit.
-pub(crate) struct RoomReservation<'a> {
-    room: &'a BackupRoom,
+pub(crate) struct CapacityReservation<'a> {
+    room: &'a BackupBackpressure,
     size_bytes: u64,
 }
 
-impl Drop for RoomReservation<'_> {
+impl Drop for CapacityReservation<'_> {
     fn drop(&mut self) {
         self.room.reserved_bytes.fetch_sub(self.size_bytes, Ordering::Relaxed);
     }
 }
 
 /// Returns the bytes of the pages of `write_set`, if its commit may have to wait. Pages for bulk storage take no room.
-pub(crate) fn find_delayed_bytes(session: &Session, base: &DatabaseState, write_set: &WriteSet) -> Option<u64> {
+pub(crate) fn find_delayed_bytes(session: &PageSession, base: &DatabaseState, write_set: &WriteSet) -> Option<u64> {
     let page_count = match &write_set.pages {
         WrittenPages::Memory(writes) => writes.len() as u64,
         WrittenPages::Spilled(pages) => pages.page_count().into(),
@@ -59,25 +59,30 @@ pub(crate) fn find_delayed_bytes(session: &Session, base: &DatabaseState, write_
     (size_bytes >= MIN_DELAYED_BYTES && is_hot()).then_some(size_bytes)
 }
 
-impl BackupRoom {
-    pub async fn reserve_room(&self, session: &Session, base: &DatabaseState, size_bytes: u64) -> RoomReservation<'_> {
-        let wait_for_room = async {
+impl BackupBackpressure {
+    pub async fn reserve_capacity(
+        &self,
+        session: &PageSession,
+        base: &DatabaseState,
+        size_bytes: u64,
+    ) -> CapacityReservation<'_> {
+        let wait_for_capacity = async {
             let guard = self.poll_lock.lock().await;
             while self.needs_upload(session, base, size_bytes).await {
                 sleep(POLL_INTERVAL).await;
             }
             guard
         };
-        let guard = timeout(MAX_DELAY, wait_for_room).await;
+        let guard = timeout(MAX_DELAY, wait_for_capacity).await;
         if guard.is_err() {
             self.stalled_position.store(self.polled_position.load(Ordering::Relaxed), Ordering::Relaxed);
         }
         self.reserved_bytes.fetch_add(size_bytes, Ordering::Relaxed);
-        RoomReservation { room: self, size_bytes }
+        CapacityReservation { room: self, size_bytes }
     }
 
     /// Returns `false` if a query fails, or if the backup is off, in a gap or stalled.
-    async fn needs_upload(&self, session: &Session, base: &DatabaseState, size_bytes: u64) -> bool {
+    async fn needs_upload(&self, session: &PageSession, base: &DatabaseState, size_bytes: u64) -> bool {
         // Read before the queries, so that a commit that ends meanwhile is counted at least once.
         let added_bytes = self.reserved_bytes.load(Ordering::Relaxed) + size_bytes;
         let (store, shard) = (&session.services.store, session.shard());
