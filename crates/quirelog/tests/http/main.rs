@@ -41,6 +41,7 @@ mod snapshots;
 mod sql_edge_cases;
 mod stuck_code;
 mod transactions;
+mod version_1_journals;
 mod workflow_limits;
 mod workflow_search;
 mod workflows;
