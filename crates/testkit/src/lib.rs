@@ -6,6 +6,7 @@ mod cluster;
 mod gateway;
 mod probes;
 mod proxy;
+mod stored_data;
 mod tls;
 mod wait;
 

@@ -5,6 +5,7 @@ mod deployments;
 mod long_sleeps;
 mod operations;
 mod processes;
+mod released_cluster;
 mod restore;
 mod store_faults;
 mod workflows;
