@@ -216,6 +216,8 @@ impl RestoreStage {
 
 /// A past state that a snapshot or a clone reads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+// The hash of the released schema covers the name.
+#[serde(rename = "ArchiveHold")]
 pub struct RetentionLease {
     pub session: SessionId,
     pub uid: SessionUid,
