@@ -1,47 +1,13 @@
 //! The engine's error type, which is also the body of every HTTP error reply.
 
+pub use quirelog_api::error::{ErrorCode, Outcome};
 use quirelog_format::SessionId;
 use quirelog_protocol::StoreError;
 use quirelog_protocol::shard::{Rejection, ShardSequence};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum ErrorCode {
-    InvalidRequest,
-    SqlError,
-    InvalidDatabase,
-    Unauthenticated,
-    Forbidden,
-    NotFound,
-    SessionDeleted,
-    MethodNotAllowed,
-    AlreadyExists,
-    IdempotencyConflict,
-    Superseded,
-    MigrationFailed,
-    SnapshotExpired,
-    LimitExceeded,
-    StepTimeout,
-    Overloaded,
-    HotTierFull,
-    BulkUnavailable,
-    Unavailable,
-    InProgress,
-    CorruptData,
-    InternalError,
-}
-
-/// What is known about a write that failed. An error that comes from the store or from another process has `Unknown`
-/// unless its source says otherwise, so a caller must state that it has sent nothing yet: see `Error::mark_not_committed`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Outcome {
-    NotCommitted,
-    #[default]
-    Unknown,
-}
-
+/// An error that comes from the store or from another process has the outcome `Unknown` unless its source says otherwise, so
+/// a caller must state that it has sent nothing yet: see `mark_not_committed`.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Deserialize)]
 #[error("{detail}")]
 pub struct Error {

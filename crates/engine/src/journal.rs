@@ -11,9 +11,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 pub use commit_times::{find_earliest_time_ms, has_table as has_commit_times};
 use key_filters::{FilterId, Insertion};
+use quirelog_api::session::StepEntry;
 use quirelog_format::Lsn;
 use rusqlite::{Connection, OptionalExtension, params};
-use serde::Serialize;
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -94,15 +94,6 @@ pub struct IdempotencyRecord<'a> {
 pub struct KeyedStep {
     pub lsn: Lsn,
     pub reply: Vec<u8>,
-}
-
-#[derive(Serialize, schemars::JsonSchema)]
-pub struct Entry {
-    pub lsn: i64,
-    pub kind: String,
-    pub key: Option<String>,
-    pub name: Option<String>,
-    pub committed_at: String,
 }
 
 impl Journal {
@@ -273,7 +264,7 @@ pub fn check_key_filters(connection: &Connection) -> Result<()> {
 }
 
 /// Returns up to `limit` entries after `after_lsn`, in order.
-pub fn list_entries(connection: &Connection, after_lsn: i64, limit: u32) -> Result<Vec<Entry>> {
+pub fn list_entries(connection: &Connection, after_lsn: i64, limit: u32) -> Result<Vec<StepEntry>> {
     if !has_schema(connection)? {
         return Ok(Vec::new());
     }
@@ -284,7 +275,7 @@ pub fn list_entries(connection: &Connection, after_lsn: i64, limit: u32) -> Resu
     let entries = statement.query_map(params![after_lsn, limit], |row| {
         let (lsn, committed_at_ms, kind, name, is_keyed) = <(i64, i64, String, String, bool)>::try_from(row)?;
         let (key, name) = if is_keyed { (Some(name), None) } else { (None, Some(name)) };
-        Ok(Entry { lsn, kind, key, name, committed_at: format_time(committed_at_ms as u64) })
+        Ok(StepEntry { lsn, kind, key, name, committed_at: format_time(committed_at_ms as u64) })
     })?;
     Ok(entries.collect::<rusqlite::Result<_>>()?)
 }

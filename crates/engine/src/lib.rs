@@ -14,6 +14,6 @@ pub mod session;
 pub mod sql;
 pub mod task;
 
-pub use backup::{BackupStatus, PastPoint};
+pub use backup::PastPoint;
 pub use engine::{BoundSession, Engine, EngineConfig, Limits, SessionWaker};
 pub use rollback_detection::{claim_bucket, complete_startup_verification};

@@ -3,11 +3,12 @@
 use std::io::Write;
 use std::sync::Arc;
 
+use quirelog_api::sql::StatementList;
 use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::journal;
 use quirelog_engine::session::{Session, Step};
-use quirelog_engine::sql::{StatementList, restore_results, shorten_results};
+use quirelog_engine::sql::{hash_statements, restore_results, shorten_results, validate_statements};
 use quirelog_format::Lsn;
 use serde::Deserialize;
 use serde_json::json;
@@ -67,7 +68,7 @@ async fn commit_statements(
     list: StatementList<'_>,
     migration: MigrationStatus,
 ) -> Result<Response> {
-    let (key, request_hash) = (&request.idempotency_key, list.compute_hash());
+    let (key, request_hash) = (&request.idempotency_key, hash_statements(&list));
     let run_statements = |step: &mut Step<'_>| {
         if let Some(recorded) = step.find_keyed_step(key, request_hash)? {
             let mut reply = start_reply(recorded.lsn);
@@ -126,7 +127,7 @@ pub async fn run_query(router: &Router, request: &SessionRequest) -> Result<Resp
 
 pub fn parse_statements(request: &SessionRequest) -> Result<StatementList<'_>> {
     let list: StatementList = request.parse_body()?;
-    list.validate()?;
+    validate_statements(&list)?;
     Ok(list)
 }
 

@@ -2,26 +2,17 @@
 
 use std::collections::BTreeSet;
 
+pub use quirelog_api::session::EngineState;
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_engine::journal::{self, drop_engine_tables};
 use quirelog_engine::session::{Session, Step};
 use quirelog_format::Lsn;
 use rusqlite::Connection;
-use serde::Deserialize;
 
 use crate::tables::restore;
 
 /// Leaves room for any number of later steps below 2^53, the largest integer that every JSON client reads exactly.
 const MAX_RESTORED_LSN: i64 = 1 << 52;
-
-#[derive(Clone, Copy, PartialEq, Eq, Deserialize, schemars::JsonSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum EngineState {
-    /// Restores the journal, the idempotency keys and the workflows, which resume.
-    Keep,
-    /// Imports only the user's tables.
-    Drop,
-}
 
 /// Runs on the imported file, and returns the LSN of the session's first commit.
 pub fn import_engine_state(session: &Session, step: &mut Step<'_>, choice: Option<EngineState>) -> Result<Lsn> {

@@ -6,6 +6,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+pub use quirelog_api::workflow::EntryKind;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -14,44 +15,6 @@ use super::null_markers::{encode_with_markers, find_null_part};
 
 /// The limit on the JSON text of a step's result and of a workflow's input or output.
 pub const MAX_VALUE_BYTES: usize = 16 << 20;
-
-/// What a journal entry records.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, schemars::JsonSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum EntryKind {
-    /// The result of a SQL transaction.
-    Transact,
-    /// The idempotency key of a `run` step, recorded before its first attempt.
-    RunKey,
-    /// The result of one attempt of a `run` step.
-    Run,
-    /// The deadline of a timer.
-    Timer,
-    /// The expiry of a timer.
-    Sleep,
-    /// A consumed signal.
-    Signal,
-    /// The id of a workflow started by `send`.
-    Send,
-    /// The id of a workflow started by `call`.
-    Call,
-    /// The result of a called workflow.
-    Reply,
-    /// A reading of the clock.
-    Time,
-    /// A random value.
-    Random,
-    /// A version marker.
-    Version,
-    /// The delivery of a cancellation.
-    Cancel,
-}
-
-impl fmt::Display for EntryKind {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.serialize(formatter)
-    }
-}
 
 /// What replay matches on. `occurrence` counts the earlier steps of the same kind and name.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -19,8 +19,8 @@ use super::missed_deadlines::MissedDeadlines;
 use super::peeks::{PeekTracker, PollHistory};
 use super::poll_links::PollLinks;
 use super::sharing::{Delivery, SharingTracker};
-use super::status::{Wait, WaitKind};
 use super::wake::WakeFlag;
+use crate::{Wait, WaitKind};
 
 /// For each queue, so that a wide fan-out does not enlarge the workflow's row.
 const MAX_LISTED_WAIT_COUNT: usize = 4;

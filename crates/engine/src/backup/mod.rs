@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 pub use past_states::PastPoint;
+use quirelog_api::backup::BackupStatus;
 use quirelog_backup::{
     Archiver, Bucket, CleanupState, CutClock, ShardArchive, fetch_status, finish_remaining_shards, get_cutoff_ms,
     is_restore_incomplete, submit_command, wait_until_upload_is_due,
@@ -19,7 +20,7 @@ use quirelog_protocol::shard::{
     ArchiveCommand, ArchiveStatus, Command, Precondition, Query, Rejection, Reply, RestoreCommand, RestoreStage,
 };
 use quirelog_protocol::{Store, StoreError};
-pub use status::BackupStatus;
+
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -188,7 +189,7 @@ impl Engine {
 
     pub async fn fetch_backup_status(&self) -> BackupStatus {
         let statuses = self.backup.cuts.fetch_statuses().await;
-        let mut status = BackupStatus::summarize(&statuses, self.clock.read_checked_ms());
+        let mut status = status::summarize_statuses(&statuses, self.clock.read_checked_ms());
         let now_ms = self.clock.read_time().earliest_ms();
         let cutoff_at = statuses.iter().flatten().map(|shard| get_cutoff_ms(shard, now_ms)).max().map(format_time);
         status.earliest_at = status.earliest_at.max(cutoff_at).min(status.latest_at.clone());
@@ -250,7 +251,7 @@ async fn create_cuts(engine: Arc<Engine>) {
         if engine.owns_first_slot(ShardId(0)) {
             let statuses = engine.backup.cuts.fetch_statuses().await;
             let now_ms = engine.read_cut_time_ms().await;
-            status::publish_metrics(Some(&age.complete_status(BackupStatus::summarize(&statuses, now_ms), now_ms)));
+            status::publish_metrics(Some(&age.complete_status(status::summarize_statuses(&statuses, now_ms), now_ms)));
             engine.backup.cuts.create_cut(&statuses, now_ms).await;
             engine.backup.update_latest_cut(&statuses);
             if let Err(error) = finish_remaining_shards(&*engine.store, &statuses).await {

@@ -1,82 +1,41 @@
 //! The state of the whole cluster's backup, from those of its shards.
 
+use quirelog_api::backup::{BackupState, BackupStatus, Gap};
 use quirelog_backup::is_restore_incomplete;
 use quirelog_protocol::shard::{ArchiveStatus, RestoreStage};
-use serde::Serialize;
 
 use crate::clock::format_time;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, schemars::JsonSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum BackupState {
-    /// In at least one shard.
-    Off,
-    /// A shard is writing its first base, or a new one after a gap. Until it has finished, `age_ms` grows.
-    WritingBase,
-    On,
-    Restoring,
-    /// A shard did not answer, so the times and `pending_purge_count` are null, and the other fields cover only the rest.
-    Unknown,
-}
-
-/// Times to which the cluster cannot be restored.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, schemars::JsonSchema)]
-pub struct Gap {
-    pub from: String,
-    pub to: String,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, schemars::JsonSchema)]
-pub struct BackupStatus {
-    pub state: BackupState,
-    pub retention_ms: u64,
-    /// How much a restore would lose now. Without a complete backup, the time since it was turned on.
-    pub age_ms: Option<u64>,
-    /// The first and last time to which the cluster can be restored.
-    pub earliest_at: Option<String>,
-    pub latest_at: Option<String>,
-    pub gaps: Vec<Gap>,
-    /// The changes that the store nodes hold and the bucket does not.
-    pub queued_bytes: u64,
-    /// The bulk objects that only the backup keeps.
-    pub retained_bulk_bytes: u64,
-    /// The purges whose data is still in the bucket. It is null while a shard does not answer.
-    pub pending_purge_count: Option<usize>,
-    pub are_workflows_paused: bool,
-}
-
-impl BackupStatus {
-    /// `statuses` has `None` for a shard that did not answer.
-    pub(super) fn summarize(statuses: &[Option<ArchiveStatus>], now_ms: u64) -> Self {
-        let shards = || statuses.iter().flatten();
-        let state = if is_restore_incomplete(statuses) {
-            BackupState::Restoring
-        } else if shards().any(|shard| shard.retention_ms == 0) {
-            BackupState::Off
-        } else if statuses.contains(&None) {
-            BackupState::Unknown
-        } else if shards().any(|shard| shard.lacks_base) {
-            BackupState::WritingBase
-        } else {
-            BackupState::On
-        };
-        let ranges = list_common_ranges(statuses);
-        let enabled_at_ms = shards().map(|shard| shard.enabled_at_ms).max().filter(|time_ms| *time_ms > 0);
-        let covered_ms = ranges.last().map(|range| range.1).or(enabled_at_ms).filter(|_| state != BackupState::Off);
-        let is_complete = !statuses.contains(&None);
-        let describe_gap = |pair: &[(u64, u64)]| Gap { from: format_time(pair[0].1), to: format_time(pair[1].0) };
-        Self {
-            state,
-            retention_ms: shards().map(|shard| shard.retention_ms).min().unwrap_or_default(),
-            age_ms: covered_ms.filter(|_| is_complete).map(|time_ms| now_ms.saturating_sub(time_ms)),
-            earliest_at: ranges.first().filter(|_| is_complete).map(|range| format_time(range.0)),
-            latest_at: ranges.last().filter(|_| is_complete).map(|range| format_time(range.1)),
-            gaps: ranges.windows(2).map(describe_gap).collect(),
-            queued_bytes: shards().map(|shard| shard.end_position - shard.start_position).sum(),
-            retained_bulk_bytes: shards().map(|shard| shard.retained_bytes).sum(),
-            pending_purge_count: is_complete.then(|| shards().map(|shard| shard.purges.len()).sum()),
-            are_workflows_paused: shards().any(|shard| shard.restore_stage != RestoreStage::Running),
-        }
+/// `statuses` has `None` for a shard that did not answer.
+pub(super) fn summarize_statuses(statuses: &[Option<ArchiveStatus>], now_ms: u64) -> BackupStatus {
+    let shards = || statuses.iter().flatten();
+    let state = if is_restore_incomplete(statuses) {
+        BackupState::Restoring
+    } else if shards().any(|shard| shard.retention_ms == 0) {
+        BackupState::Off
+    } else if statuses.contains(&None) {
+        BackupState::Unknown
+    } else if shards().any(|shard| shard.lacks_base) {
+        BackupState::WritingBase
+    } else {
+        BackupState::On
+    };
+    let ranges = list_common_ranges(statuses);
+    let enabled_at_ms = shards().map(|shard| shard.enabled_at_ms).max().filter(|time_ms| *time_ms > 0);
+    let covered_ms = ranges.last().map(|range| range.1).or(enabled_at_ms).filter(|_| state != BackupState::Off);
+    let is_complete = !statuses.contains(&None);
+    let describe_gap = |pair: &[(u64, u64)]| Gap { from: format_time(pair[0].1), to: format_time(pair[1].0) };
+    BackupStatus {
+        state,
+        retention_ms: shards().map(|shard| shard.retention_ms).min().unwrap_or_default(),
+        age_ms: covered_ms.filter(|_| is_complete).map(|time_ms| now_ms.saturating_sub(time_ms)),
+        earliest_at: ranges.first().filter(|_| is_complete).map(|range| format_time(range.0)),
+        latest_at: ranges.last().filter(|_| is_complete).map(|range| format_time(range.1)),
+        gaps: ranges.windows(2).map(describe_gap).collect(),
+        queued_bytes: shards().map(|shard| shard.end_position - shard.start_position).sum(),
+        retained_bulk_bytes: shards().map(|shard| shard.retained_bytes).sum(),
+        pending_purge_count: is_complete.then(|| shards().map(|shard| shard.purges.len()).sum()),
+        are_workflows_paused: shards().any(|shard| shard.restore_stage != RestoreStage::Running),
     }
 }
 
@@ -127,9 +86,8 @@ mod tests {
         let create_status =
             |last_ms| Some(ArchiveStatus { retention_ms: 1, ranges_ms: vec![(1_000, last_ms)], ..Default::default() });
         let mut estimate = AgeEstimate::default();
-        estimate
-            .complete_status(BackupStatus::summarize(&[create_status(9_000), create_status(9_000)], 10_000), 10_000);
-        let status = BackupStatus::summarize(&[create_status(99_000), None], 100_000);
+        estimate.complete_status(summarize_statuses(&[create_status(9_000), create_status(9_000)], 10_000), 10_000);
+        let status = summarize_statuses(&[create_status(99_000), None], 100_000);
         assert_eq!((status.pending_purge_count, status.age_ms, &status.latest_at), (None, None, &None));
         assert_eq!(estimate.complete_status(status, 100_000).age_ms, Some(91_000));
     }
@@ -138,7 +96,7 @@ mod tests {
     fn a_gap_of_one_shard_is_a_gap_of_the_cluster_and_the_slowest_shard_sets_the_age() {
         let create_status = |ranges_ms| Some(ArchiveStatus { retention_ms: 1, ranges_ms, ..ArchiveStatus::default() });
         let statuses = [create_status(vec![(1_000, 9_000)]), create_status(vec![(2_000, 3_000), (5_000, 9_500)])];
-        let status = BackupStatus::summarize(&statuses, 10_000);
+        let status = summarize_statuses(&statuses, 10_000);
         assert_eq!((status.state, status.age_ms), (BackupState::On, Some(1_000)));
         assert_eq!(status.earliest_at, Some(format_time(2_000)));
         assert_eq!(status.gaps, [Gap { from: format_time(3_000), to: format_time(5_000) }]);

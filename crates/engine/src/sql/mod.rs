@@ -6,5 +6,5 @@ mod text;
 mod value;
 
 pub use execute::{execute_statements, restore_results, shorten_results};
-pub use statement::{Statement, StatementList};
-pub use value::Value as SqlValue;
+pub use quirelog_api::sql::Statement;
+pub use statement::{hash_statements, validate_statements};

@@ -1,8 +1,9 @@
 //! The summary and the schemas of each route. A reply that a handler writes without a Rust type has its schema
 //! spelled out here.
 
-use quirelog_engine::sql::{SqlValue, StatementList};
-use quirelog_engine::{BackupStatus, journal};
+use quirelog_api::backup::BackupStatus;
+use quirelog_api::session::StepEntry;
+use quirelog_api::sql::{SqlValue, StatementList};
 use quirelog_workflow::{JournalPage, WorkflowInfo, WorkflowPage};
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::{Map, Value, json};
@@ -68,7 +69,7 @@ const EMPTY: Body = Body::Json(|_| describe_object(json!({})));
 const RESULTS: Body = Body::Json(describe_results);
 const STATUS: Body = Body::Json(|_| describe_status());
 const STATUSES: Body = Body::Json(|_| describe_page("sessions", describe_status()));
-const JOURNAL: Body = Body::Json(|generator| describe_page("entries", generator.subschema_for::<journal::Entry>()));
+const JOURNAL: Body = Body::Json(|generator| describe_page("entries", generator.subschema_for::<StepEntry>()));
 const SNAPSHOT: Body = Body::Json(|_| describe_object(json!({"snapshot_id": "string", "lsn": "integer"})));
 const SNAPSHOTS: Body = Body::Json(|_| {
     let snapshot = describe_object(json!({

@@ -21,10 +21,8 @@ use quirelog_engine::session::Step;
 use quirelog_format::{SessionId, WorkflowSummary};
 use rusqlite::types::{Assign, FromSql, FromSqlError, FromSqlResult, ValueRef};
 use rusqlite::{Connection, Params, Row, ToSql};
-use serde::de::{DeserializeOwned, IntoDeserializer};
-use serde::{Deserialize, Serialize};
-
-use super::{EntryKind, Status};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 const SCHEMA_VERSION: i64 = 1;
 /// Adds the table of `calls`.
@@ -182,22 +180,3 @@ impl<T: DeserializeOwned> FromSql for Json<T> {
         serde_json::from_str(value.as_str()?).map(Self).map_err(FromSqlError::other)
     }
 }
-
-/// Stores an enum under the same names that the HTTP API uses.
-macro_rules! store_as_name {
-    ($($name:ty),*) => {$(
-        impl ToSql for $name {
-            fn to_sql(&self, parameter: Assign<'_>) -> rusqlite::Result<()> {
-                self.to_string().to_sql(parameter)
-            }
-        }
-
-        impl FromSql for $name {
-            fn column_result(value: ValueRef<'_>) -> FromSqlResult<Self> {
-                Self::deserialize(value.as_str()?.into_deserializer()).map_err(FromSqlError::other::<serde::de::value::Error>)
-            }
-        }
-    )*};
-}
-
-store_as_name!(Status, EntryKind);

@@ -1,0 +1,156 @@
+//! The cluster: its nodes, its use of both tiers, its slot map, and an operator's changes.
+
+use std::num::NonZeroU64;
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::backup::BackupStatus;
+
+/// The members and settings that the control group has recorded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ClusterDescription {
+    pub cluster_id: String,
+    pub map_version: u64,
+    pub cluster_version: u32,
+    pub shard_count: u16,
+    pub hot_budget_bytes: u64,
+    pub promotion_threshold_bytes: u64,
+    /// The serving processes and then the store nodes, each by name.
+    pub nodes: Vec<Node>,
+}
+
+/// The sums cover only the shards that answered.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ClusterStatus {
+    #[serde(flatten)]
+    pub description: ClusterDescription,
+    pub session_count: u64,
+    pub hot_bytes: u64,
+    pub enforced_hot_budget_bytes: u64,
+    pub bulk_bytes: u64,
+    pub bulk_object_count: u64,
+    pub garbage_object_count: u64,
+    pub promotion_backlog_bytes: u64,
+    pub backup: BackupStatus,
+    pub shards: Vec<ShardStatus>,
+    pub unavailable_shards: Vec<u16>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ShardStatus {
+    pub shard: u16,
+    pub hot_bytes: u64,
+    pub hot_budget_bytes: u64,
+    pub enforced_hot_budget_bytes: u64,
+    pub promotion_backlog_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(tag = "role", rename_all = "snake_case")]
+pub enum Node {
+    Server(ServerNode),
+    Store(StoreNode),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ServerNode {
+    pub name: String,
+    pub url: String,
+    pub is_draining: bool,
+    pub slot_count: usize,
+    /// Only in the cluster's status.
+    #[serde(flatten)]
+    pub probe: Option<ServerProbe>,
+}
+
+/// What a serving process runs. The fields are null unless it `is_alive`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ServerProbe {
+    pub is_alive: bool,
+    /// Of Quirelog.
+    pub version: Option<String>,
+    pub application_version: Option<String>,
+    pub build_id: Option<String>,
+    /// Its last migration.
+    pub schema_version: Option<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct StoreNode {
+    pub name: String,
+    pub id: u64,
+    pub address: String,
+    pub zone: String,
+    pub is_draining: bool,
+    pub replica_count: usize,
+    /// Only in the cluster's status.
+    #[serde(flatten)]
+    pub probe: Option<StoreProbe>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct StoreProbe {
+    pub is_alive: bool,
+    /// Of Quirelog. Null unless the node `is_alive`.
+    pub version: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct StoreStatus {
+    pub name: String,
+    /// The replicas that the node itself reports.
+    pub held_replica_count: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewStore {
+    pub id: NonZeroU64,
+    pub address: String,
+    #[serde(default)]
+    pub zone: String,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct HotBudget {
+    pub hot_budget_bytes: NonZeroU64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterVersion {
+    pub cluster_version: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
+pub struct SlotMapOptions {
+    /// The `map_version` of the caller's last reply.
+    pub known_version: Option<u64>,
+}
+
+/// Which serving process owns each slot.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct SlotMap {
+    pub map_version: u64,
+    /// Of every serving process in the cluster.
+    pub urls: Vec<String>,
+    /// By slot: the owner's index in `urls`. Absent unless `map_version` is above `known_version`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub owners: Option<Vec<Option<usize>>>,
+    /// By shard, which is the slot modulo their count: a recent value for `Quirelog-Bound-Sequence`.
+    #[serde(default)]
+    pub sequences: Vec<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct SequenceReply {
+    pub sequence: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct HealthReply {
+    /// `ok` for a health check, and `ready` for a readiness check.
+    pub status: String,
+}
