@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use quirelog_format::{ClusterId, PackId, ShardId};
-use quirelog_protocol::control::{ControlReply, ControlRequest};
+use quirelog_protocol::control::{ControlReply, ControlRequest, NodeId};
 use quirelog_protocol::shard::{Command, Query, Rejection, Reply, SessionImage};
 use quirelog_protocol::{Store, StoreError, StoreFuture};
 use rustc_hash::FxHashMap;
@@ -67,6 +67,10 @@ impl Store for AbsentStore {
     }
 
     fn call_control(&self, _: ControlRequest) -> StoreFuture<ControlReply> {
+        refuse_call()
+    }
+
+    fn fetch_map_version(&self, _: NodeId, _: String) -> StoreFuture<u64> {
         refuse_call()
     }
 }

@@ -64,10 +64,9 @@ pub trait Store: Send + Sync + 'static {
         Box::pin(std::future::ready(Err(StoreError::Unavailable(format!("no store node is at {address}")))))
     }
 
-    /// Asks store node `node` at `address` for the version of its map. The default is for a store without nodes.
-    fn fetch_map_version(&self, _node: NodeId, address: String) -> StoreFuture<u64> {
-        Box::pin(std::future::ready(Err(StoreError::Unavailable(format!("no store node is at {address}")))))
-    }
+    /// Asks store node `node` at `address` for the version of its map. It has no default, because a wrapper that omitted it
+    /// would hide the survivor of a forced recovery.
+    fn fetch_map_version(&self, node: NodeId, address: String) -> StoreFuture<u64>;
 
     /// Asks store node `node` at `address` how many replicas it holds. The map has only the intended placement, which a
     /// drain changes before any data has moved. The default is for a store without nodes.

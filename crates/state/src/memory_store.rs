@@ -195,4 +195,8 @@ impl Store for MemoryStore {
         };
         Box::pin(ready(result))
     }
+
+    fn fetch_map_version(&self, _: NodeId, address: String) -> StoreFuture<u64> {
+        Box::pin(std::future::ready(Err(StoreError::Unavailable(format!("no store node is at {address}")))))
+    }
 }

@@ -9,7 +9,7 @@ use quirelog_backup::{Bucket, RestorePlan};
 use quirelog_client::{Method, Request, Session, Statement};
 use quirelog_format::{ClusterId, ShardId};
 use quirelog_pages::bulk::BulkOptions;
-use quirelog_protocol::control::{ControlReply, ControlRequest};
+use quirelog_protocol::control::{ControlReply, ControlRequest, NodeId};
 use quirelog_protocol::net::{TcpTransport, TlsOptions};
 use quirelog_protocol::shard::{ArchiveCommand, Command, Query, Reply, RestoreCommand};
 use quirelog_protocol::version::PROTOCOL_VERSION;
@@ -96,6 +96,10 @@ impl Store for InterruptedStore {
 
     fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {
         self.store.call_control(request)
+    }
+
+    fn fetch_map_version(&self, node: NodeId, address: String) -> StoreFuture<u64> {
+        self.store.fetch_map_version(node, address)
     }
 }
 

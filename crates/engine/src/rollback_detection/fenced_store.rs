@@ -54,4 +54,8 @@ impl Store for FencedStore {
     fn count_replicas(&self, node: NodeId, address: String) -> StoreFuture<u32> {
         self.store.count_replicas(node, address)
     }
+
+    fn fetch_map_version(&self, node: NodeId, address: String) -> StoreFuture<u64> {
+        self.store.fetch_map_version(node, address)
+    }
 }

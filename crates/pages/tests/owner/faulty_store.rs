@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use quirelog_format::ShardId;
-use quirelog_protocol::control::{ControlReply, ControlRequest};
+use quirelog_protocol::control::{ControlReply, ControlRequest, NodeId};
 use quirelog_protocol::shard::{Command, Query, Rejection, Reply};
 use quirelog_protocol::{Store, StoreError, StoreFuture};
 use quirelog_state::MemoryStore;
@@ -119,6 +119,10 @@ impl Store for FaultyStore {
 
     fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {
         self.inner.call_control(request)
+    }
+
+    fn fetch_map_version(&self, node: NodeId, address: String) -> StoreFuture<u64> {
+        self.inner.fetch_map_version(node, address)
     }
 }
 

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use quirelog_format::ShardId;
 use quirelog_pages::{OwnedSession, Pages, PagesConfig};
 use quirelog_protocol::codec::encode_message;
-use quirelog_protocol::control::{ClusterSettings, ControlReply, ControlRequest, ServerId};
+use quirelog_protocol::control::{ClusterSettings, ControlReply, ControlRequest, NodeId, ServerId};
 use quirelog_protocol::shard::{Command, LeaderCommand, Query, Reply, ShardUsage};
 use quirelog_protocol::{Store, StoreFuture};
 use quirelog_state::MemoryStore;
@@ -51,6 +51,10 @@ impl Store for SlowDiskStore {
 
     fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {
         self.inner.call_control(request)
+    }
+
+    fn fetch_map_version(&self, node: NodeId, address: String) -> StoreFuture<u64> {
+        self.inner.fetch_map_version(node, address)
     }
 }
 

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use quirelog_format::*;
 use quirelog_pages::bulk::{BulkStore, Priority};
 use quirelog_pages::read::{PackError, PackSet, PackStore, PageSelection, ReadConfig};
-use quirelog_protocol::control::{ControlReply, ControlRequest};
+use quirelog_protocol::control::{ControlReply, ControlRequest, NodeId};
 use quirelog_protocol::shard::{Command, GarbageObject, PackStatus, Query, Rejection, Reply};
 use quirelog_protocol::{Store, StoreFuture};
 use rand::{Rng, SeedableRng};
@@ -59,6 +59,10 @@ impl Store for MockShard {
 
     fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {
         panic!("unexpected request {request:?}")
+    }
+
+    fn fetch_map_version(&self, _: NodeId, address: String) -> StoreFuture<u64> {
+        panic!("unexpected request to {address}")
     }
 }
 

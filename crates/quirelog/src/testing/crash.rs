@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use quirelog_format::ShardId;
-use quirelog_protocol::control::{ControlReply, ControlRequest, ServerId};
+use quirelog_protocol::control::{ControlReply, ControlRequest, NodeId, ServerId};
 use quirelog_protocol::shard::{Command, Query, Reply};
 use quirelog_protocol::{Store, StoreFuture};
 use quirelog_state::MemoryStore;
@@ -130,5 +130,9 @@ impl Store for StoreConnection {
 
     fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {
         self.forward(|_| Some(self.durable.store.call_control(request)))
+    }
+
+    fn fetch_map_version(&self, node: NodeId, address: String) -> StoreFuture<u64> {
+        self.forward(|_| Some(self.durable.store.fetch_map_version(node, address)))
     }
 }

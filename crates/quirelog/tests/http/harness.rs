@@ -18,7 +18,7 @@ use quirelog::App;
 use quirelog::security::Security;
 use quirelog::server::{Clock, ClockReading, EngineConfig, Server, SystemClock};
 use quirelog_format::ShardId;
-use quirelog_protocol::control::{ClusterMap, ControlCommand, ControlReply, ControlRequest, ServerId};
+use quirelog_protocol::control::{ClusterMap, ControlCommand, ControlReply, ControlRequest, NodeId, ServerId};
 use quirelog_protocol::shard::{ArchiveCommand, Command, EditKind, Query, Rejection, Reply};
 use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_protocol::{Store, StoreError, StoreFuture};
@@ -160,6 +160,10 @@ impl Store for StoreLink {
             &self.is_control_cut,
             replace_cluster_version(self.cluster_version, self.store.call_control(request)),
         )
+    }
+
+    fn fetch_map_version(&self, node: NodeId, address: String) -> StoreFuture<u64> {
+        self.store.fetch_map_version(node, address)
     }
 }
 

@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use quirelog::server::Clock;
 use quirelog_backup::{Bucket, CutClock, RestorePlan, submit_command};
 use quirelog_format::ShardId;
-use quirelog_protocol::control::{ControlReply, ControlRequest};
+use quirelog_protocol::control::{ControlReply, ControlRequest, NodeId};
 use quirelog_protocol::shard::{ArchiveCommand, ArchiveQuery, Command, Cut, Query, Reply};
 use quirelog_protocol::{Store, StoreFuture};
 use quirelog_state::MemoryStore;
@@ -120,6 +120,10 @@ impl Store for PausingStore {
 
     fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {
         self.0.call_control(request)
+    }
+
+    fn fetch_map_version(&self, node: NodeId, address: String) -> StoreFuture<u64> {
+        self.0.fetch_map_version(node, address)
     }
 }
 

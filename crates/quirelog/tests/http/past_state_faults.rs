@@ -9,7 +9,7 @@ use object_store::ObjectStoreExt;
 use quirelog::App;
 use quirelog_backup::{Archiver, Bucket, ShardArchive};
 use quirelog_format::{PackId, SessionId, ShardId, Tier};
-use quirelog_protocol::control::{ControlReply, ControlRequest};
+use quirelog_protocol::control::{ControlReply, ControlRequest, NodeId};
 use quirelog_protocol::net::MAX_FRAME_BYTES;
 use quirelog_protocol::shard::{ArchiveQuery, Command, Query, Rejection, Reply};
 use quirelog_protocol::version::PROTOCOL_VERSION;
@@ -87,6 +87,10 @@ impl Store for DamagedStore {
 
     fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {
         self.inner.call_control(request)
+    }
+
+    fn fetch_map_version(&self, node: NodeId, address: String) -> StoreFuture<u64> {
+        self.inner.fetch_map_version(node, address)
     }
 }
 

@@ -8,7 +8,7 @@ use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use quirelog_backup::{Archiver, Bucket, ShardArchive, submit_command};
 use quirelog_format::ShardId;
-use quirelog_protocol::control::{ControlReply, ControlRequest};
+use quirelog_protocol::control::{ControlReply, ControlRequest, NodeId};
 use quirelog_protocol::shard::{ArchiveCommand, ArchiveStatus, Command, Cut, Query, Reply};
 use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_protocol::{Store, StoreFuture};
@@ -46,6 +46,10 @@ impl Store for BacklogStore {
 
     fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {
         self.store.call_control(request)
+    }
+
+    fn fetch_map_version(&self, node: NodeId, address: String) -> StoreFuture<u64> {
+        self.store.fetch_map_version(node, address)
     }
 }
 

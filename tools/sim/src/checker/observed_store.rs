@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use quirelog_format::{ObjectKey, PackInfo, ShardId, Tier};
-use quirelog_protocol::control::{ControlReply, ControlRequest, FULL_LOAD};
+use quirelog_protocol::control::{ControlReply, ControlRequest, FULL_LOAD, NodeId};
 use quirelog_protocol::shard::{
     Command, CreditGrant, Edit, EditKind, KnownHistory, NewPack, Query, Receipt, Rejection, Reply,
 };
@@ -109,5 +109,9 @@ impl Store for ObservedStore {
             health.load = 0;
         }
         self.client.call_control(request)
+    }
+
+    fn fetch_map_version(&self, node: NodeId, address: String) -> StoreFuture<u64> {
+        self.client.fetch_map_version(node, address)
     }
 }
