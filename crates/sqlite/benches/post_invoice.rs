@@ -39,11 +39,18 @@ struct History {
     /// Whether each ledger had another size at that migration, which gives it its own root pages.
     has_own_root_pages: bool,
     is_analyzed: bool,
+    /// Whether each posting refers to its account and its invoice.
+    has_foreign_keys: bool,
 }
 
 impl History {
     fn build_sql(self, ledger_index: usize) -> String {
         let mut sql = SCHEMA.to_owned();
+        if self.has_foreign_keys {
+            for parent in ["account", "invoice"] {
+                sql = sql.replace(&format!("{parent}_id INTEGER"), &format!("{parent}_id INTEGER REFERENCES {parent}"));
+            }
+        }
         if self.has_own_root_pages {
             let sizes_bytes = [ledger_index % 29, ledger_index / 29].map(|page_count| 4096 * page_count);
             for (index, size_bytes) in sizes_bytes.into_iter().enumerate() {
@@ -263,6 +270,7 @@ fn main() -> rusqlite::Result<()> {
     run_bare_case("bare SQLite, one ledger", 1)?;
     run_bare_case("bare SQLite, rotating", LEDGER_COUNT)?;
     run_case("one ledger", 1, 1, history, || shared_pool.clone());
+    run_case("foreign keys", 1, 1, History { has_foreign_keys: true, ..history }, || shared_pool.clone());
     run_case("shared pool, 1 thread", LEDGER_COUNT, 1, history, || shared_pool.clone());
     run_case("shared pool, 8 threads", LEDGER_COUNT, 8, history, || shared_pool.clone());
     run_case("connection per step", LEDGER_COUNT, 1, history, || empty_pool.clone());
@@ -270,7 +278,7 @@ fn main() -> rusqlite::Result<()> {
         for (name, has_own_root_pages, is_analyzed) in
             [("clones", false, false), ("migrated", true, false), ("analyzed", true, true)]
         {
-            let history = History { table_count, has_own_root_pages, is_analyzed };
+            let history = History { table_count, has_own_root_pages, is_analyzed, ..history };
             let pool = ConnectionPool::new(PoolOptions {
                 spill_threshold_bytes: u64::MAX,
                 schema_cache_bytes: 1 << 30,
