@@ -84,9 +84,7 @@ static ALLOWED_FUNCTIONS: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
             .query_map([], |row| row.get(0))?
             .collect::<rusqlite::Result<_>>()
     };
-    let mut names: BTreeSet<_> = list_functions().expect("an in-memory SQLite connection lists its functions");
-    names.extend(crate::ffi::list_math_function_names());
-    names
+    list_functions().expect("an in-memory SQLite connection lists its functions")
 });
 
 /// Loads the function list now, so that it is never built inside a callback or a memory budget.

@@ -9,7 +9,6 @@ mod excerpt_functions;
 mod handle;
 mod hooks;
 mod long_patterns;
-mod math;
 mod random_blob;
 mod stack;
 mod text_functions;
@@ -26,7 +25,6 @@ pub use column_names::visit_column_names;
 pub(crate) use counters::RESET_CHANGES_SQL;
 pub(crate) use handle::Handle;
 pub(crate) use long_patterns::take_long_pattern_flag;
-pub(crate) use math::list_math_function_names;
 pub(crate) use stack::run_on_sql_stack;
 
 type ScalarFunction = unsafe extern "C" fn(*mut ffi::sqlite3_context, c_int, *mut *mut ffi::sqlite3_value);

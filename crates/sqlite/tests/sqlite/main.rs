@@ -1,6 +1,7 @@
 mod capture;
 mod collated_keys;
 mod commit_time;
+mod compile_options;
 mod distinct_schemas;
 mod failures;
 mod fixture;
@@ -8,7 +9,6 @@ mod foreign_keys;
 mod import;
 mod indexed_trees;
 mod isolation;
-mod math;
 mod nested_writes;
 mod orphan_rows;
 mod random_blob;
