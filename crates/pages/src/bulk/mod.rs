@@ -2,6 +2,8 @@
 
 mod admission;
 mod config;
+mod credentials;
+mod download;
 mod error;
 mod gate;
 mod hedge;

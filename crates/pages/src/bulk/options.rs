@@ -7,6 +7,7 @@ use object_store::path::Path;
 use object_store::{ClientConfigKey, RetryConfig};
 
 use super::BulkStore;
+use super::credentials::CachedCredentials;
 use super::s3_store::{S3Store, create_error};
 use super::transport::Transport;
 
@@ -40,8 +41,7 @@ impl BulkOptions {
         let builder = self.create_builder()?;
         let transport = Transport::new(|key| builder.get_config_value(&AmazonS3ConfigKey::Client(key)));
         let transport = transport.map_err(create_error)?;
-        // The services that issue credentials do not answer as S3 does, so they keep `object_store`'s own HTTP client.
-        let credentials = builder.clone().build()?.credentials().clone();
+        let credentials = Arc::new(CachedCredentials::from_builder(builder.clone())?);
         let region = builder.get_config_value(&AmazonS3ConfigKey::Region).unwrap_or_else(|| DEFAULT_REGION.into());
         let bucket = builder.with_credentials(credentials).with_http_connector(transport.clone()).build()?;
         Ok(Arc::new(S3Store::new(bucket, self.parse_prefix()?, transport, (!self.bulk_anonymous).then_some(region))))

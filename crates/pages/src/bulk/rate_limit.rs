@@ -93,15 +93,6 @@ impl RateLimit {
     }
 }
 
-/// Whether bulk storage asked for fewer requests: S3 with 503 `SlowDown`, R2 and Google Cloud Storage with 429.
-pub(super) fn is_slow_down(error: &object_store::Error) -> bool {
-    let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
-    causes.find_map(|cause| cause.downcast_ref::<object_store::RetryError>()).is_some_and(|failure| {
-        failure.status() == Some(http::StatusCode::TOO_MANY_REQUESTS)
-            || failure.body().is_some_and(|body| body.contains("<Code>SlowDown</Code>"))
-    })
-}
-
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;

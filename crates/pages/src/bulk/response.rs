@@ -75,6 +75,20 @@ pub fn is_range_missing(error: &object_store::Error) -> bool {
     has_error_code(error, "InvalidRange")
 }
 
+/// Whether bulk storage asked for fewer requests: S3 with 503 `SlowDown`, R2 and Google Cloud Storage with 429.
+pub(super) fn is_slow_down(error: &object_store::Error) -> bool {
+    get_status(error) == Some(StatusCode::TOO_MANY_REQUESTS) || has_error_code(error, "SlowDown")
+}
+
+pub(super) fn is_status_unavailable(error: &object_store::Error) -> bool {
+    get_status(error) == Some(StatusCode::SERVICE_UNAVAILABLE)
+}
+
+fn get_status(error: &object_store::Error) -> Option<StatusCode> {
+    let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
+    causes.find_map(|cause| cause.downcast_ref::<object_store::RetryError>())?.status()
+}
+
 /// `object_store` keeps S3's code only in the error's text.
 fn has_error_code(error: &impl ToString, code: &str) -> bool {
     error.to_string().contains(&format!("<Code>{code}</Code>"))

@@ -22,7 +22,8 @@ use tokio::time::{Instant, sleep, timeout};
 use super::admission::Admission;
 use super::hedge::HedgeDelay;
 use super::progress::run_until_idle;
-use super::rate_limit::{RateLimit, is_slow_down};
+use super::rate_limit::RateLimit;
+use super::response::is_slow_down;
 use super::step_waits::StepWaits;
 use super::{BulkConfig, BulkStore, PackError, Priority, is_object_missing};
 

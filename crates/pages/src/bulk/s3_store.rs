@@ -1,8 +1,9 @@
-//! The S3 client, with what `object_store` lacks: a proof of absence for HEAD, listings that stay within their prefix,
-//! and a listing of multipart uploads.
+//! The S3 client, with what `object_store` lacks: error codes for HEAD, downloads that outlast a connection, listings that
+//! stay within their prefix, and a listing of multipart uploads.
 
 use std::fmt;
 use std::future::ready;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -21,6 +22,8 @@ use object_store::{
 };
 use serde::Deserialize;
 
+use super::download::resume_after_failures;
+use super::response::is_status_unavailable;
 use super::transport::Transport;
 
 pub(super) fn create_error(source: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
@@ -29,7 +32,7 @@ pub(super) fn create_error(source: impl Into<Box<dyn std::error::Error + Send + 
 
 #[derive(Debug)]
 pub(super) struct S3Store {
-    objects: PrefixStore<AmazonS3>,
+    objects: Arc<PrefixStore<AmazonS3>>,
     bucket: AmazonS3,
     prefix: Path,
     transport: Transport,
@@ -52,7 +55,13 @@ struct ListedUpload {
 
 impl S3Store {
     pub fn new(bucket: AmazonS3, prefix: Path, transport: Transport, signing_region: Option<String>) -> Self {
-        Self { objects: PrefixStore::new(bucket.clone(), prefix.clone()), bucket, prefix, transport, signing_region }
+        Self {
+            objects: Arc::new(PrefixStore::new(bucket.clone(), prefix.clone())),
+            bucket,
+            prefix,
+            transport,
+            signing_region,
+        }
     }
 
     /// Returns the first page of the unfinished multipart uploads under `prefix`, or none if the service refuses the call.
@@ -94,11 +103,16 @@ impl fmt::Display for S3Store {
 
 #[async_trait]
 impl ObjectStore for S3Store {
-    /// The 404 of a HEAD has no error code, so a GET must confirm it.
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        let is_head = options.head;
+        if !options.head {
+            return Ok(resume_after_failures(self.objects.clone(), path, self.objects.get_opts(path, options).await?));
+        }
         match self.objects.get_opts(path, options).await {
-            Err(Error::NotFound { .. }) if is_head => self.objects.get_opts(path, GetOptions::default()).await,
+            // The response to a HEAD has no body, and only the error code in the body tells `NoSuchKey` from a gateway's 404,
+            // and `SlowDown` from an outage.
+            Err(error) if matches!(error, Error::NotFound { .. }) || is_status_unavailable(&error) => {
+                self.objects.get_opts(path, GetOptions::default()).await
+            }
             result => result,
         }
     }

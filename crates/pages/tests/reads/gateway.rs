@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
+use axum::body::{Body, Bytes};
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Redirect, Response};
-use futures::TryStreamExt;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use quirelog_format::{ObjectKey, PackId, SessionUid, Tier};
-use quirelog_pages::bulk::{BulkConfig, BulkOptions, BulkStore};
+use quirelog_pages::bulk::{BulkConfig, BulkOptions, BulkStore, Priority, RequestRunner};
 use quirelog_pages::read::{PackError, PackStore, ReadConfig};
 use quirelog_protocol::shard::{GarbageObject, PackStatus};
 use quirelog_s3::{S3Options, S3Server};
@@ -115,6 +116,58 @@ async fn status_404_without_an_error_code_proves_no_absence() {
     assert_unavailable(fetch_page(&set, 1).await);
     assert!(!is_absent().await);
     assert_nothing_succeeds(respond).await;
+}
+
+#[tokio::test]
+async fn head_outlasts_slow_down_but_not_an_outage() {
+    const REFUSAL_COUNT: u32 = 8;
+    let fixture = GatewayFixture::start().await;
+    let path = get_pack_path(1);
+    fixture.objects.put(&path, "bytes".into()).await.unwrap();
+    for (code, expected_size) in [("SlowDown", Some(5)), ("ServiceUnavailable", None)] {
+        let mut refusals = 0..REFUSAL_COUNT;
+        fixture.gateway.set_interceptor(move |_| refusals.next().map(|_| build_s3_error(503, code)));
+        let config = BulkConfig { max_attempts: 3, ..BulkConfig::default() };
+        let runner = RequestRunner::without_metrics(fixture.objects.clone(), config);
+        let result = runner.run_operation("head", Priority::Scan, 0, || fixture.objects.head(&path)).await;
+        assert_eq!(result.ok().map(|object| object.size), expected_size, "code is {code}");
+    }
+}
+
+/// Serves ranges of `contents`, and fails each connection after `connection_bytes` of its body.
+fn serve_with_failures(
+    contents: Bytes,
+    connection_bytes: usize,
+    mut get_e_tag: impl FnMut() -> u32 + Send,
+) -> impl FnMut(&Parts) -> Option<Response> + Send {
+    move |request| {
+        let (start, last) = request.headers["range"].to_str().unwrap().strip_prefix("bytes=")?.split_once('-')?;
+        let bytes = contents.slice(start.parse::<usize>().unwrap()..=last.parse().unwrap());
+        let headers = [
+            ("etag", get_e_tag().to_string()),
+            ("content-length", bytes.len().to_string()),
+            ("content-range", format!("bytes {start}-{last}/{}", contents.len())),
+        ];
+        let chunk = bytes.slice(..bytes.len().min(connection_bytes));
+        // The server flushes the chunk while the body is pending.
+        let failure = tokio::task::yield_now().map(|()| Err(std::io::Error::other("connection reset")));
+        let body = stream::iter([Ok(chunk)]).chain(stream::once(failure));
+        Some((StatusCode::PARTIAL_CONTENT, headers, Body::from_stream(body)).into_response())
+    }
+}
+
+#[tokio::test]
+async fn download_continues_on_new_connections_while_it_progresses_in_one_object() {
+    let fixture = GatewayFixture::start().await;
+    let contents: Bytes = (0..100_000u32).flat_map(u32::to_le_bytes).collect();
+    let read_range = async || fixture.objects.get_range(&get_pack_path(1), 100..399_000).await.ok();
+    fixture.gateway.set_interceptor(serve_with_failures(contents.clone(), 10_000, || 1));
+    assert!(read_range().await == Some(contents.slice(100..399_000)));
+    fixture.gateway.set_interceptor(serve_with_failures(contents.clone(), 0, || 1));
+    assert!(read_range().await.is_none(), "a download without progress has succeeded");
+    let mut e_tags = 1..;
+    fixture.gateway.set_interceptor(serve_with_failures(contents, 10_000, move || e_tags.next().unwrap()));
+    assert!(read_range().await.is_none(), "a download has mixed two objects");
 }
 
 #[tokio::test]
