@@ -129,6 +129,8 @@ pub enum EntryKind {
     Version,
     /// The delivery of a cancellation.
     Cancel,
+    /// The result of `try_take_signal`: an array with the payload of the consumed signal, or an empty one.
+    SignalCheck,
 }
 
 impl fmt::Display for EntryKind {

@@ -142,7 +142,7 @@ async fn check_calls(
                 false => !call.binding.is_current(current),
             };
             let error = match call.binding {
-                Binding::Deleted => crate::Error::not_run(target),
+                Binding::Deleted => crate::Error::not_run(target.as_str()),
                 // The record of whether it ran was deleted with the target.
                 Binding::After(_) if is_deleted => {
                     crate::Error::outcome_unknown(format!("session {:?} was deleted", target.as_str()))

@@ -2,11 +2,13 @@
 
 use std::fmt;
 
-use quirelog_format::SessionId;
 use serde::{Deserialize, Serialize};
 
 /// The result of a step or a workflow.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// The JSON text of a value, or the application's error. The core never parses the text, so every digit is kept.
+pub type Outcome = Result<String>;
 
 /// A failure of application code. Failures of the engine are retried and never take this form.
 ///
@@ -17,7 +19,8 @@ pub struct Error {
     message: String,
     /// Set in the journal entry of a failed attempt that is followed by another.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(super) retry_at_ms: Option<u64>,
+    #[doc(hidden)]
+    pub retry_at_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,31 +47,37 @@ impl Error {
         Self::with_kind(ErrorKind::Terminal, message.into())
     }
 
-    pub(super) fn cancelled() -> Self {
+    #[doc(hidden)]
+    pub fn cancelled() -> Self {
         Self::with_kind(ErrorKind::Cancelled, "the workflow was cancelled".into())
     }
 
     /// For a caller, which must not take it for its own cancellation.
-    pub(super) fn callee_cancelled() -> Self {
+    #[doc(hidden)]
+    pub fn callee_cancelled() -> Self {
         Self::new("the called workflow was cancelled")
     }
 
     /// Whether this error of a `call` says that the called workflow has the status `failed`.
-    pub(super) fn is_callee_failure(&self) -> bool {
+    #[doc(hidden)]
+    pub fn is_callee_failure(&self) -> bool {
         matches!(self.kind, ErrorKind::Failure | ErrorKind::Terminal) && *self != Self::callee_cancelled()
     }
 
-    pub(super) fn not_run(target: &SessionId) -> Self {
-        let message = format!("the call was not run, because session {:?} had been deleted", target.as_str());
+    #[doc(hidden)]
+    pub fn not_run(target: &str) -> Self {
+        let message = format!("the call was not run, because session {target:?} had been deleted");
         Self::with_kind(ErrorKind::NotRun, message)
     }
 
-    pub(super) fn outcome_unknown(reason: impl fmt::Display) -> Self {
+    #[doc(hidden)]
+    pub fn outcome_unknown(reason: impl fmt::Display) -> Self {
         Self::with_kind(ErrorKind::OutcomeUnknown, format!("the outcome of the call is unknown, because {reason}"))
     }
 
     /// For the error that replaces a result which is too large, although the work that returned it has taken effect.
-    pub(super) fn mark_outcome_unknown(self) -> Self {
+    #[doc(hidden)]
+    pub fn mark_outcome_unknown(self) -> Self {
         Self::with_kind(ErrorKind::OutcomeUnknown, self.message)
     }
 
@@ -77,7 +86,8 @@ impl Error {
         Self { kind, message, retry_at_ms: None }
     }
 
-    pub(super) fn map_message(self, convert: impl FnOnce(String) -> String) -> Self {
+    #[doc(hidden)]
+    pub fn map_message(self, convert: impl FnOnce(String) -> String) -> Self {
         Self::with_kind(self.kind, convert(self.message))
     }
 
