@@ -82,16 +82,16 @@ impl Context {
 
     /// Waits for at least `duration`.
     pub async fn sleep(&self, name: &str, duration: Duration) -> Result<()> {
-        let start_ms = self.clamp_time(self.shared.clock.now_ceiling_ms());
+        // Rounding up would let a message that races with a zero `duration` leave before the timer is due.
+        let clock = &self.shared.clock;
+        let start_ms = self.clamp_time(if duration.is_zero() { clock.now_ms() } else { clock.now_ceiling_ms() });
         let until_ms = start_ms.saturating_add(convert_to_ms(duration));
         let deadline = convert_to_timestamp(until_ms);
-        self.announce_timer(name, deadline, false);
         self.wait_for_deadline(name, self.record(EntryKind::Timer, name, deadline).await).await
     }
 
     /// Waits until `deadline`. The deadline is recorded, so a sleeping workflow keeps it when the code changes.
     pub async fn sleep_until(&self, name: &str, deadline: Timestamp) -> Result<()> {
-        self.announce_timer(name, deadline, true);
         let deadline = self.record(EntryKind::Timer, name, deadline).await;
         self.wait_for_deadline(name, deadline).await
     }
@@ -101,14 +101,9 @@ impl Context {
     /// Pass the previous occurrence as `after` to catch up on missed ones, or [`Context::now`] to skip them.
     pub async fn sleep_until_next(&self, name: &str, schedule: &Schedule, after: Timestamp) -> Result<Timestamp> {
         let timer = schedule.create_timer(after)?;
-        self.announce_timer(name, timer.deadline, true);
         let timer = self.record(EntryKind::Timer, name, timer).await;
         self.wait_for_deadline(name, timer.deadline).await?;
         Ok(timer.occurrence)
-    }
-
-    fn announce_timer(&self, name: &str, deadline: Timestamp, is_absolute: bool) {
-        self.shared.operations.lock().announce_timer(name, convert_deadline_to_ms(deadline), is_absolute);
     }
 
     async fn wait_for_deadline(&self, name: &str, deadline: Timestamp) -> Result<()> {
@@ -201,12 +196,8 @@ impl Context {
         }
         let workflow_id = self.shared.message_seed.derive_callee_id(&self.shared.session_id, &step, &target, &input);
         let outcome = Ok(format!("\"{workflow_id}\""));
-        // The input may contain a missed deadline.
-        let failed_interval =
-            self.shared.operations.lock().missed_deadlines.get_failed_interval().cloned().map(Box::new);
         let message = Message::Start {
             workflow_id,
-            failed_interval,
             name: name.into(),
             input,
             caller,

@@ -14,7 +14,7 @@ use tokio::task::unconstrained;
 use super::Context;
 use super::entry::{Defect, Entry, EntryKind, Outcome, StepId, TrialPoll};
 use super::markers::{MarkerMode, UNRECORDED_VERSION};
-use super::operations::{ActiveTransaction, Exit, OperationId, Operations, Origin, Queue, Request};
+use super::operations::{ActiveTransaction, Exit, OperationId, Operations, Queue, Request};
 use super::registry::WorkflowFuture;
 use super::runtime::HangGuard;
 use super::step::CONNECTION;
@@ -203,7 +203,7 @@ impl dyn Instance {
             operations.poll_links.expand_poll(poll);
         }
         if entry.step.kind == EntryKind::Cancel {
-            // A live run records every known value before it takes a cancellation.
+            // A live run records every known value before it takes a cancellation. A held message may be unsent.
             let is_expected = operations.find_due(Queue::Record, 0).is_none();
             if is_expected {
                 operations.cancel_pending();
@@ -238,9 +238,9 @@ impl dyn Instance {
         operations.markers.mode = MarkerMode::Record;
     }
 
-    /// Delivers the journal's entry at `index` and returns the origin of its operation, or describes how the code
+    /// Delivers the journal's entry at `index` and returns the `origin_index` of its operation, or describes how the code
     /// differs from the journal.
-    pub fn replay(&mut self, index: u32, mut entry: Entry) -> Result<Origin, Defect> {
+    pub fn replay(&mut self, index: u32, mut entry: Entry) -> Result<Option<u32>, Defect> {
         let step = entry.step.clone();
         let code_behaviour = match self.advance_replay(Some(&step)) {
             Some(Exit::Paused(defect)) => return Err(defect),
@@ -251,12 +251,12 @@ impl dyn Instance {
                 self.lock_operations().finish_delivery();
                 std::mem::take(&mut entry.trial_polls).iter().for_each(|poll| self.repeat_trial_poll(poll));
                 let mut operations = self.lock_operations();
-                let origin = operations.find_origin(&step).unwrap_or_default();
-                operations.next_origin = Origin { entry_index: Some(index), operation_count: 0 };
+                let origin_index = operations.find(&step).and_then(|id| operations.get(id)?.origin_index);
+                operations.last_replayed_index = Some(index);
                 operations.start_delivery(index, &step);
                 drop(operations);
                 if self.deliver(entry) {
-                    return Ok(origin);
+                    return Ok(origin_index);
                 }
                 self.describe_pending_steps()
             }
@@ -266,7 +266,7 @@ impl dyn Instance {
         )))
     }
 
-    pub fn repeat_trial_poll(&mut self, poll: &TrialPoll) {
+    fn repeat_trial_poll(&mut self, poll: &TrialPoll) {
         let successors = self.lock_operations().poll_links.expand_poll(poll);
         for step in std::iter::repeat_n(&poll.step, usize::from(poll.repeat_count) + 1).chain(&successors) {
             let Some(id) = self.lock_operations().find(step) else { continue };

@@ -3,7 +3,6 @@
 //! Applications use it through the `quirelog` crate, whose `workflow` module has the guide.
 
 mod application_runtime;
-mod channels;
 mod concurrency;
 mod context;
 mod engine_state;
@@ -12,7 +11,6 @@ mod events;
 mod instance;
 mod markers;
 mod message;
-mod missed_deadlines;
 mod null_markers;
 mod operations;
 mod peeks;

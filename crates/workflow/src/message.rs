@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::entry::{Outcome, StepId};
-use super::missed_deadlines::FailedInterval;
 
 /// The limit on a message's input or result.
 pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
@@ -98,9 +97,6 @@ pub enum Message {
         binding: Binding,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         import: Option<Box<ImportContext>>,
-        /// For the started workflow, if a retry has made the sender late.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        failed_interval: Option<Box<FailedInterval>>,
     },
     Reply {
         workflow_key: i64,

@@ -15,7 +15,6 @@ use super::Error;
 use super::entry::{Defect, Entry, EntryKind, Outcome, StepId, TrialPoll};
 use super::markers::{MarkerMode, Markers, UNRECORDED_VERSION};
 use super::message::OutgoingMessage;
-use super::missed_deadlines::MissedDeadlines;
 use super::peeks::{PeekTracker, PollHistory};
 use super::poll_links::PollLinks;
 use super::sharing::{Delivery, SharingTracker};
@@ -61,6 +60,7 @@ pub enum Request {
 pub enum Queue {
     Version,
     Record,
+    Message,
     Transact,
     Sleep,
     StartAttempt,
@@ -68,21 +68,15 @@ pub enum Queue {
     Receive,
 }
 
-/// The point of a replay at which the code registered an operation.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Origin {
-    /// The index of the last entry that had been delivered.
-    pub entry_index: Option<u32>,
-    /// The number of operations that had been registered since that entry.
-    pub operation_count: u32,
-}
-
 pub struct Operation {
     pub step: StepId,
     pub request: Request,
     /// `None` from a wake-up until the next poll of the step's future.
     pub waker: Option<Waker>,
-    pub origin: Origin,
+    /// The index of the last entry that a replay had delivered when the code registered the operation.
+    pub origin_index: Option<u32>,
+    /// The value of `PeekTracker::epoch` at the registration.
+    epoch: u64,
     is_suspended: bool,
     /// Whether the code was found to peek at this attempt, which its next poll therefore advances.
     is_peeked_attempt: bool,
@@ -105,21 +99,23 @@ pub struct ActiveTransaction {
 #[derive(Default)]
 pub struct Operations {
     next_id: OperationId,
-    pub next_origin: Origin,
+    pub last_replayed_index: Option<u32>,
     occurrence_counts: FxHashMap<(EntryKind, Arc<str>), u32>,
     pending: BTreeMap<OperationId, Operation>,
     ids_by_step: FxHashMap<StepId, OperationId>,
     queues: BTreeSet<(Queue, u64, OperationId)>,
-    /// The keys of the timers and receivers that were suspended with a due event, and that the code has polled since.
-    resumed_waits: BTreeSet<(Queue, u64, OperationId)>,
+    /// The operations of `Queue::Receive`, by inbox name.
+    receivers: BTreeSet<(Arc<str>, OperationId)>,
     completed: FxHashMap<OperationId, Outcome>,
     pub transaction: Option<ActiveTransaction>,
     /// The operation whose attempt may be polled during the current poll.
     pub attempt: Option<OperationId>,
     pub wake_flag: Arc<WakeFlag>,
     pub markers: Markers,
-    /// Whether the function has become able to take an event since the executor last looked for one.
-    pub has_new_receiver: bool,
+    /// The inbox names that the function has begun or continued to wait for since the executor last took this list.
+    pub new_receiver_names: Vec<Arc<str>>,
+    /// Whether a `defer_cancellation` scope has ended since the executor last looked for a cancellation.
+    pub has_ended_deferral: bool,
     /// The number of `defer_cancellation` scopes in progress.
     pub cancellation_deferral_count: u32,
     /// The latest deadline of an expired timer. The workflow's time is never earlier, even if the owner's clock is set
@@ -139,7 +135,6 @@ pub struct Operations {
     /// Whether two steps of one kind and name have been pending at once.
     pub has_name_collision: bool,
     pub sharing: SharingTracker,
-    pub missed_deadlines: MissedDeadlines,
     /// While it is set, it receives the id of each pending operation that is polled.
     pub poll_log: Option<Vec<OperationId>>,
 }
@@ -148,6 +143,9 @@ impl Operation {
     fn get_queue_key(&self, id: OperationId) -> (Queue, u64, OperationId) {
         match self.request {
             Request::Record(..) if self.step.kind == EntryKind::Version => (Queue::Version, 0, id),
+            Request::Record(..) if matches!(self.step.kind, EntryKind::Send | EntryKind::Call) => {
+                (Queue::Message, 0, id)
+            }
             Request::Record(..) | Request::Pause(_) => (Queue::Record, 0, id),
             Request::Transact => (Queue::Transact, 0, id),
             Request::Sleep { until_ms } => (Queue::Sleep, until_ms, id),
@@ -178,28 +176,27 @@ impl Operations {
         *occurrence_count += 1;
         let id = self.next_id;
         self.next_id += 1;
-        let origin = self.next_origin;
-        self.next_origin.operation_count = origin.operation_count.wrapping_add(1);
-        self.has_new_receiver |= matches!(request, Request::Receive { .. });
+        let origin_index = self.last_replayed_index;
         self.markers.add_successor(&step);
         if let Some(occurrence) = step.occurrence.checked_sub(1) {
             self.has_name_collision |= self.find(&StepId { occurrence, ..step.clone() }).is_some();
         }
         if kind != EntryKind::Version || !self.markers.is_unrecorded(&step) {
-            self.sharing.record_registration(id, &step, origin, &self.wake_flag);
+            self.sharing.record_registration(id, &step, origin_index);
         }
         let operation = Operation {
             step: step.clone(),
             request,
             waker: None,
-            origin,
+            origin_index,
+            epoch: self.peeks.epoch,
             is_suspended: false,
             is_peeked_attempt: false,
             poll_history: PollHistory::default(),
         };
-        self.queues.insert(operation.get_queue_key(id));
         self.ids_by_step.insert(step.clone(), id);
         self.pending.insert(id, operation);
+        self.enqueue(id);
         if kind == EntryKind::Version && self.markers.mode == MarkerMode::Skip && self.markers.is_unrecorded(&step) {
             self.markers.has_skipped = true;
             self.complete(id, Ok(UNRECORDED_VERSION.into()));
@@ -209,11 +206,8 @@ impl Operations {
 
     /// Returns the operation's outcome if it has one, and otherwise arranges for `waker` to be woken.
     pub fn poll_outcome(&mut self, id: OperationId, waker: &Waker) -> Option<Outcome> {
-        if let Some(channels) = &mut self.sharing.channels {
-            channels.record_poll(waker, !self.pending.contains_key(&id), &self.wake_flag);
-        }
         let Some(operation) = self.pending.get_mut(&id) else {
-            self.sharing.record_result(waker, &self.wake_flag);
+            self.sharing.record_result();
             return self.completed.remove(&id);
         };
         operation.waker = Some(waker.clone());
@@ -229,17 +223,39 @@ impl Operations {
         }
         if std::mem::take(&mut operation.is_suspended) {
             operation.poll_history.record_resumption();
-            if matches!(operation.request, Request::Sleep { .. } | Request::Receive { .. }) {
-                self.resumed_waits.insert(operation.get_queue_key(id));
+            if matches!(operation.request, Request::Attempt) {
+                self.wake_flag.wake_attempt(id);
             }
-            self.queues.insert(operation.get_queue_key(id));
-            match operation.request {
-                Request::Receive { .. } => self.has_new_receiver = true,
-                Request::Attempt => self.wake_flag.wake_attempt(id),
-                _ => {}
-            }
+            self.enqueue(id);
         }
         None
+    }
+
+    fn enqueue(&mut self, id: OperationId) {
+        let Some(operation) = self.pending.get(&id) else { return };
+        self.queues.insert(operation.get_queue_key(id));
+        if let Request::Receive { inbox_name } = &operation.request {
+            self.receivers.insert((inbox_name.clone(), id));
+            self.new_receiver_names.push(inbox_name.clone());
+        }
+    }
+
+    fn dequeue(&mut self, id: OperationId) {
+        let Some(operation) = self.pending.get(&id) else { return };
+        self.queues.remove(&operation.get_queue_key(id));
+        if let Request::Receive { inbox_name } = &operation.request {
+            self.receivers.remove(&(inbox_name.clone(), id));
+        }
+    }
+
+    /// The first inbox name with a receiver that does not sort before `min_name`, and its earliest receiver.
+    pub fn find_receiver_from_name(&self, min_name: &str) -> Option<(Arc<str>, OperationId)> {
+        self.receivers.range((min_name.into(), 0)..).next().cloned()
+    }
+
+    /// The earliest receiver of `inbox_name` that is not suspended.
+    pub fn find_receiver(&self, inbox_name: &str) -> Option<OperationId> {
+        self.find_receiver_from_name(inbox_name).filter(|(name, _)| **name == *inbox_name).map(|(_, id)| id)
     }
 
     pub fn get(&self, id: OperationId) -> Option<&Operation> {
@@ -250,24 +266,9 @@ impl Operations {
         self.ids_by_step.get(step).copied()
     }
 
-    pub fn find_origin(&self, step: &StepId) -> Option<Origin> {
-        Some(self.get(self.find(step)?)?.origin)
-    }
-
     /// The id that the next registered operation gets.
     pub fn get_next_id(&self) -> OperationId {
         self.next_id
-    }
-
-    /// The pending timers whose deadlines are at most `now_ms`, earliest first. It includes the suspended ones.
-    pub fn list_overdue_timers(&self, now_ms: u64) -> Vec<OperationId> {
-        let timers = self.pending.iter().map(|(&id, operation)| operation.get_queue_key(id));
-        let timers = timers.filter(|&(queue, deadline_ms, _)| queue == Queue::Sleep && deadline_ms <= now_ms);
-        BTreeSet::from_iter(timers).into_iter().map(|(_, _, id)| id).collect()
-    }
-
-    pub fn count_pending(&self) -> usize {
-        self.pending.len()
     }
 
     pub fn list_pending_steps(&self) -> impl Iterator<Item = &StepId> {
@@ -314,27 +315,18 @@ impl Operations {
             || self.pending.values().any(|operation| matches!(operation.request, Request::Attempt))
     }
 
-    /// The first operation whose result is known and waits to be recorded.
+    /// The first operation whose result is known and waits to be recorded. Messages come last, so that the deadline of
+    /// a timer that began with them is known before they are sent.
     pub fn find_unrecorded(&self) -> Option<OperationId> {
-        self.find_due(Queue::Version, 0).or_else(|| self.find_due(Queue::Record, 0))
+        [Queue::Version, Queue::Record, Queue::Message].into_iter().find_map(|queue| self.find_due(queue, 0))
     }
 
-    /// Whether the unrecorded operation `id` is a message, and a resumed wait may have to complete before it. No trial poll
-    /// is possible while `is_poll_deferred` holds.
-    pub fn is_preceded_by_resumed_wait(&self, id: OperationId) -> bool {
-        let is_message = |operation: &Operation| matches!(operation.step.kind, EntryKind::Send | EntryKind::Call);
-        !self.resumed_waits.is_empty() && !self.is_poll_deferred && self.get(id).is_some_and(is_message)
-    }
-
-    /// As `list_queue`, but only the operations that the code has polled since their suspension.
-    pub fn list_resumed_waits(&self, queue: Queue) -> impl Iterator<Item = (u64, OperationId)> {
-        let keys = self.resumed_waits.range((queue, 0, 0)..=(queue, u64::MAX, OperationId::MAX));
-        keys.map(|&(_, due_ms, id)| (due_ms, id))
-    }
-
-    /// The operations stay in their queues.
-    pub fn clear_resumed_waits(&mut self) {
-        self.resumed_waits.clear();
+    /// Whether `id` is a message that another step's result has preceded, so that the code may no longer await it.
+    pub fn is_overtaken_message(&self, id: OperationId) -> bool {
+        let is_overtaken = |operation: &Operation| {
+            operation.get_queue_key(id).0 == Queue::Message && operation.epoch < self.peeks.epoch
+        };
+        !self.is_poll_deferred && self.get(id).is_some_and(is_overtaken)
     }
 
     /// Replaces a pending operation's request, and returns the previous one.
@@ -392,8 +384,7 @@ impl Operations {
     pub fn suspend(&mut self, id: OperationId) {
         if let Some(operation) = self.pending.get_mut(&id) {
             operation.is_suspended = true;
-            self.resumed_waits.remove(&operation.get_queue_key(id));
-            self.queues.remove(&operation.get_queue_key(id));
+            self.dequeue(id);
         }
     }
 
@@ -406,7 +397,7 @@ impl Operations {
             operation.is_peeked_attempt = is_peeked;
         } else if is_peeked {
             operation.is_suspended = false;
-            self.queues.insert(operation.get_queue_key(id));
+            self.enqueue(id);
         }
         is_peeked
     }
@@ -431,9 +422,8 @@ impl Operations {
     /// Forgets an operation, whether pending or completed.
     fn remove(&mut self, id: OperationId) -> Option<Operation> {
         self.completed.remove(&id);
+        self.dequeue(id);
         let operation = self.pending.remove(&id)?;
-        self.queues.remove(&operation.get_queue_key(id));
-        self.resumed_waits.remove(&operation.get_queue_key(id));
         self.ids_by_step.remove(&operation.step);
         Some(operation)
     }
@@ -456,12 +446,10 @@ impl Operations {
             }
             self.completed.insert(id, outcome);
             let wake_up_count = self.wake_flag.get_wake_up_count();
-            let total_wake_up_count = self.wake_flag.get_total_wake_up_count();
             operation.wake();
             if let Some(delivery) = &mut self.sharing.delivery {
                 let added_count = self.wake_flag.get_wake_up_count() - wake_up_count;
                 delivery.expected_wake_up_count += added_count;
-                delivery.expected_total_wake_up_count += self.wake_flag.get_total_wake_up_count() - total_wake_up_count;
                 delivery.has_several_receivers |= added_count > 1;
             }
         }
@@ -470,10 +458,7 @@ impl Operations {
     /// Call it right before a replay delivers the entry of `step` at `index`.
     pub fn start_delivery(&mut self, index: u32, step: &StepId) {
         let Some(operation) = self.find(step).and_then(|id| self.pending.get(&id)) else { return };
-        self.sharing.record_entry(operation.origin);
-        if let Some(channels) = &mut self.sharing.channels {
-            channels.start_delivery(index);
-        }
+        self.sharing.record_entry(operation.origin_index);
         if !operation.waker.as_ref().is_some_and(|waker| self.wake_flag.is_target_of(waker)) {
             self.sharing.delivery = Some(Delivery::new(index, operation.waker.clone(), &self.wake_flag));
         }

@@ -25,7 +25,7 @@ pub struct PollHistory {
 #[derive(Default)]
 pub struct PeekTracker {
     /// The number of completed steps whose kind `needs_trial_poll`.
-    epoch: u64,
+    pub epoch: u64,
     /// The combinators' wakers of the steps that the trial polls of this epoch have reached.
     awaited_waker_addresses: FxHashSet<usize>,
 }

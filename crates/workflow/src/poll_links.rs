@@ -2,7 +2,7 @@
 //!
 //! While the consumer of a stream waits, each ready step of that stream gets a trial poll, in nearly the same order for
 //! each item. So a poll can link its step to the step that was polled before it, and a later poll stands for a chain of
-//! linked steps. Links are explicit, so they survive the concatenation of lists in `journal::remove_entries`.
+//! linked steps.
 
 use rustc_hash::FxHashMap;
 

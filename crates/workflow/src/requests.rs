@@ -19,7 +19,7 @@ use super::request_hash::hash_request;
 use super::runtime::{Runtime, Task, WakeGuard, WorkflowSession};
 use super::status::{JournalPage, WorkflowPage};
 use super::tables::lifecycle::{self, Cancellation, NewWorkflow, WorkflowRow};
-use super::tables::{self, copies, inbox, listing, ordering};
+use super::tables::{self, copies, inbox, listing};
 use super::{Status, WorkflowInfo, check_name, events};
 
 const MAX_WAIT: Duration = Duration::from_secs(600);
@@ -379,7 +379,6 @@ impl SessionWorkflows<'_> {
             }
             if row.status == Status::Paused || row.deferred_at_ms.is_some() {
                 copies::release_paused_copy(step.get_engine_connection(), row.key)?;
-                ordering::accept_missed_deadlines(step.get_engine_connection(), row)?;
                 row.mark_running(step.get_engine_connection(), step.now_ms())?;
                 tasks.push(Task::Execute(row.key));
             }

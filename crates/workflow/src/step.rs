@@ -139,7 +139,7 @@ impl Drop for CancellationDeferral<'_> {
     fn drop(&mut self) {
         let mut operations = self.0.lock();
         operations.cancellation_deferral_count -= 1;
-        operations.has_new_receiver = true;
+        operations.has_ended_deferral = true;
     }
 }
 

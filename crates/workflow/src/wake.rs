@@ -18,7 +18,6 @@ use super::operations::OperationId;
 pub struct WakeFlag {
     is_set: AtomicBool,
     wake_up_count: AtomicU64,
-    total_wake_up_count: AtomicU64,
     woken_attempts: Mutex<BTreeSet<OperationId>>,
     notify: Notify,
 }
@@ -35,7 +34,6 @@ impl Wake for WakeFlag {
     }
 
     fn wake_by_ref(self: &Arc<Self>) {
-        self.total_wake_up_count.fetch_add(1, Ordering::Relaxed);
         self.is_set.store(true, Ordering::Release);
         self.notify.notify_one();
     }
@@ -56,11 +54,6 @@ impl WakeFlag {
     /// Counts the wake-ups through a stored waker. A future that only yields calls `wake_by_ref` instead.
     pub fn get_wake_up_count(&self) -> u64 {
         self.wake_up_count.load(Ordering::Relaxed)
-    }
-
-    /// As `get_wake_up_count`, but with the yields.
-    pub fn get_total_wake_up_count(&self) -> u64 {
-        self.total_wake_up_count.load(Ordering::Relaxed)
     }
 
     /// Whether `waker` is that of the workflow's function, and not a combinator's.

@@ -173,7 +173,9 @@ async fn released_workflows_finish_with_their_recorded_keys() {
     let (api, file) = (cluster.api(0), std::fs::read(get_fixture_path()).unwrap());
     import_session(&api, SESSION, "?engine_state=keep", file.into()).await.expect_ok();
     api.transact(SESSION, &["DROP TRIGGER locked"]).await.expect_ok();
+    // Of its two failures, only the second is at the end of the journal.
     api.post(&format_path("/failed/retry"), Value::Null).await.expect_ok();
+    let get_final_status = |id: &str| if id == "failed" { "failed" } else { "completed" };
     let workflows = list_workflows(&api).await;
     assert_eq!(workflows.len(), WORKFLOWS.len() + 2);
     let written_at: Timestamp = workflows[0]["created_at"].as_str().unwrap().parse().unwrap();
@@ -188,13 +190,20 @@ async fn released_workflows_finish_with_their_recorded_keys() {
         for id in workflows.iter().filter(is_paused_copy).map(|workflow| workflow["id"].as_str().unwrap()) {
             api.post(&format_path(&format!("/{id}/resume")), Value::Null).await.expect_ok();
         }
-        workflows.iter().all(|workflow| workflow["status"] == "completed")
+        workflows.iter().all(|workflow| workflow["status"] == get_final_status(workflow["id"].as_str().unwrap()))
     })
     .await;
+    api.post(&format_path("/failed/retry"), Value::Null).await.expect_error(400, "invalid_request");
 
     for id in workflows.iter().map(|workflow| workflow["id"].as_str().unwrap()) {
         let workflow = api.get(&format_path(&format!("/{id}?wait_ms=50000"))).await.expect_ok();
-        assert_eq!(workflow["status"], "completed", "{workflow}");
+        assert_eq!(workflow["status"], get_final_status(id), "{workflow}");
+        if id == "failed" {
+            assert_eq!(list_recorded_receipts(&api, id).await.len(), 4);
+            let sql = "SELECT group_concat(branch_index) FROM postings WHERE workflow_id = 'failed'";
+            assert_eq!(api.query_value(SESSION, sql).await, "0,2,3");
+            continue;
+        }
         let output = workflow["output"].as_array().unwrap();
         let sql = format!("SELECT count(*) FROM postings WHERE workflow_id = '{id}'");
         assert_eq!(api.query_value(SESSION, &sql).await, output.len(), "{id}");
@@ -203,9 +212,8 @@ async fn released_workflows_finish_with_their_recorded_keys() {
             continue;
         }
         let receipts: Vec<String> = output.iter().map(|receipt| receipt.as_str().unwrap().into()).collect();
-        let index_step = if id == "failed" { 2 } else { 1 };
         for (index, receipt) in receipts.iter().enumerate() {
-            assert!(receipt.starts_with(&format!("{} ", index * index_step)), "{id}: {receipts:?}");
+            assert!(receipt.starts_with(&format!("{index} ")), "{id}: {receipts:?}");
         }
         // The journal still has the failed attempts of the released code, so another key would add a receipt.
         assert_eq!(list_recorded_receipts(&api, id).await, receipts.into_iter().collect(), "{id}");

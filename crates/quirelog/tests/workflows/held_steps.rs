@@ -313,9 +313,7 @@ async fn late_signal_loses_against_a_timeout_that_is_held_between_sends() {
     check_stop_after_second_payment(&mut engine, run).await.unwrap();
 }
 
-/// A known issue: see journal/bug-held-stop-sends-one-more.md.
 #[tokio::test]
-#[should_panic(expected = "the deadline won against a timely signal")]
 async fn timely_signal_wins_against_a_held_deadline_beside_a_send() {
     async fn wait_beside_send(context: Context, (): ()) -> quirelog::Result<bool> {
         let mut deadline = pin!(context.sleep("deadline", 2 * DAY));

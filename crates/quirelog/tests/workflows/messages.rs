@@ -246,9 +246,13 @@ async fn echo(_: Context, number: u32) -> quirelog::Result<u32> {
 async fn replies_to_lost_races_do_not_displace_signals() -> Result<()> {
     async fn abandon_calls(context: Context, call_count: u32) -> quirelog::Result<()> {
         let numbers: Vec<_> = (0..call_count).collect();
-        // Recorded values complete in order, so each call is sent before the clock reading wins.
+        // Messages precede transactions, so each call is sent before the transaction wins.
         for chunk in numbers.chunks(100) {
-            race(join_all(chunk.iter().map(|number| context.call::<u32>(TARGET, "echo", number))), context.now()).await;
+            race(
+                join_all(chunk.iter().map(|number| context.call::<u32>(TARGET, "echo", number))),
+                post_event(&context, "abandon"),
+            )
+            .await;
         }
         context.wait_for_signal("go").await
     }
@@ -267,7 +271,7 @@ async fn continue_as_new_keeps_no_reply_of_the_previous_run() -> Result<()> {
         }
         // One reply arrives before the restart, and one after it.
         for workflow_name in ["echo", "halve_later"] {
-            race(context.call::<u32>(TARGET, workflow_name, &8), context.now()).await;
+            race(context.call::<u32>(TARGET, workflow_name, &8), post_event(&context, "abandon")).await;
         }
         context.sleep("wait", DAY / 2).await?;
         context.continue_as_new(&false).await

@@ -24,7 +24,6 @@ use crate::held_steps::{RACE_COMBINATORS, race_with_stop};
 
 const STEP_NAME: &str = "step";
 const LAST_RELEASE: u32 = 2;
-const RETRYABLE_SEEDS: std::ops::Range<u64> = 10_100..10_150;
 const FIRST_PIPELINE_SEED: u64 = 1_000_000;
 const FIRST_FAN_OUT_SEED: u64 = 2_000_000;
 const FIRST_PEEK_SEED: u64 = 3_000_000;
@@ -122,8 +121,6 @@ struct Generator {
     has_fan_outs: bool,
     has_peeks: bool,
     has_held_stops: bool,
-    /// Whether it uses only the shapes for which no retry may be refused.
-    is_retryable: bool,
     /// For each `Compensate`, the first label of its body, the first of its compensation, and the first after both.
     compensations: Vec<[Label; 3]>,
 }
@@ -152,23 +149,11 @@ impl Generator {
         }
     }
 
-    fn generate_plain_join(&mut self, count: usize, depth: u32) -> Program {
-        match self.random.random_range(0..6) {
-            0..3 => Program::Sequence(self.generate_list(count, depth)),
-            3 => Program::Join(self.generate_pair(depth)),
-            4 => Program::JoinAll(self.generate_list(count, depth)),
-            _ => Program::JoinAll(self.generate_list(30 + count, depth.min(1))),
-        }
-    }
-
     fn generate_program(&mut self, depth: u32) -> Program {
         if depth == 0 || self.next_label >= self.max_label {
             return self.generate_step();
         }
         let (count, depth) = (self.random.random_range(2..5), depth - 1);
-        if self.is_retryable {
-            return self.generate_plain_join(count, depth);
-        }
         if self.has_fan_outs && self.random.random_ratio(1, 2) {
             return Program::FanOut {
                 shared: Box::new(self.generate_step()),
@@ -240,7 +225,6 @@ impl Generator {
 struct Environment {
     is_repaired: AtomicBool,
     are_attempts_blocked: AtomicBool,
-    has_missed_deadline: AtomicBool,
     blocked_attempt: Notify,
     attempts: Mutex<Vec<(Label, String)>>,
     /// The labels of the `transact` closures and attempts that ran after the repair.
@@ -454,10 +438,7 @@ impl<'a> Interpreter<'a> {
                     Either::Left((result, _)) => result,
                     Either::Right((expiry, step)) => {
                         expiry?;
-                        let is_overdue = context.transact(STEP_NAME, |_| {
-                            environment.has_missed_deadline.store(true, Ordering::Relaxed);
-                            Ok(true)
-                        });
+                        let is_overdue = context.transact(STEP_NAME, |_| Ok(true));
                         if is_overdue.await? { Ok(()) } else { step.await }
                     }
                 }
@@ -523,8 +504,7 @@ async fn read_labels(engine: &mut TestEngine) -> Result<Vec<Label>> {
     read_events(engine, SESSION).await?.iter().map(|event| Ok(event.parse()?)).collect()
 }
 
-/// Returns whether a retry was accepted.
-async fn check_seed(seed: u64, max_label: Label, crash_plan: CrashPlan) -> Result<bool> {
+async fn check_seed(seed: u64, max_label: Label, crash_plan: CrashPlan) -> Result<()> {
     let mut generator = Generator {
         random: StdRng::seed_from_u64(seed),
         next_label: 0,
@@ -533,7 +513,6 @@ async fn check_seed(seed: u64, max_label: Label, crash_plan: CrashPlan) -> Resul
         has_fan_outs: (FIRST_FAN_OUT_SEED..FIRST_PEEK_SEED).contains(&seed),
         has_peeks: (FIRST_PEEK_SEED..FIRST_HELD_STOP_SEED).contains(&seed),
         has_held_stops: seed >= FIRST_HELD_STOP_SEED,
-        is_retryable: RETRYABLE_SEEDS.contains(&seed),
         compensations: Vec::new(),
     };
     let branches = match generator.has_fan_outs {
@@ -541,13 +520,13 @@ async fn check_seed(seed: u64, max_label: Label, crash_plan: CrashPlan) -> Resul
         false => generator.generate_list(3, 3),
     };
     let program = Arc::new(Program::JoinAll(branches));
-    let Generator { mut random, compensations, has_fan_outs, has_held_stops, is_retryable, .. } = generator;
+    let Generator { mut random, compensations, has_fan_outs, has_held_stops, .. } = generator;
     let environment = Arc::new(Environment::default());
     let mut engine = TestEngine::start(create_app(&program, &environment, 0)).await?;
     engine.set_crash_plan(crash_plan);
     start_main(&mut engine).await?;
     for release in 1..=LAST_RELEASE {
-        if !is_retryable && random.random_ratio(1, 4) {
+        if random.random_ratio(1, 4) {
             engine.set_crash_plan(CrashPlan::Never);
             cancel_during_attempts(&mut engine, &environment).await?;
             engine.set_crash_plan(crash_plan);
@@ -569,21 +548,18 @@ async fn check_seed(seed: u64, max_label: Label, crash_plan: CrashPlan) -> Resul
     if has_fan_outs {
         engine.advance_clock(random.random_range(0..2) * DEADLINE_DAY_COUNT * DAY).await?;
     }
-    let mut is_retried = false;
     while status == Status::Failed {
         match engine.retry_workflow(SESSION, ID).await {
-            Ok(_) => (status, is_retried) = (advance_until_inactive(&mut engine).await?, true),
+            Ok(_) => status = advance_until_inactive(&mut engine).await?,
             Err(error)
                 if error.downcast_ref().is_some_and(|error: &RequestError| error.code == ErrorCode::InvalidRequest) =>
             {
-                ensure!(!is_retryable, "the retry of plain joins was refused: {error}");
                 break;
             }
             Err(error) => return Err(error),
         }
     }
 
-    ensure!(!environment.has_missed_deadline.load(Ordering::Relaxed), "a retried step lost against a past deadline");
     let (mut keys_by_label, mut labels_by_key) = (BTreeMap::new(), BTreeMap::new());
     for (label, key) in environment.attempts.lock().clone() {
         ensure!(*keys_by_label.entry(label).or_insert(key.clone()) == key, "step {label} had two keys");
@@ -596,7 +572,7 @@ async fn check_seed(seed: u64, max_label: Label, crash_plan: CrashPlan) -> Resul
         let repeated_label = environment.repeated_labels.lock().range(body_label..compensation_label).next().copied();
         ensure!(!is_compensated || repeated_label.is_none(), "step {repeated_label:?} ran after its compensation");
     }
-    Ok(is_retried)
+    Ok(())
 }
 
 async fn check_seeds(seeds: std::ops::Range<u64>, max_label: Label, crash_plan: CrashPlan) -> Result<()> {
@@ -645,13 +621,4 @@ async fn steps_that_race_with_a_held_stop_keep_their_results_and_keys() -> Resul
 #[tokio::test]
 async fn races_with_a_held_stop_keep_their_winners_if_every_commit_is_followed_by_a_replay() -> Result<()> {
     check_seeds(FIRST_HELD_STOP_SEED + 300..FIRST_HELD_STOP_SEED + 340, 20, CrashPlan::AtEveryCommit).await
-}
-
-#[tokio::test]
-async fn retries_of_sequences_and_joins_of_any_width_are_accepted() -> Result<()> {
-    for seed in RETRYABLE_SEEDS {
-        let is_retried = check_seed(seed, 200, CrashPlan::Never).await.with_context(|| format!("seed {seed}"))?;
-        ensure!(is_retried, "the program of seed {seed} was not retried");
-    }
-    Ok(())
 }

@@ -151,19 +151,6 @@ async fn post_beside_check(
 }
 
 #[tokio::test]
-async fn retry_keeps_the_order_of_a_rotating_join() -> Result<()> {
-    for padding_count in 1..=3 {
-        let mut engine = TestEngine::start(App::new().workflow("main", post_beside_check)).await?;
-        engine.start_workflow(SESSION, ID, "main", &(padding_count, false)).await?;
-        assert_eq!(get_status(&mut engine).await?, Status::Failed);
-        engine.execute(SESSION, &["CREATE TABLE problems(text)"]).await?;
-        call_route(&mut engine, "POST", &["workflows", ID, "retry"], "").await?;
-        assert_eq!(engine.get_output::<[(u32, u32); 2]>(SESSION, ID).await?, [(1, 1), (2, 2)]);
-    }
-    Ok(())
-}
-
-#[tokio::test]
 async fn retry_exchanges_no_results_of_one_name_in_a_rotating_join() -> Result<()> {
     for padding_count in 1..=3 {
         let app = App::new().workflow("main", post_beside_check);
@@ -360,9 +347,7 @@ async fn retry_exchanges_no_results_of_steps_that_capture_the_order_of_completio
     assert_retry_keeps_results(App::new().workflow("main", post_item_indexes), ().into()).await.unwrap();
 }
 
-/// A known issue: see journal/bug-retry-changes-captured-variable.md.
 #[tokio::test]
-#[should_panic(expected = "the retry exchanged results")]
 async fn retry_exchanges_no_results_of_branches_that_share_a_counter() {
     async fn post_item_indexes(context: Context, (): ()) -> quirelog::Result<Vec<(u32, u32)>> {
         let (context, item_count) = (&context, &AtomicU32::new(0));
@@ -396,101 +381,6 @@ async fn retry_exchanges_no_results_of_a_select_all_loop_that_counts_its_items()
     Ok(())
 }
 
-/// A known issue: see journal/bug-retry-changes-captured-variable.md.
-#[tokio::test]
-#[should_panic(expected = "the harmless retry was refused")]
-async fn retry_is_accepted_after_a_step_of_a_consumer_that_uses_only_its_item() {
-    async fn post_items(context: Context, (): ()) -> quirelog::Result<()> {
-        let check = context.transact("check", |db| Ok(db.execute_batch("DELETE FROM problems").map(|()| 0)?)).boxed();
-        let mut items = FuturesUnordered::from_iter([check, context.transact("open", |_| Ok(1)).boxed()]);
-        let mut result = Ok(());
-        while let Some(item) = items.next().await {
-            match item {
-                Ok(index) => post_index(&context, index).await,
-                Err(error) => result = Err(error),
-            }
-        }
-        result
-    }
-    let mut engine = TestEngine::start(App::new().workflow("main", post_items)).await.unwrap();
-    engine.start_workflow(SESSION, ID, "main", &()).await.unwrap();
-    assert_eq!(get_status(&mut engine).await.unwrap(), Status::Failed);
-    engine.execute(SESSION, &["CREATE TABLE problems(text)"]).await.unwrap();
-    let reply = call_route(&mut engine, "POST", &["workflows", ID, "retry"], "").await;
-    if reply.is_err() {
-        assert_eq!(get_error_code(reply), ErrorCode::InvalidRequest);
-        panic!("the harmless retry was refused");
-    }
-    engine.get_output::<()>(SESSION, ID).await.unwrap();
-}
-
-#[tokio::test]
-async fn retry_is_accepted_for_joined_branches_that_continued_after_the_failure() -> Result<()> {
-    async fn close_ledgers(context: Context, (ledger_count, account_count): (u32, u32)) -> quirelog::Result<()> {
-        let context = &context;
-        let post_account = |index: u32| async move {
-            let sql = if index == 1 { "DELETE FROM problems" } else { "" };
-            context.transact("check", |db| Ok(db.execute_batch(sql)?)).await?;
-            post_index(context, index).await;
-            quirelog::Result::Ok(())
-        };
-        let close_ledger = |ledger_index: u32| async move {
-            let account_indexes = ledger_index * account_count..(ledger_index + 1) * account_count;
-            join_all(account_indexes.map(post_account)).await.into_iter().collect::<quirelog::Result<()>>()?;
-            send_index(context, ledger_index, 0).await;
-            Ok(())
-        };
-        join_all((0..ledger_count).map(close_ledger)).await.into_iter().collect()
-    }
-    for counts in [(3, 3), (3, 100), (100, 3)] {
-        let mut engine = TestEngine::start(App::new().workflow("main", close_ledgers)).await?;
-        engine.start_workflow(SESSION, ID, "main", &counts).await?;
-        assert_eq!(get_status(&mut engine).await?, Status::Failed);
-        engine.execute(SESSION, &["CREATE TABLE problems(text)"]).await?;
-        engine.retry_workflow(SESSION, ID).await?;
-        engine.get_output::<()>(SESSION, ID).await?;
-    }
-    Ok(())
-}
-
-#[tokio::test]
-async fn retry_is_accepted_for_buffered_streams_whose_items_join_steps_of_one_name() -> Result<()> {
-    retry_beside_buffered_streams(&[(1, 1), (2, 2), (3, 1)]).await
-}
-
-#[tokio::test]
-async fn retry_is_accepted_for_buffered_streams_whose_items_have_wide_joins() {
-    retry_beside_buffered_streams(&[(1, 32), (2, 32)]).await.unwrap();
-}
-
-/// Each of `shapes` is the limit of the stream and the width of an item's join.
-async fn retry_beside_buffered_streams(shapes: &[(usize, u32)]) -> Result<()> {
-    async fn post_batches(context: Context, (limit, width, is_ordered): (usize, u32, bool)) -> quirelog::Result<()> {
-        let context = &context;
-        let check = context.transact("check", |db| Ok(db.execute_batch("DELETE FROM problems")?));
-        let post_batch = |batch_index: u32| async move {
-            let post_pair = |index| join(post_index(context, 2 * index), post_index(context, 2 * index + 1));
-            join_all((batch_index * width..(batch_index + 1) * width).map(post_pair)).await;
-            send_index(context, batch_index, batch_index).await;
-        };
-        let batches = stream::iter(Vec::from_iter((0..4).map(|index| post_batch(index).boxed())));
-        let batches =
-            if is_ordered { batches.buffered(limit).boxed() } else { batches.buffer_unordered(limit).boxed() };
-        join(check, batches.for_each(|()| post_index(context, u32::MAX)).boxed()).await.0
-    }
-    for (limit, width) in shapes {
-        for is_ordered in [false, true] {
-            let mut engine = TestEngine::start(App::new().workflow("main", post_batches)).await?;
-            engine.start_workflow(SESSION, ID, "main", &(limit, width, is_ordered)).await?;
-            assert_eq!(get_status(&mut engine).await?, Status::Failed);
-            engine.execute(SESSION, &["CREATE TABLE problems(text)"]).await?;
-            engine.retry_workflow(SESSION, ID).await?;
-            engine.get_output::<()>(SESSION, ID).await?;
-        }
-    }
-    Ok(())
-}
-
 #[tokio::test]
 async fn retry_exchanges_no_results_of_sequential_steps_after_a_shared_step() -> Result<()> {
     assert_retry_keeps_results(App::new().workflow("main", post_each_shared_result), ().into()).await
@@ -512,23 +402,4 @@ async fn loop_of_steps_in_tokio_select_completes() -> Result<()> {
     let workflow = engine.get_workflow(SESSION, ID).await?;
     assert_eq!((workflow.status, workflow.error), (Status::Completed, None));
     Ok(())
-}
-
-#[tokio::test]
-async fn retry_is_accepted_if_a_branch_starts_steps_of_one_name_after_an_unshared_step() -> Result<()> {
-    async fn post_beside_failure(context: Context, (): ()) -> quirelog::Result<()> {
-        let context = &context;
-        let check = context.transact("check", |db| Ok(db.execute_batch("DELETE FROM problems")?));
-        let postings = (0..40).map(|branch_index| async move {
-            post_index(context, branch_index).await;
-            join_all((1..3).map(|index| post_index(context, index * 100 + branch_index))).await;
-        });
-        join(check, join_all(postings)).await.0
-    }
-    let mut engine = TestEngine::start(App::new().workflow("main", post_beside_failure)).await?;
-    start_main(&mut engine).await?;
-    assert_eq!(get_status(&mut engine).await?, Status::Failed);
-    engine.execute(SESSION, &["CREATE TABLE problems(text)"]).await?;
-    call_route(&mut engine, "POST", &["workflows", ID, "retry"], "").await?;
-    engine.get_output(SESSION, ID).await
 }

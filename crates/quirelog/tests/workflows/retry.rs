@@ -33,7 +33,7 @@ async fn retry_runs_the_failed_steps_and_no_committed_one() {
         _ = post_if_repaired(&context, "optional", "optional").await;
         post_event(&context, "lock").await?;
         let failures = join(post_if_repaired(&context, "post", "first"), post_if_repaired(&context, "post", "second"));
-        let ((first, second), concurrent) = join(failures, post_event(&context, "concurrent")).await;
+        let (concurrent, (first, second)) = join(post_event(&context, "concurrent"), failures).await;
         first.and(second).and(concurrent)?;
         post_event(&context, "unlock").await
     }
@@ -48,6 +48,34 @@ async fn retry_runs_the_failed_steps_and_no_committed_one() {
         Ok(())
     };
     check_with_crashes(|| App::new().workflow("main", close), scenario).await;
+}
+
+#[tokio::test]
+async fn retry_is_refused_after_a_later_step_of_another_branch() -> Result<()> {
+    let close = async |context: Context, (): ()| {
+        join(post_if_repaired(&context, "post", "post"), post_event(&context, "concurrent")).await.0
+    };
+    let mut engine = TestEngine::start(App::new().workflow("main", close)).await?;
+    start_main(&mut engine).await?;
+    repair_session(&mut engine).await?;
+    expect_refusal(&mut engine, SESSION, ID, "the journal has further steps after it").await;
+    assert_eq!(engine.get_journal(SESSION, ID).await?.len(), 2);
+    assert_eq!(get_status(&mut engine).await?, Status::Failed);
+    Ok(())
+}
+
+#[tokio::test]
+async fn retry_keeps_a_failure_whose_compensation_failed_too() -> Result<()> {
+    let transfer = async |context: Context, (): ()| match post_if_repaired(&context, "credit", "credit").await {
+        Err(_) => post_if_repaired(&context, "refund", "refund").await,
+        result => result,
+    };
+    let mut engine = TestEngine::start(App::new().workflow("main", transfer)).await?;
+    start_main(&mut engine).await?;
+    repair_session(&mut engine).await?;
+    engine.retry_workflow(SESSION, ID).await?;
+    assert_eq!(read_events(&mut engine, SESSION).await?, ["refund"]);
+    Ok(())
 }
 
 #[tokio::test]
@@ -320,29 +348,40 @@ pub async fn read_transfer_events(engine: &mut TestEngine) -> Result<Vec<String>
     Ok([read_events(engine, SESSION).await?, read_events(engine, "other").await?].concat())
 }
 
-/// The retry must be refused because of a deadline, and change nothing. `label` identifies the case.
-async fn expect_deadline_refusal(engine: &mut TestEngine, label: &str) -> Result<()> {
-    let journal = call_route(engine, "GET", &["workflows", ID, "journal"], "").await?;
-    let reply = engine.retry_workflow(SESSION, ID).await;
-    engine.advance_clock(3 * DAY).await?;
-    let events = read_transfer_events(engine).await?;
-    anyhow::ensure!(reply.is_err() && events.is_empty(), "{label}: the retry had the effects {events:?}");
-    let message = reply.unwrap_err().to_string();
-    assert!(message.contains("whose deadline has passed") && message.contains("start a new workflow"), "{message}");
-    assert_eq!(call_route(engine, "GET", &["workflows", ID, "journal"], "").await?, journal, "{label}");
-    assert_eq!(get_status(engine).await?, Status::Failed, "{label}");
+#[tokio::test]
+async fn retry_after_the_deadline_takes_the_timeout_and_continues_no_call() -> Result<()> {
+    for shape in TIMEOUT_SHAPES {
+        let app = create_credit_app().workflow("main", transfer_with_deadline);
+        let mut engine = start_failed_transfer(app, shape, 2 * DAY).await?;
+        engine.retry_workflow(SESSION, ID).await?;
+        engine.advance_clock(3 * DAY).await?;
+        let expected_events: &[&str] = match shape {
+            "select" | "suspended_call" => &[],
+            "suspended_timer" => &["debit", "refund"],
+            // The code never drops the call, so it takes effect as it would after an outage.
+            "joined_timeout" => &["refund", "credit"],
+            _ => &["refund"],
+        };
+        assert_eq!(read_transfer_events(&mut engine).await?, expected_events, "{shape}");
+    }
     Ok(())
 }
 
 #[tokio::test]
-async fn retry_is_refused_if_a_past_deadline_would_start_or_end_a_step() -> Result<()> {
-    let mut errors = Vec::new();
-    for shape in TIMEOUT_SHAPES {
-        let app = create_credit_app().workflow("main", transfer_with_deadline);
-        let mut engine = start_failed_transfer(app, shape, 2 * DAY).await?;
-        errors.extend(expect_deadline_refusal(&mut engine, shape).await.err().map(|error| error.to_string()));
-    }
-    assert!(errors.is_empty(), "{errors:#?}");
+async fn deadline_that_passes_between_a_retry_and_the_resumed_run_continues_no_call() -> Result<()> {
+    let create_app = || create_credit_app().workflow("main", transfer_with_deadline);
+    let mut engine = start_failed_transfer(create_app(), "race", DAY / 2).await?;
+    // This code passes the dry run of the retry, and pauses the resumed run.
+    engine.deploy(create_credit_app().workflow("main", async |context: Context, shape: String| {
+        let defect = context.transact("defect", |_| -> quirelog::Result<()> { panic!("a defect") });
+        join(transfer_with_deadline(context.clone(), shape), defect).await.0
+    }));
+    engine.retry_workflow(SESSION, ID).await?;
+    assert_eq!(get_status(&mut engine).await?, Status::Paused);
+    engine.advance_clock(DAY).await?;
+    engine.deploy(create_app());
+    engine.resume_workflow(SESSION, ID).await?;
+    assert_eq!(read_transfer_events(&mut engine).await?, ["refund"]);
     Ok(())
 }
 
@@ -368,6 +407,7 @@ async fn accepted_retry_beside_a_deadline_credits_once_under_crashes() {
         ("conditional", DAY / 2, &["credit"][..]),
         ("debit_and_call", DAY / 2, &["debit", "credit"]),
         ("minimum_duration", 2 * DAY, &["credit"]),
+        ("reminder", 2 * DAY, &["reminder", "credit"]),
     ] {
         let scenario = async |engine: &mut TestEngine| {
             fail_transfer(engine, shape, delay).await?;
@@ -392,94 +432,7 @@ async fn deadline_after_a_retry_expires_on_time() -> Result<()> {
 }
 
 #[tokio::test]
-async fn retry_is_accepted_if_a_past_deadline_starts_and_ends_no_step() -> Result<()> {
-    let app = create_credit_app().workflow("main", transfer_with_deadline);
-    let mut engine = start_failed_transfer(app, "minimum_duration", 2 * DAY).await?;
-    engine.retry_workflow(SESSION, ID).await?;
-    engine.advance_clock(DAY).await?;
-    assert_eq!(engine.get_output::<i64>(SESSION, ID).await?, 1);
-    Ok(())
-}
-
-/// A known issue: see journal/bug-retry-abandons-next-call.md.
-#[tokio::test]
-#[should_panic(expected = "whose deadline has passed")]
-async fn retry_is_accepted_after_the_deadline_of_a_reminder() {
-    let app = create_credit_app().workflow("main", transfer_with_deadline);
-    let mut engine = start_failed_transfer(app, "reminder", 2 * DAY).await.unwrap();
-    engine.retry_workflow(SESSION, ID).await.unwrap();
-}
-
-fn create_ignored_deadline_app() -> App {
-    create_credit_app().workflow("main", async |context: Context, _: String| {
-        let deadline = context.sleep("deadline", DAY).then(|_| std::future::pending());
-        match race(context.call::<i64>("other", "credit", &()), deadline).await {
-            Winner::First(result) | Winner::Second(result) => result,
-        }
-    })
-}
-
-/// Follows the advice of a deadline refusal. The callee has then credited, and replies in an hour.
-async fn retry_with_ignored_deadline(shape: &str) -> Result<TestEngine> {
-    let app = create_credit_app().workflow("main", transfer_with_deadline);
-    let mut engine = start_failed_transfer(app, shape, 2 * DAY).await?;
-    expect_refusal(&mut engine, SESSION, ID, "deploy code that does nothing after this timer").await;
-    engine.deploy(create_ignored_deadline_app());
-    engine.retry_workflow(SESSION, ID).await?;
-    engine.run_until_idle().await?;
-    Ok(engine)
-}
-
-#[tokio::test]
-async fn refused_retry_is_accepted_once_the_deployed_code_ignores_the_deadline() -> Result<()> {
-    for shape in ["race", "conditional"] {
-        let mut engine = retry_with_ignored_deadline(shape).await?;
-        engine.advance_clock(DAY).await?;
-        assert_eq!(engine.get_output::<i64>(SESSION, ID).await?, 1, "{shape}");
-        assert_eq!(read_transfer_events(&mut engine).await?, ["credit"], "{shape}");
-    }
-    Ok(())
-}
-
-#[tokio::test]
-async fn original_code_takes_no_timeout_that_was_ignored_for_a_retry() -> Result<()> {
-    for shape in ["select", "race", "conditional", "joined_timeout", "suspended_call"] {
-        let mut engine = retry_with_ignored_deadline(shape).await?;
-        engine.deploy(create_credit_app().workflow("main", transfer_with_deadline));
-        engine.advance_clock(DAY).await?;
-        assert_eq!(read_transfer_events(&mut engine).await?, ["credit"], "{shape}");
-        assert!(get_error_message(&mut engine).await?.contains("accepted for code that ignores sleep"), "{shape}");
-        engine.deploy(create_ignored_deadline_app());
-        engine.resume_workflow(SESSION, ID).await?;
-        assert_eq!(engine.get_output::<i64>(SESSION, ID).await?, 1, "{shape}");
-    }
-    Ok(())
-}
-
-#[tokio::test]
-async fn resume_accepts_the_timeout_of_an_ignored_timer_only_under_the_code_that_takes_it() {
-    let create_original_app = || create_credit_app().workflow("main", transfer_with_deadline);
-    let scenario = async |engine: &mut TestEngine| {
-        fail_transfer(engine, "race", 2 * DAY).await?;
-        engine.deploy(create_ignored_deadline_app());
-        engine.retry_workflow(SESSION, ID).await?;
-        for resumed_app in [create_ignored_deadline_app(), create_original_app()] {
-            engine.run_until_idle().await?;
-            engine.deploy(create_original_app());
-            engine.send_signal(SESSION, ID, "unused", &()).await?;
-            assert_eq!(get_status(engine).await?, Status::Paused);
-            assert_eq!(read_transfer_events(engine).await?, ["credit"]);
-            engine.deploy(resumed_app);
-            engine.resume_workflow(SESSION, ID).await?;
-        }
-        assert_eq!(read_transfer_events(engine).await?, ["refund", "credit"]);
-        Ok(())
-    };
-    check_with_crashes(create_original_app, scenario).await;
-}
-
-#[tokio::test]
-async fn retry_of_fixed_code_is_refused_if_its_next_call_races_with_a_past_deadline() -> Result<()> {
+async fn retry_of_fixed_code_sends_no_call_that_races_with_a_past_deadline() -> Result<()> {
     async fn parse_and_transfer(context: Context, amount_text: &str) -> quirelog::Result<i64> {
         let transfer = async {
             context.transact("check", |_| Ok(())).await?;
@@ -492,11 +445,13 @@ async fn retry_of_fixed_code_is_refused_if_its_next_call_races_with_a_past_deadl
         |text| create_credit_app().workflow("main", move |context, _: String| parse_and_transfer(context, text));
     let mut engine = start_failed_transfer(create_app("x"), "", 2 * DAY).await?;
     engine.deploy(create_app("7"));
-    expect_deadline_refusal(&mut engine, "fixed code").await
+    engine.retry_workflow(SESSION, ID).await?;
+    assert_eq!(read_transfer_events(&mut engine).await?, ["refund"]);
+    Ok(())
 }
 
 #[tokio::test]
-async fn wait_for_a_signal_ends_with_its_past_deadline_unless_a_signal_is_buffered() -> Result<()> {
+async fn timely_signal_starts_no_call_after_a_past_deadline() -> Result<()> {
     async fn transfer_after_approval(context: Context, (): ()) -> quirelog::Result<i64> {
         context.wait_for_signal::<()>("start").await?;
         let approval = context.wait_for_signal::<()>("approval");
@@ -512,12 +467,8 @@ async fn wait_for_a_signal_ends_with_its_past_deadline_unless_a_signal_is_buffer
         }
         engine.send_signal(SESSION, ID, "start", &()).await?;
         engine.advance_clock(2 * DAY).await?;
-        if has_second_signal {
-            expect_deadline_refusal(&mut engine, "buffered signal").await?;
-        } else {
-            engine.retry_workflow(SESSION, ID).await?;
-            assert_eq!(read_transfer_events(&mut engine).await?, ["refund"]);
-        }
+        engine.retry_workflow(SESSION, ID).await?;
+        assert_eq!(read_transfer_events(&mut engine).await?, ["refund"]);
     }
     Ok(())
 }
@@ -533,64 +484,21 @@ async fn transfer_beside_fee(context: Context, timeout: Duration) -> quirelog::R
 }
 
 #[tokio::test]
-async fn retry_after_a_deadline_is_accepted_only_if_the_raced_reply_arrived_in_time() -> Result<()> {
-    for (timeout, is_in_time) in [(DAY, true), (DAY / 48, false)] {
+async fn raced_reply_wins_after_a_retry_only_if_it_arrived_in_time() -> Result<()> {
+    for (timeout, expected_events) in [(DAY, &["fee", "credit"][..]), (DAY / 48, &["fee", "refund", "credit"])] {
         let mut engine = TestEngine::start(create_credit_app().workflow("main", transfer_beside_fee)).await?;
         engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
         engine.start_workflow(SESSION, ID, "main", &timeout).await?;
         engine.advance_clock(DAY / 12).await?;
         engine.advance_clock(2 * DAY).await?;
         repair_session(&mut engine).await?;
-        if is_in_time {
-            engine.retry_workflow(SESSION, ID).await?;
-            assert_eq!(read_transfer_events(&mut engine).await?, ["fee", "credit"]);
-        } else {
-            expect_refusal(&mut engine, SESSION, ID, "whose deadline has passed").await;
-        }
+        engine.retry_workflow(SESSION, ID).await?;
+        assert_eq!(read_transfer_events(&mut engine).await?, expected_events);
     }
     Ok(())
 }
 
-/// The timer starts no step by itself, but only together with the reply.
 #[tokio::test]
-async fn buffered_signal_hides_no_timeout_that_a_timely_reply_completes() -> Result<()> {
-    let transfer = async |context: Context, (): ()| {
-        context.wait_for_signal::<()>("start").await?;
-        let timeout = try_join(context.call::<i64>("quotes", "credit", &()), context.sleep("deadline", DAY));
-        match race(context.call::<i64>("other", "credit", &()), timeout).await {
-            Winner::First(result) => result,
-            Winner::Second(_) => post_event(&context, "refund").await,
-        }
-    };
-    let transfer_beside_debit = move |context: Context, (): ()| async move {
-        let debit = async {
-            context.sleep("delay", DAY / 48).await?;
-            post_if_repaired(&context, "debit", "debit").await
-        };
-        try_join(transfer(context.clone(), ()), debit).await
-    };
-    let app =
-        App::new().workflow("main", transfer_beside_debit).workflow("credit", async |context: Context, (): ()| {
-            let delay = if context.session_id() == "quotes" { DAY / 24 } else { 10 * DAY };
-            context.sleep("delay", delay).await?;
-            post_event(&context, "credit").await
-        });
-    let mut engine = TestEngine::start(app).await?;
-    start_main(&mut engine).await?;
-    for name in ["unrelated", "start"] {
-        engine.send_signal(SESSION, ID, name, &()).await?;
-    }
-    for duration in [DAY / 36, DAY / 12, 2 * DAY] {
-        engine.advance_clock(duration).await?;
-    }
-    repair_session(&mut engine).await?;
-    expect_refusal(&mut engine, SESSION, ID, "whose deadline has passed").await;
-    Ok(())
-}
-
-/// A known issue: see journal/bug-retry-refuses-timely-reply.md.
-#[tokio::test]
-#[should_panic(expected = "whose deadline has passed")]
 async fn retry_is_accepted_if_a_timely_reply_has_a_buffered_signal_beside_it() {
     let transfer_after_start = async |context: Context, (): ()| {
         context.wait_for_signal::<()>("start").await?;
@@ -607,105 +515,5 @@ async fn retry_is_accepted_if_a_timely_reply_has_a_buffered_signal_beside_it() {
     engine.advance_clock(2 * DAY).await.unwrap();
     repair_session(&mut engine).await.unwrap();
     engine.retry_workflow(SESSION, ID).await.unwrap();
-}
-
-#[tokio::test]
-async fn deadline_refusal_says_how_long_to_keep_the_workaround_and_that_a_new_workflow_has_new_keys() -> Result<()> {
-    let app = create_credit_app().workflow("main", transfer_with_deadline);
-    let mut engine = start_failed_transfer(app, "race", 2 * DAY).await?;
-    for advice in ["inside the raced future", "on every process until the workflow has ended", "new idempotency keys"] {
-        expect_refusal(&mut engine, SESSION, ID, advice).await;
-    }
-    Ok(())
-}
-
-/// The timer begins after the debit. `extension` is added to its deadline.
-fn create_absolute_deadline_app(extension: Duration) -> App {
-    create_credit_app().workflow("main", move |context: Context, shape: String| async move {
-        let deadline = context.now().await + DAY + extension;
-        if shape == "approval" {
-            context.wait_for_signal::<()>("start").await?;
-        }
-        post_if_repaired(&context, "debit", "debit").await?;
-        let (call, timer) = (context.call("other", "credit", &()), context.sleep_until("deadline", deadline));
-        match shape.as_str() {
-            "race" => match race(call, timer).await {
-                Winner::First(result) => result,
-                Winner::Second(_) => post_event(&context, "refund").await,
-            },
-            "approval" | "start_time" => {
-                let wait = match shape.as_str() {
-                    "approval" => context.wait_for_signal::<()>("approval").boxed(),
-                    _ => context.sleep_until("start", deadline - DAY / 2).boxed(),
-                };
-                match race(wait.and_then(|()| call).boxed(), timer).await {
-                    Winner::First(result) => result,
-                    Winner::Second(_) => post_event(&context, "refund").await,
-                }
-            }
-            "minimum_duration" => Ok(try_join(call, timer).await?.0),
-            _ => timer.and_then(|()| call).await,
-        }
-    })
-}
-
-#[tokio::test]
-async fn retried_workflow_pauses_before_a_call_races_with_a_deadline_that_passed_while_it_was_failed() {
-    let scenario = async |engine: &mut TestEngine| {
-        engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
-        engine.start_workflow(SESSION, ID, "main", &"race").await?;
-        engine.advance_clock(2 * DAY).await?;
-        repair_session(engine).await?;
-        engine.retry_workflow(SESSION, ID).await?;
-        engine.advance_clock(DAY).await?;
-        assert_eq!(read_transfer_events(engine).await?, ["debit"]);
-        assert_eq!(get_status(engine).await?, Status::Paused);
-        assert!(get_error_message(engine).await?.starts_with("a deadline passed while the workflow was failed"));
-
-        engine.deploy(create_absolute_deadline_app(10 * DAY));
-        engine.resume_workflow(SESSION, ID).await?;
-        engine.run_until_idle().await?;
-        // The later deadline is recorded, so the earlier code no longer takes the timeout.
-        engine.deploy(create_absolute_deadline_app(Duration::ZERO));
-        engine.advance_clock(DAY).await?;
-        assert_eq!(engine.get_output::<i64>(SESSION, ID).await?, 1);
-        assert_eq!(read_transfer_events(engine).await?, ["debit", "credit"]);
-        Ok(())
-    };
-    check_with_crashes(|| create_absolute_deadline_app(Duration::ZERO), scenario).await;
-}
-
-#[tokio::test]
-async fn retried_workflow_pauses_if_the_raced_call_follows_a_wait_that_ends_at_once() -> Result<()> {
-    for shape in ["approval", "start_time"] {
-        let mut engine = TestEngine::start(create_absolute_deadline_app(Duration::ZERO)).await?;
-        engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
-        engine.start_workflow(SESSION, ID, "main", &shape).await?;
-        if shape == "approval" {
-            engine.send_signal(SESSION, ID, "approval", &()).await?;
-            engine.send_signal(SESSION, ID, "start", &()).await?;
-        }
-        engine.advance_clock(2 * DAY).await?;
-        repair_session(&mut engine).await?;
-        engine.retry_workflow(SESSION, ID).await?;
-        assert_eq!(read_transfer_events(&mut engine).await?, ["debit"], "{shape}");
-        assert_eq!(get_status(&mut engine).await?, Status::Paused, "{shape}");
-    }
-    Ok(())
-}
-
-#[tokio::test]
-async fn absolute_deadline_pauses_a_retried_workflow_only_if_it_has_passed_and_other_work_is_pending() -> Result<()> {
-    for (shape, delay) in [("race", DAY / 2), ("sequence", 2 * DAY), ("minimum_duration", 2 * DAY)] {
-        let mut engine = start_failed_transfer(create_absolute_deadline_app(Duration::ZERO), shape, delay).await?;
-        engine.retry_workflow(SESSION, ID).await?;
-        if shape == "minimum_duration" {
-            assert_eq!(get_status(&mut engine).await?, Status::Paused);
-            engine.resume_workflow(SESSION, ID).await?;
-        }
-        engine.advance_clock(DAY / 4).await?;
-        assert_eq!(engine.get_output::<i64>(SESSION, ID).await?, 1, "{shape}");
-        assert_eq!(read_transfer_events(&mut engine).await?, ["debit", "credit"], "{shape}");
-    }
-    Ok(())
+    assert_eq!(read_transfer_events(&mut engine).await.unwrap(), ["fee", "credit"]);
 }

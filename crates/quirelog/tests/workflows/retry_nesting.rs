@@ -49,45 +49,6 @@ async fn retry_after_repair(app: App, input: &impl Serialize) -> Result<bool> {
     Ok(true)
 }
 
-#[tokio::test]
-async fn retry_is_accepted_for_joined_branches_with_phases_of_wide_joins() -> Result<()> {
-    async fn close_ledgers(context: Context, counts: (u32, u32, u32)) -> quirelog::Result<Vec<ResultPair>> {
-        let (context, (ledger_count, check_count, post_count)) = (&context, counts);
-        let close_ledger = |index: u32| async move {
-            join_posts(context, "check", index * check_count..(index + 1) * check_count).await?;
-            join_posts(context, "post", index * post_count..(index + 1) * post_count).await
-        };
-        let results = join_all((0..ledger_count).map(|index| close_ledger(index).boxed())).await;
-        Ok(results.into_iter().collect::<quirelog::Result<Vec<_>>>()?.concat())
-    }
-    for counts in [(3, 40, 40), (31, 31, 31), (32, 1, 32)] {
-        assert!(retry_after_repair(App::new().workflow("main", close_ledgers), &counts).await?, "{counts:?}");
-    }
-    Ok(())
-}
-
-/// The yields of the wide joins must not count as the wake-ups of a channel.
-#[tokio::test]
-async fn retry_is_accepted_if_a_plain_step_starts_nested_wide_joins_beside_steps_of_one_name() -> Result<()> {
-    async fn post_beside_check(context: Context, widths: Vec<u32>) -> quirelog::Result<Vec<ResultPair>> {
-        let context = &context;
-        let join_ledgers = |width: u32| {
-            let ledgers =
-                (0..width).map(move |index| join_posts(context, "post", index * width..(index + 1) * width).boxed());
-            join_all(Vec::from_iter(ledgers)).boxed()
-        };
-        let posts = post_index(context, "open", 0, false)
-            .then(|_| join_all(Vec::from_iter(widths.into_iter().map(join_ledgers))));
-        let (check, results) = futures::future::join(post_index(context, "check", 1, true), posts.boxed()).await;
-        check?;
-        Ok(results.into_iter().flatten().collect::<quirelog::Result<Vec<_>>>()?.concat())
-    }
-    for widths in [[31, 2], [2, 31], [31, 31]] {
-        assert!(retry_after_repair(App::new().workflow("main", post_beside_check), &widths).await?, "{widths:?}");
-    }
-    Ok(())
-}
-
 /// The failure of `check` changes the order in which the two branches resume, and each of them starts a wide join.
 #[tokio::test]
 async fn retry_exchanges_no_results_of_wide_joins_after_a_shared_stream() -> Result<()> {
@@ -155,43 +116,6 @@ async fn retry_exchanges_no_results_of_a_counting_consumer_inside_a_wide_join() 
         assert!(!retry_after_repair(App::new().workflow("main", join_branches), &is_delayed).await?);
     }
     Ok(())
-}
-
-/// A known issue: see journal/bug-retry-changes-captured-variable.md.
-#[tokio::test]
-#[should_panic(expected = "the retry was refused")]
-async fn retry_is_accepted_for_a_consumer_of_buffered_that_stops_at_the_first_error() {
-    async fn post_in_order(context: Context, (): ()) -> quirelog::Result<Vec<ResultPair>> {
-        let context = &context;
-        let items = (0..4).map(|index| {
-            let check = post_index(context, "check", index, index == 2);
-            async move { post_index(context, "fetch", check.await?.0, false).await }.boxed()
-        });
-        let (mut items, mut pairs) = (stream::iter(Vec::from_iter(items)).buffered(4).boxed(), Vec::new());
-        while let Some(item) = items.next().await {
-            pairs.push(post_index(context, "post", item?.0, false).await?);
-        }
-        Ok(pairs)
-    }
-    let is_accepted = retry_after_repair(App::new().workflow("main", post_in_order), &()).await.unwrap();
-    assert!(is_accepted, "the retry was refused");
-}
-
-/// A known issue: see journal/bug-retry-misses-shared-step.md.
-#[tokio::test]
-#[should_panic(expected = "the retry was refused")]
-async fn retry_is_accepted_beside_wide_joins_under_flatten_unordered() {
-    async fn post_beside_check(context: Context, (): ()) -> quirelog::Result<Vec<ResultPair>> {
-        let phases = async {
-            join_posts(&context, "prepare", 0..40).await?;
-            join_posts(&context, "post", 0..40).await
-        };
-        let results = stream::iter([stream::once(phases.boxed())]).flatten_unordered(None).collect::<Vec<_>>().boxed();
-        let (check, mut results) = futures::future::join(post_index(&context, "check", 1, true), results).await;
-        check.and(results.remove(0))
-    }
-    let is_accepted = retry_after_repair(App::new().workflow("main", post_beside_check), &()).await.unwrap();
-    assert!(is_accepted, "the retry was refused");
 }
 
 /// The failure of `check` changes the order in which two receivers resume. `shape` selects the wakers of the steps.
@@ -277,9 +201,7 @@ async fn retry_exchanges_no_results_of_receivers_whose_sender_starts_a_wide_join
     retry_beside_channels("send_after_wide_join", true).await.unwrap();
 }
 
-/// A known issue: see journal/bug-retry-misses-channel.md.
 #[tokio::test]
-#[should_panic(expected = "the retry exchanged results")]
 async fn retry_exchanges_no_results_of_receivers_whose_sender_starts_a_wide_join_inside_a_stream_item() {
     retry_beside_channels("wide_join_in_stream", true).await.unwrap();
 }

@@ -23,7 +23,7 @@ use crate::message::{Binding, Message, MessageBatch, format_reply_inbox_name};
 use crate::tables::calls::{self, Call};
 use crate::tables::holds::{self, Hold};
 use crate::tables::lifecycle::{self, MESSAGE_START_HASH, NewWorkflow};
-use crate::tables::{self, copies, inbox, ordering, outbox};
+use crate::tables::{self, copies, inbox, outbox};
 use crate::{Status, events};
 
 pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, target: &SessionId) -> Result<()> {
@@ -252,7 +252,7 @@ fn apply_message(
 ) -> Result<Vec<Task>> {
     let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
     let task = match message {
-        Message::Start { workflow_id: id, name, input, caller, failed_interval, import, .. } => {
+        Message::Start { workflow_id: id, name, input, caller, import, .. } => {
             if lifecycle::find_by_id(db, id)?.is_some() {
                 // A sender that was restored from an export has repeated its step.
                 tracing::info!(workflow_id = id, "a message starts a workflow that exists");
@@ -268,11 +268,6 @@ fn apply_message(
                 (Some(batch.first_origin.as_ref().unwrap_or(&batch.origin).as_str()), caller.as_ref());
             let workflow = NewWorkflow { id, name, input, start_hash: MESSAGE_START_HASH, sender, caller };
             let task = lifecycle::insert_workflow(db, &workflow, now_ms)?;
-            if let Some(interval) = failed_interval
-                && let Some(row) = lifecycle::find_by_id(db, id)?
-            {
-                ordering::write_failed_interval(db, row.journal_key, interval)?;
-            }
             if batch.is_restored {
                 copies::mark_restored(db, id)?;
             }

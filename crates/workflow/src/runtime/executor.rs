@@ -9,10 +9,9 @@ use quirelog_engine::clock::wait_for_clock_check;
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::{Session, StepError};
 use quirelog_format::SessionId;
-use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
-use super::ignored_timers::check_ignored_timers;
+use super::inbox_index::InboxIndex;
 use super::loader::load_workflow;
 use super::writer::{Transaction, Writer};
 use super::{RETRY_BACKOFF, Runtime, Task, WorkflowSession, take_notification, wait_for_retry};
@@ -20,11 +19,12 @@ use crate::context::convert_to_ms;
 use crate::entry::{Defect, Entry, StepId};
 use crate::instance::Instance;
 use crate::markers::AMBIGUOUS_ORDER_REASON;
-use crate::message::{ImportContext, OutgoingMessage};
-use crate::operations::{Exit, Operation, OperationId, Operations, Queue, Request};
+use crate::message::{Caller, ImportContext, Message, OutgoingMessage, format_reply_inbox_name};
+use crate::operations::{Exit, OperationId, Operations, Queue, Request};
 use crate::sharing::UNKNOWN_POLL_COUNT_REASON;
+use crate::tables::calls::{self, CalleeRetry};
 use crate::tables::{copies, inbox, journal, ordering};
-use crate::{EntryKind, events, missed_deadlines};
+use crate::{EntryKind, events};
 
 /// A waiting workflow stays in memory this long for each journal entry. Replaying an entry takes about a thousandth
 /// of that, which bounds replay's share of elapsed time however long the journal grows. See journal/workflow-eviction.md.
@@ -49,6 +49,12 @@ struct Executor<'a> {
     import_context: ImportContext,
     /// Whether the tables may hold a signal, reply or cancellation that the executor has not looked at.
     has_unread_events: bool,
+    /// As `has_unread_events`, but without cancellations, which wait until all messages are recorded.
+    has_unread_rows: bool,
+    inbox_index: InboxIndex,
+    /// The inbox name of the reply to the call that was recorded last. It cannot arrive without a notification.
+    last_reply_name: Option<String>,
+    unsent_retries: Vec<CalleeRetry>,
     /// Whether the inbox may hold an event that must wait for a due timer, because it arrived after that deadline.
     has_late_events: bool,
     /// Whether a step has reached the database's size limit, so that later ones must be told from the engine's records.
@@ -58,8 +64,8 @@ struct Executor<'a> {
 }
 
 enum Action {
-    CheckDeadlines,
-    CompleteResumedWait,
+    ReadInbox,
+    SendRetries,
     Record(OperationId),
     Synchronize,
     ExpireTimer(OperationId),
@@ -115,6 +121,10 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
         instance: loaded.instance,
         writer: Writer::new(runtime, session, key, loaded.entry_count),
         has_unread_events: loaded.is_cancel_requested,
+        has_unread_rows: false,
+        inbox_index: InboxIndex::default(),
+        last_reply_name: None,
+        unsent_retries: loaded.unsent_retries,
         is_imported: loaded.is_imported,
         is_copy: loaded.is_copy,
         import_context: loaded.import_context,
@@ -125,17 +135,12 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
     if let Some(reason) = loaded.hold_reason {
         return Box::pin(executor.exit(&Exit::Paused(Defect(reason)))).await.map(drop);
     }
-    if executor.needs_ignored_timer_check()
-        && let Some(defect) = Box::pin(check_ignored_timers(runtime, session, key)).await?
-    {
-        executor.instance.lock_operations().exit = Some(Exit::Paused(defect));
-    }
     loop {
         // The workflow reads the clock for its timers outside a step.
         wait_for_clock_check(&*runtime.engine.clock).await;
         let progress = match executor.choose_action() {
-            Action::CheckDeadlines => Box::pin(executor.check_deadlines()).await?,
-            Action::CompleteResumedWait => Box::pin(executor.complete_resumed_wait()).await?,
+            Action::ReadInbox => Box::pin(executor.read_inbox()).await?,
+            Action::SendRetries => Box::pin(executor.send_retries()).await?,
             Action::Record(id) => executor.record(id).await?,
             Action::Synchronize => executor.synchronize(false).await?,
             Action::ExpireTimer(id) => executor.expire_timer(id).await?,
@@ -154,7 +159,8 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
 impl Executor<'_> {
     /// Markers come first, which replay relies on. Events precede timers, so that a signal that arrived in time wins
     /// against its timeout however late the workflow wakes. One that arrived later waits for the timer. Timers
-    /// precede transactions, which could starve them.
+    /// precede transactions, which could starve them. Events and timers precede messages and attempts, which they may
+    /// drop. See journal/retry-as-crash-recovery.md.
     fn choose_action(&mut self) -> Action {
         let exit = self.instance.advance().or_else(|| {
             self.is_synchronized &= !self.instance.poll_attempts();
@@ -171,16 +177,16 @@ impl Executor<'_> {
             return Action::Exit(Exit::Paused(Defect(reason)));
         }
         let now_ms = self.runtime.engine.clock.now_ms();
-        let mut operations = self.instance.lock_operations();
-        self.has_unread_events |= take_notification(self.notify) | std::mem::take(&mut operations.has_new_receiver);
-        if operations.needs_deadline_check() {
-            return Action::CheckDeadlines;
-        }
+        self.collect_new_events();
+        let operations = self.instance.lock_operations();
         let find_due = |queue| operations.find_due(queue, now_ms);
         if let Some(id) = operations.find_unrecorded() {
+            // No trial poll is possible while `is_poll_deferred` holds.
+            let is_message = find_due(Queue::Message) == Some(id) && !operations.is_poll_deferred;
             match operations.get(id).map(|operation| &operation.request) {
                 Some(Request::Pause(defect)) => Action::Exit(Exit::Paused(defect.clone())),
-                _ if operations.is_preceded_by_resumed_wait(id) => Action::CompleteResumedWait,
+                _ if is_message && self.has_unread_rows && find_due(Queue::Receive).is_some() => Action::ReadInbox,
+                _ if is_message && let Some(timer_id) = find_due(Queue::Sleep) => Action::ExpireTimer(timer_id),
                 _ => Action::Record(id),
             }
         } else if !operations.has_queued_operations() {
@@ -193,6 +199,8 @@ impl Executor<'_> {
             Action::StartAttempts
         } else if let Some(id) = find_due(Queue::Transact) {
             Action::Transact(id)
+        } else if self.has_awaited_retry(&operations) {
+            Action::SendRetries
         } else if self.is_synchronized {
             Action::Wait
         } else {
@@ -200,80 +208,74 @@ impl Executor<'_> {
         }
     }
 
-    /// A replay mismatch takes precedence, because matching code resumes it without an operator.
-    fn needs_ignored_timer_check(&self) -> bool {
-        let operations = self.instance.lock_operations();
-        operations.missed_deadlines.has_ignored_timers && !matches!(operations.exit, Some(Exit::Paused(_)))
+    /// Notes what may have made an event deliverable: a notification, or a new receiver.
+    fn collect_new_events(&mut self) {
+        let mut has_new_events = take_notification(self.notify);
+        let mut operations = self.instance.lock_operations();
+        self.has_unread_events |= std::mem::take(&mut operations.has_ended_deferral);
+        for name in operations.new_receiver_names.drain(..) {
+            has_new_events |= self.last_reply_name.take_if(|reply_name| **reply_name == *name).is_none();
+            self.inbox_index.add_awaited_name(name);
+        }
+        drop(operations);
+        self.mark_events_unread(has_new_events);
     }
 
-    /// A call may have been sent before the missed timer began. Its reply comes first, and may drop that timer.
-    async fn check_deadlines(&mut self) -> Result<Progress> {
-        let (replies, signals): (Vec<_>, Vec<_>) =
-            self.list_receivers().into_iter().partition(|(_, step, _)| step.kind == EntryKind::Reply);
-        let mut arrival_times_ms = FxHashMap::default();
-        if !replies.is_empty() || !signals.is_empty() {
-            let next_timer = self.instance.lock_operations().list_queue(Queue::Sleep).next();
-            let is_late =
-                |sequence| next_timer.is_some_and(|(deadline_ms, _)| deadline_ms < inbox::extract_arrival_ms(sequence));
-            let instance = &mut *self.instance;
-            let write = self.writer.write(|transaction| {
-                transaction.mark_running()?;
-                for (_, _, name) in &signals {
-                    let sequence = inbox::find_oldest_row(transaction.get_connection(), transaction.row.key, name)?;
-                    arrival_times_ms
-                        .extend(sequence.map(|sequence| (name.clone(), inbox::extract_arrival_ms(sequence))));
-                }
-                take_inbox_row(transaction, instance, &replies, is_late)
-            });
-            match write.await.0? {
-                None => return Ok(STOP),
-                Some(Some(entry)) => return Ok(self.deliver(entry)),
-                Some(None) => self.is_synchronized = false,
-            }
-        }
-        let now_ms = self.runtime.engine.clock.now_ms();
-        let defect = self.instance.lock_operations().check_missed_deadlines(&arrival_times_ms, now_ms);
-        match defect {
-            Some(defect) => self.exit(&Exit::Paused(defect)).await,
-            None => Ok(CONTINUE),
-        }
+    fn mark_events_unread(&mut self, has_new_events: bool) {
+        self.has_unread_events |= has_new_events;
+        self.has_unread_rows |= has_new_events;
     }
 
-    /// An event that became due while the code held its wait precedes a message, which its result may drop. This takes no
-    /// cancellation, because a replay expects every record before one. See journal/bug-held-stop-sends-one-more.md.
-    async fn complete_resumed_wait(&mut self) -> Result<Progress> {
+    /// Call it when the timer for which the late events wait may be gone.
+    fn release_late_events(&mut self) {
+        let has_late_events = std::mem::take(&mut self.has_late_events);
+        self.mark_events_unread(has_late_events);
+    }
+
+    /// Takes the next signal or reply, but no cancellation, because a replay expects every record before one.
+    async fn read_inbox(&mut self) -> Result<Progress> {
         let now_ms = self.runtime.engine.clock.now_ms();
-        let (timer, receivers) = {
-            let operations = self.instance.lock_operations();
-            let timer = operations.list_resumed_waits(Queue::Sleep).next();
-            let receivers = describe_receivers(&operations, operations.list_resumed_waits(Queue::Receive));
-            (timer.filter(|&(deadline_ms, _)| deadline_ms <= now_ms), receivers)
-        };
-        if !receivers.is_empty() {
-            let is_late =
-                |sequence| timer.is_some_and(|(deadline_ms, _)| deadline_ms < inbox::extract_arrival_ms(sequence));
-            let instance = &mut *self.instance;
-            let write = self.writer.write(|transaction| {
-                transaction.mark_running()?;
-                take_inbox_row(transaction, instance, &receivers, is_late)
-            });
-            match write.await.0? {
-                None => return Ok(STOP),
-                Some(Some(entry)) => return Ok(self.deliver(entry)),
-                Some(None) => self.is_synchronized = false,
-            }
+        let (instance, inbox_index) = (&mut *self.instance, &mut self.inbox_index);
+        let write = self.writer.write(|transaction| {
+            transaction.mark_running()?;
+            take_inbox_row(transaction, instance, inbox_index, now_ms, &mut self.has_late_events)
+        });
+        match write.await.0? {
+            None => return Ok(STOP),
+            Some(Some(entry)) => return Ok(self.deliver(entry)),
+            Some(None) => (self.has_unread_rows, self.is_synchronized) = (false, false),
         }
-        if let Some((_, id)) = timer {
-            return self.expire_timer(id).await;
-        }
-        self.instance.lock_operations().clear_resumed_waits();
         Ok(CONTINUE)
+    }
+
+    fn has_awaited_retry(&self, operations: &Operations) -> bool {
+        self.unsent_retries.iter().any(|retry| find_reply_receiver(operations, retry).is_some())
+    }
+
+    /// Continues the failed callees whose replies the code waits for.
+    async fn send_retries(&mut self) -> Result<Progress> {
+        let instance = &mut *self.instance;
+        let is_awaited = |retry: &mut CalleeRetry| {
+            let id = find_reply_receiver(&instance.lock_operations(), retry);
+            id.is_some_and(|id| instance.check_completable(id))
+        };
+        let retries = Vec::from_iter(self.unsent_retries.extract_if(.., is_awaited));
+        let caller = Caller { session: self.session.id().clone(), workflow_key: self.key, is_tracked: true };
+        self.is_synchronized = false;
+        let write = self.writer.write(|transaction| {
+            for retry in &retries {
+                calls::send_retry(transaction.step, caller.clone(), retry)?;
+                transaction.tasks.push(Task::Deliver(retry.target.clone()));
+            }
+            transaction.is_summary_stale = true;
+            transaction.mark_running()
+        });
+        Ok(write.await.0?.map_or(STOP, Progress::Continue))
     }
 
     fn deliver(&mut self, entry: Entry) -> Progress {
         STEP_COUNTER.increment(1);
-        // An entry may drop the timer for which the late events wait.
-        self.has_unread_events |= std::mem::take(&mut self.has_late_events);
+        self.release_late_events();
         self.is_synchronized = false;
         // A cancellation completes several operations at once, and combinators see them in an order that depends on
         // earlier wake-ups. Only a replay has none, so the task loads the workflow again. The entry is already written.
@@ -304,6 +306,11 @@ impl Executor<'_> {
     }
 
     async fn record(&mut self, id: OperationId) -> Result<Progress> {
+        let is_overtaken = self.instance.lock_operations().is_overtaken_message(id);
+        if is_overtaken && !self.instance.check_completable(id) {
+            self.is_synchronized = false;
+            return Ok(CONTINUE);
+        }
         let Some((entry, mut outgoing)) = self.instance.lock_operations().take_record(id) else { return Ok(CONTINUE) };
         if self.is_copy && matches!(entry.step.kind, EntryKind::Send | EntryKind::Call | EntryKind::RunKey) {
             return self.exit(&Exit::Paused(Defect(copies::PAUSE_REASON.into()))).await;
@@ -320,11 +327,14 @@ impl Executor<'_> {
             }
             message.set_import_context(self.import_context.clone());
         }
+        if let Some(OutgoingMessage { message: Message::Start { workflow_id, .. }, .. }) = &outgoing {
+            self.last_reply_name = Some(format_reply_inbox_name(workflow_id));
+        }
         self.buffer_and_deliver(entry, outgoing).await
     }
 
     async fn expire_timer(&mut self, id: OperationId) -> Result<Progress> {
-        self.has_unread_events |= std::mem::take(&mut self.has_late_events);
+        self.release_late_events();
         if !self.instance.check_completable(id) {
             self.is_synchronized = false;
             return Ok(CONTINUE);
@@ -391,27 +401,20 @@ impl Executor<'_> {
     /// an event cannot slip in between. With `starts_attempts`, it then permits the due attempts.
     async fn synchronize(&mut self, starts_attempts: bool) -> Result<Progress> {
         let now_ms = self.runtime.engine.clock.now_ms();
-        let receivers = self.list_receivers();
         let wake_at_ms = self.find_next_deadline();
         let has_attempts = starts_attempts || self.has_operation(Queue::Attempt);
-        let is_busy = self.has_operation(Queue::Transact) || wake_at_ms.is_some_and(|deadline| deadline <= now_ms);
+        let has_retry = self.has_awaited_retry(&self.instance.lock_operations());
+        let is_busy =
+            has_retry || self.has_operation(Queue::Transact) || wake_at_ms.is_some_and(|deadline| deadline <= now_ms);
         let is_cancellable = self.instance.is_cancellable();
         let (waits, last_error) = self.instance.lock_operations().describe_waits();
-        let next_timer = self.instance.lock_operations().list_queue(Queue::Sleep).next();
-        let due_deadline_ms =
-            next_timer.map(|(deadline_ms, _)| deadline_ms).filter(|&deadline_ms| deadline_ms <= now_ms);
-        let (instance, has_late_events) = (&mut *self.instance, &mut self.has_late_events);
-        let mut is_late = |sequence| {
-            let arrival_ms = inbox::extract_arrival_ms(sequence);
-            let is_late = due_deadline_ms.is_some_and(|deadline_ms| deadline_ms < arrival_ms);
-            *has_late_events |= is_late;
-            is_late
-        };
+        let (instance, inbox_index) = (&mut *self.instance, &mut self.inbox_index);
         let write = self.writer.write(|transaction| {
             if let Some(entry) = transaction.take_cancellation(is_cancellable)? {
                 return Ok(Some(entry));
             }
-            if let Some(entry) = take_inbox_row(transaction, instance, &receivers, &mut is_late)? {
+            if let Some(entry) = take_inbox_row(transaction, instance, inbox_index, now_ms, &mut self.has_late_events)?
+            {
                 return Ok(Some(entry));
             }
             if has_attempts || is_busy {
@@ -434,7 +437,7 @@ impl Executor<'_> {
         match event? {
             None => return Ok(STOP),
             Some(Some(entry)) => return Ok(self.deliver(entry)),
-            Some(None) => (self.has_unread_events, self.is_synchronized) = (false, true),
+            Some(None) => (self.has_unread_events, self.has_unread_rows, self.is_synchronized) = (false, false, true),
         }
         if starts_attempts {
             // The gate proves the epoch too: by the acceptance of the commit, or by a check if nothing was written.
@@ -458,11 +461,6 @@ impl Executor<'_> {
         first_operations.into_iter().flatten().map(|(deadline_ms, _)| deadline_ms).min()
     }
 
-    fn list_receivers(&self) -> Vec<(OperationId, StepId, Arc<str>)> {
-        let operations = self.instance.lock_operations();
-        describe_receivers(&operations, operations.list_queue(Queue::Receive))
-    }
-
     /// Waits for a deadline, an event or an attempt, or stops if the workflow should wait outside memory.
     async fn wait(&mut self) -> Progress {
         let now_ms = self.runtime.engine.clock.now_ms();
@@ -479,7 +477,7 @@ impl Executor<'_> {
         let wake_flag = self.instance.get_wake_flag();
         tokio::select! {
             biased;
-            () = self.notify.notified() => self.has_unread_events = true,
+            () = self.notify.notified() => self.mark_events_unread(true),
             () = wake_flag.wait() => {}
             () = self.runtime.engine.clock.sleep_until(timeout_ms) => if !is_resident { return STOP },
         }
@@ -509,11 +507,7 @@ impl Executor<'_> {
                     row.mark_paused(db, reason, None)?
                 }
                 // A deployment decides none of these, so it must not resume the workflow.
-                Exit::Paused(Defect(reason))
-                    if reason == AMBIGUOUS_ORDER_REASON
-                        || missed_deadlines::is_pause_reason(reason)
-                        || copies::is_pause_reason(reason) =>
-                {
+                Exit::Paused(Defect(reason)) if reason == AMBIGUOUS_ORDER_REASON || copies::is_pause_reason(reason) => {
                     row.mark_paused(db, reason, None)?
                 }
                 Exit::Paused(Defect(reason)) => row.mark_paused(db, reason, Some(release))?,
@@ -553,45 +547,40 @@ async fn fetch_existence(runtime: &Runtime, session: &Session, target: &SessionI
     }
 }
 
-/// The id, step and inbox name of each receiver in `queue`.
-fn describe_receivers(
-    operations: &Operations,
-    queue: impl Iterator<Item = (u64, OperationId)>,
-) -> Vec<(OperationId, StepId, Arc<str>)> {
-    let describe_receiver = |(id, operation): (_, &Operation)| match &operation.request {
-        Request::Receive { inbox_name } => Some((id, operation.step.clone(), inbox_name.clone())),
-        _ => None,
-    };
-    queue.filter_map(|(_, id)| Some((id, operations.get(id)?))).filter_map(describe_receiver).collect()
+fn find_reply_receiver(operations: &Operations, retry: &CalleeRetry) -> Option<OperationId> {
+    operations.find_receiver(&format_reply_inbox_name(&retry.callee_id))
 }
 
-/// Journals the oldest inbox row that one of `receivers` waits for, unless its sequence number `is_late`.
+/// Journals the oldest inbox row that the code waits for. If that arrived after the deadline of a timer that is due at
+/// `now_ms`, it sets `has_late_events` instead.
 fn take_inbox_row(
     transaction: &mut Transaction<'_, '_>,
     instance: &mut (dyn Instance + 'static),
-    receivers: &[(OperationId, StepId, Arc<str>)],
-    mut is_late: impl FnMut(i64) -> bool,
+    inbox_index: &mut InboxIndex,
+    now_ms: u64,
+    has_late_events: &mut bool,
 ) -> Result<Option<Entry>> {
-    let mut oldest: Option<(i64, &StepId)> = None;
-    for (id, step, inbox_name) in receivers {
-        let Some(sequence) = inbox::find_oldest_row(transaction.get_connection(), transaction.row.key, inbox_name)?
-        else {
-            continue;
-        };
-        if oldest.is_none_or(|(oldest_sequence, _)| sequence < oldest_sequence) {
-            if is_late(sequence) || !instance.check_completable(*id) {
-                continue;
-            }
-            oldest = Some((sequence, step));
+    let (db, key) = (transaction.get_connection(), transaction.row.key);
+    let next_timer = instance.lock_operations().list_queue(Queue::Sleep).next();
+    let due_deadline_ms = next_timer.map(|(deadline_ms, _)| deadline_ms).filter(|&deadline_ms| deadline_ms <= now_ms);
+    // Each receiver that is not completable leaves its queue.
+    let (sequence, step) = loop {
+        let find_awaited_name = |name: &str| Some(instance.lock_operations().find_receiver_from_name(name)?.0);
+        let Some((sequence, name)) = inbox_index.find_oldest_row(db, key, find_awaited_name)? else { return Ok(None) };
+        if due_deadline_ms.is_some_and(|deadline_ms| deadline_ms < inbox::extract_arrival_ms(sequence)) {
+            *has_late_events = true;
+            return Ok(None);
         }
-        // Replies have no order among themselves, and a wide fan-out would make a full search quadratic.
-        if step.kind == EntryKind::Reply {
-            break;
+        let id = instance.lock_operations().find_receiver(&name);
+        if let Some(id) = id.filter(|&id| instance.check_completable(id))
+            && let Some(operation) = instance.lock_operations().get(id)
+        {
+            break (sequence, operation.step.clone());
         }
-    }
-    let Some((sequence, step)) = oldest else { return Ok(None) };
-    let outcome = inbox::take_row(transaction.get_connection(), sequence)?;
-    let entry = instance.lock_operations().build_entry(step.clone(), outcome);
+    };
+    let outcome = inbox::take_row(db, sequence)?;
+    inbox_index.remove_row(sequence);
+    let entry = instance.lock_operations().build_entry(step, outcome);
     transaction.append_entry(&entry)?;
     transaction.mark_running()?;
     Ok(Some(entry))

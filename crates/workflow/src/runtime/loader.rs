@@ -12,10 +12,10 @@ use crate::entry::Defect;
 use crate::instance::Instance;
 use crate::markers::{AMBIGUOUS_ORDER_REASON, MarkerMode};
 use crate::message::ImportContext;
-use crate::missed_deadlines::MissedDeadlines;
 use crate::operations::Exit;
 use crate::registry::Definition;
 use crate::sharing::UNKNOWN_POLL_COUNT_REASON;
+use crate::tables::calls::{self, CalleeRetry};
 use crate::tables::journal::{self, StoredEntry};
 use crate::tables::lifecycle::{self, Cancellation, Source};
 use crate::tables::{self, ordering, progress};
@@ -30,6 +30,7 @@ pub struct LoadedWorkflow {
     pub instance: Box<dyn Instance>,
     pub entry_count: u32,
     pub is_cancel_requested: bool,
+    pub unsent_retries: Vec<CalleeRetry>,
     pub is_imported: bool,
     pub is_copy: bool,
     pub import_context: ImportContext,
@@ -146,10 +147,28 @@ async fn replay_workflow(
         // A retry can leave a journal empty, but with overrides.
         let is_exact = entry_count > 0 && ordering::is_exact(db, row.journal_key)?;
         let order = (is_exact, ordering::read_overrides(db, row.journal_key)?);
-        Ok(Some((row, lifecycle::read_source(db, key)?, entry_count, first_page, has_passed_end, is_confirmed, order)))
+        let unsent_retries = if entry_count > 0 { calls::list_unsent_retries(db, key)? } else { Vec::new() };
+        Ok(Some((
+            row,
+            lifecycle::read_source(db, key)?,
+            entry_count,
+            first_page,
+            has_passed_end,
+            is_confirmed,
+            order,
+            unsent_retries,
+        )))
     });
-    let Some((row, source, entry_count, mut page, has_passed_end, is_marker_order_confirmed, (is_exact, overrides))) =
-        session.run_workflow_transaction(read).await?
+    let Some((
+        row,
+        source,
+        entry_count,
+        mut page,
+        has_passed_end,
+        is_marker_order_confirmed,
+        (is_exact, overrides),
+        unsent_retries,
+    )) = session.run_workflow_transaction(read).await?
     else {
         return Ok(Ok(None));
     };
@@ -168,11 +187,6 @@ async fn replay_workflow(
     let (is_imported, import_context, hold_reason) =
         (source.is_imported, source.import_context.clone(), source.hold_reason.clone());
     let mut instance = start_instance(runtime, session, key, definition, source, marker_mode);
-    instance.lock_operations().missed_deadlines = MissedDeadlines::new(
-        overrides.failed_interval_ms,
-        overrides.accepted_reason,
-        !overrides.ignored_timers.is_empty(),
-    );
     let (mut next_index, mut is_mismatch, mut probe_results) = (0, false, Vec::new());
     let mut first_exact_index = if is_exact { 0 } else { entry_count };
     'replay: while next_index < entry_count {
@@ -224,6 +238,7 @@ async fn replay_workflow(
         instance,
         entry_count,
         is_cancel_requested: row.cancellation == Cancellation::Requested,
+        unsent_retries,
         is_imported,
         is_copy,
         import_context,

@@ -11,7 +11,7 @@ mod dispatcher;
 mod dry_run;
 mod executor;
 mod hang;
-mod ignored_timers;
+mod inbox_index;
 mod loader;
 mod resumption;
 mod retry;

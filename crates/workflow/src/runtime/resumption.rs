@@ -101,7 +101,7 @@ async fn resume_if_matching(runtime: &Arc<Runtime>, session: &Arc<Session>, key:
     else {
         return Ok(());
     };
-    if matches!(replay_journal(runtime, session, &row).await?.exit, Some(Exit::Paused(_))) {
+    if matches!(replay_journal(runtime, session, &row, None).await?.exit, Some(Exit::Paused(_))) {
         return Ok(());
     }
     let write = session.write(|step| {

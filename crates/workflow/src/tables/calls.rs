@@ -2,6 +2,8 @@
 //! the run that made it. A deleted session cannot tell its callers, so each call is checked from time to time.
 //! A check of an old call also asks for its reply again, which a restore or a forced recovery of the caller may have lost.
 //!
+//! A row without `check_at_ms` is a failed call of a retried workflow, which has not sent its `Message::Retry` yet.
+//!
 //! The session's first call creates the table, so a session without calls has none.
 
 use quirelog_engine::error::Result;
@@ -40,6 +42,14 @@ pub struct Call {
     created_at_ms: u64,
 }
 
+/// The failed workflow that a retry of its caller continues.
+#[derive(Clone)]
+pub struct CalleeRetry {
+    pub target: SessionId,
+    pub callee_id: String,
+    pub binding: Binding,
+}
+
 fn has_table(db: &Connection) -> Result<bool> {
     Ok(read_version(db)? == SCHEMA_VERSION_WITH_CALLS)
 }
@@ -55,14 +65,54 @@ pub fn track_call(step: &Step<'_>, target: &SessionId, message: &Message) -> Res
     else {
         return Ok(());
     };
-    let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
+    let check_at = compute_first_check_time(*binding, step.now_ms());
+    insert_call(step, caller.workflow_key, workflow_id, target, *binding, Some(check_at))
+}
+
+/// Records that the workflow continues its failed callee once it waits for the reply again.
+pub fn insert_unsent_retry(step: &Step<'_>, workflow_key: i64, retry: &CalleeRetry) -> Result<()> {
+    insert_call(step, workflow_key, &retry.callee_id, &retry.target, retry.binding, None)
+}
+
+fn insert_call(
+    step: &Step<'_>,
+    workflow_key: i64,
+    callee_id: &str,
+    target: &SessionId,
+    binding: Binding,
+    check_at: Option<Millis>,
+) -> Result<()> {
+    let db = step.get_engine_connection();
     if !has_table(db)? {
         db.execute_batch(SCHEMA)?;
         execute(db, "UPDATE _quirelog_workflow_state SET version = ?1", [SCHEMA_VERSION_WITH_CALLS])?;
     }
-    let check_at = compute_first_check_time(*binding, now_ms);
-    let row = (caller.workflow_key, workflow_id, target.as_str(), Json(binding), Millis(now_ms), check_at);
+    let row = (workflow_key, callee_id, target.as_str(), Json(binding), Millis(step.now_ms()), check_at);
     execute(db, "INSERT INTO _quirelog_workflow_calls VALUES (?1, ?2, ?3, ?4, ?5, ?6)", row).map(drop)
+}
+
+pub fn list_unsent_retries(db: &Connection, workflow_key: i64) -> Result<Vec<CalleeRetry>> {
+    if !has_table(db)? {
+        return Ok(Vec::new());
+    }
+    let sql = "SELECT json_quote(target), callee_id, binding FROM _quirelog_workflow_calls \
+        WHERE key = ?1 AND +check_at_ms IS NULL";
+    let mut statement = db.prepare_cached(sql)?;
+    let retries = statement.query_map([workflow_key], |row| {
+        let (Json(target), callee_id, Json(binding)) = row.try_into()?;
+        Ok(CalleeRetry { target, callee_id, binding })
+    });
+    Ok(retries?.collect::<rusqlite::Result<_>>()?)
+}
+
+/// Moves a row of `list_unsent_retries` to the outbox.
+pub fn send_retry(step: &Step<'_>, caller: Caller, retry: &CalleeRetry) -> Result<()> {
+    let CalleeRetry { target, callee_id, binding } = retry.clone();
+    if delete_call(step.get_engine_connection(), caller.workflow_key, &callee_id, None)? {
+        let message = Message::Retry { callee_id, caller, binding };
+        outbox::enqueue_message(step, &OutgoingMessage { target, message })?;
+    }
+    Ok(())
 }
 
 pub fn update_binding(step: &Step<'_>, message: &Message) -> Result<()> {
@@ -122,7 +172,8 @@ pub fn mark_target_found(db: &Connection, target: &SessionId) -> Result<()> {
 
 /// Makes every call due, and old enough to ask for its reply again. The table must exist.
 pub(super) fn request_replies(db: &Connection, now_ms: u64) -> Result<()> {
-    let sql = "UPDATE _quirelog_workflow_calls SET check_at_ms = ?1, created_at_ms = min(created_at_ms, ?2)";
+    let sql = "UPDATE _quirelog_workflow_calls SET check_at_ms = ?1, created_at_ms = min(created_at_ms, ?2) \
+        WHERE check_at_ms IS NOT NULL";
     execute(db, sql, (Millis(now_ms), Millis(now_ms.saturating_sub(MIN_RESEND_AGE_MS)))).map(drop)
 }
 

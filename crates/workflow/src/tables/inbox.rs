@@ -32,17 +32,16 @@ pub fn find_oldest_row(db: &Connection, key: i64, name: &str) -> Result<Option<i
     Ok(db.prepare_cached(sql)?.query_row((key, name), |row| row.get(0)).optional()?)
 }
 
-pub fn has_any_row(db: &Connection, key: i64, names: &[Arc<str>]) -> Result<bool> {
-    names.iter().try_fold(false, |has_row, name| Ok(has_row || find_oldest_row(db, key, name)?.is_some()))
-}
-
-pub fn read_row(db: &Connection, sequence: i64) -> Result<Outcome> {
-    let sql = "SELECT error, output FROM _quirelog_workflow_inbox WHERE sequence = ?1";
-    Ok(db.prepare_cached(sql)?.query_row([sequence], |row| read_outcome(row, 0))?)
+/// The sequence number and the name of the oldest row with the first name that does not sort before `min_name`.
+pub fn find_first_row_from_name(db: &Connection, key: i64, min_name: &str) -> Result<Option<(i64, Arc<str>)>> {
+    let sql = "SELECT sequence, name FROM _quirelog_workflow_inbox WHERE key = ?1 AND name >= ?2 \
+        ORDER BY name, sequence LIMIT 1";
+    Ok(db.prepare_cached(sql)?.query_row((key, min_name), |row| row.try_into()).optional()?)
 }
 
 pub fn take_row(db: &Connection, sequence: i64) -> Result<Outcome> {
-    let outcome = read_row(db, sequence)?;
+    let sql = "SELECT error, output FROM _quirelog_workflow_inbox WHERE sequence = ?1";
+    let outcome = db.prepare_cached(sql)?.query_row([sequence], |row| read_outcome(row, 0))?;
     execute(db, "DELETE FROM _quirelog_workflow_inbox WHERE sequence = ?1", [sequence])?;
     Ok(outcome)
 }

@@ -46,31 +46,12 @@ pub fn count_bytes(db: &Connection, journal_key: i64) -> Result<usize> {
     super::query_value(db, sql, range).map(|size_bytes: f64| size_bytes as usize)
 }
 
-/// Deletes the entries at `indexes`, which are ascending, and moves the later ones down so that no gap remains. The
-/// polls of a deleted entry pass to the next one.
-pub fn remove_entries(db: &Connection, journal_key: i64, indexes: &[u32]) -> Result<()> {
-    let (mut removed_count, mut trial_polls) = (0, Vec::new());
-    let is_exact = ordering::is_exact(db, journal_key)?;
-    for index in indexes.first().copied().unwrap_or(u32::MAX)..count_entries(db, journal_key)? {
-        let position = compute_position(journal_key, index);
-        let sql = "SELECT kind, name, occurrence FROM _quirelog_workflow_journal WHERE position = ?1";
-        let (kind, name, occurrence) = db.prepare_cached(sql)?.query_row([position], |row| row.try_into())?;
-        let step = StepId { kind, name, occurrence };
-        trial_polls.extend(ordering::read_trial_polls(db, journal_key, index, &step, is_exact)?);
-        ordering::delete_rows(db, journal_key, index..=index)?;
-        if indexes.binary_search(&index).is_ok() {
-            execute(db, "DELETE FROM _quirelog_workflow_journal WHERE position = ?1", [position])?;
-            removed_count += 1;
-            // In place of its delivery.
-            trial_polls.push(step.into());
-        } else {
-            let sql = "UPDATE _quirelog_workflow_journal SET position = ?2 WHERE position = ?1";
-            execute(db, sql, (position, position - i64::from(removed_count)))?;
-            let polls = std::mem::take(&mut trial_polls);
-            ordering::write_trial_polls(db, journal_key, index - removed_count, &step, &polls, is_exact)?;
-        }
-    }
-    Ok(())
+/// Deletes the entries from `first_index` on, and keeps the journal ready for new ones.
+pub fn truncate_journal(db: &Connection, journal_key: i64, first_index: u32) -> Result<()> {
+    let last_index = count_entries(db, journal_key)?.saturating_sub(1);
+    let range = (compute_position(journal_key, first_index), compute_position(journal_key, last_index));
+    execute(db, "DELETE FROM _quirelog_workflow_journal WHERE position BETWEEN ?1 AND ?2", range)?;
+    ordering::delete_rows(db, journal_key, first_index..=last_index)
 }
 
 /// Returns at most `limit` entries, starting at `first_index`. It returns fewer if they are large.

@@ -5,8 +5,8 @@ use quirelog_engine::session::Step;
 use rusqlite::{Connection, OptionalExtension, Params};
 
 use super::{
-    Json, Millis, build_corruption_error, calls, copies, execute, holds, inbox, journal, ordering, outbox, progress,
-    query_page, query_value,
+    Json, Millis, build_corruption_error, calls, copies, execute, holds, inbox, journal, outbox, progress, query_page,
+    query_value,
 };
 use crate::entry::Outcome;
 use crate::message::{Caller, ImportContext, MAX_PAYLOAD_BYTES, Message, MessageSeed, OutgoingMessage};
@@ -328,9 +328,6 @@ impl WorkflowRow {
         execute(db, sql, (journal_key, Millis(start_ms), self.journal_key))?;
         execute(db, "UPDATE _quirelog_workflows SET journal_key = ?2 WHERE key = ?1", (self.key, journal_key))?;
         execute(db, "UPDATE _quirelog_workflow_inputs SET input = ?2 WHERE key = ?1", (self.key, input))?;
-        if let Some(interval) = ordering::read_overrides(db, self.journal_key)?.failed_interval_ms {
-            ordering::write_failed_interval(db, journal_key, &interval)?;
-        }
         calls::delete_all(db, self.key)?;
         inbox::delete_replies(db, self.key)?;
         match self.cancellation {

@@ -17,26 +17,19 @@ use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
 use super::journal::{MAX_ENTRY_COUNT, compute_position};
-use super::lifecycle::WorkflowRow;
-use super::{Json, execute, query_value};
+use super::{Json, execute};
 use crate::entry::{Entry, StepId, TrialPoll};
-use crate::missed_deadlines::{self, FailedInterval, IgnoredTimer};
 use crate::peeks::needs_trial_poll;
 
 const FIRST_KEY: i64 = -(1 << 48);
 const EXACT_JOURNAL: &str = r#""exact""#;
 
-/// What a pause or a retry has decided for the later runs of a journal.
+/// What a pause has decided for the later runs of a journal. Release 0.3.0 stored further fields, which are ignored.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Overrides {
     /// The number of entries at the last pause with `UNKNOWN_POLL_COUNT_REASON`. A `resume` accepts their replay order.
     pub confirmed_entry_count: u32,
-    pub failed_interval_ms: Option<FailedInterval>,
-    /// The reason of the last pause for a deadline that a `resume` has ended. See `missed_deadlines`.
-    pub accepted_reason: Option<String>,
-    /// At most one for each retry.
-    pub ignored_timers: Vec<IgnoredTimer>,
 }
 
 fn compute_key(journal_key: i64, index: u32) -> i64 {
@@ -70,7 +63,7 @@ pub fn record_trial_polls(
 }
 
 /// The entry of `step` must exist at `index`.
-pub fn write_trial_polls(
+fn write_trial_polls(
     db: &Connection,
     journal_key: i64,
     index: u32,
@@ -133,22 +126,6 @@ pub fn read_overrides(db: &Connection, journal_key: i64) -> Result<Overrides> {
     let key = compute_key(journal_key, MAX_ENTRY_COUNT - 1);
     let overrides = db.prepare_cached(sql)?.query_row([key], |row| row.get(0)).optional()?;
     Ok(overrides.map_or_else(Overrides::default, |Json(overrides)| overrides))
-}
-
-fn find_deadline_pause_reason(db: &Connection, row: &WorkflowRow) -> Result<Option<String>> {
-    let reason: Option<String> = query_value(db, "SELECT error FROM _quirelog_workflows WHERE key = ?1", [row.key])?;
-    Ok(reason.filter(|reason| missed_deadlines::is_pause_reason(reason)))
-}
-
-/// Call it for a `resume`. If a missed deadline has paused the workflow, the timers of that pause may then expire.
-pub fn accept_missed_deadlines(db: &Connection, row: &WorkflowRow) -> Result<()> {
-    let Some(reason) = find_deadline_pause_reason(db, row)? else { return Ok(()) };
-    update_overrides(db, row.journal_key, |overrides| overrides.accepted_reason = Some(reason))
-}
-
-/// Stores the interval that a new journal inherits.
-pub fn write_failed_interval(db: &Connection, journal_key: i64, interval: &FailedInterval) -> Result<()> {
-    update_overrides(db, journal_key, |overrides| overrides.failed_interval_ms = Some(interval.clone()))
 }
 
 pub fn update_overrides(db: &Connection, journal_key: i64, update: impl FnOnce(&mut Overrides)) -> Result<()> {

@@ -161,7 +161,12 @@ fn check_columns(db: &Connection) -> Result<()> {
     }
     if has_calls {
         check!("key, callee_id, json_quote(target) FROM _quirelog_workflow_calls", i64, String, Json<SessionId>);
-        check!("binding, created_at_ms, check_at_ms FROM _quirelog_workflow_calls", Json<Binding>, Millis, Millis);
+        check!(
+            "binding, created_at_ms, check_at_ms FROM _quirelog_workflow_calls",
+            Json<Binding>,
+            Millis,
+            Option<Millis>
+        );
     }
     Ok(())
 }
