@@ -368,7 +368,7 @@ pub fn drop_engine_tables(connection: &Connection) -> Result<()> {
         .prepare("SELECT lower(type), name FROM sqlite_schema WHERE name LIKE '\\_quirelog\\_%' ESCAPE '\\'")?
         .query_map([], |row| row.try_into())?
         .collect::<rusqlite::Result<_>>()?;
-    for (object_type, name) in objects.into_iter().filter(|(_, name)| name != quirelog_sqlite::ORPHAN_TABLE) {
+    for (object_type, name) in objects {
         // The file is untrusted, so its `type` column is never used as SQL.
         let keyword = ["view", "index", "trigger"].into_iter().find(|&keyword| keyword == object_type);
         let name = name.replace('"', "\"\"");

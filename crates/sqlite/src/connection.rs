@@ -12,10 +12,9 @@ use crate::capture::{capture_write_set, zero_written_free_pages};
 use crate::context::Context;
 use crate::error::Failure;
 use crate::ffi::{Handle, mark_non_utf8_schema, run_with_allocation_check};
+use crate::foreign_keys::{RESET_VIOLATION_COUNT_SQL, has_orphan_list};
 use crate::memory_budget::{MemoryBudget, get_exceeded_memory_limit};
-use crate::sandbox::{
-    MiscountedKeys, contains_keyword, count_reserved_objects, has_orphan_table, may_have_nested_writes,
-};
+use crate::sandbox::count_reserved_objects;
 use crate::schema::SchemaFingerprint;
 use crate::transaction::{execute_cached, reset_changes, roll_back_if_open, run_restricted};
 use crate::{Error, Limits, PoolOptions, Transaction};
@@ -68,7 +67,7 @@ pub(crate) struct SchemaProperties {
     /// Virtual tables cache table contents in the connection, which the fingerprint does not cover. Such a connection
     /// serves only its own state.
     pub is_bound_to_state: bool,
-    pub has_orphan_table: bool,
+    pub has_orphan_list: bool,
 }
 
 impl SchemaProperties {
@@ -220,7 +219,7 @@ impl PooledConnection {
             context.may_commit.set(true);
             // A virtual table may flush now, and so fire a user's triggers.
             let may_run_user_sql = access == Access::Write && self.properties.may_have_virtual_table(context);
-            let commit = || execute_cached(handle, "COMMIT");
+            let commit = || commit_checked_steps(handle);
             context.is_interruptible.set(may_run_user_sql);
             let result = if may_run_user_sql { run_restricted(handle, commit) } else { commit() };
             context.is_interruptible.set(false);
@@ -234,6 +233,22 @@ impl PooledConnection {
     }
 }
 
+/// SQLite also refuses to commit if its count of violations is negative, as after the repair of imported ones. It does not
+/// report that before, and each step has already been checked.
+fn commit_checked_steps(handle: &Handle) -> rusqlite::Result<()> {
+    match execute_cached(handle, "COMMIT") {
+        Err(error) if handle.context().has_run_step.get() && is_foreign_key_error(&error) => {
+            handle.get_engine_connection().execute_batch(RESET_VIOLATION_COUNT_SQL)?;
+            execute_cached(handle, "COMMIT")
+        }
+        result => result,
+    }
+}
+
+fn is_foreign_key_error(error: &rusqlite::Error) -> bool {
+    error.sqlite_error().is_some_and(|error| error.extended_code.get() == rusqlite::ffi::SQLITE_CONSTRAINT_FOREIGNKEY)
+}
+
 fn configure_connection(handle: &mut Handle) -> rusqlite::Result<SchemaProperties> {
     let page_size = handle.context().borrow_overlay().page_size;
     let cache_page_count = handle.context().options.cache_size_bytes / u64::from(page_size);
@@ -245,30 +260,16 @@ fn configure_connection(handle: &mut Handle) -> rusqlite::Result<SchemaPropertie
     // SQLite ignores the root page of a virtual table, so an imported file may have any.
     let sql = "SELECT count(*) FILTER (WHERE lower(type) = 'table' AND (rootpage < 2 OR sql NOT LIKE 'CREATE TABLE%')), \
         coalesce(group_concat(sql), '') FROM sqlite_schema";
-    let (is_bound_to_state, is_utf8, has_collation_or_key) =
-        handle.get_engine_connection().query_row(sql, [], |row| {
-            let schema_sql = row.get_ref(1)?;
-            handle.context().sandbox.may_have_nested_writes.set(may_have_nested_writes(schema_sql.as_bytes()?));
-            handle.context().sandbox.may_have_deferred_key.set(contains_keyword(schema_sql.as_bytes()?, "deferrable"));
-            Ok((
-                row.get(0)?,
-                schema_sql.as_str().is_ok(),
-                ["collate", "references"]
-                    .map(|word| contains_keyword(schema_sql.as_bytes().unwrap_or_default(), word))
-                    .contains(&true),
-            ))
-        })?;
+    let (is_bound_to_state, is_utf8) =
+        handle.get_engine_connection().query_row(sql, [], |row| Ok((row.get(0)?, row.get_ref(1)?.as_str().is_ok())))?;
     if !is_utf8 {
         mark_non_utf8_schema(handle.get_engine_connection())?;
-    }
-    if has_collation_or_key {
-        handle.context().sandbox.miscounted_keys.replace(MiscountedKeys::read(handle.get_engine_connection())?);
     }
     handle.context().sandbox.has_set_pragma.set(false);
     handle.record_settings()?;
     Ok(SchemaProperties {
         reserved_object_count: count_reserved_objects(handle.get_engine_connection(), "main")?,
         is_bound_to_state,
-        has_orphan_table: has_orphan_table(handle.get_engine_connection())?,
+        has_orphan_list: has_orphan_list(handle.get_engine_connection())?,
     })
 }

@@ -35,6 +35,8 @@ pub(crate) struct Context {
     pub is_interruptible: Cell<bool>,
     /// SQLite was stopped by a failed allocation, after which the connection is not reused.
     pub has_refused_allocation: Cell<bool>,
+    /// The transaction has run a step, so its base state is not the one that the next step starts from.
+    pub has_run_step: Cell<bool>,
     pub total_changes_at_start: Cell<u64>,
     /// The Unix time that SQL reads in this transaction instead of the system clock.
     pub fixed_time_ms: Cell<Option<u64>>,
@@ -60,6 +62,7 @@ impl Context {
             is_rolled_back: Cell::new(false),
             is_interruptible: Cell::new(false),
             has_refused_allocation: Cell::new(false),
+            has_run_step: Cell::new(false),
             total_changes_at_start: Cell::new(0),
             fixed_time_ms: Cell::new(None),
             source_panic: Cell::new(None),
@@ -81,6 +84,7 @@ impl Context {
         self.failure.take();
         self.failed_statements.reset();
         self.is_rolled_back.set(false);
+        self.has_run_step.set(false);
         self.timer.replace(ExecutionTimer::start(limits));
     }
 

@@ -1,7 +1,6 @@
 //! Splits an uploaded SQLite file into pages as it arrives, and validates the result.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use quirelog_format::{Page, PageNumber, PageSource, WriteSet};
@@ -9,16 +8,13 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ffi};
 
 use crate::error::create_sql_error;
+use crate::foreign_keys::DROP_ORPHAN_LIST_SQL;
 use crate::pool::is_valid_page_size;
-use crate::sandbox::{
-    ORPHAN_TABLE, check_engine_table_dependents, count_reserved_objects, get_lossy_text, quote_identifier,
-};
+use crate::sandbox::{check_engine_table_dependents, count_reserved_objects, get_lossy_text, quote_identifier};
 use crate::schema::{HEADER_SIZE_BYTES, decode_integer};
 use crate::{ConnectionPool, Error, LimitExceeded, Limits, Transaction};
 
 const MAGIC: &[u8] = b"SQLite format 3\0";
-/// The search for orphan rows gets one second more than the execution timeout for each part of this size.
-const MIN_SCANNED_BYTES_PER_SECOND: u64 = 1 << 20;
 
 impl ConnectionPool {
     /// Validates the schema of the imported database `source`, and runs `body` on it as a write transaction, without
@@ -29,9 +25,7 @@ impl ConnectionPool {
         limits: &Limits,
         body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<(T, Option<WriteSet>), Error<E>> {
-        let (state, timeout) = (source.state(), limits.execution_timeout);
-        let size_bytes = u64::from(state.page_count) * u64::from(state.page_size);
-        let scan_timeout = timeout.saturating_add(Duration::from_secs(size_bytes / MIN_SCANNED_BYTES_PER_SECOND));
+        let timeout = limits.execution_timeout;
         let result = self.create_database().write(source, limits, |transaction| {
             let has_engine_objects = |transaction: &Transaction<'_>| {
                 count_reserved_objects(transaction.get_engine_connection(), "main")
@@ -48,15 +42,13 @@ impl ConnectionPool {
                 check_tables(transaction)?;
             }
             set_user_actions_enabled(transaction.get_engine_connection(), false).map_err(Error::Sqlite)?;
-            let drop_sql = format!("DROP TABLE IF EXISTS {ORPHAN_TABLE}");
-            transaction.get_engine_connection().execute_batch(&drop_sql).map_err(Error::Sqlite)?;
+            transaction.get_engine_connection().execute_batch(DROP_ORPHAN_LIST_SQL).map_err(Error::Sqlite)?;
             let value = body(transaction).map_err(Error::Body)?;
             // The export of a session can always be restored with its engine tables.
             if is_export && !has_engine_objects(transaction)? {
                 set_user_actions_enabled(transaction.get_engine_connection(), true).map_err(Error::Sqlite)?;
                 check_tables(transaction)?;
             }
-            transaction.record_imported_orphan_rows(scan_timeout).map_err(Error::Sqlite)?;
             Ok(value)
         });
         result.map_err(|error| match error.replace_body(|inner| inner) {

@@ -4,32 +4,19 @@
 //! keys. It is not told the new name in a rename or the parent of a foreign key, so the schema is checked after DDL.
 
 mod blob_handles;
-mod enforcement;
-mod foreign_keys;
-mod indexed_trees;
-mod miscounted_keys;
-mod nested_writes;
-mod orphan_rows;
-mod parent_key;
-mod write_graph;
-mod written_rows;
+mod replaced_rows;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::ffi::c_int;
 use std::sync::LazyLock;
 
-pub(crate) use enforcement::UncheckedChanges;
-pub(crate) use foreign_keys::check_foreign_keys;
-pub(crate) use miscounted_keys::MiscountedKeys;
-pub(crate) use nested_writes::{NestedWrites, contains_keyword, may_have_nested_writes};
-pub use orphan_rows::ORPHAN_TABLE;
-pub(crate) use orphan_rows::{StepChanges, find_outdated_keys, has_orphan_table, record_orphan_rows};
+pub(crate) use replaced_rows::{ReplacedRows, check_indexes, create_replace_error};
 use rusqlite::{Connection, Row, ffi};
-pub(crate) use written_rows::{RowLog, find_suspect_tables};
 
 use crate::error::create_sql_error;
 use crate::schema::is_statistics_table;
+use crate::step_check::StepObserver;
 
 const RESERVED_PREFIX: &str = "_quirelog_";
 /// `RESERVED_PREFIX` as the right-hand side of LIKE, which ignores letter case as SQLite's name lookup does.
@@ -107,29 +94,10 @@ pub(crate) struct Sandbox {
     /// The first forbidden operation of this step that SQLite could not be made to deny. It fails the step.
     pub violation: RefCell<Option<rusqlite::Error>>,
     pub blob_handles: blob_handles::BlobHandles,
-    pub enforcement: RefCell<enforcement::Enforcement>,
-    /// Of the schema that the connection opened with.
-    pub may_have_nested_writes: Cell<bool>,
-    pub write_tracker: RefCell<nested_writes::WriteTracker>,
-    /// Of the schema that the connection opened with.
-    pub may_have_deferred_key: Cell<bool>,
-    pub row_log: RefCell<RowLog>,
-    pub miscounted_keys: RefCell<MiscountedKeys>,
+    pub observer: StepObserver,
 }
 
 impl Sandbox {
-    pub fn should_track_writes(&self) -> bool {
-        self.may_have_nested_writes.get() || self.may_miscount_keys()
-    }
-
-    pub fn may_miscount_keys(&self) -> bool {
-        self.has_compiled_ddl.get() || self.miscounted_keys.borrow().may_miscount()
-    }
-
-    pub fn may_defer_violations(&self) -> bool {
-        self.may_have_deferred_key.get() || self.has_set_pragma.get() || self.has_compiled_ddl.get()
-    }
-
     pub fn record_violation(&self, result: rusqlite::Result<()>) {
         if let Err(error) = result {
             self.violation.borrow_mut().get_or_insert(error);
@@ -249,7 +217,7 @@ fn check_pragma(name: &str, value: Option<&str>) -> Option<String> {
 }
 
 /// The spellings that SQLite documents. It reads any other word as false.
-fn parse_boolean(value: &str) -> Option<bool> {
+pub(crate) fn parse_boolean(value: &str) -> Option<bool> {
     match &*value.to_ascii_lowercase() {
         "on" | "1" | "true" | "yes" => Some(true),
         "off" | "0" | "false" | "no" => Some(false),

@@ -1,6 +1,5 @@
 //! A running transaction, as the engine's closure sees it.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rusqlite::{Connection, ffi};
@@ -8,10 +7,9 @@ use rusqlite::{Connection, ffi};
 use crate::connection::SchemaProperties;
 use crate::error::{Failure, create_sql_error};
 use crate::ffi::{Handle, RESET_CHANGES_SQL};
-use crate::sandbox::{
-    NestedWrites, RowLog, StepChanges, UncheckedChanges, check_foreign_keys, check_user_schema, count_reserved_objects,
-    find_outdated_keys, find_suspect_tables, has_orphan_table, record_orphan_rows,
-};
+use crate::foreign_keys::DROP_ORPHAN_LIST_SQL;
+use crate::sandbox::{check_user_schema, count_reserved_objects};
+use crate::step_check::StepRecord;
 
 /// The borrow rules keep the two connections apart: no engine statement is reachable while user code runs.
 pub struct Transaction<'a> {
@@ -33,13 +31,6 @@ impl<'a> Transaction<'a> {
     ) -> rusqlite::Result<()> {
         self.handle.context().restart_timer(timeout);
         run_restricted(self.handle, || inspection(self.handle.get_application_connection()))
-    }
-
-    /// Lists the foreign key violations of an imported file, under a new `timeout`.
-    pub(crate) fn record_imported_orphan_rows(&self, timeout: Duration) -> rusqlite::Result<()> {
-        self.handle.context().restart_timer(timeout);
-        // After it has read a malformed page, a connection can no longer commit.
-        self.read_base_state(|base| record_orphan_rows(base, self.get_engine_connection()))
     }
 
     /// Must run in autocommit mode. A plain `VACUUM` would copy its output back page by page, through a rollback journal.
@@ -132,10 +123,8 @@ impl<'a> Transaction<'a> {
         self.handle.set_max_value_size(u32::MAX);
         let bypass_check = self.check_violation();
         let result = result.and_then(|value| Ok(bypass_check.map(|()| value)?));
-        let targets = std::mem::take(&mut self.handle.context().sandbox.enforcement.borrow_mut().compiled_targets);
-        let row_log = self.handle.context().sandbox.row_log.take();
-        let unchecked_changes = self.handle.context().sandbox.enforcement.borrow_mut().take_changes();
-        if unchecked_changes.is_some() {
+        let record = self.handle.context().sandbox.observer.finish_step();
+        if record.schema_changes.has_bypassed_count() {
             self.handle.restore_foreign_keys();
         }
         let target_check = match self.properties.may_have_virtual_table(self.handle.context()) {
@@ -143,16 +132,10 @@ impl<'a> Transaction<'a> {
             false => Ok(()),
         };
         let result = result.and_then(|value| Ok(target_check.map(|()| value)?));
-        // SQLite reports a malformed database, although the step itself may have left the index incomplete.
-        if has_missed_index_entry
-            && self.finish_write_tracking() == Ok(true)
-            && let Ok(Some(nested_writes)) = self.find_nested_writes(unchecked_changes.as_ref())
-        {
-            nested_writes.check_missing_index_entry()?;
+        if has_missed_index_entry && let Some(error) = record.explain_missing_index_entry() {
+            return Err(error.into());
         }
-        result.and_then(|value| {
-            Ok(self.check_user_changes(reserved_object_count, unchecked_changes, &targets, &row_log).map(|()| value)?)
-        })
+        result.and_then(|value| Ok(self.check_user_changes(reserved_object_count, record).map(|()| value)?))
     }
 
     /// Fails if user code has bypassed the authorizer, through `blob_open` or `set_db_config`.
@@ -181,11 +164,11 @@ impl<'a> Transaction<'a> {
             true => count_reserved_objects(handle.get_engine_connection(), "main")?,
             false => self.properties.reserved_object_count,
         };
-        let should_expire_statements =
-            (self.properties.has_orphan_table || context.sandbox.may_miscount_keys()) && !context.is_read_only.get();
-        if should_expire_statements {
-            // That expires the cached statements, so the authorizer sees each table that this step writes.
-            handle.restore_foreign_keys();
+        if !context.is_read_only.get() {
+            context
+                .sandbox
+                .observer
+                .start_step(handle.get_engine_connection(), context.sandbox.has_compiled_ddl.get())?;
         }
         reset_changes(handle)?;
         handle.reset_last_insert_rowid();
@@ -193,8 +176,6 @@ impl<'a> Transaction<'a> {
         handle.set_max_value_size(context.limits.get().max_value_size_bytes);
         context.sandbox.denial_reason.take();
         if !context.is_read_only.get() {
-            context.sandbox.write_tracker.borrow_mut().start_step();
-            context.sandbox.miscounted_keys.borrow_mut().start_step(should_expire_statements);
             handle.install_trace_callback();
         }
         context.sandbox.is_active.set(true);
@@ -204,7 +185,7 @@ impl<'a> Transaction<'a> {
     fn check_alive(&self) -> rusqlite::Result<()> {
         let context = self.handle.context();
         if context.has_failed() {
-            Err(create_sql_error(ffi::SQLITE_INTERRUPT, "the transaction was interrupted"))
+            Err(create_interruption_error())
         } else if context.is_rolled_back.get() {
             Err(create_sql_error(ffi::SQLITE_ABORT_ROLLBACK, Failure::RolledBack.to_string()))
         } else {
@@ -212,162 +193,25 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    fn check_user_changes(
-        &self,
-        reserved_object_count: i64,
-        mut unchecked_changes: Option<UncheckedChanges>,
-        targets: &BTreeSet<String>,
-        row_log: &RowLog,
-    ) -> rusqlite::Result<()> {
+    fn check_user_changes(&self, reserved_object_count: i64, record: StepRecord) -> rusqlite::Result<()> {
+        let (handle, context) = (self.handle, self.handle.context());
         self.check_alive()?;
+        if !handle.has_written() {
+            return Ok(());
+        }
         // SQLite takes no lock on the TEMP database, so the VFS cannot refuse that write.
-        if self.handle.context().is_read_only.get() && self.handle.has_written() {
+        if context.is_read_only.get() {
             return Err(create_sql_error(ffi::SQLITE_READONLY, "attempt to write a readonly database"));
         }
-        let has_run_ddl = self.handle.context().sandbox.has_compiled_ddl.get();
-        let changes = StepChanges { targets, unchecked: unchecked_changes.as_ref(), has_run_ddl };
-        let outdated_keys = match self.properties.has_orphan_table
-            && self.handle.has_written()
-            && has_orphan_table(self.get_engine_connection())?
-        {
-            true => find_outdated_keys(self.get_engine_connection(), &changes)?,
-            false => None,
-        };
-        if outdated_keys.is_some() {
-            unchecked_changes.get_or_insert_default().has_changed_orphan_rows = true;
-        }
-        let suspect_tables = self.find_hidden_orphans(row_log)?;
-        if !suspect_tables.is_empty() {
-            let changes = unchecked_changes.get_or_insert_default();
-            changes.has_changed_orphan_rows = true;
-            changes.changed_tables.extend(suspect_tables);
-        }
-        // Without another unchecked change, a count other than zero fails the step at no cost.
-        if (unchecked_changes.is_some() || !self.handle.has_deferred_violations()) && self.finish_write_tracking()? {
-            let miscounted_tables = self.find_miscounted_tables(unchecked_changes.as_ref(), row_log)?;
-            if let Some(nested_writes) = self.find_nested_writes(unchecked_changes.as_ref())? {
-                let changes = unchecked_changes.get_or_insert_default();
-                run_restricted(self.handle, || {
-                    nested_writes.check_indexes(self.get_engine_connection(), &changes.renamed_tables)
-                })?;
-                changes.has_nested_writes = true;
-                changes.changed_tables.extend(nested_writes.written_tables);
-            }
-            if !miscounted_tables.is_empty() {
-                let changes = unchecked_changes.get_or_insert_default();
-                changes.has_miscounted_key = true;
-                changes.changed_tables.extend(miscounted_tables);
-            }
-        }
-        // An unchecked change can put back an imported violation whose repair has cancelled a new one in the count.
-        if let Some(changes) = unchecked_changes.as_mut().filter(|_| self.properties.has_orphan_table) {
-            changes.changed_tables.extend(targets.iter().cloned());
-        }
-        if let Some(changes) = unchecked_changes.filter(|_| self.handle.has_written()) {
-            self.check_unchecked_changes(changes)?;
-        }
-        // COMMIT would fail on this too, but by then the engine could no longer record the step as failed.
-        if self.handle.has_deferred_violations() {
-            return Err(create_sql_error(ffi::SQLITE_CONSTRAINT_FOREIGNKEY, "FOREIGN KEY constraint failed"));
-        }
-        if has_run_ddl {
+        record.check_result(handle, !context.has_run_step.replace(true))?;
+        if context.sandbox.has_compiled_ddl.get() {
             check_user_schema(self.get_engine_connection(), reserved_object_count)?;
         }
-        outdated_keys.map_or(Ok(()), |keys| keys.update_list(self.get_engine_connection(), targets))
-    }
-
-    /// Returns the tables in which the repair of an unlisted violation may have hidden a new one.
-    fn find_hidden_orphans(&self, row_log: &RowLog) -> rusqlite::Result<BTreeSet<String>> {
-        if !row_log.had_violations || self.properties.has_orphan_table || self.handle.has_deferred_violations() {
-            return Ok(BTreeSet::new());
+        // The list holds key values, which must not outlive their rows.
+        if self.properties.has_orphan_list {
+            self.get_engine_connection().execute_batch(DROP_ORPHAN_LIST_SQL)?;
         }
-        let candidates = row_log.find_candidates(self.get_engine_connection())?;
-        if candidates.is_empty() {
-            return Ok(BTreeSet::new());
-        }
-        self.read_base_state(|base| find_suspect_tables(base, self.get_engine_connection(), &candidates))
-    }
-
-    /// Returns false if the step has no tracked writes.
-    fn finish_write_tracking(&self) -> rusqlite::Result<bool> {
-        let sandbox = &self.handle.context().sandbox;
-        if !sandbox.should_track_writes() || !self.handle.has_written() {
-            return Ok(false);
-        }
-        // The tracker misses this statement if user code has replaced the trace callback.
-        sandbox.write_tracker.borrow_mut().current_statement = None;
-        run_restricted(self.handle, || self.get_engine_connection().prepare_cached("SELECT 1 WHERE 0")?.exists([]))?;
-        let mut tracker = sandbox.write_tracker.borrow_mut();
-        if tracker.current_statement.is_none() {
-            tracker.record_unknown_writes();
-        }
-        Ok(true)
-    }
-
-    /// See `miscounted_keys.rs`. Must precede `find_nested_writes`, which consumes the tracked executions.
-    fn find_miscounted_tables(
-        &self,
-        changes: Option<&UncheckedChanges>,
-        row_log: &RowLog,
-    ) -> rusqlite::Result<BTreeSet<String>> {
-        let sandbox = &self.handle.context().sandbox;
-        if !sandbox.may_miscount_keys() {
-            return Ok(BTreeSet::new());
-        }
-        let (keys, mut tracker) = (sandbox.miscounted_keys.borrow(), sandbox.write_tracker.borrow_mut());
-        let has_compiled_ddl = sandbox.has_compiled_ddl.get();
-        keys.find_miscounted_tables(
-            self.get_engine_connection(),
-            &mut tracker,
-            row_log,
-            has_compiled_ddl,
-            changes,
-            &|predicate| self.read_base_state(predicate),
-        )
-    }
-
-    fn find_nested_writes(&self, changes: Option<&UncheckedChanges>) -> rusqlite::Result<Option<NestedWrites>> {
-        let sandbox = &self.handle.context().sandbox;
-        if !sandbox.may_have_nested_writes.get() && !sandbox.has_compiled_ddl.get() {
-            return Ok(None);
-        }
-        let mut tracker = sandbox.write_tracker.borrow_mut();
-        let removed_tables = changes.iter().flat_map(|changes| changes.dropped_tables.union(&changes.renamed_tables));
-        tracker.find_nested_writes(
-            self.get_engine_connection(),
-            sandbox.has_compiled_ddl.get(),
-            &removed_tables.collect(),
-        )
-    }
-
-    /// Replaces SQLite's count of deferred violations, which has missed `changes`, with a check of the tables.
-    fn check_unchecked_changes(&self, mut changes: UncheckedChanges) -> rusqlite::Result<()> {
-        changes.affects_all_tables |= self.handle.has_deferred_violations();
-        self.read_base_state(|base| check_foreign_keys(base, self.get_engine_connection(), &changes))?;
-        // Turning the pragma off resets the count.
-        self.get_engine_connection().execute_batch("PRAGMA defer_foreign_keys = OFF")
-    }
-
-    /// Runs `body` on a second connection, which sees the state that this transaction started from.
-    fn read_base_state<T: Default>(
-        &self,
-        body: impl FnOnce(&Connection) -> rusqlite::Result<T>,
-    ) -> rusqlite::Result<T> {
-        let context = self.handle.context();
-        let result = Handle::open(context.create_base_context()).and_then(|base| {
-            let result = body(base.get_engine_connection());
-            if let Some(payload) = base.context().source_panic.take() {
-                context.source_panic.set(Some(payload));
-            }
-            base.context().take_failure().map_or(Ok(result), Err)
-        });
-        match result {
-            Ok(result) => result,
-            Err(failure) => {
-                context.record_failure(failure);
-                self.check_alive().map(|()| T::default())
-            }
-        }
+        Ok(())
     }
 
     /// Begins again after a full rollback that undid only the user's writes.
@@ -392,6 +236,29 @@ impl<'a> Transaction<'a> {
             copy
         })
     }
+}
+
+/// Runs `body` on a second connection, which sees the state that the transaction of `handle` started from.
+pub(crate) fn read_base_state(
+    handle: &Handle,
+    body: impl FnOnce(&Connection) -> rusqlite::Result<()>,
+) -> rusqlite::Result<()> {
+    let context = handle.context();
+    let result = Handle::open(context.create_base_context()).and_then(|base| {
+        let result = body(base.get_engine_connection());
+        if let Some(payload) = base.context().source_panic.take() {
+            context.source_panic.set(Some(payload));
+        }
+        base.context().take_failure().map_or(Ok(result), Err)
+    });
+    result.unwrap_or_else(|failure| {
+        context.record_failure(failure);
+        Err(create_interruption_error())
+    })
+}
+
+fn create_interruption_error() -> rusqlite::Error {
+    create_sql_error(ffi::SQLITE_INTERRUPT, "the transaction was interrupted")
 }
 
 /// Applies the sandbox's rules to `code`, an engine operation that may run SQL from the schema.

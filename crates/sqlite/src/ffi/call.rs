@@ -122,6 +122,12 @@ impl Call<'_> {
 pub(super) struct Value(*mut sqlite3_value);
 
 impl Value {
+    /// # Safety
+    /// `raw` must be live for as long as the result is used.
+    pub unsafe fn from_raw(raw: *mut sqlite3_value) -> Self {
+        Self(raw)
+    }
+
     pub fn get_type(&self) -> c_int {
         // SAFETY: the value is live.
         unsafe { ffi::sqlite3_value_type(self.0) }

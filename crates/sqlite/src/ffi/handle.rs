@@ -115,8 +115,10 @@ impl Handle {
     }
 
     fn get_status(&self, parameter: c_int) -> c_int {
-        // SAFETY: the connection is open.
-        unsafe { get_status(self.owner.raw, parameter) }
+        let (mut current, mut highest) = (0, 0);
+        // SAFETY: the connection is open, and both output pointers are valid.
+        unsafe { ffi::sqlite3_db_status(self.owner.raw, parameter, &raw mut current, &raw mut highest, 0) };
+        current
     }
 
     /// Enables enforcement, and expires the statements that were compiled without it.
@@ -199,15 +201,6 @@ impl Handle {
         // SAFETY: the connection is open.
         unsafe { ffi::sqlite3_trace_v2(self.owner.raw, 0, None, ptr::null_mut()) };
     }
-}
-
-/// # Safety
-/// `database` must be open.
-pub(super) unsafe fn get_status(database: *mut ffi::sqlite3, parameter: c_int) -> c_int {
-    let (mut current, mut highest) = (0, 0);
-    // SAFETY: guaranteed by the caller; both output pointers are valid.
-    unsafe { ffi::sqlite3_db_status(database, parameter, &raw mut current, &raw mut highest, 0) };
-    current
 }
 
 /// # Safety

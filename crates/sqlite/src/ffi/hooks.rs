@@ -1,4 +1,4 @@
-//! The authorizer, progress handler, and commit, rollback and update hooks. They are installed once per connection,
+//! The authorizer, progress handler, and commit, rollback and pre-update hooks. They are installed once per connection,
 //! because installing an authorizer expires every prepared statement; the context tells them who is running. The trace
 //! callback is installed for each step, because user code can replace it.
 
@@ -8,16 +8,18 @@ use rusqlite::ffi;
 
 use super::check_result_code;
 use super::handle::{
-    Handle, expire_statements, get_status, is_option_enabled, is_writable_blob_handle, set_foreign_key_enforcement,
+    Handle, expire_statements, is_option_enabled, is_writable_blob_handle, set_foreign_key_enforcement,
 };
+use super::row_change::RowChange;
 use crate::context::Context;
 use crate::failure_mode::FailureMode;
-use crate::sandbox::{Sandbox, is_reserved_name};
+use crate::sandbox::is_reserved_name;
+use crate::step_check::StatementRun;
 
 /// Virtual machine instructions between two reads of the clock: roughly 20 us.
 const PROGRESS_INTERVAL: c_int = 1000;
 
-/// The user data of the authorizer and the update hook.
+/// The user data of the authorizer.
 struct Authorizer {
     database: *mut ffi::sqlite3,
     context: *const Context,
@@ -33,7 +35,7 @@ pub(super) unsafe fn install_hooks(database: *mut ffi::sqlite3, context: *const 
         ffi::sqlite3_progress_handler(database, PROGRESS_INTERVAL, Some(check_progress), context);
         ffi::sqlite3_commit_hook(database, Some(veto_commit), context);
         ffi::sqlite3_rollback_hook(database, Some(record_rollback), context);
-        ffi::sqlite3_update_hook(database, Some(record_row), authorizer);
+        ffi::sqlite3_preupdate_hook(database, Some(observe_row_change), context);
         let name = c"quirelog_authorizer".as_ptr();
         check_result_code(ffi::sqlite3_set_clientdata(database, name, authorizer, Some(free_authorizer)))?;
         check_result_code(ffi::sqlite3_set_authorizer(database, Some(authorize_action), authorizer))
@@ -66,7 +68,6 @@ unsafe extern "C" fn observe_trace_event(
         // SAFETY: the statement is running.
         if unsafe { is_writable_blob_handle(statement) } && !handle.is_in_nested_statement() {
             sandbox.record_violation(sandbox.blob_handles.check_new_handle(handle.get_engine_connection()));
-            sandbox.enforcement.borrow_mut().observe_blob_handle();
         }
         return 0;
     }
@@ -87,10 +88,9 @@ unsafe extern "C" fn observe_trace_event(
                 sandbox.blob_handles.check_schema(handle.get_engine_connection(), || handle.has_writable_blob_handle()),
             );
         }
-    }
-    if sandbox.should_track_writes() {
-        // SAFETY: these are the arguments of a `SQLITE_TRACE_STMT` event.
-        unsafe { record_statement(sandbox, statement, text) };
+        // SAFETY: the statement is running, and `text` is a C string that is valid during this call.
+        let (run, get_sql) = unsafe { (identify_run(statement), || CStr::from_ptr(text).to_bytes()) };
+        sandbox.observer.observe_run(handle, run, get_sql);
     }
     0
 }
@@ -104,66 +104,35 @@ unsafe fn count_failed_statement(database: *mut ffi::sqlite3, context: &Context)
     }
 }
 
-/// Takes the start of a statement, a trigger, a trigger's statement or a foreign key action.
-///
 /// # Safety
-/// `statement` must be running, and `text` must be the C string that SQLite traces for it.
-unsafe fn record_statement(sandbox: &Sandbox, statement: *mut ffi::sqlite3_stmt, text: *const c_char) {
+/// `statement` must be running.
+unsafe fn identify_run(statement: *mut ffi::sqlite3_stmt) -> StatementRun {
     // SAFETY: the statement is running, and this only reads a counter.
     let get_counter = |counter| unsafe { ffi::sqlite3_stmt_status(statement, counter, 0) };
-    // SAFETY: `text` is a C string that is valid during this call.
-    let get_text = || unsafe { CStr::from_ptr(text) }.to_bytes();
-    // This counter tells two runs apart, because SQLite adds to it only when the statement returns. After DDL, a run can
-    // also return to be compiled again, so consecutive runs then count as one.
-    let instruction_count =
-        if sandbox.has_compiled_ddl.get() { 0 } else { get_counter(ffi::SQLITE_STMTSTATUS_VM_STEP) };
-    let identity = (statement.addr(), instruction_count);
-    let mut tracker = sandbox.write_tracker.borrow_mut();
-    // SAFETY: the statement is running.
-    if text == unsafe { ffi::sqlite3_sql(statement) } {
-        // A foreign key action repeats the text of its statement. A new statement can reuse the address of the last.
-        if tracker.current_statement != Some(identity) || get_counter(ffi::SQLITE_STMTSTATUS_RUN) == 0 {
-            let has_compiled_ddl = sandbox.has_compiled_ddl.get();
-            tracker.start_statement(identity, get_text(), has_compiled_ddl);
-            // SAFETY: the statement is running, and this only reads two counters.
-            let status = unsafe { get_status(ffi::sqlite3_db_handle(statement), ffi::SQLITE_DBSTATUS_DEFERRED_FKS) };
-            sandbox.miscounted_keys.borrow_mut().start_statement(get_text(), has_compiled_ddl, status != 0);
-        } else {
-            tracker.record_foreign_key_action();
-        }
-    } else if tracker.current_statement.is_some_and(|(address, _)| address == statement.addr()) {
-        tracker.observe_trigger_comment(get_text());
-    } else if get_text().starts_with(b"-- -- ") {
-        // A virtual table's own statement has fired a trigger.
-        tracker.record_unknown_writes();
+    StatementRun {
+        address: statement.addr(),
+        instruction_count: get_counter(ffi::SQLITE_STMTSTATUS_VM_STEP),
+        compilation_count: get_counter(ffi::SQLITE_STMTSTATUS_REPREPARE),
+        has_started: get_counter(ffi::SQLITE_STMTSTATUS_RUN) > 0,
     }
 }
 
-unsafe extern "C" fn record_row(
-    authorizer: *mut c_void,
+unsafe extern "C" fn observe_row_change(
+    context: *mut c_void,
+    database: *mut ffi::sqlite3,
     action: c_int,
-    _: *const c_char,
+    schema: *const c_char,
     table: *const c_char,
-    rowid: i64,
+    old_rowid: i64,
+    new_rowid: i64,
 ) {
-    // SAFETY: `install_hooks` registered a live authorizer and context.
-    let (database, sandbox) = unsafe {
-        let authorizer = &*authorizer.cast::<Authorizer>();
-        (authorizer.database, &(*authorizer.context).sandbox)
-    };
-    if !sandbox.is_active.get() {
-        return;
-    }
-    // SAFETY: `table` is a C string that is valid during this call.
-    let get_table = || unsafe { CStr::from_ptr(table) }.to_bytes();
-    if sandbox.should_track_writes() {
-        sandbox.write_tracker.borrow_mut().observe_row(action, get_table(), rowid);
-    }
-    if sandbox.may_defer_violations() || sandbox.may_miscount_keys() {
-        let mut row_log = sandbox.row_log.borrow_mut();
-        row_log.observe_row(action, get_table(), rowid);
-        // SAFETY: the connection is open, and this only reads two counters.
-        row_log.had_violations |= unsafe { get_status(database, ffi::SQLITE_DBSTATUS_DEFERRED_FKS) } != 0;
+    // SAFETY: `install_hooks` registered a live context.
+    let sandbox = &unsafe { &*context.cast::<Context>() }.sandbox;
+    // SAFETY: `schema` is a C string that is valid during this call.
+    if sandbox.is_active.get() && unsafe { CStr::from_ptr(schema) } == c"main" {
+        // SAFETY: these are the hook's arguments.
+        let change = unsafe { RowChange::new(database, action, CStr::from_ptr(table), [old_rowid, new_rowid]) };
+        sandbox.observer.observe_change(&change, sandbox.has_compiled_ddl.get());
     }
 }
 
@@ -208,6 +177,9 @@ unsafe extern "C" fn authorize_action(
     // A series of short unprepared statements never reaches the progress handler, so each also checks the clock here.
     let starts_statement = !matches!(action, ffi::SQLITE_READ | ffi::SQLITE_FUNCTION);
     let (sandbox, first, second) = (&context.sandbox, first.as_deref().unwrap_or_default(), second.as_deref());
+    if let Some(is_allowed) = sandbox.observer.authorize_probe(action, first) {
+        return if is_allowed { ffi::SQLITE_OK } else { ffi::SQLITE_DENY };
+    }
     // The engine has no triggers, so a trigger's action is a user's even if an engine statement fires it. The engine's
     // COMMIT runs in the sandbox, because virtual tables then run statements of their own.
     let is_engine_commit = action == ffi::SQLITE_TRANSACTION && context.may_commit.get();
@@ -235,12 +207,8 @@ unsafe extern "C" fn authorize_action(
         return ffi::SQLITE_IGNORE;
     }
     if sandbox.is_active.get() {
-        // SAFETY: `trigger_name` is null or a C string that is valid during this call.
-        let trigger = (!trigger_name.is_null()).then(|| unsafe { CStr::from_ptr(trigger_name) }.to_bytes());
-        sandbox.write_tracker.borrow_mut().observe_action(action, first, second, trigger);
-        sandbox.miscounted_keys.borrow_mut().observe_action(action, first, second, trigger.is_some());
-        // SAFETY: the connection is open, and this only reads two counters.
-        let has_violations = || unsafe { get_status(database, ffi::SQLITE_DBSTATUS_DEFERRED_FKS) } != 0;
+        sandbox.observer.skipped_actions.borrow_mut().observe_action(action, first, second);
+        let mut enforcement = sandbox.observer.enforcement.borrow_mut();
         // `sqlite3_db_config` does not call the authorizer, but it expires all statements, so each later one does.
         if starts_statement {
             // SAFETY: the connection is open, and each option below is a flag.
@@ -250,14 +218,9 @@ unsafe extern "C" fn authorize_action(
                 sandbox.denial_reason.set(Some("SQLITE_DBCONFIG_WRITABLE_SCHEMA is not allowed".to_owned()));
                 return ffi::SQLITE_DENY;
             }
-            sandbox
-                .enforcement
-                .borrow_mut()
-                .observe_setting(is_enabled(ffi::SQLITE_DBCONFIG_ENABLE_FKEY), has_violations);
+            enforcement.observe_setting(is_enabled(ffi::SQLITE_DBCONFIG_ENABLE_FKEY));
         }
-        if let Some(is_enabled) =
-            sandbox.enforcement.borrow_mut().observe_action(action, first, second, third.as_deref(), has_violations)
-        {
+        if let Some(is_enabled) = enforcement.observe_action(action, first, second, third.as_deref()) {
             // SAFETY: the connection is open. This sets a flag and expires statements, as a flag pragma does while it
             // is compiled.
             unsafe { set_foreign_key_enforcement(database, is_enabled) };

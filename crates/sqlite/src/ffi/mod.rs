@@ -10,6 +10,7 @@ mod handle;
 mod hooks;
 mod long_patterns;
 mod random_blob;
+mod row_change;
 mod stack;
 mod text_functions;
 mod vfs;
@@ -25,6 +26,7 @@ pub use column_names::visit_column_names;
 pub(crate) use counters::RESET_CHANGES_SQL;
 pub(crate) use handle::Handle;
 pub(crate) use long_patterns::take_long_pattern_flag;
+pub(crate) use row_change::{Column, Operation, OwnedValue, RowChange};
 pub(crate) use stack::run_on_sql_stack;
 
 type ScalarFunction = unsafe extern "C" fn(*mut ffi::sqlite3_context, c_int, *mut *mut ffi::sqlite3_value);

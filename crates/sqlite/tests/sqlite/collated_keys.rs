@@ -3,7 +3,7 @@
 use quirelog_sqlite::rusqlite::Connection;
 
 use crate::fixture::*;
-use crate::orphan_rows::remove_root_page;
+use crate::orphan_rows::{expect_scan, remove_root_page};
 
 const DEFERRED: &str = "DEFERRABLE INITIALLY DEFERRED";
 const TABLE_OPTIONS: [&str; 2] = ["", "WITHOUT ROWID"];
@@ -106,7 +106,7 @@ fn uncounted_violation_of_a_collated_key_does_not_cancel_one_of_another_key() {
 }
 
 #[test]
-fn step_that_removes_no_collated_key_causes_no_scan() {
+fn step_on_a_collated_key_causes_no_scan() {
     for (column_collation, key_collation) in [("BINARY", "NOCASE"), ("NOCASE", "BINARY")] {
         for table_option in TABLE_OPTIONS {
             let schema = build_schema(column_collation, key_collation, table_option, "");
@@ -122,7 +122,6 @@ fn step_that_removes_no_collated_key_causes_no_scan() {
             let first_leaf_sql = "SELECT pageno FROM dbstat WHERE name = 'tag' AND pagetype = 'leaf' ORDER BY path";
             database.snapshot.missing_numbers.insert(database.query(first_leaf_sql));
             database.database = create_pool().create_database();
-            let rowid_step = table_option.is_empty().then_some("DELETE FROM account WHERE code = 'none'");
             for sql in [
                 "INSERT INTO account (code) VALUES ('bank'); INSERT INTO line VALUES ('bank')",
                 "INSERT INTO account (code) VALUES ('cash') ON CONFLICT DO UPDATE SET balance = 1",
@@ -130,15 +129,13 @@ fn step_that_removes_no_collated_key_causes_no_scan() {
                 "UPDATE line SET account = 'cash'; DELETE FROM line",
                 "CREATE TEMP TABLE staging AS SELECT 'tax'; INSERT INTO account (code) SELECT * FROM staging; DROP TABLE staging",
                 "ALTER TABLE account ADD memo; UPDATE account SET memo = 'a'",
-            ]
-            .iter()
-            .chain(&rowid_step)
-            {
+                "DELETE FROM account WHERE code = 'none'",
+                "DELETE FROM account WHERE code = 'tax'",
+            ] {
                 let script = format!("{sql}; INSERT INTO tag VALUES (1)");
                 database.execute(&script).unwrap_or_else(|error| panic!("{schema} {sql}: {error}"));
             }
-            let result = database.execute("DELETE FROM account WHERE code = 'tax'; INSERT INTO tag VALUES (1)");
-            assert!(matches!(result, Err(quirelog_sqlite::Error::Page(_))), "{result:?}");
+            expect_scan(database.execute("DROP TABLE note"));
         }
     }
 }

@@ -244,6 +244,12 @@ fn repair_of_an_imported_violation_does_not_hide_a_new_one() {
         (DEFERRED, "INSERT INTO line VALUES (9, 90); INSERT INTO invoice VALUES (70)"),
         (DEFERRED, "DELETE FROM invoice; UPDATE line SET invoice = NULL WHERE id = 2"),
         ("", "UPDATE line SET invoice = iif(id = 1, 90, 1) WHERE id < 3"),
+        (DEFERRED, "UPDATE invoice SET id = 70"),
+        (
+            DEFERRED,
+            "INSERT INTO line VALUES (9, 90); UPDATE line SET id = 19 WHERE id = 9; DELETE FROM line WHERE id = 2",
+        ),
+        (DEFERRED, "INSERT INTO line VALUES (9, 90); REPLACE INTO line VALUES (2, 1)"),
     ] {
         for table_option in ["", "WITHOUT ROWID"] {
             for earlier_sql in
@@ -258,7 +264,7 @@ fn repair_of_an_imported_violation_does_not_hide_a_new_one() {
 }
 
 #[test]
-fn imported_violations_are_tracked_across_renames_until_the_last_is_repaired() {
+fn imported_violations_may_remain_across_renames_and_repairs() {
     let mut database = import_ledger_with_orphans(DEFERRED, "");
     database.execute("INSERT INTO line VALUES (4, 2); INSERT INTO invoice VALUES (2)").unwrap();
     database.execute("ALTER TABLE line RENAME TO item; UPDATE item SET id = id + 10").unwrap();
@@ -268,22 +274,11 @@ fn imported_violations_are_tracked_across_renames_until_the_last_is_repaired() {
         "FOREIGN KEY",
     );
     database.execute("INSERT INTO invoice VALUES (70)").unwrap();
-    assert_eq!(database.query::<String>("SELECT key_values FROM _quirelog_orphan_rows"), "80");
     database.execute("DELETE FROM item WHERE invoice = 80").unwrap();
-    assert_eq!(database.query::<i64>("SELECT count(*) FROM sqlite_schema WHERE name = '_quirelog_orphan_rows'"), 0);
-}
-
-/// Earlier releases listed no violations at an import.
-fn import_ledger_without_list(action: &str, table_option: &str) -> TestDatabase {
-    let mut database = import_ledger_with_orphans(action, table_option);
-    database
-        .write(|transaction| transaction.get_engine_connection().execute_batch("DROP TABLE _quirelog_orphan_rows"))
-        .unwrap();
-    database
 }
 
 #[test]
-fn repair_of_an_unlisted_violation_does_not_hide_a_new_one() {
+fn repair_of_an_imported_violation_hides_no_change_of_a_child_or_a_parent() {
     for (action, prefix) in [(DEFERRED, ""), ("", "PRAGMA defer_foreign_keys = ON;")] {
         for new_violation in [
             "INSERT INTO line VALUES (9, 90)",
@@ -296,7 +291,7 @@ fn repair_of_an_unlisted_violation_does_not_hide_a_new_one() {
             for repair in ["DELETE FROM line WHERE id = 2", "INSERT INTO invoice (id) VALUES (70)"] {
                 let script = format!("{prefix} {new_violation}; {repair}");
                 println!("{script}");
-                let mut database = import_ledger_without_list(action, "");
+                let mut database = import_ledger_with_orphans(action, "");
                 let schema = format!(
                     "ALTER TABLE invoice ADD code; UPDATE invoice SET code = 'a';
                      CREATE UNIQUE INDEX invoice_code ON invoice (code);
@@ -310,7 +305,7 @@ fn repair_of_an_unlisted_violation_does_not_hide_a_new_one() {
 }
 
 #[test]
-fn valid_step_with_a_deferred_violation_causes_no_scan_beside_unlisted_ones() {
+fn valid_step_with_a_deferred_violation_causes_no_scan_beside_imported_ones() {
     for sql in [
         "UPDATE line SET memo = 'sent'",
         "UPDATE invoice SET memo = 'paid'",
@@ -318,7 +313,7 @@ fn valid_step_with_a_deferred_violation_causes_no_scan_beside_unlisted_ones() {
         "DELETE FROM invoice WHERE id = 1; DELETE FROM line WHERE id = 1",
         "CREATE TABLE note (id INTEGER PRIMARY KEY, parent REFERENCES note); INSERT INTO note VALUES (1, 1); DELETE FROM note",
     ] {
-        let mut database = import_ledger_without_list(DEFERRED, "");
+        let mut database = import_ledger_with_orphans(DEFERRED, "");
         let schema = "ALTER TABLE invoice ADD memo; ALTER TABLE line ADD memo;
             CREATE TABLE label (id PRIMARY KEY); CREATE TABLE tag (label REFERENCES label)";
         database.execute(schema).unwrap();
@@ -328,15 +323,6 @@ fn valid_step_with_a_deferred_violation_causes_no_scan_beside_unlisted_ones() {
         );
         database.execute(&script).unwrap_or_else(|error| panic!("{sql}: {error}"));
     }
-}
-
-/// See `journal/bug-imported-violation-hides-new-orphan.md`.
-#[test]
-#[should_panic(expected = "the new orphan row was committed")]
-fn repair_of_an_unlisted_violation_does_not_hide_a_new_one_of_an_immediate_key() {
-    let result =
-        import_ledger_without_list("", "").execute("UPDATE line SET invoice = iif(id = 1, 90, 1) WHERE id < 3");
-    assert!(result.is_err(), "the new orphan row was committed");
 }
 
 #[test]
@@ -420,9 +406,9 @@ fn key_that_lasts_one_step_does_not_hide_a_violation_after_its_parent_is_recreat
 }
 
 #[test]
-fn unlisted_violation_does_not_hide_an_orphan_whose_key_is_stored_as_text() {
+fn imported_violation_does_not_hide_an_orphan_whose_key_is_stored_as_text() {
     for key in ["'1'", "'1.0'", "' 01'"] {
-        let mut database = import_ledger_without_list(DEFERRED, "");
+        let mut database = import_ledger_with_orphans(DEFERRED, "");
         database.execute(&format!("UPDATE line SET invoice = {key} WHERE id = 1")).unwrap();
         expect_sql_error(database.execute("DELETE FROM invoice; DELETE FROM line WHERE id = 2"), "FOREIGN KEY");
     }
@@ -436,7 +422,7 @@ fn reload_of_a_parent_table_does_not_scan_its_children_for_each_row() {
         format!("INSERT INTO batch SELECT 1, {offset} + n FROM {integers}; INSERT INTO entry SELECT * FROM batch;")
     };
     for index in ["", "CREATE INDEX entry_company ON entry (company);"] {
-        let mut database = import_ledger_without_list(DEFERRED, "");
+        let mut database = import_ledger_with_orphans(DEFERRED, "");
         let schema = format!(
             "CREATE TABLE batch (company INT, id INT, PRIMARY KEY (company, id));
              CREATE TABLE entry (company INT, batch INT, FOREIGN KEY (company, batch) REFERENCES batch {DEFERRED}); {index}"
@@ -456,8 +442,8 @@ fn reload_of_a_parent_table_does_not_scan_its_children_for_each_row() {
 }
 
 #[test]
-fn unlisted_violation_does_not_hide_an_orphan_whose_text_key_is_stored_as_a_number() {
-    let mut database = import_ledger_without_list(DEFERRED, "");
+fn imported_violation_does_not_hide_an_orphan_whose_text_key_is_stored_as_a_number() {
+    let mut database = import_ledger_with_orphans(DEFERRED, "");
     let schema = format!(
         "CREATE TABLE account (code TEXT PRIMARY KEY); CREATE TABLE entry (account REFERENCES account {DEFERRED});
          INSERT INTO account VALUES ('4000'); INSERT INTO entry VALUES (4000);"
@@ -469,10 +455,10 @@ fn unlisted_violation_does_not_hide_an_orphan_whose_text_key_is_stored_as_a_numb
 
 /// `foreign_key_check` decides which child values refer to the parent.
 #[test]
-fn unlisted_violation_hides_no_orphan_of_any_affinity() {
+fn imported_violation_hides_no_orphan_of_any_affinity() {
     let types = ["INT", "REAL", "TEXT", "TEXT COLLATE NOCASE", "TEXT COLLATE RTRIM", "BLOB", "ANY"];
     let values = ["4", "4.0", "'4'", "'4.0'", "'04'", "'4 '", "0.1 + 0.2", "1e20", "'1.0E+20'", "'a'", "'A'", "x'34'"];
-    let (mut database, mut reference_count) = (import_ledger_without_list(DEFERRED, ""), 0);
+    let (mut database, mut reference_count) = (import_ledger_with_orphans(DEFERRED, ""), 0);
     let initial_snapshot = database.snapshot.clone();
     for (parent_type, child_type) in types.iter().flat_map(|parent| types.map(|child| (parent, child))) {
         for index in ["", "CREATE INDEX entry_account ON entry (account)"] {
@@ -505,7 +491,7 @@ fn unlisted_violation_hides_no_orphan_of_any_affinity() {
 #[test]
 fn children_of_a_removed_text_key_are_found_through_their_index() {
     for child_type in ["", "INT", "TEXT"] {
-        let mut database = import_ledger_without_list(DEFERRED, "");
+        let mut database = import_ledger_with_orphans(DEFERRED, "");
         let schema = format!(
             "CREATE TABLE account (code TEXT PRIMARY KEY); INSERT INTO account VALUES ('4000'), ('cash');
              CREATE TABLE entry (account {child_type} REFERENCES account {DEFERRED}, memo);

@@ -1,7 +1,7 @@
 //! Tables that refer to themselves and have an index on an expression.
 
 use crate::fixture::*;
-use crate::orphan_rows::{import_sql, remove_root_page};
+use crate::orphan_rows::{expect_scan, import_sql, remove_root_page};
 
 fn create_tree(key: &str, index: &str) -> TestDatabase {
     let schema = format!(
@@ -62,13 +62,14 @@ fn tree_that_lasts_one_step_hides_no_orphan() {
 }
 
 #[test]
-fn update_of_a_row_with_another_parent_causes_no_scan() {
+fn update_of_a_tree_causes_no_scan() {
     let mut database = create_tree("id", "(parent, lower(name))");
     database.execute("CREATE TABLE a (b UNIQUE, c REFERENCES company)").unwrap();
     remove_root_page(&mut database, "entry");
     for sql in [
         "UPDATE node SET id = id, name = 'e', parent = 1 WHERE id > 2",
         "UPDATE node SET id = 5 WHERE id = 4",
+        "UPDATE node SET id = id WHERE id = 2",
         "UPDATE node SET name = 'f'; UPDATE node SET name = 'g'",
         "CREATE INDEX node_name ON node (upper(name)); UPDATE node SET id = id WHERE id = 3",
         "CREATE TABLE new_a (b UNIQUE, c REFERENCES company);
@@ -77,8 +78,7 @@ fn update_of_a_row_with_another_parent_causes_no_scan() {
         let script = format!("{sql}; INSERT INTO company VALUES (NULL)");
         database.execute(&script).unwrap_or_else(|error| panic!("{sql}: {error}"));
     }
-    let result = database.execute("UPDATE node SET id = id WHERE id = 2; INSERT INTO company VALUES (NULL)");
-    assert!(matches!(result, Err(quirelog_sqlite::Error::Page(_))), "{result:?}");
+    expect_scan(database.execute("DROP TABLE company"));
 }
 
 /// `node` has no row that is its own parent. A scan of the keys to `company` reads `entry`, which a save does not need.
@@ -161,7 +161,6 @@ const TRANSIENT_SELF_REFERENCE: &str = "UPDATE node SET parent = 3 WHERE id = 3;
 
 #[test]
 fn row_that_is_its_own_parent_only_during_the_step_hides_no_orphan_with_a_rowid() {
-    // The list of imported violations turns off the other lookup of written rows.
     let imported = import_sql(&format!(
         "CREATE TABLE company (id INTEGER PRIMARY KEY); CREATE TABLE old (a REFERENCES company); INSERT INTO old VALUES (1);
          CREATE TABLE tag (company REFERENCES company DEFERRABLE INITIALLY DEFERRED);
@@ -174,18 +173,16 @@ fn row_that_is_its_own_parent_only_during_the_step_hides_no_orphan_with_a_rowid(
     }
 }
 
-/// See `journal/bug-expression-index-hides-orphan.md`.
 #[test]
-#[should_panic(expected = "the step committed an orphan")]
 fn row_that_is_its_own_parent_only_during_the_step_hides_no_orphan_without_a_rowid() {
     let script = format!("INSERT INTO item VALUES (9); {TRANSIENT_SELF_REFERENCE}");
-    assert!(create_ledger("", SIBLING_INDEX).execute(&script).is_err(), "the step committed an orphan");
+    expect_sql_error(create_ledger("", SIBLING_INDEX).execute(&script), "item(company) = (9)");
 }
 
 /// See `journal/bug-expression-index-hides-orphan.md`.
 #[test]
 #[should_panic(expected = "the valid update failed")]
-fn update_of_a_composite_key_beside_an_expression_index_succeeds() {
+fn known_issue_update_of_a_composite_key_beside_an_expression_index_succeeds() {
     let schema = "CREATE TABLE account (
             id INTEGER PRIMARY KEY, company INT, code TEXT, name TEXT, parent TEXT, note,
             UNIQUE (company, code), FOREIGN KEY (company, parent) REFERENCES account (company, code)
@@ -203,14 +200,12 @@ fn update_of_a_composite_key_beside_an_expression_index_succeeds() {
 /// See `journal/bug-expression-index-hides-orphan.md`.
 #[test]
 #[should_panic(expected = "the valid update failed")]
-fn update_of_a_key_beside_a_partial_expression_index_succeeds() {
+fn known_issue_update_of_a_key_beside_a_partial_expression_index_succeeds() {
     let result = create_tree("id", "(-id) WHERE parent NOTNULL").execute("UPDATE node SET id = 3 WHERE id = 3");
     assert!(result.is_ok(), "the valid update failed: {result:?}");
 }
 
-/// See `journal/bug-tree-save-scans-ledger.md`.
 #[test]
-#[should_panic(expected = "the save read the whole tree")]
 fn save_in_a_tree_without_rowids_reads_only_its_own_pages() {
     let rows = format!("INSERT INTO node SELECT n + 10, 'a', 0, n + 9 FROM {} WHERE n > 1", select_integers(5000));
     let schema = format!("{SIBLING_INDEX} INSERT INTO node VALUES (11, 'a', 0, 3); {rows}");

@@ -3,7 +3,7 @@
 use quirelog_sqlite::rusqlite::ffi;
 
 use crate::fixture::*;
-use crate::orphan_rows::remove_root_page;
+use crate::orphan_rows::{expect_scan, remove_root_page};
 
 const DEFERRED: &str = "DEFERRABLE INITIALLY DEFERRED";
 const CLEAR_PARENT: &str = "UPDATE node SET parent = NULL WHERE id = old.id; DELETE FROM node WHERE id = old.parent;";
@@ -144,7 +144,7 @@ fn ordinary_triggers_and_replace_cause_no_scan() {
             let script = format!("INSERT INTO label VALUES (NULL); {sql}");
             database.execute(&script).unwrap_or_else(|error| panic!("{table_options} {sql}: {error}"));
         }
-        assert!(database.execute("PRAGMA foreign_keys = OFF; INSERT INTO label VALUES (NULL)").is_err());
+        expect_scan(database.execute("DROP TABLE label"));
     }
 }
 
@@ -317,9 +317,7 @@ fn unrelated_alter_and_drop_cause_no_scan() {
     }
 }
 
-/// See `journal/bug-harmless-step-scans-tables.md`.
 #[test]
-#[should_panic(expected = "the step scanned a table")]
 fn replace_that_runs_an_action_in_another_table_causes_no_scan() {
     let mut database = create_ledger_with_partial_index();
     let schema = "CREATE TABLE item (entry REFERENCES entry ON DELETE CASCADE); INSERT INTO entry VALUES (1, 2, '')";

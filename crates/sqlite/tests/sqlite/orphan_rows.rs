@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quirelog_sqlite::Limits;
+use quirelog_sqlite::{Error, Limits};
 
 use crate::fixture::*;
 use crate::import::{create_file, import_file};
@@ -20,6 +20,12 @@ pub fn remove_root_page(database: &mut TestDatabase, table: &str) {
     let sql = format!("SELECT rootpage FROM sqlite_schema WHERE name = '{table}'");
     database.snapshot.missing_numbers.insert(database.query(&sql));
     database.database = create_pool().create_database();
+}
+
+/// Expects that a step has read a table without its root page.
+#[track_caller]
+pub fn expect_scan(result: StepResult<()>) {
+    assert!(matches!(result, Err(Error::Page(_))), "{result:?}");
 }
 
 #[test]
@@ -40,12 +46,11 @@ fn key_without_a_usable_parent_index_is_checked_in_less_than_quadratic_time() {
 }
 
 #[test]
-fn rows_of_a_key_without_a_parent_table_are_not_listed() {
+fn key_without_a_parent_table_causes_no_scan() {
     let mut database = import_sql(&format!(
         "CREATE TABLE entry (account REFERENCES dropped, memo); INSERT INTO entry SELECT n, '' FROM {}",
         select_integers(1_000)
     ));
-    assert_eq!(database.query::<i64>("SELECT count(*) FROM _quirelog_orphan_rows"), 1);
     database.execute("UPDATE entry SET memo = 'a' WHERE rowid = 1").unwrap();
     remove_root_page(&mut database, "entry");
     database.execute("ALTER TABLE entry ADD COLUMN note").unwrap();
@@ -82,7 +87,7 @@ fn violation_of_a_key_that_becomes_enforceable_does_not_hide_a_new_one() {
 }
 
 #[test]
-fn key_is_enforceable_exactly_if_sqlite_enforces_it() {
+fn key_of_any_definition_gets_no_new_violation() {
     for (parent_definition, reference) in [
         ("(a INTEGER PRIMARY KEY, b)", "(a) REFERENCES parent"),
         ("(a INTEGER PRIMARY KEY, b)", "(a) REFERENCES parent (A)"),
@@ -104,13 +109,14 @@ fn key_is_enforceable_exactly_if_sqlite_enforces_it() {
         ("(a, b); CREATE UNIQUE INDEX i ON parent (a) WHERE b", "(a) REFERENCES parent (a)"),
         ("(a, b); CREATE UNIQUE INDEX i ON parent (a + 0)", "(a) REFERENCES parent (a)"),
     ] {
-        let database = import_sql(&format!(
+        println!("{parent_definition}; {reference}");
+        let mut database = import_sql(&format!(
             "CREATE TABLE parent {parent_definition}; CREATE TABLE child (a, b, FOREIGN KEY {reference});
              INSERT INTO child VALUES (1, 1), (2, 2)"
         ));
-        let is_enforced = database.read(|db| query_rows(db, "PRAGMA foreign_key_check")).is_ok();
-        let row_count: i64 = database.query("SELECT count(*) FROM _quirelog_orphan_rows");
-        assert_eq!(row_count, if is_enforced { 2 } else { 1 }, "{parent_definition}; {reference}");
+        database.execute("PRAGMA foreign_keys = OFF; UPDATE child SET rowid = rowid + 10").unwrap();
+        let result = database.execute("PRAGMA foreign_keys = OFF; UPDATE child SET a = 3 WHERE a = 2");
+        expect_sql_error(result, "has no row in parent");
     }
 }
 
@@ -119,15 +125,102 @@ const TWO_KEYS: &str = "CREATE TABLE account (id INTEGER PRIMARY KEY); CREATE TA
     INSERT INTO entry VALUES (5); INSERT INTO invoice VALUES (1); INSERT INTO line VALUES (1), (70), (80);";
 
 #[test]
-fn step_reads_only_the_orphan_rows_of_the_tables_that_it_writes() {
+fn step_reads_no_imported_violation_of_other_tables() {
     let mut database = import_sql(TWO_KEYS);
     database.execute("INSERT INTO entry VALUES (NULL)").unwrap();
     remove_root_page(&mut database, "entry");
     for sql in ["CREATE TABLE note (a)", "INSERT INTO note VALUES (1)", "INSERT INTO invoice VALUES (70)"] {
         database.execute(sql).unwrap_or_else(|error| panic!("{sql}: {error}"));
     }
-    let sql = "SELECT group_concat(key_values ORDER BY key_values) FROM _quirelog_orphan_rows";
-    assert_eq!(database.query::<String>(sql), "5,80");
+}
+
+#[test]
+fn steps_beside_imported_violations_share_a_connection() {
+    let (pool, file) = (create_pool(), create_file(&format!("PRAGMA foreign_keys = OFF; {TWO_KEYS}")));
+    let mut database = import_file(&pool, &file, &Limits::default()).unwrap();
+    let connection_count = pool.opened_connection_count();
+    (0..3).for_each(|_| database.execute("INSERT INTO line VALUES (1)").unwrap());
+    assert_eq!(pool.opened_connection_count(), connection_count + 1);
+}
+
+#[test]
+fn list_of_violations_of_an_earlier_release_is_dropped() {
+    let schema = format!(
+        "{TWO_KEYS} CREATE TABLE _quirelog_orphan_rows (
+            foreign_key TEXT, number INTEGER, child TEXT NOT NULL, locator, key_values TEXT, PRIMARY KEY (foreign_key, number)
+        ) WITHOUT ROWID; INSERT INTO _quirelog_orphan_rows VALUES ('key', 1, 'entry', 1, '5')"
+    );
+    let mut stored = TestDatabase::create(
+        &create_pool(),
+        &format!("PRAGMA defer_foreign_keys = ON; {schema}; PRAGMA defer_foreign_keys = OFF"),
+    );
+    stored.execute("DELETE FROM entry").unwrap();
+    for database in [stored, import_sql(&schema)] {
+        assert_eq!(database.query::<i64>("SELECT count(*) FROM sqlite_schema WHERE name = '_quirelog_orphan_rows'"), 0);
+    }
+}
+
+/// The new parent subtracts three violations from SQLite's count of one.
+#[test]
+fn parent_of_imported_violations_may_follow_a_new_child() {
+    let mut database = import_sql(&format!(
+        "CREATE TABLE account (id INTEGER PRIMARY KEY); CREATE TABLE line (account REFERENCES account {DEFERRED});
+         INSERT INTO line VALUES (5), (5)"
+    ));
+    database.execute("INSERT INTO line VALUES (5); INSERT INTO account VALUES (5)").unwrap();
+}
+
+#[test]
+fn removed_virtual_parent_key_is_found_without_a_scan() {
+    for table_option in ["", "WITHOUT ROWID"] {
+        let mut database = import_sql(&format!(
+            "CREATE TABLE document (id INTEGER PRIMARY KEY, body, code AS (body ->> 'code') UNIQUE) {table_option};
+             CREATE TABLE link (code REFERENCES document (code) {DEFERRED}, memo); CREATE INDEX link_code ON link (code);
+             INSERT INTO document VALUES (1, json_object('code', 'a')); INSERT INTO link VALUES ('a', ''), ('z', '')"
+        ));
+        let rekey = "UPDATE document SET body = json_object('code', 'b'); DELETE FROM link WHERE code = 'z'";
+        expect_sql_error(database.execute(rekey), "link(code) = (a)");
+        let result = database.write(|transaction| {
+            let insert = "INSERT INTO document VALUES (2, json_object('code', 'c')); INSERT INTO link VALUES ('c', '')";
+            transaction.run_application_sql(|db| db.execute_batch(insert))?;
+            transaction.run_application_sql(|db| db.execute_batch(&rekey.replace(");", ") WHERE id = 2;")))
+        });
+        expect_sql_error(result, "link(code) = (c)");
+        database
+            .execute(&format!(
+                "INSERT INTO link SELECT NULL, n FROM {}; INSERT INTO document VALUES (3, json_object('code', 'y'));
+            INSERT INTO link SELECT 'y', n FROM {0}",
+                select_integers(3000)
+            ))
+            .unwrap();
+        let last_leaf = database.query("SELECT pageno FROM dbstat WHERE name = 'link_code' ORDER BY path DESC");
+        remove_root_page(&mut database, "link");
+        database.snapshot.missing_numbers.insert(last_leaf);
+        database.execute("UPDATE document SET body = json_set(body, '$.memo', 1) WHERE id = 1").unwrap();
+    }
+}
+
+/// Descending rowids form no range, so each takes its own entry in the step's record.
+#[test]
+fn orphan_after_more_writes_than_a_step_records_is_found() {
+    let mut database = import_sql(TWO_KEYS);
+    database.limits = Limits::default();
+    let script = format!(
+        "PRAGMA foreign_keys = OFF; INSERT INTO line (rowid, invoice) SELECT -n, 1 FROM {}; INSERT INTO line VALUES (9)",
+        select_integers(400_000)
+    );
+    expect_sql_error(database.execute(&script), "line(invoice) = (9)");
+    database.execute(&script.replace("(9)", "(1)")).unwrap();
+}
+
+#[test]
+fn orphan_in_a_table_whose_columns_hide_the_rowid_is_found() {
+    for columns in ["_rowid_", "_rowid_, rowid, oid", "_rowid_, rowid, oid, id INTEGER PRIMARY KEY"] {
+        let mut database = import_sql(&format!("{TWO_KEYS} CREATE TABLE t ({columns}, invoice REFERENCES invoice)"));
+        database.execute("INSERT INTO t (invoice) VALUES (1)").unwrap();
+        let result = database.execute("PRAGMA foreign_keys = OFF; INSERT INTO t (invoice) VALUES (9)");
+        expect_sql_error(result, "t(invoice) = (9)");
+    }
 }
 
 #[test]

@@ -1,13 +1,14 @@
-//! Random steps that make SQLite miscount violations. A full `foreign_key_check` must find none after a commit.
+//! Random steps that make SQLite miscount violations, against plain SQLite with `foreign_key_check` and `integrity_check`.
 //! `QUIRELOG_TEST_SEED_COUNT` sets the length of the run.
 
 use quirelog_sqlite::Error;
-use quirelog_sqlite::rusqlite::{Connection, ffi};
+use quirelog_sqlite::rusqlite::ffi;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::fixture::*;
+use crate::plain_sqlite::{run_on_plain_sqlite, split_statements};
 
 const DEFERRED: &str = "DEFERRABLE INITIALLY DEFERRED";
 const SCHEMA_COUNT_PER_SEED: u64 = 20;
@@ -31,50 +32,71 @@ impl Generator {
     }
 }
 
-/// Runs each step on the initial state of a schema, and each refused one on plain SQLite too, which must commit a
-/// violation at least once. Statements are separated by `;`, and their errors are ignored.
+/// Runs each step on the initial state of a schema, which may have violations. Statements are separated by `;`, and their
+/// errors are ignored. A step must commit exactly if it is valid, unless SQLite refuses it or a `DROP TABLE` skips an action.
 fn check_random_steps(schema_template: &str, generate_step: impl Fn(&mut Generator) -> String) {
     let seed_count: u64 = std::env::var("QUIRELOG_TEST_SEED_COUNT").map_or(8, |count| count.parse().unwrap());
-    let (pool, mut commit_count, mut miscount_count) = (create_pool(), 0, 0);
+    let (pool, mut commit_count, mut miscount_count, mut skipped_action_count) = (create_pool(), 0, 0, 0);
     for seed in 0..seed_count * SCHEMA_COUNT_PER_SEED {
         let mut generator = Generator(ChaCha8Rng::seed_from_u64(seed));
         let schema = generator.expand_template(schema_template);
-        let mut database = TestDatabase::create(&pool, &schema);
+        let mut database = TestDatabase::open(&pool, Snapshot::default());
+        let result = database.write(|transaction| {
+            quirelog_sqlite::set_user_actions_enabled(transaction.get_engine_connection(), false)?;
+            transaction.get_engine_connection().execute_batch(&schema)
+        });
+        result.unwrap();
         let initial_snapshot = database.snapshot.clone();
         for _ in 0..STEP_COUNT_PER_SCHEMA {
             let script = generate_step(&mut generator);
-            let run_script = |db: &Connection| script.split(';').for_each(|sql| drop(query_rows(db, sql)));
+            let case = format!("seed {seed}: {schema}\n{script}");
             database.snapshot = initial_snapshot.clone();
             if let Err(Error::Body(error)) = database.execute(&script) {
                 let code = error.sqlite_error().map(|error| error.extended_code.get());
-                assert_ne!(code, Some(ffi::SQLITE_CORRUPT_INDEX), "seed {seed}: {schema}\n{script}");
+                assert_ne!(code, Some(ffi::SQLITE_CORRUPT_INDEX), "{case}");
             }
             database.snapshot = initial_snapshot.clone();
-            if database
-                .run_step(|db| {
-                    run_script(db);
-                    Ok(())
-                })
-                .is_ok()
-            {
-                assert!(database.read(|db| Ok(is_consistent(db))).unwrap(), "seed {seed}: {schema}\n{script}");
-                commit_count += 1;
-            } else {
-                let reference = Connection::open_in_memory().unwrap();
-                reference.execute_batch(&format!("{schema}; BEGIN")).unwrap();
-                run_script(&reference);
-                miscount_count += u64::from(reference.execute_batch("COMMIT").is_ok() && !is_consistent(&reference));
+            let result = database.run_step(|db| {
+                split_statements(&script).for_each(|sql| drop(query_rows(db, sql)));
+                while db.execute_batch("RELEASE s").is_ok() {}
+                Ok(())
+            });
+            let expected = run_on_plain_sqlite(&schema, &script, false);
+            let is_disabled = script.contains("foreign_keys = OFF");
+            // SQLite's own result is comparable only if it runs each statement.
+            let enforced = (script.contains("DROP TABLE") && !is_disabled && !expected.has_failed_statement)
+                .then(|| run_on_plain_sqlite(&schema, &script, true))
+                .filter(|outcome| !outcome.has_failed_statement);
+            match result.map_err(|error| error.to_string()) {
+                Ok(()) => {
+                    let dump = database.read(dump_database).unwrap();
+                    assert!(expected.is_valid != Some(false), "an invalid step was committed: {case}");
+                    assert_eq!(dump, expected.dump, "{case}");
+                    assert!(enforced.is_none_or(|outcome| outcome.dump == dump), "an action was skipped: {case}");
+                    commit_count += 1;
+                }
+                Err(error) if error.contains("would change rows") => {
+                    assert!(enforced.is_none_or(|outcome| outcome.has_drop_changed_rows), "{error}: {case}");
+                    skipped_action_count += 1;
+                }
+                // These are SQLite's own errors. For the second, see `journal/bug-expression-index-hides-orphan.md`.
+                Err(error)
+                    if ["FOREIGN KEY constraint failed", "database disk image is malformed"].contains(&&*error) =>
+                {
+                    assert!(!expected.has_committed || expected.is_valid == Some(false), "{error}: {case}")
+                }
+                Err(error) => {
+                    assert!(expected.is_valid != Some(true), "a valid step was refused with {error}: {case}");
+                    miscount_count += u64::from(expected.has_committed);
+                }
             }
         }
     }
-    println!("{commit_count} steps committed; plain SQLite committed a violation in {miscount_count} refused steps");
+    println!(
+        "{commit_count} steps committed; {miscount_count} invalid steps were refused that plain SQLite commits; \
+         {skipped_action_count} were refused for a skipped action"
+    );
     assert!(commit_count > 0 && miscount_count > 0);
-}
-
-fn is_consistent(db: &Connection) -> bool {
-    // The check fails with "foreign key mismatch" for a key that SQLite cannot enforce.
-    query_rows(db, "PRAGMA foreign_key_check").unwrap_or_default().is_empty()
-        && query_value::<String>(db, "PRAGMA integrity_check").unwrap() == "ok"
 }
 
 #[test]
@@ -192,6 +214,71 @@ fn random_update_of_a_tree_with_an_expression_index_commits_no_orphan() {
             |INSERT INTO item VALUES (#)|{DELETE FROM node WHERE id = #|REPLACE INTO node VALUES (#, #, 'a', 1, NULL)}\
             |{CREATE INDEX j ON node (parent, upper(name))|DROP INDEX {i|j}|ALTER TABLE node RENAME TO old|DROP TABLE node}}";
         let statements = (0..generator.0.random_range(1..5)).map(|_| generator.expand_template(statement));
+        statements.collect::<Vec<_>>().join(";")
+    });
+}
+
+#[test]
+fn random_writes_beside_imported_violations_commit_no_new_one() {
+    const ACTIONS: &str =
+        "{||ON DELETE {CASCADE|SET NULL|SET DEFAULT}} {||ON UPDATE {CASCADE|SET NULL}} {|DEFERRED|DEFERRED}";
+    const KEY: &str = "{#|#|#|'#'|#.0|NULL}";
+    let schema = format!(
+        "CREATE TABLE account (
+            filler AS (id), id {{INTEGER|INT|TEXT|}} PRIMARY KEY, code {{|INT|TEXT|REAL}} UNIQUE, copy AS (code) {{|STORED}} UNIQUE
+        ) {{|WITHOUT ROWID}};
+        CREATE TABLE line (
+            memo, account {{|INT|TEXT}} DEFAULT 2 REFERENCES account {{|(code)|(copy)}} {ACTIONS},
+            parent REFERENCES line {ACTIONS}, copy AS (memo) {{|STORED}} {{||REFERENCES account DEFERRED}}, id {{INTEGER|INT}} PRIMARY KEY
+        ) {{|WITHOUT ROWID}};
+        {{|CREATE INDEX line_account ON line (account);}}
+        INSERT INTO account (id, code) VALUES (1, 1), (2, 2);
+        INSERT INTO line (id, account, parent, memo) VALUES (1, {KEY}, NULL, 1), (2, {KEY}, #, #), (3, {KEY}, #, NULL);
+        {{|ALTER TABLE line ADD added DEFAULT {{1|4}} REFERENCES account DEFERRED;}}
+        {{||CREATE TRIGGER t {{BEFORE|AFTER}} {{INSERT|DELETE}} ON account BEGIN UPDATE line SET account = {KEY} WHERE id = #; END;}}"
+    );
+    check_random_steps(&schema, |generator| {
+        let statement = format!(
+            "{{{{INSERT|REPLACE|INSERT OR FAIL}} INTO line (id, account) VALUES (#, {KEY}) {{|, (#, {KEY})}}\
+             |{{INSERT|REPLACE}} INTO account (id, code) VALUES (#, {KEY}) {{|, (#, #)}}\
+             |UPDATE {{|OR REPLACE}} line SET {{id = #|id = id + 5|account = {KEY}|parent = #|memo = #|added = #}} WHERE id {{=|<}} #\
+             |UPDATE line SET account = iif(id = #, {KEY}, 1)|UPDATE {{|OR REPLACE}} account SET {{id|code}} = # WHERE id = #\
+             |DELETE FROM {{line|account}} {{|WHERE id = #|WHERE id = #}}\
+             |{{PRAGMA {{foreign_keys|defer_foreign_keys}} = {{ON|OFF}}|SAVEPOINT s|ROLLBACK TO s|CREATE TABLE other (a)\
+             |ALTER TABLE {{line|account}} {{ADD extra|DROP filler|DROP added|RENAME memo TO note}}}}}}"
+        );
+        let statements = (0..generator.0.random_range(1..6)).map(|_| generator.expand_template(&statement));
+        statements.collect::<Vec<_>>().join(";")
+    });
+}
+
+#[test]
+fn random_rebuilds_have_the_result_of_sqlite_or_are_refused() {
+    const ACTIONS: &str = "{|ON DELETE {CASCADE|CASCADE|SET NULL|SET DEFAULT|RESTRICT}|ON DELETE CASCADE} {|DEFERRED}";
+    let define_columns = |parent: &str| format!("(id INTEGER PRIMARY KEY, x REFERENCES {parent} {ACTIONS})");
+    let schema = format!(
+        "CREATE TABLE a (id INTEGER PRIMARY KEY, x); CREATE TABLE b {}; CREATE TABLE c {}; CREATE TABLE saved (id, x);
+         INSERT INTO a VALUES (1, 1), (2, 2); INSERT INTO b VALUES (1, {{1|NULL}}), (2, {{2|NULL|7}});
+         INSERT INTO c VALUES (1, {{1|NULL}}); {{|||CREATE TRIGGER t AFTER DELETE ON b BEGIN INSERT INTO saved VALUES (0, 0); END}}",
+        define_columns("a"),
+        define_columns("{a|b|b}")
+    );
+    // The statements of one alternative name the same table, `$`, whose parent is `^`.
+    let rebuild = format!(
+        "CREATE TABLE new {}; INSERT INTO new SELECT * FROM $ {{||WHERE id = 1}}; DROP TABLE $; ALTER TABLE new RENAME TO $",
+        define_columns("^")
+    );
+    let statement = format!(
+        "{{{rebuild}|{rebuild}|DROP TABLE $|DROP TABLE $; CREATE TABLE $ {}|ALTER TABLE $ RENAME TO old_$|ALTER TABLE old_$ RENAME TO $\
+         |INSERT INTO saved SELECT * FROM $|INSERT INTO $ SELECT id + 2, x FROM saved|DELETE FROM $|UPDATE $ SET x = NULL\
+         |INSERT INTO $ VALUES (#, {{1|2|NULL}})|{{SAVEPOINT s|ROLLBACK TO s|PRAGMA foreign_keys = OFF}}}}",
+        define_columns("^")
+    );
+    check_random_steps(&schema, |generator| {
+        let statements = (0..generator.0.random_range(1..5)).map(|_| {
+            let (table, parent) = *[("a", "a"), ("b", "a"), ("c", "b")].choose(&mut generator.0).unwrap();
+            generator.expand_template(&statement).replace('$', table).replace('^', parent)
+        });
         statements.collect::<Vec<_>>().join(";")
     });
 }

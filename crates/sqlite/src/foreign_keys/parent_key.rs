@@ -5,10 +5,11 @@
 
 use rusqlite::Connection;
 
-use super::foreign_keys::ForeignKey;
-use super::get_lossy_text;
+use super::schema::ForeignKey;
+use crate::sandbox::{get_lossy_text, quote_identifier};
 
 /// The columns are in the order of the child's.
+#[derive(PartialEq)]
 pub(super) enum ParentKey {
     /// The parent table or a column of the key does not exist.
     Missing,
@@ -16,9 +17,27 @@ pub(super) enum ParentKey {
     Indexed(Vec<IndexedColumn>),
 }
 
+impl ParentKey {
+    pub fn list_names(&self) -> Vec<String> {
+        match self {
+            Self::Missing => Vec::new(),
+            Self::Unindexed(names) => names.clone(),
+            Self::Indexed(columns) => columns.iter().map(|column| column.name.clone()).collect(),
+        }
+    }
+}
+
+#[derive(PartialEq)]
 pub(super) struct IndexedColumn {
     pub name: String,
     pub collation: String,
+}
+
+impl IndexedColumn {
+    /// The column of the table `parent`, with the collation of its index.
+    pub fn build_operand(&self) -> String {
+        format!("parent.{} COLLATE {}", quote_identifier(&self.name), quote_identifier(&self.collation))
+    }
 }
 
 /// The parent table of `key` must exist.
@@ -69,7 +88,7 @@ pub(super) fn resolve_parent_key(connection: &Connection, key: &ForeignKey) -> r
 }
 
 /// Returns `None` if `index` has an expression.
-fn read_index_columns(connection: &Connection, index: &str) -> rusqlite::Result<Option<Vec<IndexedColumn>>> {
+pub(super) fn read_index_columns(connection: &Connection, index: &str) -> rusqlite::Result<Option<Vec<IndexedColumn>>> {
     let mut columns = Vec::new();
     connection.pragma(Some("main"), "index_xinfo", index, |row| {
         if row.get("key")? {
@@ -91,7 +110,7 @@ fn has_default_collations(connection: &Connection, table: &str, columns: &[Index
     Ok(true)
 }
 
-pub(super) fn read_column_collation(connection: &Connection, table: &str, column: &str) -> rusqlite::Result<String> {
+fn read_column_collation(connection: &Connection, table: &str, column: &str) -> rusqlite::Result<String> {
     let (_, collation, ..) = connection.column_metadata(Some("main"), table, column)?;
     Ok(collation.as_deref().unwrap_or(c"BINARY").to_string_lossy().into_owned())
 }

@@ -1,0 +1,101 @@
+//! Plain SQLite as the oracle of what a step may commit. It shares no SQL with the engine's checks.
+
+use std::collections::BTreeMap;
+
+use quirelog_sqlite::rusqlite::Connection;
+use quirelog_sqlite::rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
+use quirelog_sqlite::rusqlite::types::Value;
+
+use crate::fixture::*;
+
+/// The number of violations with each child table and key values.
+type Violations = BTreeMap<(String, String), usize>;
+
+pub struct Outcome {
+    pub dump: Vec<Vec<Value>>,
+    /// SQLite's own verdict, from its count of violations.
+    pub has_committed: bool,
+    /// Whether the indexes are intact and no violation is new. `None` if SQLite cannot check a key.
+    pub is_valid: Option<bool>,
+    pub has_failed_statement: bool,
+    /// A `DROP TABLE` with enforcement changed the rows of another table.
+    pub has_drop_changed_rows: bool,
+}
+
+pub fn split_statements(script: &str) -> impl Iterator<Item = &str> {
+    script.split(';').map(str::trim).filter(|sql| !sql.is_empty())
+}
+
+/// Runs `script` in one transaction, and ignores the errors of its statements. `PRAGMA foreign_keys` takes effect, as in a step.
+pub fn run_on_plain_sqlite(schema: &str, script: &str, is_drop_enforced: bool) -> Outcome {
+    let db = Connection::open_in_memory().unwrap();
+    db.execute_batch(&format!("PRAGMA foreign_keys = OFF; {schema}")).unwrap();
+    let has_stable_names = !script.contains("RENAME TO") && !script.contains("DROP TABLE");
+    let old_violations = count_violations(&db, has_stable_names);
+    db.execute_batch("BEGIN").unwrap();
+    let (mut is_enforced, mut has_failed_statement, mut has_drop_changed_rows) = (true, false, false);
+    for sql in split_statements(script) {
+        is_enforced = sql.strip_prefix("PRAGMA foreign_keys = ").map_or(is_enforced, |value| value == "ON");
+        let dropped_table = sql.strip_prefix("DROP TABLE ");
+        db.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, is_enforced && (is_drop_enforced || dropped_table.is_none()))
+            .unwrap();
+        let old_rows = dropped_table.map(|table| dump_other_tables(&db, table));
+        has_failed_statement |= query_rows(&db, sql).is_err();
+        has_drop_changed_rows |= old_rows != dropped_table.map(|table| dump_other_tables(&db, table));
+    }
+    let dump = dump_database(&db).unwrap();
+    let is_intact = query_value::<String>(&db, "PRAGMA integrity_check").unwrap() == "ok";
+    db.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false).unwrap();
+    let is_valid = match (old_violations, count_violations(&db, has_stable_names)) {
+        _ if !is_intact => Some(false),
+        (Some(old), Some(new)) => Some(new.iter().all(|(violation, count)| old.get(violation) >= Some(count))),
+        _ => None,
+    };
+    Outcome {
+        dump,
+        has_committed: db.execute_batch("COMMIT").is_ok(),
+        is_valid,
+        has_failed_statement,
+        has_drop_changed_rows,
+    }
+}
+
+fn list_tables(db: &Connection) -> Vec<String> {
+    let mut statement = db.prepare("SELECT name FROM sqlite_schema WHERE type = 'table' ORDER BY name").unwrap();
+    statement.query_map([], |row| row.get(0)).unwrap().map(Result::unwrap).collect()
+}
+
+fn dump_other_tables(db: &Connection, table: &str) -> Vec<Vec<Vec<Value>>> {
+    let tables = list_tables(db).into_iter().filter(|other| other != table);
+    tables.map(|table| query_rows(db, &format!("SELECT * FROM {table}")).unwrap()).collect()
+}
+
+/// Each key must have one column. Enforcement must be off.
+fn count_violations(db: &Connection, has_stable_names: bool) -> Option<Violations> {
+    let mut violations = Violations::new();
+    if query_rows(db, "PRAGMA foreign_key_check").ok()?.is_empty() {
+        return Some(violations);
+    }
+    for table in list_tables(db) {
+        let sql = format!(
+            "SELECT \"from\", \"table\" || coalesce('(' || \"to\" || ')', '') FROM pragma_foreign_key_list('{table}')"
+        );
+        let mut statement = db.prepare(&sql).unwrap();
+        let keys: Vec<(String, String)> =
+            statement.query_map([], |row| row.try_into()).unwrap().map(Result::unwrap).collect();
+        for (column, parent) in keys {
+            // `foreign_key_check` does not identify the rows of a WITHOUT ROWID table, so it checks a copy of the column.
+            let sql = format!(
+                "CREATE TABLE probe (value REFERENCES {parent}); INSERT INTO probe SELECT {column} FROM {table}"
+            );
+            db.execute_batch(&sql).ok()?;
+            let sql = "SELECT CAST(value AS TEXT) FROM probe WHERE rowid IN (SELECT rowid FROM pragma_foreign_key_check('probe'))";
+            for row in query_rows(db, sql).unwrap() {
+                let key = if has_stable_names { format!("{table}.{column}") } else { String::new() };
+                *violations.entry((key, format!("{row:?}"))).or_default() += 1;
+            }
+            db.execute_batch("DROP TABLE probe").unwrap();
+        }
+    }
+    Some(violations)
+}
