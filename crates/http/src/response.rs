@@ -104,7 +104,7 @@ fn get_status(code: ErrorCode) -> StatusCode {
         Forbidden => StatusCode::FORBIDDEN,
         NotFound | SessionDeleted => StatusCode::NOT_FOUND,
         MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
-        AlreadyExists | IdempotencyConflict | Superseded | MigrationFailed => StatusCode::CONFLICT,
+        AlreadyExists | IdempotencyConflict | Superseded | MigrationFailed | WorkflowEnded => StatusCode::CONFLICT,
         SnapshotExpired => StatusCode::GONE,
         LimitExceeded => StatusCode::PAYLOAD_TOO_LARGE,
         StepTimeout => StatusCode::UNPROCESSABLE_ENTITY,

@@ -25,7 +25,7 @@ use super::{Status, WorkflowInfo, check_name, events};
 const MAX_WAIT: Duration = Duration::from_secs(600);
 const MAX_BUFFERED_SIGNAL_COUNT: u32 = 10_000;
 const MAX_PAGE_ROW_COUNT: u32 = 10_000;
-/// The recorded reply of a request that found its workflow finished.
+/// What earlier releases recorded in place of a `workflow_ended` refusal.
 const IGNORED_REPLY: &[u8] = b"ignored";
 
 /// A page of a listing.
@@ -45,14 +45,6 @@ impl PageRange<'_> {
     }
 }
 
-/// What a request that succeeded has done.
-#[derive(Clone, Copy, PartialEq)]
-enum RequestEffect {
-    Applied,
-    /// The workflow had finished.
-    Ignored,
-}
-
 /// A request that takes effect once for each `idempotency_key`.
 #[derive(Clone, Copy)]
 struct KeyedRequest<'a> {
@@ -60,7 +52,7 @@ struct KeyedRequest<'a> {
     kind: &'a str,
     hash: u64,
     idempotency_key: &'a str,
-    /// The key under which a refused or ignored request is recorded, so that a late copy of it has no effect either.
+    /// The key under which a refused request is recorded, so that a late copy of it has no effect either.
     refusal_key: Option<&'a str>,
 }
 
@@ -69,7 +61,7 @@ impl<'a> KeyedRequest<'a> {
         Self { workflow_id, kind, hash, idempotency_key, refusal_key: Some(idempotency_key) }
     }
 
-    /// Differs from `hash`, because version 0.2.0 takes every entry with that for a success.
+    /// The `request_hash` of a stored refusal.
     fn get_refusal_hash(&self) -> u64 {
         !self.hash
     }
@@ -84,29 +76,23 @@ impl<'a> KeyedRequest<'a> {
         std::iter::once(self.idempotency_key).chain(self.refusal_key.filter(|&key| key != self.idempotency_key))
     }
 
-    /// Returns the effect of a copy of the request that has succeeded, or the error with which one was refused.
-    fn check_repeat(&self, step: &mut Step<'_>) -> Result<Option<RequestEffect>> {
+    /// Returns whether a copy of the request has been applied, or the error with which one was refused.
+    fn check_repeat(&self, step: &mut Step<'_>) -> Result<bool> {
         for key in self.iterate_keys() {
             let recorded = step.find_keyed_step(key, self.hash).or_else(|error| match error.code {
                 ErrorCode::IdempotencyConflict => step.find_keyed_step(key, self.get_refusal_hash()),
                 _ => Err(error),
             });
-            match recorded? {
-                Some(recorded) if recorded.reply.is_empty() => return Ok(Some(RequestEffect::Applied)),
-                Some(recorded) if recorded.reply == IGNORED_REPLY => return Ok(Some(RequestEffect::Ignored)),
-                Some(recorded) => {
-                    let (code, detail): (_, String) = serde_json::from_slice(&recorded.reply).map_err(|error| {
-                        Error::internal(format!("invalid refusal at LSN {}: {error}", recorded.lsn.0))
-                    })?;
-                    return Err(Error::new(
-                        code,
-                        format!("the request with key {key:?} was refused earlier: {detail}"),
-                    ));
-                }
-                None => {}
-            }
+            let Some(recorded) = recorded? else { continue };
+            let (code, detail) = match &*recorded.reply {
+                [] => return Ok(true),
+                IGNORED_REPLY => (ErrorCode::WorkflowEnded, "the workflow had ended".to_owned()),
+                refusal => serde_json::from_slice(refusal)
+                    .map_err(|error| Error::internal(format!("invalid refusal at LSN {}: {error}", recorded.lsn.0)))?,
+            };
+            return Err(Error::new(code, format!("the request with key {key:?} was refused earlier: {detail}")));
         }
-        Ok(None)
+        Ok(false)
     }
 }
 
@@ -287,8 +273,8 @@ impl SessionWorkflows<'_> {
         read.await?.wait().await?
     }
 
-    /// `payload` must be valid JSON. A refused or ignored signal may be sent again under its key once the workflow exists
-    /// or has been retried, so only `request_id` identifies its copies.
+    /// `payload` must be valid JSON. A failed workflow keeps the signal for its retry. A refused signal may be sent again
+    /// under its key once the workflow exists, so `request_id` identifies its copies.
     pub async fn send_signal(
         &self,
         id: &str,
@@ -305,10 +291,8 @@ impl SessionWorkflows<'_> {
         let request = KeyedRequest { refusal_key, ..request };
         let session = self.open_for_request(request).await?;
         let write = self.write_once(&session, request, |step, row, tasks| {
-            // The reply shows the status, from which the client can tell that the signal came too late.
-            if row.status.is_finished() {
-                step.remove_size_limit();
-                return Ok(RequestEffect::Ignored);
+            if row.has_ended(step) {
+                return Err(build_ended_error(id, row.status));
             }
             let db = step.get_engine_connection();
             if inbox::count_signals(db, row.key)? >= MAX_BUFFERED_SIGNAL_COUNT {
@@ -317,7 +301,7 @@ impl SessionWorkflows<'_> {
             }
             inbox::insert_row(db, row.key, &format_signal_inbox_name(name), &Ok(payload.into()), step.now_ms())?;
             tasks.extend(row.wake(db, step.now_ms())?);
-            Ok(RequestEffect::Applied)
+            Ok(())
         });
         Ok(write.await?.1)
     }
@@ -338,7 +322,7 @@ impl SessionWorkflows<'_> {
         let write = self.write_once(&session, request, |step, row, tasks| {
             step.remove_size_limit();
             if row.status.is_finished() {
-                return Ok(RequestEffect::Ignored);
+                return Err(build_ended_error(id, row.status));
             }
             let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
             match row.cancellation {
@@ -355,9 +339,16 @@ impl SessionWorkflows<'_> {
                 tasks.push(Task::Execute(row.key));
                 is_ended.store(true, Ordering::Relaxed);
             }
-            Ok(RequestEffect::Applied)
+            Ok(())
         });
-        let (key, workflow) = write.await?;
+        let (key, workflow) = match write.await {
+            // The workflow does not run, which is what the request asks for, unless it has been retried since the refusal.
+            Err(error) if error.code == ErrorCode::WorkflowEnded => {
+                let workflow = self.get_workflow(id, Duration::ZERO).await?;
+                return if workflow.status.is_finished() { Ok(workflow) } else { Err(error) };
+            }
+            result => result?,
+        };
         if is_ended.into_inner() {
             events::report_finish(session.id(), id, Some(&crate::Error::cancelled()));
         }
@@ -382,7 +373,7 @@ impl SessionWorkflows<'_> {
                 row.mark_running(step.get_engine_connection(), step.now_ms())?;
                 tasks.push(Task::Execute(row.key));
             }
-            Ok(RequestEffect::Applied)
+            Ok(())
         });
         Ok(write.await?.1)
     }
@@ -398,8 +389,8 @@ impl SessionWorkflows<'_> {
         let session = self.open_for_request(request).await?;
         let retry_guard = session.workflows().retry_lock.lock().await;
         let read = session.read(|step| match request.check_repeat(step)? {
-            Some(_) => Err(Error::invalid_request(format!("idempotency key {idempotency_key:?} has been used"))),
-            None => find_retryable_workflow(step, id),
+            true => Err(Error::invalid_request(format!("idempotency key {idempotency_key:?} has been used"))),
+            false => find_retryable_workflow(step, id),
         });
         // The write answers a repeat without the plan, and records any other refusal.
         let plan = match read.await?.wait().await? {
@@ -410,7 +401,7 @@ impl SessionWorkflows<'_> {
             let plan = plan.as_ref().map_err(Error::clone)?;
             step.remove_size_limit();
             tasks.extend(plan.apply(step, &find_retryable_workflow(step, id)?)?);
-            Ok(RequestEffect::Applied)
+            Ok(())
         });
         let workflow = write.await?;
         drop(retry_guard);
@@ -420,51 +411,39 @@ impl SessionWorkflows<'_> {
 
     /// Commits `body` unless a copy of `request` has been answered. A key is recorded even if `body` changes nothing, since
     /// a copy may arrive after the workflow has been retried, or after its id has been used again. `body` must not change
-    /// anything before it fails with `invalid_request`.
+    /// anything before it fails with `invalid_request` or `workflow_ended`.
     async fn write_once(
         &self,
         session: &Arc<Session>,
         request: KeyedRequest<'_>,
-        body: impl Fn(&mut Step<'_>, &WorkflowRow, &mut Vec<Task>) -> Result<RequestEffect> + Sync,
+        body: impl Fn(&mut Step<'_>, &WorkflowRow, &mut Vec<Task>) -> Result<()> + Sync,
     ) -> Result<(i64, WorkflowInfo)> {
         let refusals = session.workflows().refusals.get().expect("open_for_request has read the refusals");
         let is_refused = request.compute_identity_hash().is_some_and(|hash| refusals.contains(&hash));
         let write = self.write(session, |step, tasks| {
-            let earlier_effect = request.check_repeat(step)?;
+            let is_applied = request.check_repeat(step)?;
             let row = find_workflow(step.get_engine_connection(), request.workflow_id);
-            if let Some(effect) = earlier_effect {
-                let row = row?;
-                // A success with an unfinished workflow would tell the client that the request has been applied.
-                if effect == RequestEffect::Ignored && !row.status.is_finished() {
-                    let detail = format!(
-                        "the request was ignored earlier, when workflow {:?} had finished; to apply it now, send it with \
-                         a new idempotency key",
-                        request.workflow_id
-                    );
-                    return Err(Error::new(ErrorCode::IdempotencyConflict, detail));
-                }
-                return Ok(Ok(row.key));
+            if is_applied {
+                return Ok(Ok(row?.key));
             }
             let row = match is_refused {
                 true => Err(Error::not_found("the request was refused earlier, when its session did not exist")),
                 false => row,
             };
-            let error = match row.and_then(|row| body(step, &row, tasks).map(|effect| (row.key, row.status, effect))) {
-                Ok((key, _, RequestEffect::Applied)) => {
+            let error = match row.and_then(|row| body(step, &row, tasks).map(|()| row.key)) {
+                Ok(key) => {
                     step.append_keyed_journal(request.kind, request.idempotency_key, request.hash, &[])?;
-                    return Ok(Ok(key));
-                }
-                Ok((key, status, RequestEffect::Ignored)) => {
-                    // Version 0.2.0 may answer the repeat with a success unless a retry can revive the workflow.
-                    let hash = if status == Status::Failed { request.get_refusal_hash() } else { request.hash };
-                    let journal_key = request.refusal_key.unwrap_or(request.idempotency_key);
-                    step.append_keyed_journal(request.kind, journal_key, hash, IGNORED_REPLY)?;
                     return Ok(Ok(key));
                 }
                 Err(error) => error,
             };
-            let is_recorded = matches!(error.code, ErrorCode::NotFound | ErrorCode::InvalidRequest);
-            let Some(refusal_key) = request.refusal_key.filter(|_| is_recorded) else { return Err(error) };
+            let refusal_key = match error.code {
+                ErrorCode::NotFound | ErrorCode::InvalidRequest => request.refusal_key,
+                // No later request for this workflow can succeed, so the key need not stay free.
+                ErrorCode::WorkflowEnded => request.refusal_key.or(Some(request.idempotency_key)),
+                _ => None,
+            };
+            let Some(refusal_key) = refusal_key else { return Err(error) };
             let refusal = serde_json::json!([error.code, error.detail]).to_string();
             step.remove_size_limit();
             step.append_keyed_journal("workflow_refusal", refusal_key, request.get_refusal_hash(), refusal.as_bytes())?;
@@ -500,6 +479,13 @@ impl SessionWorkflows<'_> {
 fn find_workflow(db: &Connection, id: &str) -> Result<WorkflowRow> {
     let row = if tables::has_tables(db)? { lifecycle::find_by_id(db, id)? } else { None };
     row.ok_or_else(|| Error::not_found(format!("workflow {id:?} does not exist")))
+}
+
+fn build_ended_error(id: &str, status: Status) -> Error {
+    Error::new(
+        ErrorCode::WorkflowEnded,
+        format!("workflow {id:?} has ended with the status {status}, so the request had no effect"),
+    )
 }
 
 fn find_retryable_workflow(step: &Step<'_>, id: &str) -> Result<WorkflowRow> {

@@ -49,6 +49,8 @@ def check_error(attempt: Attempt) -> Violations:
         expected_error = (400, "sql_error")
     if attempt.operation in RACING_OPERATIONS and code == "session_deleted":
         expected_error = (404, "session_deleted")
+    if attempt.arguments.get("may_have_ended"):
+        expected_error = (409, "workflow_ended")
     # A racing start of a workflow creates the session before its first step creates the table.
     if attempt.operation == "race_read" and code == "sql_error":
         expected_error = (400, "sql_error")

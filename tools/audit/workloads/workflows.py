@@ -39,9 +39,12 @@ def start_workflow(client: Client, session: str, arguments: dict[str, Json], wor
     return attempt.is_success
 
 
-def send_signal(client: Client, session: str, workflow_id: str, name: str, key: str) -> None:
+def send_signal(
+    client: Client, session: str, workflow_id: str, name: str, key: str, may_have_ended: bool = False
+) -> None:
     path, payload = f"/workflows/{workflow_id}/signals/{name}", {"approver": "audit", "is_approved": True}
-    client.send_until_definite(Request("signal", session, "POST", path, payload, {"id": workflow_id, "key": key}, key))
+    arguments = {"id": workflow_id, "key": key, "may_have_ended": may_have_ended}
+    client.send_until_definite(Request("signal", session, "POST", path, payload, arguments, key))
 
 
 def run_script(client: Client, companies: list[str], max_delay_s: float) -> None:
@@ -57,10 +60,11 @@ def run_script(client: Client, companies: list[str], max_delay_s: float) -> None
     arguments = {"id": workflow_id, "name": "sql_script", "wake_time": wake_time}
     if start_workflow(client, session, arguments, {"steps": steps}):
         for suffix in random.choice(["aa", "aab", "ab"]):
-            if suffix == "b" and random.random() < 0.3:
+            is_cancelled = suffix == "b" and random.random() < 0.3
+            if is_cancelled:
                 path = f"/workflows/{workflow_id}/cancel?wait_ms=0"
                 client.send_until_definite(Request("cancel", session, "POST", path, None, {"id": workflow_id}))
-            send_signal(client, session, workflow_id, "next", f"{workflow_id}-{suffix}")
+            send_signal(client, session, workflow_id, "next", f"{workflow_id}-{suffix}", may_have_ended=is_cancelled)
     time.sleep(0.2)
 
 

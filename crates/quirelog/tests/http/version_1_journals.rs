@@ -251,6 +251,9 @@ async fn stored_workflows_finish_with_their_recorded_keys() {
     for id in ["failed", "failed-twice", "failed-call"] {
         post_request(&api, SESSION, id, "retry").await;
     }
+    // The workflow ignored this signal while it was failed, so a delayed copy must not reach it now.
+    let signal_path = format_path(SESSION, "/failed/signals/ignored");
+    api.send("POST", &signal_path, Some("ignored-signal"), "null").await.expect_error(409, "workflow_ended");
     post_request(&api, SESSION, "deadline-pause", "resume").await;
     for id in ["held-wait", "peeked-wait", "ignored-timer"] {
         post_request(&api, SESSION, id, "signals/continue").await;

@@ -1,4 +1,4 @@
-//! A copy of a request that arrives after the request was answered changes nothing, even if the request was ignored.
+//! A copy of a request that arrives after the request was answered changes nothing, even if the request had no effect.
 
 use anyhow::Result;
 use quirelog::testing::{ErrorCode, TestEngine, TestRequest};
@@ -30,27 +30,51 @@ async fn start_failing_workflow() -> Result<TestEngine> {
 }
 
 #[tokio::test]
-async fn ignored_signal_or_cancellation_does_not_reach_the_retried_workflow() -> Result<()> {
-    for action in ACTIONS {
-        let mut engine = start_failing_workflow().await?;
-        assert_eq!(send_action(&mut engine, action).await?, Status::Failed);
-        assert_eq!(send_action(&mut engine, action).await?, Status::Failed);
-        engine.retry_workflow(SESSION, ID).await?;
-        assert_eq!(get_error_code(send_action(&mut engine, action).await), ErrorCode::IdempotencyConflict);
-        assert_eq!(get_status(&mut engine).await?, Status::Waiting, "{action:?}");
+async fn cancellation_of_a_failed_workflow_does_not_reach_its_retry() -> Result<()> {
+    let mut engine = start_failing_workflow().await?;
+    for _ in 0..2 {
+        assert_eq!(send_action(&mut engine, &["cancel"]).await?, Status::Failed);
     }
+    engine.retry_workflow(SESSION, ID).await?;
+    assert_eq!(get_error_code(send_action(&mut engine, &["cancel"]).await), ErrorCode::WorkflowEnded);
+    assert_eq!(get_status(&mut engine).await?, Status::Waiting);
     Ok(())
 }
 
 #[tokio::test]
-async fn ignored_signal_or_cancellation_does_not_reach_the_next_workflow_with_that_id() -> Result<()> {
+async fn failed_workflow_keeps_one_copy_of_a_signal_for_its_retry() {
+    let scenario = async |engine: &mut TestEngine| {
+        start_main(engine).await?;
+        assert_eq!(get_status(engine).await?, Status::Failed);
+        for _ in 0..2 {
+            assert_eq!(send_action(engine, ACTIONS[0]).await?, Status::Failed);
+        }
+        engine.execute(SESSION, &["CREATE TABLE repaired(n)"]).await?;
+        engine.retry_workflow(SESSION, ID).await?;
+        engine.get_output::<()>(SESSION, ID).await?;
+        // The repeat of an accepted signal succeeds, although a new one is refused.
+        assert_eq!(send_action(engine, ACTIONS[0]).await?, Status::Completed);
+        assert_eq!(get_error_code(engine.send_signal(SESSION, ID, "approval", &()).await), ErrorCode::WorkflowEnded);
+        assert_eq!(engine.query::<(u32,)>(SESSION, "SELECT count(*) FROM _quirelog_workflow_inbox").await?, [(0,)]);
+        Ok(())
+    };
+    check_with_crashes(|| App::new().workflow("main", wait_for_approval), scenario).await;
+}
+
+#[tokio::test]
+async fn request_for_an_ended_workflow_does_not_reach_the_next_workflow_with_that_id() -> Result<()> {
     for action in ACTIONS {
         let mut engine = start_failing_workflow().await?;
+        engine.retry_workflow(SESSION, ID).await?;
+        engine.cancel_workflow(SESSION, ID).await?;
         engine.advance_clock(44 * DAY).await?;
-        assert_eq!(send_action(&mut engine, action).await?, Status::Failed);
+        match action {
+            ["cancel"] => assert_eq!(send_action(&mut engine, action).await?, Status::Cancelled),
+            _ => assert_eq!(get_error_code(send_action(&mut engine, action).await), ErrorCode::WorkflowEnded),
+        }
         engine.advance_clock(3 * DAY).await?;
         start_main(&mut engine).await?;
-        assert_eq!(get_error_code(send_action(&mut engine, action).await), ErrorCode::IdempotencyConflict);
+        assert_eq!(get_error_code(send_action(&mut engine, action).await), ErrorCode::WorkflowEnded);
         assert_eq!(get_status(&mut engine).await?, Status::Waiting, "{action:?}");
     }
     Ok(())
@@ -102,7 +126,6 @@ async fn refused_signal_may_be_sent_again_under_its_key() -> Result<()> {
     engine.get_output(SESSION, ID).await
 }
 
-/// Version 0.2.0 answers a request with success if its key has an entry with its hash.
 #[tokio::test]
 async fn recorded_refusal_has_another_hash_than_its_request() -> Result<()> {
     let mut engine = TestEngine::start(App::new().workflow("main", wait_for_approval)).await?;

@@ -200,6 +200,11 @@ impl WorkflowRow {
         self.wake_at_ms.is_some_and(|expiry_ms| expiry_ms <= step.read_time().earliest_ms())
     }
 
+    /// Whether the workflow has finished, and not as one that a retry may continue.
+    pub fn has_ended(&self, step: &Step<'_>) -> bool {
+        self.status.is_finished() && (self.status != Status::Failed || self.is_expired(step))
+    }
+
     /// Returns whether the row changed.
     pub fn mark_running(&self, db: &Connection, now_ms: u64) -> Result<bool> {
         let is_changed = self.status != Status::Running;

@@ -1,0 +1,52 @@
+//! Signals that an ended workflow has refused, and that are sent again under their key.
+
+use http::Request;
+use serde_json::json;
+
+use crate::harness::{Api, Cluster};
+
+const WORKFLOWS_PATH: &str = "/v1/sessions/a/workflows";
+const REQUEST_IDS: [&str; 2] = ["3f2c1a9e-5b7d-4c8e-9a10-000000000001", "3f2c1a9e-5b7d-4c8e-9a10-000000000002"];
+
+/// Returns the HTTP status.
+async fn send_signal(api: &Api, workflow_id: &str, request_id: &str) -> u16 {
+    let request = Request::post(format!("{}{WORKFLOWS_PATH}/{workflow_id}/signals/paid", api.url));
+    let request = request.header("Idempotency-Key", "payment-1").header("Quirelog-Request-Id", request_id);
+    api.client.request(request.body("".into()).unwrap()).await.unwrap().status().as_u16()
+}
+
+async fn start_script(api: &Api, workflow_id: &str) {
+    let statements = json!([{"sql": "INSERT INTO postings VALUES (1)"}]);
+    let steps = json!([{"statements": statements}, {"signal": "paid", "statements": statements}]);
+    let body = json!({"name": "sql_script", "input": {"steps": steps}});
+    api.send("PUT", &format!("{WORKFLOWS_PATH}/{workflow_id}"), None, body.to_string()).await.expect_ok();
+}
+
+async fn assert_final_status(api: &Api, workflow_id: &str, expected_status: &str) {
+    let workflow = api.get(&format!("{WORKFLOWS_PATH}/{workflow_id}?wait_ms=50000")).await.expect_ok();
+    assert_eq!(workflow["status"], expected_status);
+}
+
+/// Returns a cluster in which the cancelled workflow `first` has refused the signal.
+async fn start_cluster_with_refused_signal() -> Cluster {
+    let cluster = Cluster::start(2).await;
+    let api = cluster.api(0);
+    api.transact("a", &["CREATE TABLE postings(value)"]).await.expect_ok();
+    start_script(&api, "first").await;
+    api.post(&format!("{WORKFLOWS_PATH}/first/cancel"), json!({})).await.expect_ok();
+    assert_final_status(&api, "first", "cancelled").await;
+    for _ in 0..2 {
+        assert_eq!(send_signal(&api, "first", REQUEST_IDS[0]).await, 409);
+    }
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_request_with_the_same_key_reaches_a_replacement_workflow() {
+    let cluster = start_cluster_with_refused_signal().await;
+    let api = cluster.api(0);
+    api.post(&format!("{WORKFLOWS_PATH}/first/signals/paid"), json!({})).await.expect_error(409, "workflow_ended");
+    start_script(&api, "second").await;
+    assert_eq!(send_signal(&api, "second", REQUEST_IDS[1]).await, 200);
+    assert_final_status(&api, "second", "completed").await;
+}
