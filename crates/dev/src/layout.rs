@@ -172,6 +172,7 @@ impl NodeBuilder<'_> {
             format!("--listen={}", format_address(self.settings.store_ports[index])),
             format!("--http-listen={}", format_address(http_port)),
             format!("--peers={}", self.format_store_addresses()),
+            "--upgrade".into(),
         ];
         arguments.extend(self.options.store_arguments.iter().cloned());
         let node = self.build_node(name, Role::Store, http_port, self.build_program("store"), arguments);

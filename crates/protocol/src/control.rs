@@ -38,9 +38,9 @@ pub enum ControlRequest {
     },
     /// Replies `Map` with the result.
     Change(ControlCommand),
-    /// Requires cluster version 4. Replies `Location`, from the leader's applied state.
+    /// Replies `Location`, from the leader's applied state.
     GetLocation,
-    /// Requires cluster version 4. Replies `Done`. The leader keeps the last report of each process in memory.
+    /// Replies `Done`. The leader keeps the last report of each process in memory.
     ReportBucketAccess { server: ServerId, access: BucketAccess },
 }
 
@@ -111,15 +111,15 @@ pub enum ControlCommand {
     },
     /// Never lowers it. The leader proposes a higher one only if every member supports it.
     SetClusterVersion(u32),
-    /// Requires cluster version 4. Raises the map's version, which the caller then uses as the sequence of one change.
+    /// Raises the map's version, which the caller then uses as the sequence of one change.
     AllocateSequence,
-    /// Requires cluster version 4. Applies `command` once, unless a change of `subject` with a higher sequence was applied.
+    /// Applies `command` once, unless a change of `subject` with a higher sequence was applied.
     Sequenced {
         subject: ChangeSubject,
         sequence: u64,
         command: Box<ControlCommand>,
     },
-    /// Requires cluster version 4. Stores `location` if the stored one is `expected` and, with `map_version`, if the map
+    /// Stores `location` if the stored one is `expected` and, with `map_version`, if the map
     /// still has that version. Replies `Location` in any case.
     RecordLocation {
         expected: Option<RecordedLocation>,

@@ -86,7 +86,7 @@ pub enum RequestBody {
     GetVersion,
     /// Between the survivors of a forced recovery. A node that takes part answers `Recovery`, and any other `ReplicaCount`.
     Recovery(Bytes),
-    /// Answered by any running node with `FoundingOptions`. Requires protocol version 4.
+    /// Answered by any running node with `FoundingOptions`.
     GetFoundingOptions,
 }
 
@@ -123,7 +123,7 @@ pub enum ResponseBody {
     /// follow it, after a pause.
     Busy,
     Recovery(Bytes),
-    /// The next bytes of an encoded `Response` that exceeds one frame. Requires connection version 4.
+    /// The next bytes of an encoded `Response` that exceeds one frame.
     Part {
         bytes: Bytes,
         is_last: bool,

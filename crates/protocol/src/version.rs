@@ -1,8 +1,9 @@
 //! The versions that let nodes of adjacent releases run together. See docs/upgrades.md.
 //!
-//! A release supports its own protocol version and the previous one. A connection's frames use the highest version that
-//! both ends support. Everything that a third node may read, such as a logged command, a relayed message or a stored value,
-//! waits for the cluster version, which an operator raises once every member supports the new one.
+//! A release supports its own protocol version and the previous one, down to `MIN_PROTOCOL_VERSION`. A connection's frames
+//! use the highest version that both ends support. Everything that a third node may read, such as a logged command, a
+//! relayed message or a stored value, waits for the cluster version, which an operator raises once every member supports
+//! the new one.
 
 use std::fmt;
 use std::str::FromStr;
@@ -12,10 +13,13 @@ use quirelog_format::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::Store;
+use crate::control::ClusterMap;
 use crate::shard::Command;
 
 /// The newest version of this release.
-pub const PROTOCOL_VERSION: u32 = 4;
+pub const PROTOCOL_VERSION: u32 = 5;
+/// No process runs beside one of a lower version, and no group serves at one. Stored data is upgraded to this one.
+pub const MIN_PROTOCOL_VERSION: u32 = 5;
 /// The first version with negotiation. It is that of every handshake frame, and of a cluster that has stored none.
 pub const BASE_VERSION: u32 = 3;
 
@@ -45,7 +49,7 @@ pub enum VersionError {
     ReleaseTooNew { local: VersionRange, cluster_version: u32 },
 }
 
-/// The protocol versions that a node supports, both inclusive. Its text form is `3-4`.
+/// The protocol versions that a node supports, both inclusive. Its text form is `5-6`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VersionRange {
     pub min: u32,
@@ -57,7 +61,7 @@ impl VersionRange {
     #[inline]
     pub fn get_supported() -> Self {
         let max = PROTOCOL_VERSION + quirelog_faults::get_release_offset();
-        Self { min: BASE_VERSION.max(max - 1), max }
+        Self { min: MIN_PROTOCOL_VERSION.max(max - 1), max }
     }
 
     /// Returns the highest version in both ranges.
@@ -82,6 +86,13 @@ impl VersionRange {
     }
 }
 
+impl ClusterMap {
+    /// Whether the control group has yet to upgrade the state of an earlier release. No client receives such a map.
+    pub fn needs_upgrade(&self) -> bool {
+        self.cluster_version < MIN_PROTOCOL_VERSION
+    }
+}
+
 impl fmt::Display for VersionRange {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}-{}", self.min, self.max)
@@ -94,7 +105,7 @@ impl FromStr for VersionRange {
     fn from_str(text: &str) -> Result<Self, String> {
         let range = text.split_once('-').and_then(|(min, max)| min.parse().ok().zip(max.parse().ok()));
         let range = range.filter(|(min, max)| min <= max).map(|(min, max)| Self { min, max });
-        range.ok_or_else(|| format!("{text:?} is not a range of protocol versions such as 3-4"))
+        range.ok_or_else(|| format!("{text:?} is not a range of protocol versions such as 5-6"))
     }
 }
 

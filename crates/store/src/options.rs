@@ -62,6 +62,9 @@ pub struct StoreOptions {
     /// Concentrate each serving process's slots in this many shards, for larger commit batches. Use the same value on every node [default: all shards]
     #[arg(long, env = "QUIRELOG_SHARDS_PER_SERVER", value_name = "COUNT")]
     pub shards_per_server: Option<NonZeroU16>,
+    /// Take over a data directory of release 0.3.0 or earlier, which cannot be rolled back. Stop all nodes first. It has no effect on any other directory.
+    #[arg(long, env = "QUIRELOG_UPGRADE")]
+    pub upgrade: bool,
     #[command(flatten)]
     pub tls: TlsOptions,
 }

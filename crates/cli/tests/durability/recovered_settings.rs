@@ -1,11 +1,9 @@
 //! Serving processes that keep running through a forced recovery from disks with an earlier cluster version or location.
 
-use std::path::Path;
+use quirelog_protocol::version::PROTOCOL_VERSION;
+use quirelog_testkit::TestCluster;
 
-use quirelog_protocol::version::{BASE_VERSION, PROTOCOL_VERSION};
-use quirelog_testkit::{TestCluster, wait_until};
-
-use crate::files::replace_directory;
+use crate::compatibility::load_fixture;
 use crate::forced_recovery::recover_store;
 use crate::history::{back_up_stores, restore_stores, wait_for_marker_updates};
 use crate::ledger::Ledger;
@@ -27,33 +25,19 @@ async fn assert_bulk_writes_succeed(cluster: &TestCluster, session: &str) {
     ledger.assert_intact().await;
 }
 
-async fn set_current_version(cluster: &TestCluster) {
-    wait_until("the version is set", async || cluster.client.set_cluster_version(PROTOCOL_VERSION).await.ok()).await;
-    wait_for_marker_updates(cluster).await;
-}
-
 #[tokio::test]
-async fn running_process_follows_a_recovery_to_the_previous_cluster_version() {
-    let mut cluster = start_cluster(1, |options| options.shard_count = Some(1)).await;
-    cluster.kill_all_nodes().unwrap();
-    let fixture_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/durability/data/v5");
-    for name in ["store-0", "s3"] {
-        replace_directory(&fixture_directory.join(name), &get_data_directory(&cluster, name));
-    }
-    remove_witness(&cluster, "store-0");
-    resume_cluster(&mut cluster).await;
-    wait_for_marker_updates(&cluster).await;
+async fn running_process_follows_a_recovery_from_the_disks_of_an_earlier_release() {
+    let mut cluster = load_fixture("v5", &[]).await;
+    quirelog_store::disk::upgrade_directory(&get_data_directory(&cluster, "store-0")).unwrap();
     back_up_stores(&mut cluster);
     resume_cluster(&mut cluster).await;
-    set_current_version(&cluster).await;
+    wait_for_marker_updates(&cluster).await;
     assert_bulk_writes_succeed(&cluster, "lost").await;
 
     recover_from_backup(&mut cluster).await;
     resume_cluster(&mut cluster).await;
-    assert_eq!(connect_store(&cluster).await.watch_map().borrow().cluster_version, BASE_VERSION);
+    assert_eq!(connect_store(&cluster).await.watch_map().borrow().cluster_version, PROTOCOL_VERSION);
     assert_bulk_writes_succeed(&cluster, "recovered").await;
-    set_current_version(&cluster).await;
-    assert_bulk_writes_succeed(&cluster, "upgraded").await;
 }
 
 /// A running process cannot tell whether it has missed a later move.

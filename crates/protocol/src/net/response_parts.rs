@@ -9,8 +9,6 @@ use super::{FrameSender, SendError};
 use crate::codec::{DecodeError, decode_message};
 use crate::envelope::{Response, ResponseBody};
 
-/// The first connection version that has `ResponseBody::Part`.
-pub(super) const MIN_PART_VERSION: u32 = 4;
 const PART_BYTES: usize = 1 << 20;
 /// A part waits while more than this is queued, so other responses, those to pings included, are sent between the parts.
 const MAX_QUEUED_BYTES: usize = 4 * PART_BYTES;

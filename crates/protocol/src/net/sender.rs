@@ -12,7 +12,7 @@ use tokio::sync::{Semaphore, TryAcquireError, mpsc};
 use tokio::task::AbortHandle;
 
 use super::frame::{HEADER_BYTES, MAX_FRAME_BYTES, encode_frame_header};
-use super::response_parts::{MIN_PART_VERSION, send_parts};
+use super::response_parts::send_parts;
 use crate::codec::encode_message;
 use crate::envelope::Response;
 
@@ -41,7 +41,7 @@ struct Queue {
     capacity: Arc<Semaphore>,
     writer: AbortHandle,
     runtime: Handle,
-    /// False while a response is sent in parts, and for a connection below `MIN_PART_VERSION`.
+    /// False while a response is sent in parts.
     can_send_parts: AtomicBool,
 }
 
@@ -57,7 +57,7 @@ impl FrameSender {
         let (payloads, receiver) = mpsc::unbounded_channel();
         let capacity = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
         let writer = tokio::spawn(write_frames(stream, version, receiver, capacity.clone())).abort_handle();
-        let can_send_parts = AtomicBool::new(version >= MIN_PART_VERSION);
+        let can_send_parts = AtomicBool::new(true);
         Self(Arc::new(Queue { payloads, capacity, writer, runtime: Handle::current(), can_send_parts }))
     }
 

@@ -11,7 +11,7 @@ use super::{
     RestoreCommand, ShardSequence, WriterId,
 };
 use crate::control::ServerId;
-use crate::version::{BASE_VERSION, PROTOCOL_VERSION};
+use crate::version::{BASE_VERSION, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION};
 
 /// Upper bound on one commit record's deltas, on one hot blob, and on the inline blobs of one edit together.
 pub const MAX_BLOB_BYTES: usize = 2 << 20;
@@ -208,7 +208,7 @@ impl Command {
     #[inline]
     pub fn check_cluster_version(&self, get_cluster_version: impl FnOnce() -> u32) -> Result<(), Rejection> {
         let required_version = self.get_required_version();
-        if required_version > BASE_VERSION && required_version > get_cluster_version() {
+        if required_version > MIN_PROTOCOL_VERSION && required_version > get_cluster_version() {
             let detail = format!("the operation requires cluster version {required_version}; finish the upgrade");
             return Err(Rejection::Invalid(detail));
         }

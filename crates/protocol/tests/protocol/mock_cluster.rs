@@ -14,7 +14,7 @@ use quirelog_protocol::net::{
     Connection, ConnectionHandler, ConnectionId, Identity, Responder, Stream, Transport, serve_connection,
 };
 use quirelog_protocol::shard::{Command, Query, Quorum, Rejection, Reply, Votes};
-use quirelog_protocol::version::BASE_VERSION;
+use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_protocol::{StoreClient, StoreClientConfig};
 use tokio::task::JoinSet;
 
@@ -91,7 +91,7 @@ pub fn create_map(version: u64) -> Arc<ClusterMap> {
         shard_replicas: vec![nodes.into()],
         servers: BTreeMap::new(),
         slots: Vec::new(),
-        cluster_version: BASE_VERSION,
+        cluster_version: PROTOCOL_VERSION,
     })
 }
 

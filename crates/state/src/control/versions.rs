@@ -59,12 +59,6 @@ impl MemberVersions {
 
     /// Whether the leader may propose `command`.
     pub fn check_command(&self, now_ms: u64, map: &ClusterMap, command: &ControlCommand) -> Result<(), Rejection> {
-        if matches!(command, ControlCommand::AllocateSequence | ControlCommand::Sequenced { .. }) {
-            ensure_valid!(map.cluster_version >= 4, "the sequence of a change requires cluster version 4");
-        }
-        if matches!(command, ControlCommand::RecordLocation { .. }) {
-            ensure_valid!(map.cluster_version >= 4, "recording the bucket's location requires cluster version 4");
-        }
         let &ControlCommand::SetClusterVersion(version) = command else { return Ok(()) };
         if version <= map.cluster_version {
             return Ok(());

@@ -24,13 +24,14 @@ impl ShardMachine {
         session.state.size_bytes() <= self.header.budget.settings.promotion_threshold_bytes
     }
 
-    /// Roughly smallest first, and no more than fit. A serving process at version 3 cannot demote.
+    /// Roughly smallest first, and no more than fit.
     pub(super) fn iterate_demotable(&self) -> impl Iterator<Item = &SessionRecord> {
         let budget = &self.header.budget;
         let mut capacity_bytes =
             get_demotion_capacity_bytes(self.index.hot_bytes + budget.credit_bytes, budget.get_share_bytes());
         let max_class = budget.settings.promotion_threshold_bytes.min(capacity_bytes).checked_ilog2();
-        (max_class.filter(|_| self.protocol_version >= 4).into_iter())
+        max_class
+            .into_iter()
             .flat_map(|max_class| self.index.by_bulk_size_class.range(..=(max_class, SessionUid(u64::MAX))))
             .filter(|(_, uid)| !self.uids_kept_in_bulk.contains(uid))
             .map(|(_, uid)| &*self.sessions[uid])

@@ -111,6 +111,16 @@ impl ShardMachine {
         }
     }
 
+    /// Ends every epoch at once, so there must be no ensemble.
+    pub(super) fn close_all_sessions(&mut self) {
+        let owned_sessions = self.sessions.values().filter(|session| session.owner.is_some());
+        let mut ownerships: Vec<_> =
+            owned_sessions.map(|session| Ownership { uid: session.uid, epoch: session.epoch }).collect();
+        // The order of the hash map depends on when the replica was loaded.
+        ownerships.sort_unstable();
+        ownerships.into_iter().for_each(|ownership| self.close_session(ownership));
+    }
+
     /// For a forced recovery: ends every epoch, whose owner may be ahead of this state, and skips the ids that the lost
     /// history may have allocated.
     pub fn start_generation(&mut self) {
@@ -121,10 +131,7 @@ impl ShardMachine {
         self.require_repeated_restore();
         self.stop_recording();
         self.dissolve_ensemble();
-        let owned_sessions = self.sessions.values().filter(|session| session.owner.is_some());
-        let ownerships: Vec<_> =
-            owned_sessions.map(|session| Ownership { uid: session.uid, epoch: session.epoch }).collect();
-        ownerships.into_iter().for_each(|ownership| self.close_session(ownership));
+        self.close_all_sessions();
         // The lost history may have published these packs, so its backup may name their objects.
         self.forget_garbage(&reserved_ids);
         let lost_generation = self.accept_rollback();

@@ -15,15 +15,12 @@ use super::session::SessionRecord;
 
 /// Unpromoted bytes that a session may have on top of twice its size, or twice the threshold, without being due.
 pub const MERGE_SLACK_BYTES: u64 = 64 << 10;
-/// A serving process at version 3 may skip a merge that frees at most this plus a sixteenth of the database's size.
-const VERSION_3_RECLAIM_THRESHOLD_BYTES: u64 = 32 << 10;
 
 /// The default value contributes nothing.
 #[derive(Debug, Default)]
 pub struct IndexEntry {
     hot_bytes: u64,
     reclaimable_bytes: u64,
-    is_reclaimable_at_version_3: bool,
     /// A rewrite copies the records that clients pin, so it can add bytes, and a full shard then refuses it. An owner
     /// promotes a larger session instead.
     may_stay_unmerged: bool,
@@ -58,8 +55,6 @@ impl SessionRecord {
         IndexEntry {
             hot_bytes: self.bytes.hot,
             reclaimable_bytes: self.get_reclaimable_bytes(),
-            is_reclaimable_at_version_3: self.get_reclaimable_bytes()
-                > VERSION_3_RECLAIM_THRESHOLD_BYTES + self.state.size_bytes() / 16,
             may_stay_unmerged: self.bytes.pinned.by_clients > self.bytes.pinned.retained_by_clients
                 && self.get_unpromoted_bytes().min(self.state.size_bytes()) <= HOT_DATABASE_FLOOR_BYTES / 4,
             pinned_bytes: self.bytes.pinned,
@@ -85,8 +80,6 @@ pub struct SessionIndex {
     pub hot_bytes: u64,
     /// The part of `hot_bytes` that merges would free, without the sessions that may stay unmerged.
     pub reclaimable_bytes: u64,
-    /// The part of `reclaimable_bytes` that a serving process at version 3 would free too.
-    pub version_3_reclaimable_bytes: u64,
     pub pinned_bytes: PinnedBytes,
     pub bulk_bytes: u64,
     pub bulk_object_count: u64,
@@ -117,9 +110,6 @@ impl SessionIndex {
         self.hot_bytes = self.hot_bytes + new.hot_bytes - old.hot_bytes;
         let get_expected_bytes = |entry: &IndexEntry| if entry.may_stay_unmerged { 0 } else { entry.reclaimable_bytes };
         self.reclaimable_bytes = self.reclaimable_bytes + get_expected_bytes(new) - get_expected_bytes(old);
-        let [old_bytes, new_bytes] =
-            [old, new].map(|entry| if entry.is_reclaimable_at_version_3 { get_expected_bytes(entry) } else { 0 });
-        self.version_3_reclaimable_bytes = self.version_3_reclaimable_bytes + new_bytes - old_bytes;
         self.pinned_bytes.replace_term(old.pinned_bytes, new.pinned_bytes);
         self.bulk_bytes = self.bulk_bytes + new.bulk_bytes - old.bulk_bytes;
         self.bulk_object_count = self.bulk_object_count + new.bulk_object_count - old.bulk_object_count;

@@ -26,6 +26,7 @@ mod query;
 mod read;
 mod refusals;
 mod repair;
+mod replay;
 mod session;
 mod snapshots;
 mod state_hash;
@@ -96,8 +97,7 @@ impl Header {
 #[derive(Debug, PartialEq, Eq)]
 pub struct ShardMachine {
     header: Header,
-    /// The highest version that a logged command has required. Replicas of an older release may share the log until it
-    /// rises, so a rule or a stored value that such a release lacks applies only from then on.
+    /// The highest version that a logged command has required. It selects the rules: see `replay`.
     protocol_version: u32,
     last_retention_change: RetentionChange,
     /// Small sessions whose promotion an operator requested.
@@ -178,7 +178,7 @@ impl ShardMachine {
 
     /// A log entry may hold any number of commands: epochs come from the machine's own counter.
     pub fn apply(&mut self, command: Command) -> Result<Answer, Rejection> {
-        self.protocol_version = self.protocol_version.max(command.get_required_version());
+        self.raise_protocol_version(command.get_required_version());
         let result = self.apply_command(command);
         self.limit_event_queue();
         result

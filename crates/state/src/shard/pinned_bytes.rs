@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use super::ShardMachine;
 use super::packs::PackState;
+use super::replay::Rule;
 use super::session::SessionRecord;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -57,9 +58,8 @@ impl SessionRecord {
 }
 
 impl ShardMachine {
-    /// Replicas at version 3 count the backup's bytes like any others.
     pub(super) fn are_backup_bytes_exempt(&self) -> bool {
-        self.protocol_version >= 4
+        self.follows_rule(Rule::ExemptBackupBytes)
     }
 
     pub(super) fn get_exempt_bytes(&self, pinned: PinnedBytes) -> u64 {

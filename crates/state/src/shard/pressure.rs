@@ -62,13 +62,10 @@ impl ShardMachine {
                 (self.iterate_oversized_warm_sets(promotion_bytes).map(|session| session.bytes))
                     .map(|bytes| take_percent(bytes.warm_set, 100 - warm_limit_bytes * 100 / bytes.warm_pages))
                     .sum();
-            let reclaimable_bytes = if self.protocol_version >= 4 {
-                self.index.reclaimable_bytes
-            } else {
-                self.index.version_3_reclaimable_bytes
-            };
-            used_bytes -=
-                reclaimable_bytes + promotable_bytes + warm_excess_bytes + self.header.budget.get_excess_credit_bytes();
+            used_bytes -= self.index.reclaimable_bytes
+                + promotable_bytes
+                + warm_excess_bytes
+                + self.header.budget.get_excess_credit_bytes();
         }
         Thresholds { promotion_bytes, hot_database_bytes: interpolate(used_bytes, HOT_DATABASE_PERCENTS, floor_bytes) }
     }
@@ -96,9 +93,9 @@ impl ShardMachine {
             .chain(self.iterate_demotable().map(get_key))
     }
 
-    /// Largest first. A serving process at version 3 has no job that would take such a session off the list.
+    /// Largest first.
     fn iterate_oversized_warm_sets(&self, promotion_bytes: u64) -> impl Iterator<Item = &SessionRecord> {
-        let is_needed = self.protocol_version >= 4 && self.get_bytes_above(RECLAIM_PERCENT) > 0;
+        let is_needed = self.get_bytes_above(RECLAIM_PERCENT) > 0;
         let is_listed = move |page_bytes| is_needed && is_warm_set_oversized(page_bytes, promotion_bytes);
         let entries = self.index.by_warm_page_bytes.iter().rev();
         entries.take_while(move |(page_bytes, _)| is_listed(*page_bytes)).map(|(_, uid)| &*self.sessions[uid])

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::budget::take_percent;
 use super::pins::{MAX_PINS_PER_SESSION, Pin};
+use super::replay::Rule;
 use super::session::SessionRecord;
 use super::{Answer, ShardMachine};
 
@@ -110,7 +111,7 @@ impl ShardMachine {
         if retained_bytes > limit_bytes {
             return Err(Rejection::SnapshotsTooLarge { retained_bytes, limit_bytes });
         }
-        if self.protocol_version >= 4 {
+        if self.follows_rule(Rule::ShardSnapshotLimit) {
             self.check_shard_limit()?;
         }
         // An image would carry the whole tail, and the shard's commits would wait behind it on their connection.

@@ -145,18 +145,16 @@ fn short_tails_are_due_when_they_fill_the_shard() {
 }
 
 #[test]
-fn short_tails_delay_promotions_only_once_every_serving_process_rewrites_them() {
-    for (protocol_version, is_promotion_expected) in [(3, true), (4, false)] {
-        let settings = ClusterSettings { hot_budget_bytes: 10_000_000, ..SETTINGS };
-        let machine = ShardMachine::create_at_version(ShardId(0), settings, protocol_version);
-        let mut shard = Shard { machine, ..Shard::new() };
-        for index in 0..400 {
-            let mut owner = shard.open_session(&format!("s{index}"), 1);
-            shard.commit_record(&mut owner, 20_000).unwrap();
-        }
-        let limit_bytes = shard.machine.get_usage().max_hot_database_bytes;
-        assert_eq!(limit_bytes < 3 << 20, is_promotion_expected, "{limit_bytes} at version {protocol_version}");
+fn short_tails_that_a_merge_would_free_delay_promotions() {
+    let settings = ClusterSettings { hot_budget_bytes: 10_000_000, ..SETTINGS };
+    let machine = ShardMachine::create(ShardId(0), settings);
+    let mut shard = Shard { machine, ..Shard::new() };
+    for index in 0..400 {
+        let mut owner = shard.open_session(&format!("s{index}"), 1);
+        shard.commit_record(&mut owner, 20_000).unwrap();
     }
+    let limit_bytes = shard.machine.get_usage().max_hot_database_bytes;
+    assert!(limit_bytes >= 3 << 20, "{limit_bytes}");
 }
 
 #[test]

@@ -6,10 +6,18 @@ use std::path::{Path, PathBuf};
 
 use crate::storage::{DiskError, DiskResult};
 
-const FORMAT_VERSION: &str = "5";
-/// Version 5 only adds commands and values, so the upgrade rewrites nothing but the version, which keeps the previous
-/// release away from them.
-const UPGRADABLE_VERSION: &str = "4";
+const VERSION_FILE_NAME: &str = "format-version";
+const FORMAT_VERSION: &str = "6";
+/// Those of 0.1.0, and of 0.2.0 and 0.3.0. This release reads their files as they are, and the groups migrate their
+/// state through the log. So a node only raises the version, which keeps the earlier release away.
+const UPGRADABLE_VERSIONS: [&str; 2] = ["4", "5"];
+const UPGRADE_STEPS: &str = "the directory belongs to an earlier release, and nothing in it was changed. \
+    The upgrade stops the cluster once and cannot be rolled back:
+  1. Rehearse it: restore the cluster's backup into a new cluster of this release.
+  2. Stop all serving processes, and then all store nodes.
+  3. Start every store node with this release and --upgrade.
+  4. Start the serving processes with this release.
+To postpone it, start the earlier release again. See docs/upgrades.md";
 
 pub(super) struct DataDirectory {
     _lock: LockedFile,
@@ -17,22 +25,49 @@ pub(super) struct DataDirectory {
 
 impl DataDirectory {
     pub fn open(path: &Path) -> DiskResult<Self> {
+        require_current_directory(path)?;
         let lock = open_locked_file(&path.join("lock"))?;
-        let version_path = path.join("format-version");
-        match fs::read_to_string(&version_path) {
-            Ok(version) if version.trim() == FORMAT_VERSION => Ok(()),
-            Ok(version) if version.trim() == UPGRADABLE_VERSION => {
-                replace_file(&version_path, FORMAT_VERSION.as_bytes())
-            }
-            Ok(version) => Err(io::Error::other(format!("version is {:?}, expected {FORMAT_VERSION}", version.trim()))),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                replace_file(&version_path, FORMAT_VERSION.as_bytes())
-            }
-            Err(error) => Err(error),
+        if read_version(path)?.is_none() {
+            write_version(path)?;
         }
-        .map_err(|error| describe_io_error(&version_path, error))?;
         Ok(Self { _lock: lock })
     }
+}
+
+/// Fails if another release owns the data directory at `path`. It changes no file.
+pub fn require_current_directory(path: &Path) -> DiskResult<()> {
+    match read_version(path)?.as_deref() {
+        None | Some(FORMAT_VERSION) => Ok(()),
+        Some(version) if UPGRADABLE_VERSIONS.contains(&version) => Err(describe_io_error(path, UPGRADE_STEPS)),
+        Some(version) => Err(describe_io_error(
+            &path.join(VERSION_FILE_NAME),
+            format!("version is {version:?}, expected {FORMAT_VERSION}"),
+        )),
+    }
+}
+
+/// Takes over the data directory at `path` if an earlier release owns it. Fails while a node runs on it.
+pub fn upgrade_directory(path: &Path) -> DiskResult<()> {
+    if read_version(path)?.is_some_and(|version| UPGRADABLE_VERSIONS.contains(&version.as_str())) {
+        let _lock = open_locked_file(&path.join("lock"))?;
+        write_version(path)?;
+        tracing::info!(path = %path.display(), "upgraded the data directory; earlier releases now refuse it");
+    }
+    Ok(())
+}
+
+fn read_version(directory: &Path) -> DiskResult<Option<String>> {
+    let path = directory.join(VERSION_FILE_NAME);
+    match fs::read_to_string(&path) {
+        Ok(version) => Ok(Some(version.trim().to_owned())),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(describe_io_error(&path, error)),
+    }
+}
+
+fn write_version(directory: &Path) -> DiskResult<()> {
+    let path = directory.join(VERSION_FILE_NAME);
+    replace_file(&path, FORMAT_VERSION.as_bytes()).map_err(|error| describe_io_error(&path, error))
 }
 
 /// Moves the corrupt store at `path` to `quarantine_path`, where an operator can inspect the latest one.

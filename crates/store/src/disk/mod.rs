@@ -25,8 +25,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::applied::FileStorage;
-pub use self::directory::replace_file;
 use self::directory::{DataDirectory, create_directory, describe_io_error, quarantine_directory};
+pub use self::directory::{replace_file, require_current_directory, upgrade_directory};
 use self::log::EngineLog;
 use self::witness::FileWitness;
 use crate::storage::{DiskError, DiskResult, Disks};

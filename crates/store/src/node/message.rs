@@ -87,7 +87,7 @@ pub enum MemberMessage {
     PeerHeartbeat(PeerHeartbeat),
     CollectionRequest(CollectionRequest),
     BufferReport(BufferReport),
-    /// Requires cluster version 4. From a leader whose own history is confirmed, but which still holds requests.
+    /// From a leader whose own history is confirmed, but which still holds requests.
     OwnHistoryConfirmed,
 }
 

@@ -186,6 +186,7 @@ impl Node {
         let is_replica_ready = |replica: &Replica| {
             let status = replica.get_status();
             status.is_caught_up
+                && !replica.needs_upgrade()
                 && replica.is_in_ensemble()
                 && !replica.is_excluded_by_others(&self.context)
                 && status.leader.is_some()
@@ -238,6 +239,11 @@ impl Node {
             let failure = || {
                 ResponseBody::Failed("the store node has not received the cluster map with its address yet".to_owned())
             };
+            if self.context.map.as_ref().is_some_and(|map| map.needs_upgrade()) {
+                let message =
+                    "the store node is upgrading the cluster, which needs a majority of each group's replicas";
+                return responder(ResponseBody::Failed(message.to_owned()));
+            }
             // A map with another address would send a new client to another node, which may be this disk's original.
             let NodeConfig { node, info, .. } = &self.context.config;
             let is_current = |map: &Arc<ClusterMap>| map.stores.get(node).is_none_or(|own| own.address == info.address);

@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use quirelog_format::ClusterId;
 use quirelog_protocol::control::NodeId;
-use quirelog_protocol::version::{BASE_VERSION, VersionRange};
+use quirelog_protocol::version::{MIN_PROTOCOL_VERSION, VersionRange};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::replace_file;
@@ -48,9 +48,14 @@ pub fn read_identity(data_directory: &Path, node: NodeId) -> anyhow::Result<Opti
     let IdentityFile { version, cluster_id, node_id, cluster_version, founding_options } = identity;
     ensure!(version == FORMAT_VERSION, "{} has version {version}, expected {FORMAT_VERSION}", path.display());
     ensure!(node_id == node, "{} belongs to node {}, but --node-id is {}", data_directory.display(), node_id.0, node.0);
-    let cluster = KnownCluster { id: cluster_id, version: cluster_version.unwrap_or(BASE_VERSION), founding_options };
-    VersionRange::get_supported().check_cluster_version(cluster.version)?;
+    let cluster = KnownCluster { id: cluster_id, version: cluster_version.unwrap_or_default(), founding_options };
+    check_cluster_version(cluster.version)?;
     Ok(Some(cluster))
+}
+
+/// A cluster below `MIN_PROTOCOL_VERSION` serves only once it has reached that version.
+pub fn check_cluster_version(cluster_version: u32) -> anyhow::Result<()> {
+    Ok(VersionRange::get_supported().check_cluster_version(cluster_version.max(MIN_PROTOCOL_VERSION))?)
 }
 
 pub fn write_identity(data_directory: &Path, cluster: KnownCluster, node_id: NodeId) -> anyhow::Result<()> {

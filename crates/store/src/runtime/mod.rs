@@ -23,7 +23,7 @@ use self::identity::KnownCluster;
 use self::recovery::PendingRecovery;
 pub use self::recovery::recover_store;
 use self::threads::DiskThreads;
-use crate::disk::{DiskConfig, open_disks, open_disks_with_config};
+use crate::disk::{DiskConfig, open_disks, open_disks_with_config, require_current_directory, upgrade_directory};
 use crate::driver::{Driver, DriverParts};
 use crate::node::{NodeConfig, TICK_MS, format_disks_with_backup};
 use crate::options::{InitOptions, StoreOptions};
@@ -133,6 +133,10 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
 
     let (data_directory, threads) = (options.data_dir.clone(), Arc::new(DiskThreads::start()?));
     let stored_cluster = identity::read_identity(&data_directory, node)?;
+    if options.upgrade {
+        upgrade_directory(&data_directory)?;
+    }
+    require_current_directory(&data_directory)?;
     let cluster_id = stored_cluster.as_ref().map(|cluster| cluster.id);
     config.founding_options = stored_cluster.as_ref().and_then(|cluster| cluster.founding_options.clone());
     let recovery = cluster_id.map(|id| PendingRecovery::open(&options, id, config.info.address.clone()));
@@ -186,7 +190,7 @@ async fn maintain_identity(
         if let (Some(id), Some(version)) = (driver.get_identity().cluster_id, driver.get_cluster_version())
             && stored.as_ref().is_none_or(|cluster| cluster.version < version)
         {
-            VersionRange::get_supported().check_cluster_version(version)?;
+            identity::check_cluster_version(version)?;
             let founding_options = stored.and_then(|cluster| cluster.founding_options);
             let (cluster, data_directory) = (KnownCluster { id, version, founding_options }, data_directory.to_owned());
             stored = Some(cluster.clone());

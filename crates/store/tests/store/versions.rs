@@ -7,20 +7,37 @@ use quirelog_protocol::shard::{
     ArchiveCommand, BulkCommand, Command, CreditClass, EditKind, EnsembleCommand, LeaderCommand, NewPack, Precondition,
     RestoreCommand,
 };
-use quirelog_protocol::version::{BASE_VERSION, PROTOCOL_VERSION};
+use quirelog_protocol::version::{BASE_VERSION, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION};
 use quirelog_store::disk::open_disks;
 use serde_reflection::{ContainerFormat, Format, FormatHolder, Registry, Tracer, TracerConfig};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The protocol version, the directory version and the hash of the commands' schema, oldest first. Never edit a row that
 /// has been released.
-const SCHEMA_HISTORY: &[(u32, u32, u64)] =
-    &[(2, 4, 4497585855658510440), (3, 5, 6399220459056394128), (4, 5, 14192248773952161919)];
+const SCHEMA_HISTORY: &[(u32, u32, u64)] = &[
+    (2, 4, 4497585855658510440),
+    (3, 5, 6399220459056394128),
+    (4, 5, 14192248773952161919),
+    (5, 6, 14192248773952161919),
+];
 
 /// For each released row of `SCHEMA_HISTORY`, the number of variants of each logged enum that has grown since, or may.
-const RELEASED_VARIANT_COUNTS: [&[(&str, u32)]; 2] = [
+const RELEASED_VARIANT_COUNTS: [&[(&str, u32)]; 3] = [
     &[("Command", 14), ("ControlCommand", 12), ("LeaderCommand", 4)],
     &[("Command", 21), ("ControlCommand", 15), ("LeaderCommand", 4), ("ArchiveCommand", 10), ("RestoreCommand", 7)],
+    &[
+        ("Command", 30),
+        ("LeaderCommand", 5),
+        ("EditKind", 3),
+        ("NewPack", 2),
+        ("ControlCommand", 18),
+        ("ChangeSubject", 4),
+        ("ArchiveCommand", 13),
+        ("RestoreCommand", 9),
+        ("EnsembleCommand", 3),
+        ("BulkCommand", 3),
+        ("Precondition", 2),
+    ],
 ];
 
 /// Covers the name, order and type of every field and variant. A nested enum that is not listed here is an error.
@@ -67,7 +84,10 @@ fn trace_released_schema(protocol_version: u32, variant_counts: &[(&str, u32)]) 
     }
     let (mut released_schema, mut names) = (Registry::new(), vec!["Command", "ControlCommand"]);
     while let Some(name) = names.pop() {
-        released_schema.insert(name.to_owned(), schema[name].clone());
+        // `ControlCommand` contains itself.
+        if released_schema.insert(name.to_owned(), schema[name].clone()).is_some() {
+            continue;
+        }
         let result = schema[name].visit(&mut |format| {
             names.extend(if let Format::TypeName(name) = format { Some(name.as_str()) } else { None });
             Ok(())
@@ -93,8 +113,8 @@ fn changed_commands_have_new_versions() {
     for rows in SCHEMA_HISTORY.windows(2) {
         let ((old_protocol, old_directory, old_hash), (protocol, directory, hash)) = (rows[0], rows[1]);
         assert!(hash == old_hash || protocol == old_protocol + 1, "{rows:?} must raise the protocol version by one");
-        // A release without a cluster version is kept away by the directory's. For a later one that would prevent a rollback.
-        let expected_directory = old_directory + u32::from(old_protocol < BASE_VERSION);
+        // The directory's version keeps away a release that cannot run beside the next. Otherwise it would prevent a rollback.
+        let expected_directory = old_directory + u32::from([BASE_VERSION, MIN_PROTOCOL_VERSION].contains(&protocol));
         assert_eq!(directory, expected_directory, "directory versions of {rows:?}");
     }
 }

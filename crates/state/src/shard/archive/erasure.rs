@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::unarchived_deletes::UnarchivedDeletes;
 use super::{Archive, RetainedPack};
 use crate::shard::ShardMachine;
+use crate::shard::replay::Rule;
 use crate::shard::session::SessionRecord;
 
 /// The deleted sessions that are added between two scans for those without objects.
@@ -121,7 +122,7 @@ impl ShardMachine {
 
     /// Call it before the retention changes to `retention_ms` at `time_ms`.
     pub(super) fn note_retention(&mut self, retention_ms: u64, time_ms: u64) {
-        if self.protocol_version < 4 {
+        if !self.follows_rule(Rule::RecordErasure) {
             return;
         }
         let Archive { erasure, state, .. } = &mut self.archive;
@@ -148,7 +149,10 @@ impl ShardMachine {
     /// Call it before the session `uid` and its predecessor's tombstone are removed.
     pub(in crate::shard) fn note_repeated_delete(&mut self, uid: SessionUid) {
         let (session, Archive { erasure, state, .. }) = (&self.sessions[&uid], &mut self.archive);
-        if self.protocol_version >= 4 && state.retention_ms > 0 && self.tombstones.contains_key(&session.id) {
+        if Rule::RecordErasure.applies_at(self.protocol_version)
+            && state.retention_ms > 0
+            && self.tombstones.contains_key(&session.id)
+        {
             let delete = UnarchivedDelete { last_uid: uid, max_lsn: session.state.lsn };
             let is_queued = state.recording.is_some();
             erasure.unarchived_deletes.insert_delete(session.id.clone(), delete, state.end_position, is_queued);
@@ -159,7 +163,10 @@ impl ShardMachine {
     pub(in crate::shard) fn note_deleted_session(&mut self, session: &SessionRecord) {
         let position = self.get_max_retained_position();
         let Archive { erasure, retained_packs, .. } = &mut self.archive;
-        if self.protocol_version < 4 || !session.is_deleted || erasure.deleted_sessions.contains_key(&session.uid) {
+        if !Rule::RecordErasure.applies_at(self.protocol_version)
+            || !session.is_deleted
+            || erasure.deleted_sessions.contains_key(&session.uid)
+        {
             return;
         }
         erasure.added_count = (erasure.added_count + 1) % PRUNE_INTERVAL_COUNT;
@@ -177,7 +184,7 @@ impl ShardMachine {
     }
 
     pub(super) fn keep_purge_until_deletion(&mut self, purge: &Purge, mut uids: BTreeSet<SessionUid>) {
-        if self.protocol_version >= 4 {
+        if self.follows_rule(Rule::RecordErasure) {
             // A forced recovery from a member that lacks the purge undoes it. The leader withholds garbage until every
             // member has synced it, so this entry, which has no object, keeps the purge pending until then.
             let uid = SessionUid::new(self.header.shard, self.header.allocate_sequence());

@@ -9,6 +9,7 @@ use quirelog_protocol::shard::{Cut, get_first_position, get_position_generation}
 
 use super::{ArchiveState, Span};
 use crate::shard::ShardMachine;
+use crate::shard::replay::Rule;
 
 impl Span {
     fn create_placeholder(base_position: u64) -> Self {
@@ -31,7 +32,7 @@ impl ShardMachine {
     /// Call it in a forced recovery, before the recording stops.
     pub(in crate::shard) fn retain_lost_backup(&mut self) {
         let state = &mut self.archive.state;
-        if self.protocol_version >= 4 && state.spans.is_empty() {
+        if state.spans.is_empty() {
             let base_position =
                 state.recording.as_ref().map_or(state.end_position, |recording| recording.base.position);
             state.spans.push_back(Span::create_placeholder(base_position));
@@ -45,7 +46,10 @@ impl ShardMachine {
         let state = &mut self.archive.state;
         let first_position = std::mem::take(&mut state.spans).front().map(|span| span.base_position);
         match first_position {
-            Some(position) if self.protocol_version >= 4 && get_position_generation(position) < generation => {
+            Some(position)
+                if Rule::TrackLostHistory.applies_at(self.protocol_version)
+                    && get_position_generation(position) < generation =>
+            {
                 state.spans.push_back(Span::create_placeholder(position));
             }
             _ => state.expired_position = state.end_position,
@@ -57,7 +61,7 @@ impl ShardMachine {
     pub(super) fn skip_first_position(&mut self) {
         let generation = get_generation(self.header.last_sequence);
         let state = &mut self.archive.state;
-        if self.protocol_version >= 4 && generation > 0 && state.recording.is_none() {
+        if Rule::TrackLostHistory.applies_at(self.protocol_version) && generation > 0 && state.recording.is_none() {
             state.end_position = state.end_position.max(get_first_position(generation));
             state.start_position = state.end_position;
         }
@@ -80,7 +84,7 @@ impl ShardMachine {
     /// the shard starts a recording in its new generation.
     pub(super) fn get_max_retained_position(&self) -> u64 {
         let state = &self.archive.state;
-        if self.protocol_version < 4 || state.spans.is_empty() {
+        if !self.follows_rule(Rule::TrackLostHistory) || state.spans.is_empty() {
             return state.end_position;
         }
         state.end_position.max(get_first_position(get_generation(self.header.last_sequence)) - 1)

@@ -9,6 +9,7 @@ use quirelog_protocol::shard::{
 
 use super::{Archive, Base, IMAGE_PIN_TTL_MS, ImagePin, Recording};
 use crate::shard::budget::take_percent;
+use crate::shard::replay::Rule;
 use crate::shard::{ShardMachine, ensure_valid};
 
 const MAX_IMAGE_PINS_PER_SESSION: usize = 256;
@@ -90,7 +91,7 @@ impl ShardMachine {
         if retention_ms == 0 {
             state.spans.clear();
             self.stop_recording();
-            if self.protocol_version >= 4 {
+            if self.follows_rule(Rule::TrackLostHistory) {
                 // A history that a forced recovery lost may have segments above `end_position`.
                 let first_position = get_first_position(get_generation(self.header.last_sequence));
                 let state = &mut self.archive.state;
@@ -196,7 +197,7 @@ impl ShardMachine {
         page_count: u64,
     ) {
         let state = &self.sessions[&uid].state;
-        if self.protocol_version >= 4 && state.size_bytes() > MAX_IMAGE_INTERVAL_PAGE_BYTES {
+        if self.follows_rule(Rule::ImageIntervalByPages) && state.size_bytes() > MAX_IMAGE_INTERVAL_PAGE_BYTES {
             let page_bytes = (page_count * u64::from(state.page_size)).min(MAX_IMAGE_INTERVAL_PAGE_BYTES);
             dropped_bytes = dropped_bytes.max(page_bytes * MAX_IMAGE_INTERVAL_BYTES / MAX_IMAGE_INTERVAL_PAGE_BYTES);
         }

@@ -11,6 +11,7 @@ use quirelog_protocol::shard::{
 
 use crate::shard::budget::Purpose;
 use crate::shard::packs::{Pack, PackState};
+use crate::shard::replay::Rule;
 use crate::shard::session::SessionRecord;
 use crate::shard::{ShardMachine, ensure_valid, validate_record};
 
@@ -38,9 +39,7 @@ impl ShardMachine {
     /// Call it in a forced recovery. Other shards may have finished, which must not finish this one.
     pub(in crate::shard) fn require_repeated_restore(&mut self) {
         let stage = &mut self.archive.state.restore_stage;
-        if self.protocol_version >= 4
-            && let RestoreStage::Restoring(point) | RestoreStage::Recovered { point, .. } = *stage
-        {
+        if let RestoreStage::Restoring(point) | RestoreStage::Recovered { point, .. } = *stage {
             *stage = RestoreStage::Recovered { point, has_begun: false };
         }
     }
@@ -115,7 +114,7 @@ impl ShardMachine {
     fn begin_restore(&mut self, point: RestorePoint, generation: u64) -> Result<(), Rejection> {
         let stage = self.archive.state.restore_stage;
         let is_repeated = matches!(stage, RestoreStage::Restoring(other) | RestoreStage::Recovered { point: other, .. } if other == point);
-        if is_repeated && self.protocol_version < 4 {
+        if is_repeated && !self.follows_rule(Rule::RepeatRestoreAfterRecovery) {
             return Ok(());
         }
         let is_unused = matches!(stage, RestoreStage::Running | RestoreStage::Awaiting);
@@ -126,7 +125,7 @@ impl ShardMachine {
             self.deleted_keys.clear();
             self.discard_spans();
             // A forced recovery may have undone this restore here, and not in the other shards, which must not finish it.
-            let is_recovered = self.protocol_version >= 4
+            let is_recovered = self.follows_rule(Rule::RepeatRestoreAfterRecovery)
                 && stage == RestoreStage::Awaiting
                 && get_generation(self.header.last_sequence) > 0;
             let stage = if is_recovered {
@@ -179,7 +178,7 @@ impl ShardMachine {
         // The shard may have given this uid to a session that it removed without a commit.
         self.archive.erasure.forget_deleted_session(uid);
         // An earlier run that left the session out has added this tombstone.
-        if self.protocol_version >= 4
+        if self.follows_rule(Rule::IgnoreOmissionTombstones)
             && let Some(&tombstone) = self.tombstones.get(&id)
             && [ShardSequence(uid.sequence()), ShardSequence::from_omitted_uid(uid)].contains(&tombstone)
         {

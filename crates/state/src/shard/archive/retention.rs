@@ -9,6 +9,7 @@ use quirelog_protocol::shard::{
 };
 
 use super::{Archive, ArchiveState, RetainedPack, Span};
+use crate::shard::replay::Rule;
 use crate::shard::{ShardMachine, ensure_valid};
 
 const MAX_HOLD_COUNT: usize = 4096;
@@ -60,7 +61,7 @@ impl ArchiveState {
     fn get_expiry_ms(&self, span_index: usize, protocol_version: u32) -> Option<u64> {
         let (span, next) = (self.spans.get(span_index)?, self.spans.get(span_index + 1)?);
         // The history that a forced recovery lost continues after `span.last`, and its objects are deleted with the span's.
-        let precedes_recovery = protocol_version >= 4
+        let precedes_recovery = Rule::TrackLostHistory.applies_at(protocol_version)
             && get_position_generation(span.base_position) < get_position_generation(next.base_position);
         let end_ms = if next.follows_gap && !precedes_recovery { span.last.time_ms } else { next.first_ms };
         Some(end_ms.saturating_add(self.retention_ms))
@@ -96,7 +97,13 @@ impl ShardMachine {
         let delete_position = archive.erasure.get_delete_position(uid);
         let is_archived = (archive.state.retention_ms > 0 || may_be_in_lost_backup)
             && delete_position.is_none_or(|position| position > archive.state.expired_position);
-        let is_held = || archive.state.holds.values().any(|(hold, _)| hold.uid == uid || self.protocol_version < 4);
+        let is_held = || {
+            archive
+                .state
+                .holds
+                .values()
+                .any(|(hold, _)| hold.uid == uid || !Rule::HoldOneSession.applies_at(self.protocol_version))
+        };
         if !(is_archived || is_held()) || has_defect(Defect::CleanupIgnoresArchive) {
             return false;
         }
@@ -185,14 +192,14 @@ impl ShardMachine {
     pub(super) fn request_purge(&mut self, session: SessionId) -> Result<(), Rejection> {
         let mut tombstone = *self.tombstones.get(&session).ok_or(Rejection::NotFound)?;
         // A restore by release 0.2.0 can have left a tombstone above the uid of the live incarnation.
-        if let Some(uid) = self.uids_by_id.get(&session).filter(|_| self.protocol_version >= 4) {
+        if let Some(uid) = self.uids_by_id.get(&session).filter(|_| self.follows_rule(Rule::IgnoreOmissionTombstones)) {
             tombstone.0 = tombstone.0.min(uid.sequence());
         }
         let purge_count = self.archive.list_pending_purges().len();
         ensure_valid!(purge_count < MAX_PURGE_COUNT, "the shard already has {purge_count} pending purges");
         // A history that a forced recovery lost may have had later incarnations, which lie below the uids of this generation.
         let generation = get_generation(self.header.last_sequence);
-        if self.protocol_version >= 4 && get_generation(tombstone.0) < generation {
+        if self.follows_rule(Rule::TrackLostHistory) && get_generation(tombstone.0) < generation {
             match self.uids_by_id.get(&session).map(|uid| uid.sequence()) {
                 None => tombstone.0 = self.header.allocate_sequence(),
                 Some(sequence) if get_generation(sequence) == generation => tombstone.0 = sequence,
@@ -211,7 +218,7 @@ impl ShardMachine {
         // A forced recovery may have undone the delete, in which case this generation's backup names the packs of `uids`.
         let may_be_undone = get_position_generation(purge.position) < get_generation(self.header.last_sequence)
             && self.tombstones.get(&purge.session) != Some(&purge.tombstone);
-        if self.protocol_version >= 4 && may_be_undone && !is_pending {
+        if self.follows_rule(Rule::TrackLostHistory) && may_be_undone && !is_pending {
             return;
         }
         let uids: BTreeSet<_> = uids.iter().copied().chain(self.archive.erasure.list_deleted_uids(purge)).collect();

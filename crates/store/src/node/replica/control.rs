@@ -136,6 +136,7 @@ impl Replica {
     pub(super) fn supervise_cluster(&mut self, context: &Context) {
         self.answer_watches(context);
         if self.raft.raft.apply_to_current_term()
+            && !self.needs_upgrade()
             && let Some((control, machine)) = self.get_control()
         {
             let commands = control.supervisor.tick(context.get_now_ms(), machine);

@@ -22,6 +22,7 @@ mod requests;
 mod restart;
 mod snapshot;
 mod transfer;
+mod upgrade;
 mod voting;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -218,6 +219,7 @@ impl Replica {
             self.tick_election(context);
         }
         self.update_leadership(context);
+        self.advance_upgrade();
         self.advance_confirmation(context);
         self.warn_of_missing_leader(context);
         self.warn_of_stalled_collection();

@@ -209,10 +209,7 @@ impl Replica {
                 distance: self.create_latency_probe(context, member),
             };
             self.send_to_member(context, 0, member, MemberMessage::PeerHeartbeat(presence));
-            if self.is_history_confirmed()
-                && !presence.is_history_confirmed
-                && context.map.as_ref().is_some_and(|map| map.cluster_version >= 4)
-            {
+            if self.is_history_confirmed() && !presence.is_history_confirmed {
                 self.send_to_member(context, 0, member, MemberMessage::OwnHistoryConfirmed);
             }
         }

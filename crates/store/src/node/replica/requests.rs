@@ -124,12 +124,12 @@ impl Replica {
         });
     }
 
-    /// Returns `responder` if this replica leads and has room for a request. Otherwise makes the client resend.
+    /// Returns `responder` if this replica leads, is upgraded and has room for a request. Otherwise makes the client resend.
     pub fn admit_request(&self, context: &Context, responder: Responder) -> Option<Responder> {
         let has_capacity = self.leadership.as_ref().is_some_and(|leadership| {
             leadership.count_requests() + self.reply_read_count < context.config.max_request_count
         });
-        if has_capacity {
+        if has_capacity && !self.needs_upgrade() {
             return Some(responder);
         }
         responder(match self.leadership {
@@ -338,7 +338,8 @@ impl Replica {
         let (Some(leadership), Some((Machine::Shard(machine), _))) = (&mut self.leadership, &self.state) else {
             return;
         };
-        if !self.raft.raft.apply_to_current_term() {
+        // The supervisor would pass on the cluster version before the shard is prepared for it.
+        if !self.raft.raft.apply_to_current_term() || machine.needs_upgrade() {
             return;
         }
         let mut commands = leadership.shard_supervisor.tick(context.get_now_ms(), machine, context.map.as_deref());

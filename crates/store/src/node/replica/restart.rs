@@ -185,9 +185,6 @@ impl Replica {
         if !self.raft.raft.apply_to_current_term() {
             return;
         }
-        // The serving processes of an earlier version report no check.
-        let requires_bucket_check =
-            context.config.requires_bucket_check && context.map.as_ref().is_none_or(|map| map.cluster_version >= 4);
         let next_index = self.predict_last_index() + 1;
         let (Some(leadership), Some((machine, _))) = (&mut self.leadership, &self.state) else { return };
         let (is_idle, confirmation) = (leadership.is_idle(), &mut leadership.confirmation);
@@ -200,7 +197,11 @@ impl Replica {
                 }
                 let is_rolled_back = machine.check_history(KnownHistory::default()).is_err();
                 let has_waited = confirmation.tick_count >= context.config.restart_hold_ticks;
-                if has_waited && !is_rolled_back && requires_bucket_check && !confirmation.is_bucket_checked {
+                if has_waited
+                    && !is_rolled_back
+                    && context.config.requires_bucket_check
+                    && !confirmation.is_bucket_checked
+                {
                     confirmation.held_command_bytes = 0;
                     for request in confirmation.held_requests.drain(..) {
                         let (HeldRequest::Commands(_, responder) | HeldRequest::Queries(_, responder)) = request;
