@@ -43,6 +43,7 @@ pub enum Outcome {
 
 /// An error reply. A client reads `code` as a `String`, because a later server may have more codes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[schemars(inline)]
 pub struct Problem<Code = ErrorCode> {
     /// The HTTP status code.
     #[serde(default)]

@@ -1,43 +1,35 @@
 //! Reads request bodies within a size limit and a timeout.
 
 use std::fmt::Display;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use futures::{Stream, StreamExt};
 use http::Version;
 use http_body_util::BodyExt;
-use hyper::body::Body;
-use memchr::{memchr2, memchr3};
+use hyper::body::{Body, Frame, Incoming, SizeHint};
 use quirelog_admission::Permit;
 use quirelog_engine::error::{Error, Result};
+use quirelog_service::{REQUEST_OVERHEAD_BYTES, TransferTimer, Upload, check_body_size};
 use tokio::time::timeout;
 
-use super::transfer::TransferTimer;
-
-/// What a request costs besides its body: its connection, its future and a small reply.
-const REQUEST_OVERHEAD_BYTES: usize = 8 << 10;
 /// The most that an HTTP/2 client can send on a stream whose body nobody reads.
 pub const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 /// Such a body usually arrives as one chunk, with its headers.
 const MAX_SMALL_BODY_BYTES: u64 = 8 << 10;
-/// A smaller body is not scanned, which keeps the scan off the path of a typical step.
-const MIN_SCANNED_BYTES: usize = 8 << 10;
-const PARSED_VALUE_BYTES: usize = 32;
-/// The mean of a statement and its map of named parameters.
-const PARSED_OBJECT_BYTES: usize = 320;
-const MAX_PARSED_BYTES: usize = 128 << 20;
 
 pub trait RequestBody: Body<Data = Bytes, Error: Display> + Unpin {}
 
 impl<B: Body<Data = Bytes, Error: Display> + Unpin> RequestBody for B {}
 
-/// Sizes `permit` for a request whose `body` is not being read. An HTTP/1.1 body stays in the kernel meanwhile, but an
-/// HTTP/2 connection buffers each stream's window.
-pub fn reserve_unread_body(body: &impl RequestBody, version: Version, permit: &mut Permit) -> Result<()> {
+/// The memory of a `body` that is not being read. An HTTP/1.1 body stays in the kernel meanwhile, but an HTTP/2 connection
+/// buffers each stream's window.
+pub fn count_buffered_bytes(body: &impl RequestBody, version: Version) -> usize {
     let max_bytes = if version == Version::HTTP_2 { STREAM_WINDOW_BYTES.into() } else { MAX_SMALL_BODY_BYTES };
-    let size_bytes = body.size_hint().upper().map_or(max_bytes, |size_bytes| size_bytes.min(max_bytes));
-    Ok(permit.try_resize(REQUEST_OVERHEAD_BYTES + size_bytes as usize)?)
+    body.size_hint().upper().map_or(max_bytes, |size_bytes| size_bytes.min(max_bytes)) as usize
 }
 
 /// `permit` grows as the bytes arrive, so a large declared length holds no memory.
@@ -62,44 +54,67 @@ pub async fn read_body(
     Ok(buffer.freeze())
 }
 
-/// Adds the memory of the parsed form of `json` to `permit`. That can be 16 times the size of the text.
-pub fn reserve_parsed_memory(json: &[u8], permit: &mut Permit) -> Result<()> {
-    if json.len() < MIN_SCANNED_BYTES {
-        return Ok(());
+async fn read_chunk(body: &mut impl RequestBody, timer: &mut TransferTimer<'_>) -> Result<Option<Bytes>> {
+    let chunk = extract_chunk(timer.wait_for_client(body.frame()).await?).transpose()?;
+    Ok(chunk.inspect(|chunk| timer.record_progress(chunk.len())))
+}
+
+/// Returns `None` at the end of the body or at its trailers.
+fn extract_chunk(frame: Option<Result<Frame<Bytes>, impl Display>>) -> Option<Result<Bytes>> {
+    match frame? {
+        Ok(frame) => frame.into_data().ok().map(Ok),
+        Err(error) => Some(Err(Error::invalid_request(format!("cannot read the request body: {error}")))),
     }
-    let (mut parsed_bytes, mut is_in_string, mut remainder) = (0, false, json);
-    while let Some(index) =
-        if is_in_string { memchr2(b'"', b'\\', remainder) } else { memchr3(b'"', b',', b'{', remainder) }
-    {
-        match remainder[index] {
-            b'"' => is_in_string = !is_in_string,
-            b',' => parsed_bytes += PARSED_VALUE_BYTES,
-            b'{' => parsed_bytes += PARSED_OBJECT_BYTES,
-            _ => {}
+}
+
+pub fn convert_to_upload(body: Incoming) -> Upload {
+    Upload { size_bytes: body.size_hint().exact(), chunks: UploadChunks(Some(body)).boxed() }
+}
+
+/// Discards what the service has not read. It is `None` after the end of the body.
+struct UploadChunks(Option<Incoming>);
+
+impl Stream for UploadChunks {
+    type Item = Result<Bytes>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        let Some(body) = &mut self.0 else { return Poll::Ready(None) };
+        let chunk = extract_chunk(ready!(Pin::new(body).poll_frame(context)));
+        self.0.take_if(|_| chunk.is_none());
+        Poll::Ready(chunk)
+    }
+}
+
+impl Drop for UploadChunks {
+    fn drop(&mut self) {
+        if let Some(body) = self.0.take().filter(|_| tokio::runtime::Handle::try_current().is_ok()) {
+            discard_body(body);
         }
-        remainder = remainder.get(index + 1 + usize::from(remainder[index] == b'\\')..).unwrap_or_default();
-    }
-    if parsed_bytes > MAX_PARSED_BYTES {
-        return Err(Error::limit_exceeded(format!(
-            "the request body has too many values: parsed, they would exceed the limit of {MAX_PARSED_BYTES} bytes"
-        )));
-    }
-    Ok(permit.try_resize(permit.amount() + parsed_bytes)?)
-}
-
-pub async fn read_chunk(body: &mut impl RequestBody, timer: &mut TransferTimer<'_>) -> Result<Option<Bytes>> {
-    match timer.wait_for_client(body.frame()).await? {
-        None => Ok(None),
-        Some(Ok(frame)) => Ok(frame.into_data().ok().inspect(|chunk| timer.record_progress(chunk.len()))),
-        Some(Err(error)) => Err(Error::invalid_request(format!("cannot read the request body: {error}"))),
     }
 }
 
-pub fn check_body_size(size_bytes: u64, max_bytes: u64) -> Result<()> {
-    if size_bytes > max_bytes {
-        return Err(Error::limit_exceeded(format!("the request body exceeds the limit of {max_bytes} bytes")));
+/// The inverse of `convert_to_upload`.
+pub fn convert_to_body(upload: Upload) -> axum::body::Body {
+    axum::body::Body::new(UploadBody(upload))
+}
+
+/// Unlike `Body::from_stream` it has a size, so that the owner can refuse an oversized file before it is sent.
+struct UploadBody(Upload);
+
+impl Body for UploadBody {
+    type Data = Bytes;
+    type Error = Error;
+
+    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>>>> {
+        self.0.chunks.poll_next_unpin(context).map_ok(|chunk| {
+            self.0.size_bytes = self.0.size_bytes.map(|size_bytes| size_bytes.saturating_sub(chunk.len() as u64));
+            Frame::data(chunk)
+        })
     }
-    Ok(())
+
+    fn size_hint(&self) -> SizeHint {
+        self.0.size_bytes.map_or_else(SizeHint::default, SizeHint::with_exact)
+    }
 }
 
 /// As `discard_body`, but without the cost of a task for a small body that arrives as one chunk.

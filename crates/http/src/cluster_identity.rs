@@ -1,6 +1,6 @@
 //! Keeps a request within its cluster, although an address can lead to a process of another one.
 //!
-//! From cluster version 4, every reply names the cluster in a header. A client or a peer repeats that value in its requests, and a process of
+//! Every reply names the cluster in a header. A client or a peer repeats that value in its requests, and a process of
 //! another cluster refuses them.
 
 use std::sync::{Arc, OnceLock};
@@ -8,14 +8,12 @@ use std::sync::{Arc, OnceLock};
 use axum::body::Body;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use http::{HeaderName, HeaderValue, Request, Uri};
+use http::{HeaderValue, Request, Uri};
 use quirelog_engine::Engine;
 
-use super::{Response, Transport, TransportError};
-
-pub const CLUSTER_IDENTITY: HeaderName = HeaderName::from_static("quirelog-cluster-identity");
-/// The cluster version from which every member sends the header.
-const HEADER_VERSION: u32 = 4;
+use crate::headers::CLUSTER_IDENTITY;
+use crate::response::Response;
+use crate::transport::{Transport, TransportError};
 
 /// The cluster id, which is equal for clusters with the same member addresses, and the random identity once there is one.
 pub struct IdentityHeader {
@@ -24,8 +22,8 @@ pub struct IdentityHeader {
 }
 
 impl IdentityHeader {
-    pub fn new(engine: Arc<Engine>) -> Arc<Self> {
-        Arc::new(Self { engine, complete_value: OnceLock::new() })
+    pub fn new(engine: Arc<Engine>) -> Self {
+        Self { engine, complete_value: OnceLock::new() }
     }
 
     pub fn get_value(&self) -> HeaderValue {
@@ -42,14 +40,8 @@ impl IdentityHeader {
         }
     }
 
-    /// The value for the reply to a request without one. While a member may be of a release that sends none, a client
-    /// that had learned it would take that member for another cluster's.
-    pub fn find_advertised_value(&self) -> Option<HeaderValue> {
-        self.is_sent_by_all_members().then(|| self.get_value())
-    }
-
-    fn is_sent_by_all_members(&self) -> bool {
-        self.engine.membership.get_routes().map.cluster_version >= HEADER_VERSION
+    pub fn is_sent_by_all_members(&self) -> bool {
+        self.engine.membership.get_routes().map.cluster_version >= 4
     }
 
     /// Compares the parts that both values have.

@@ -20,9 +20,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{unconstrained, yield_now};
 use tokio::time::{sleep, timeout};
 
-use super::body::STREAM_WINDOW_BYTES;
-use super::inline_wakes::run_with_inline_wakes;
-use super::service::{Connection, Service};
+use crate::body::STREAM_WINDOW_BYTES;
+use crate::handler::{Connection, Handler};
+use crate::inline_wakes::run_with_inline_wakes;
 
 /// The pause after a failed accept, which usually means that no file descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -62,19 +62,22 @@ impl Listener for TcpListener {
 }
 
 /// Serves until `shutdown` resolves, then lets the requests in progress finish.
-pub async fn serve_connections(mut listener: impl Listener, service: Arc<Service>, shutdown: impl Future<Output = ()>) {
+pub async fn serve_connections(mut listener: impl Listener, handler: Arc<Handler>, shutdown: impl Future<Output = ()>) {
     let connections = GracefulShutdown::new();
     let accept_connections = async {
         for accept_count in 1_u64.. {
             if accept_count % MAX_ACCEPTS_PER_POLL == 0 {
                 yield_now().await;
             }
-            service.wait_for_connection_turn().await;
+            // Meanwhile a new connection waits in the kernel's queue.
+            if let Some(service) = handler.get_service() {
+                service.wait_for_connection_turn().await;
+            }
             match unconstrained(listener.accept_connection()).await {
-                Ok(_) if connections.count() >= service.limits.max_connections => {
+                Ok(_) if connections.count() >= handler.limits.max_connections => {
                     counter!("quirelog_http_refused_connections_total", "reason" => "limit").increment(1);
                 }
-                Ok(stream) => drop(tokio::spawn(serve_connection(stream, service.clone(), connections.watcher()))),
+                Ok(stream) => drop(tokio::spawn(serve_connection(stream, handler.clone(), connections.watcher()))),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
                     sleep(ACCEPT_RETRY_DELAY).await;
@@ -85,7 +88,7 @@ pub async fn serve_connections(mut listener: impl Listener, service: Arc<Service
     tokio::select! {
         biased;
         () = shutdown => {}
-        () = service.security.watch_tokens() => {}
+        () = handler.security.watch_tokens() => {}
         () = accept_connections => {}
     }
     drop(listener);
@@ -96,18 +99,18 @@ pub async fn serve_connections(mut listener: impl Listener, service: Arc<Service
 
 async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    service: Arc<Service>,
+    handler: Arc<Handler>,
     watcher: Watcher,
 ) {
     let connection_gauge = gauge!("quirelog_http_connections");
     connection_gauge.increment(1);
-    match &service.security.tls_acceptor {
-        None => serve_requests(stream, false, service, watcher).await,
+    match &handler.security.tls_acceptor {
+        None => serve_requests(stream, false, handler, watcher).await,
         Some(acceptor) => match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await {
             Ok(Ok(stream)) => {
                 // The handshake fails for a certificate that the cluster's CA did not sign.
                 let has_node_certificate = stream.get_ref().1.peer_certificates().is_some();
-                serve_requests(stream, has_node_certificate, service, watcher).await
+                serve_requests(stream, has_node_certificate, handler, watcher).await
             }
             failure => {
                 tracing::debug!(error = ?failure.map(Result::err), "TLS handshake failed");
@@ -121,10 +124,10 @@ async fn serve_connection(
 async fn serve_requests(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     has_node_certificate: bool,
-    service: Arc<Service>,
+    handler: Arc<Handler>,
     watcher: Watcher,
 ) {
-    let header_timeout = service.limits.header_timeout;
+    let header_timeout = handler.limits.header_timeout;
     let mut builder = Builder::new(TokioExecutor::new());
     builder
         .http1()
@@ -140,20 +143,20 @@ async fn serve_requests(
         .max_header_list_size(MAX_HEADER_BYTES)
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
     let (abort_handle, abort_registration) = AbortHandle::new_pair();
-    let context = Arc::new((service, Connection { has_node_certificate, abort_handle }));
+    let context = Arc::new((handler, Connection { has_node_certificate, abort_handle }));
     let has_request = AtomicBool::new(false);
-    let handler = service_fn(|request| {
+    let respond = service_fn(|request| {
         has_request.store(true, Ordering::Relaxed);
         let context = context.clone();
         // A step is not cancelled: its client may come back for the result, under the same idempotency key.
         let is_query = request.uri().path().ends_with("/query");
         let response = async move {
-            let (service, connection) = &*context;
-            Ok::<_, Infallible>(service.handle_request(request, connection).await)
+            let (handler, connection) = &*context;
+            Ok::<_, Infallible>(handler.handle_request(request, connection).await)
         };
         if is_query { run_cancellable(Box::pin(response)).left_future() } else { response.right_future() }
     });
-    let connection = watcher.watch(builder.serve_connection(TokioIo::new(stream), handler));
+    let connection = watcher.watch(builder.serve_connection(TokioIo::new(stream), respond));
     let mut connection = std::pin::pin!(Abortable::new(run_with_inline_wakes(connection), abort_registration));
     // hyper's own timeouts start only once the first bytes have told the HTTP version.
     if timeout(header_timeout, &mut connection).await.is_err() && has_request.load(Ordering::Relaxed) {

@@ -6,8 +6,7 @@ use metrics::Counter;
 use quirelog_admission::Refusal;
 use quirelog_engine::error::{Error, ErrorCode};
 
-use super::Response;
-use super::response::{build_encoded_problem_response, encode_problem, get_error_counter};
+use crate::response::{Response, build_encoded_problem_response, encode_problem, get_error_counter};
 
 /// Tells a client to hold back its requests for all sessions of this process.
 const OVERLOAD_SCOPE: HeaderName = HeaderName::from_static("quirelog-overload-scope");

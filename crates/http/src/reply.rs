@@ -8,27 +8,16 @@ use bytes::Bytes;
 use futures::future::AbortHandle;
 use futures::{StreamExt, stream};
 use http::header::CONTENT_LENGTH;
-use parking_lot::Mutex;
-use quirelog_admission::{Permit, Pool, SessionKey};
 use quirelog_engine::Engine;
-use quirelog_engine::error::{Error, ErrorCode, Result};
+use quirelog_engine::error::Result;
+use quirelog_service::{MIN_CHARGED_REPLY_BYTES, ReplyMemory, TransferTimer};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::timeout;
 
-use super::Response;
-use super::transfer::TransferTimer;
+use crate::response::Response;
 
-/// A smaller reply counts as part of its connection or stream.
-const MIN_CHARGED_BYTES: usize = 8 << 10;
 const PIECE_BYTES: usize = 128 << 10;
 /// The pieces that the connection may have before it has written the first.
 const WINDOW_PIECE_COUNT: u32 = 4;
-
-/// The permit for the reply to one request.
-pub struct ReplyMemory {
-    session: SessionKey,
-    permit: Mutex<Option<Permit>>,
-}
 
 /// Frees its slot in the window when the connection has written it.
 struct Piece {
@@ -42,72 +31,37 @@ impl AsRef<[u8]> for Piece {
     }
 }
 
-fn get_pool(engine: &Engine) -> &Pool {
-    &engine.resources.admission.reply_memory
-}
-
-impl ReplyMemory {
-    pub fn new(session: SessionKey) -> Self {
-        Self { session, permit: Mutex::default() }
-    }
-
-    pub fn take_permit_from(&self, other: Self) {
-        *self.permit.lock() = other.permit.into_inner();
-    }
-
-    /// A transaction calls it before it commits, so that a refusal leaves nothing behind.
-    pub fn reserve_bytes(&self, engine: &Engine, size_bytes: usize) -> Result<()> {
-        if size_bytes >= MIN_CHARGED_BYTES {
-            let mut permit = self.permit.lock();
-            permit.get_or_insert_with(|| get_pool(engine).create_permit(self.session)).try_resize(size_bytes)?;
+/// Hands a large or streamed `response` to a task that holds the permit, and that closes `connection` on a timeout.
+pub fn attach_memory(
+    engine: &Engine,
+    memory: &ReplyMemory,
+    mut response: Response,
+    connection: &AbortHandle,
+    is_forwarded: bool,
+) -> Result<Response> {
+    if let Some(size_bytes) = response.body().size_hint().exact() {
+        if size_bytes < MIN_CHARGED_REPLY_BYTES as u64 {
+            return Ok(response);
         }
-        Ok(())
+        memory.reserve_bytes(engine, size_bytes as usize)?;
+        response.headers_mut().insert(CONTENT_LENGTH, size_bytes.into());
     }
-
-    /// As `reserve_bytes`, for a reply that another process holds in the meantime.
-    pub async fn wait_for_bytes(&self, engine: &Engine, size_bytes: usize) -> Result<()> {
-        if size_bytes >= MIN_CHARGED_BYTES {
-            *self.permit.lock() = None;
-            let permit =
-                timeout(engine.config.limits.transfer_timeout, get_pool(engine).acquire(self.session, size_bytes));
-            let refuse = |_| Error::new(ErrorCode::Overloaded, "too many large replies are waiting for their clients");
-            *self.permit.lock() = Some(permit.await.map_err(refuse)?);
+    let permit = memory.take_permit(engine);
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    let body = std::mem::replace(
+        response.body_mut(),
+        Body::from_stream(stream::poll_fn(move |context| receiver.poll_recv(context))),
+    );
+    let (transfer_timeout, connection) = (engine.config.limits.transfer_timeout, connection.clone());
+    tokio::spawn(async move {
+        let create_timer = if is_forwarded { TransferTimer::for_peer } else { TransferTimer::new };
+        if let Err(error) = send_pieces(body, sender, create_timer(permit.pool(), transfer_timeout)).await {
+            tracing::debug!(%error, "closing a connection that does not read its reply");
+            metrics::counter!("quirelog_http_unread_replies_total").increment(1);
+            connection.abort();
         }
-        Ok(())
-    }
-
-    /// Hands a large or streamed `response` to a task that holds the permit, and that closes `connection` on a timeout.
-    pub fn attach_to_response(
-        &self,
-        engine: &Engine,
-        mut response: Response,
-        connection: &AbortHandle,
-        is_forwarded: bool,
-    ) -> Result<Response> {
-        if let Some(size_bytes) = response.body().size_hint().exact() {
-            if size_bytes < MIN_CHARGED_BYTES as u64 {
-                return Ok(response);
-            }
-            self.reserve_bytes(engine, size_bytes as usize)?;
-            response.headers_mut().insert(CONTENT_LENGTH, size_bytes.into());
-        }
-        let permit = self.permit.lock().take().unwrap_or_else(|| get_pool(engine).create_permit(self.session));
-        let (sender, mut receiver) = mpsc::unbounded_channel();
-        let body = std::mem::replace(
-            response.body_mut(),
-            Body::from_stream(stream::poll_fn(move |context| receiver.poll_recv(context))),
-        );
-        let (transfer_timeout, connection) = (engine.config.limits.transfer_timeout, connection.clone());
-        tokio::spawn(async move {
-            let create_timer = if is_forwarded { TransferTimer::for_peer } else { TransferTimer::new };
-            if let Err(error) = send_pieces(body, sender, create_timer(permit.pool(), transfer_timeout)).await {
-                tracing::debug!(%error, "closing a connection that does not read its reply");
-                metrics::counter!("quirelog_http_unread_replies_total").increment(1);
-                connection.abort();
-            }
-        });
-        Ok(response)
-    }
+    });
+    Ok(response)
 }
 
 /// Returns once the connection has written or dropped all of `body`. An error means that the client is too slow.

@@ -5,38 +5,33 @@ use bytes::Bytes;
 use http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, StatusCode};
 use metrics::{Counter, counter};
-use quirelog_engine::error::{Error, ErrorCode, Outcome};
+use quirelog_api::error::{ErrorCode, Problem};
+use quirelog_engine::error::Error;
 use serde::Serialize;
 use serde_json::json;
 
-use super::forward::BOUND_SEQUENCE;
+use crate::headers::BOUND_SEQUENCE;
 
 pub type Response = http::Response<Body>;
 
 pub fn build_json_response(value: &impl Serialize) -> Response {
-    build_raw_json_response(serde_json::to_vec(value).expect("reply types serialize to JSON"))
+    build_raw_json_response(serde_json::to_vec(value).expect("reply types serialize to JSON").into())
 }
 
-pub fn build_raw_json_response(json: Vec<u8>) -> Response {
+pub fn build_raw_json_response(json: Bytes) -> Response {
     let mut response = Response::new(Body::from(json));
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
     response
 }
 
+/// The problem details of RFC 9457.
 #[derive(Serialize, schemars::JsonSchema)]
-pub struct Problem<'a> {
-    title: &'a str,
-    status: u16,
-    code: ErrorCode,
-    detail: &'a str,
-    retryable: bool,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    outcome: Option<Outcome>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    statement_index: Option<usize>,
-    /// Where a search continues after the session that it could not read.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    next_cursor: Option<&'a str>,
+#[schemars(rename = "Problem")]
+pub struct ProblemDetails {
+    title: &'static str,
+    #[serde(flatten)]
+    problem: Problem,
+    /// Only for a process that has forwarded the request.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     #[schemars(skip)]
     is_ownership_lost: bool,
@@ -63,17 +58,18 @@ pub fn encode_problem(error: &Error, is_write: bool) -> Bytes {
 fn encode_problem_with_cursor(error: &Error, is_write: bool, next_cursor: Option<&str>) -> Bytes {
     let status = get_status(error.code);
     let problem = Problem {
-        title: status.canonical_reason().unwrap_or_default(),
         status: status.as_u16(),
         code: error.code,
-        detail: &error.detail,
+        detail: error.detail.clone(),
         retryable: error.is_retryable(),
         outcome: is_write.then_some(error.outcome),
         statement_index: error.statement_index,
-        next_cursor,
-        is_ownership_lost: error.is_ownership_lost,
+        next_cursor: next_cursor.map(Box::from),
     };
-    serde_json::to_vec(&problem).expect("a problem serializes to JSON").into()
+    let title = status.canonical_reason().unwrap_or_default();
+    serde_json::to_vec(&ProblemDetails { title, problem, is_ownership_lost: error.is_ownership_lost })
+        .expect("a problem serializes to JSON")
+        .into()
 }
 
 /// `body` is the result of `encode_problem` for `error`.

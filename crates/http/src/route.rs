@@ -1,25 +1,24 @@
-//! The route table. Dispatch, authorization and the OpenAPI document all start from a [`Route`], and a request gets
-//! one only from this table, so no route can lack its access rule or its documentation.
+//! The route table: the method and path of each `Operation` of the service. Dispatch, authorization and the OpenAPI
+//! document all start from a [`Route`], so no route can lack its access rule or its documentation.
 
 use std::borrow::Cow;
 
 use http::Method;
-use percent_encoding::percent_decode_str;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use quirelog_engine::error::{Error, ErrorCode, Result};
+use quirelog_service::{Access, Operation};
 
-use crate::security::Access::{self, AnyToken, Cluster, Peer, Public, Session};
-use crate::security::Scope::{Admin, Read, Write};
-
+const ENCODED_BYTES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-');
 pub const SESSIONS_PREFIX: &str = "/v1/sessions/";
 
 struct Declaration {
     method: Method,
     path: &'static str,
-    access: Access,
+    operation: Operation,
 }
 
 macro_rules! declare_routes {
-    ($($name:ident: $method:ident $path:literal, $access:expr;)*) => {
+    ($($name:ident: $method:ident $path:literal;)*) => {
         /// The serialized name is the OpenAPI operation id.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
         #[serde(rename_all = "snake_case")]
@@ -31,69 +30,75 @@ macro_rules! declare_routes {
             pub const ALL: &[Self] = &[$(Self::$name),*];
         }
 
+        impl From<Operation> for Route {
+            fn from(operation: Operation) -> Self {
+                match operation {
+                    $(Operation::$name => Self::$name),*
+                }
+            }
+        }
+
         static DECLARATIONS: [Declaration; Route::ALL.len()] =
-            [$(Declaration { method: Method::$method, path: $path, access: $access }),*];
+            [$(Declaration { method: Method::$method, path: $path, operation: Operation::$name }),*];
     };
 }
 
 // The table is searched in order, so the most frequent routes come first.
 declare_routes! {
-    Transact: POST "/v1/sessions/{session}/transactions", Session(Write);
-    Query: POST "/v1/sessions/{session}/query", Session(Read);
-    StartWorkflow: PUT "/v1/sessions/{session}/workflows/{id}", Session(Write);
-    SignalWorkflow: POST "/v1/sessions/{session}/workflows/{id}/signals/{name}", Session(Write);
-    DeliverMessages: POST "/v1/sessions/{session}/workflow-messages", Peer;
-    GetWorkflow: GET "/v1/sessions/{session}/workflows/{id}", Session(Read);
-    ListWorkflows: GET "/v1/sessions/{session}/workflows", Session(Read);
-    ListWorkflowJournal: GET "/v1/sessions/{session}/workflows/{id}/journal", Session(Read);
-    CancelWorkflow: POST "/v1/sessions/{session}/workflows/{id}/cancel", Session(Write);
-    ResumeWorkflow: POST "/v1/sessions/{session}/workflows/{id}/resume", Session(Write);
-    RetryWorkflow: POST "/v1/sessions/{session}/workflows/{id}/retry", Session(Write);
-    ListJournal: GET "/v1/sessions/{session}/journal", Session(Read);
-    GetSequence: GET "/v1/sessions/{session}/sequence", Session(Read);
-    CreateSnapshot: POST "/v1/sessions/{session}/snapshots", Session(Read);
-    ListSnapshots: GET "/v1/sessions/{session}/snapshots", Session(Read);
-    QuerySnapshot: POST "/v1/sessions/{session}/snapshots/{snapshot_id}/query", Session(Read);
-    ReleaseSnapshot: DELETE "/v1/sessions/{session}/snapshots/{snapshot_id}", Session(Read);
-    ImportDatabase: PUT "/v1/sessions/{session}/database", Session(Write);
-    ExportDatabase: GET "/v1/sessions/{session}/database", Session(Read);
-    CloneSession: POST "/v1/sessions/{session}/clone", Session(Write);
-    // How a clone reaches the owner of its target. The body is the source's id and the past point, if any.
-    CopyDatabase: PUT "/v1/sessions/{session}/_copy", Peer;
-    MigrateSession: POST "/v1/sessions/{session}/migrate", Session(Write);
-    VacuumSession: POST "/v1/sessions/{session}/vacuum", Session(Admin);
-    VerifySession: POST "/v1/sessions/{session}/verify", Session(Admin);
-    CheckpointSession: POST "/v1/sessions/{session}/checkpoint", Session(Admin);
-    PromoteSession: POST "/v1/sessions/{session}/promote", Session(Admin);
-    CompactSession: POST "/v1/sessions/{session}/compact", Session(Admin);
-    CleanUpSession: POST "/v1/sessions/{session}/cleanup", Session(Admin);
-    PurgeSession: POST "/v1/sessions/{session}/purge", Session(Admin);
-    // It moves every session of the slot.
-    MoveSession: POST "/v1/sessions/{session}/move", Cluster(Admin);
-    GetSession: GET "/v1/sessions/{session}", Session(Read);
-    DeleteSession: DELETE "/v1/sessions/{session}", Session(Admin);
-    ListSessions: GET "/v1/sessions", AnyToken;
-    SearchWorkflows: GET "/v1/workflows", AnyToken;
-    GetSlotMap: GET "/v1/slots", AnyToken;
-    GetCluster: GET "/v1/cluster", Cluster(Read);
-    AllocateChangeSequence: POST "/v1/cluster/sequence", Cluster(Admin);
-    SetHotBudget: PUT "/v1/cluster/hot_budget", Cluster(Admin);
-    SetClusterVersion: PUT "/v1/cluster/version", Cluster(Admin);
-    ConfigureBackup: PUT "/v1/cluster/backup", Cluster(Admin);
-    ReleaseWorkflows: POST "/v1/cluster/release_workflows", Cluster(Admin);
-    GetStore: GET "/v1/cluster/stores/{name}", Cluster(Admin);
-    AddStore: PUT "/v1/cluster/stores/{name}", Cluster(Admin);
-    DrainStore: POST "/v1/cluster/stores/{name}/drain", Cluster(Admin);
-    RemoveStore: DELETE "/v1/cluster/stores/{name}", Cluster(Admin);
-    DrainServer: POST "/v1/cluster/servers/{name}/drain", Cluster(Admin);
-    RemoveServer: DELETE "/v1/cluster/servers/{name}", Cluster(Admin);
-    CheckHealth: GET "/healthz", Public;
-    CheckReadiness: GET "/readyz", Public;
-    GetMetrics: GET "/metrics", Cluster(Read);
-    GetOpenapiDocument: GET "/openapi.json", AnyToken;
-    DescribeProcess: GET "/_process", Peer;
-    ValidateStart: POST "/_start_validation", Peer;
-    ArmFaultPoints: PUT "/_fault_points", Peer;
+    Transact: POST "/v1/sessions/{session}/transactions";
+    Query: POST "/v1/sessions/{session}/query";
+    StartWorkflow: PUT "/v1/sessions/{session}/workflows/{id}";
+    SignalWorkflow: POST "/v1/sessions/{session}/workflows/{id}/signals/{name}";
+    DeliverMessages: POST "/v1/sessions/{session}/workflow-messages";
+    GetWorkflow: GET "/v1/sessions/{session}/workflows/{id}";
+    ListWorkflows: GET "/v1/sessions/{session}/workflows";
+    ListWorkflowJournal: GET "/v1/sessions/{session}/workflows/{id}/journal";
+    CancelWorkflow: POST "/v1/sessions/{session}/workflows/{id}/cancel";
+    ResumeWorkflow: POST "/v1/sessions/{session}/workflows/{id}/resume";
+    RetryWorkflow: POST "/v1/sessions/{session}/workflows/{id}/retry";
+    ListJournal: GET "/v1/sessions/{session}/journal";
+    GetSequence: GET "/v1/sessions/{session}/sequence";
+    CreateSnapshot: POST "/v1/sessions/{session}/snapshots";
+    ListSnapshots: GET "/v1/sessions/{session}/snapshots";
+    QuerySnapshot: POST "/v1/sessions/{session}/snapshots/{snapshot_id}/query";
+    ReleaseSnapshot: DELETE "/v1/sessions/{session}/snapshots/{snapshot_id}";
+    ImportDatabase: PUT "/v1/sessions/{session}/database";
+    ExportDatabase: GET "/v1/sessions/{session}/database";
+    CloneSession: POST "/v1/sessions/{session}/clone";
+    CopyDatabase: PUT "/v1/sessions/{session}/_copy";
+    MigrateSession: POST "/v1/sessions/{session}/migrate";
+    VacuumSession: POST "/v1/sessions/{session}/vacuum";
+    VerifySession: POST "/v1/sessions/{session}/verify";
+    CheckpointSession: POST "/v1/sessions/{session}/checkpoint";
+    PromoteSession: POST "/v1/sessions/{session}/promote";
+    CompactSession: POST "/v1/sessions/{session}/compact";
+    CleanUpSession: POST "/v1/sessions/{session}/cleanup";
+    PurgeSession: POST "/v1/sessions/{session}/purge";
+    MoveSession: POST "/v1/sessions/{session}/move";
+    GetSession: GET "/v1/sessions/{session}";
+    DeleteSession: DELETE "/v1/sessions/{session}";
+    ListSessions: GET "/v1/sessions";
+    SearchWorkflows: GET "/v1/workflows";
+    GetSlotMap: GET "/v1/slots";
+    GetCluster: GET "/v1/cluster";
+    AllocateChangeSequence: POST "/v1/cluster/sequence";
+    SetHotBudget: PUT "/v1/cluster/hot_budget";
+    SetClusterVersion: PUT "/v1/cluster/version";
+    ConfigureBackup: PUT "/v1/cluster/backup";
+    ReleaseWorkflows: POST "/v1/cluster/release_workflows";
+    GetStore: GET "/v1/cluster/stores/{name}";
+    AddStore: PUT "/v1/cluster/stores/{name}";
+    DrainStore: POST "/v1/cluster/stores/{name}/drain";
+    RemoveStore: DELETE "/v1/cluster/stores/{name}";
+    DrainServer: POST "/v1/cluster/servers/{name}/drain";
+    RemoveServer: DELETE "/v1/cluster/servers/{name}";
+    CheckHealth: GET "/healthz";
+    CheckReadiness: GET "/readyz";
+    GetMetrics: GET "/metrics";
+    GetOpenapiDocument: GET "/openapi.json";
+    DescribeProcess: GET "/_process";
+    ValidateStart: POST "/_start_validation";
+    ArmFaultPoints: PUT "/_fault_points";
 }
 
 impl Route {
@@ -126,7 +131,7 @@ impl Route {
     }
 
     pub fn access(self) -> Access {
-        DECLARATIONS[self as usize].access
+        DECLARATIONS[self as usize].operation.get_access()
     }
 
     pub fn is_session_route(self) -> bool {
@@ -134,7 +139,7 @@ impl Route {
     }
 
     pub fn is_write(self) -> bool {
-        self.method() != Method::GET && !matches!(self, Self::Query | Self::QuerySnapshot)
+        DECLARATIONS[self as usize].operation.is_write()
     }
 
     /// Whether the route takes `Quirelog-Change-Sequence`.
@@ -167,9 +172,22 @@ impl Route {
             .map_err(|_| Error::invalid_request(format!("path segment {segment:?} is not percent-encoded UTF-8")))
     }
 
-    /// The error of a handler that does not serve this route. Only a forwarded request can cause it.
-    pub fn reject_dispatch(self) -> Error {
-        Error::invalid_request(format!("{} {} cannot be forwarded", self.method(), self.path()))
+    /// Replaces each placeholder of the path with the next of `parameters`.
+    pub(crate) fn format_path(self, parameters: &[&str]) -> String {
+        let (mut path, mut parameters) = (String::new(), parameters.iter());
+        for segment in self.path().split('/').skip(1) {
+            path.push('/');
+            match segment.starts_with('{').then(|| parameters.next()).flatten() {
+                Some(parameter) => path.extend(utf8_percent_encode(parameter, ENCODED_BYTES)),
+                None => path.push_str(segment),
+            }
+        }
+        path
+    }
+
+    /// The error of a dispatcher that does not serve this route.
+    pub(crate) fn reject_dispatch(self) -> Error {
+        Error::internal(format!("{} {} has no handler", self.method(), self.path()))
     }
 
     fn matches_path(self, path: &str) -> bool {
@@ -181,4 +199,8 @@ impl Route {
         self.path().rsplit('/').all(|expected| segments.next().is_some_and(|next| matches_segment(expected, next)))
             && segments.next().is_none()
     }
+}
+
+pub fn encode_segment(text: &str) -> String {
+    utf8_percent_encode(text, ENCODED_BYTES).to_string()
 }

@@ -13,7 +13,7 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 use quirelog_protocol::net::get_node_server_name;
 use rustls::ClientConfig;
 
-use super::Response;
+use crate::response::Response;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Keepalive probes detect an owner that this process cannot reach although the control group can.

@@ -15,7 +15,8 @@ pub use {jiff, rusqlite};
 
 /// TLS and bearer tokens for the HTTP API.
 pub mod security {
-    pub use quirelog_http::security::{Scope, Security, create_token};
+    pub use quirelog_http::security::Security;
+    pub use quirelog_service::{Scope, create_token};
 }
 
 #[doc = include_str!("../../../docs/workflows.md")]

@@ -6,11 +6,12 @@ use quirelog_engine::Engine;
 pub use quirelog_engine::clock::{Clock, ClockReading, SystemClock};
 pub use quirelog_engine::{EngineConfig, Limits};
 use quirelog_http::security::Security;
+use quirelog_http::{Handler, HttpLink, create_tcp_transport, serve_connections};
 pub use quirelog_http::{Listener, Transport, TransportError};
-use quirelog_http::{Router, Service, create_tcp_transport, serve_connections};
 use quirelog_pages::bulk::BulkStore;
 use quirelog_protocol::Store;
 use quirelog_protocol::control::ServerId;
+use quirelog_service::SessionService;
 use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -18,7 +19,7 @@ use crate::App;
 
 /// The HTTP listener and the engine behind it. Dropping it stops both without a handover.
 pub struct Server {
-    service: Arc<Service>,
+    handler: Arc<Handler>,
     listener_task: JoinHandle<()>,
     listener_guard: Option<DropGuard>,
     transport: Option<Arc<dyn Transport>>,
@@ -28,11 +29,11 @@ impl Server {
     /// Answers health checks at once. Other requests get `unavailable` until `join_cluster` returns.
     pub fn listen(listener: impl Listener, limits: &Limits, security: Security) -> anyhow::Result<Self> {
         security.check_listen_address(listener.get_address()?)?;
-        let service = Arc::new(Service::new(limits, security));
+        let handler = Arc::new(Handler::new(limits, security));
         let shutdown = CancellationToken::new();
         let listener_task =
-            tokio::spawn(serve_connections(listener, service.clone(), shutdown.clone().cancelled_owned()));
-        Ok(Self { service, listener_task, listener_guard: Some(shutdown.drop_guard()), transport: None })
+            tokio::spawn(serve_connections(listener, handler.clone(), shutdown.clone().cancelled_owned()));
+        Ok(Self { handler, listener_task, listener_guard: Some(shutdown.drop_guard()), transport: None })
     }
 
     /// Replaces TCP, and with it `EngineConfig::peer_tls`, on the way to other serving processes. It takes effect in
@@ -50,16 +51,17 @@ impl Server {
         clock: Arc<dyn Clock>,
         config: EngineConfig,
     ) -> anyhow::Result<ServerId> {
-        anyhow::ensure!(self.service.router.get().is_none(), "this server has already joined a cluster");
+        anyhow::ensure!(self.handler.get_service().is_none(), "this server has already joined a cluster");
         let transport = self.transport.clone().unwrap_or_else(|| create_tcp_transport(config.peer_tls.clone()));
         let engine = Engine::connect(store, bulk, clock, config).await?;
-        let router = Router::start(engine, Arc::new(app.registry), transport).await;
-        Ok(self.service.router.get_or_init(|| router).engine.membership.server)
+        let (server, link) = (engine.membership.server, HttpLink::new(engine.clone(), transport));
+        self.handler.set_service(SessionService::start(engine, Arc::new(app.registry), link).await);
+        Ok(server)
     }
 
     /// Hands the sessions over, finishes the requests in progress, and leaves the cluster.
     pub async fn stop(mut self) {
-        let Some(Router { engine, .. }) = self.service.router.get().map(Arc::as_ref) else { return };
+        let Some(SessionService { engine, .. }) = self.handler.get_service() else { return };
         engine.drain().await;
         self.listener_guard = None;
         if let Err(error) = (&mut self.listener_task).await {
@@ -71,7 +73,7 @@ impl Server {
 
 impl Drop for Server {
     fn drop(&mut self) {
-        if let Some(Router { engine, .. }) = self.service.router.get().map(Arc::as_ref) {
+        if let Some(SessionService { engine, .. }) = self.handler.get_service() {
             engine.abort();
         }
     }

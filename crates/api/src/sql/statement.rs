@@ -12,14 +12,14 @@ use serde::{Deserialize, Deserializer, Serialize};
 use super::value::SqlValue;
 
 /// The body of a transaction or a query.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct StatementList<'a> {
     #[serde(borrow)]
     pub statements: Vec<Statement<'a>>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Statement<'a> {
     #[serde(borrow)]

@@ -1,16 +1,18 @@
 //! The OpenAPI document at `/openapi.json`. Paths, methods and scopes come from the route table, and schemas from the
-//! types that handlers parse and serialize.
+//! types of `quirelog-api`.
 
 mod operations;
 
+use std::sync::LazyLock;
+
 use operations::{Body, Operation, get_operation};
+use quirelog_service::Access;
 use schemars::SchemaGenerator;
 use schemars::generate::SchemaSettings;
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
-use super::Route;
-use super::response::Problem;
-use crate::security::Access;
+use crate::response::ProblemDetails;
+use crate::route::Route;
 
 pub fn build_document() -> Value {
     let settings =
@@ -34,12 +36,23 @@ pub fn build_document() -> Value {
     })
 }
 
-pub fn list_query_names(route: Route) -> &'static [&'static str] {
-    get_operation(route).and_then(|operation| operation.query).map_or(&[], |(_, names)| names)
+pub fn list_query_names(route: Route) -> &'static [String] {
+    static NAMES: LazyLock<Vec<Vec<String>>> = LazyLock::new(|| {
+        let list_names =
+            |operation| describe_query(&operation, &mut SchemaGenerator::default()).keys().cloned().collect();
+        Route::ALL.iter().map(|&route| get_operation(route).map(list_names).unwrap_or_default()).collect()
+    });
+    &NAMES[route as usize]
+}
+
+/// Returns the schema of each query parameter, by its name.
+fn describe_query(operation: &Operation, generator: &mut SchemaGenerator) -> Map<String, Value> {
+    let schema = operation.query.map(|build_schema| build_schema(generator));
+    schema.and_then(|schema| schema.get("properties")?.as_object().cloned()).unwrap_or_default()
 }
 
 fn describe_operation(route: Route, operation: &Operation, generator: &mut SchemaGenerator) -> Value {
-    let problem = json!({"application/problem+json": {"schema": generator.subschema_for::<Problem>()}});
+    let problem = json!({"application/problem+json": {"schema": generator.subschema_for::<ProblemDetails>()}});
     let mut description = json!({
         "operationId": route,
         "summary": operation.summary,
@@ -77,14 +90,8 @@ fn list_parameters(route: Route, operation: &Operation, generator: &mut SchemaGe
     let path_names = route.path().split('/').filter_map(|segment| segment.strip_prefix('{')?.strip_suffix('}'));
     let mut parameters: Vec<_> =
         path_names.map(|name| json!({"name": name, "in": "path", "required": true, "schema": id_schema})).collect();
-    if let Some((build_schema, names)) = operation.query {
-        let query = build_schema(generator);
-        parameters.extend(
-            names
-                .iter()
-                .map(|name| json!({"name": name, "in": "query", "schema": query.as_value()["properties"][name]})),
-        );
-    }
+    let query = describe_query(operation, generator).into_iter();
+    parameters.extend(query.map(|(name, schema)| json!({"name": name, "in": "query", "schema": schema})));
     if operation.has_idempotency_key {
         parameters.push(json!({"name": "Idempotency-Key", "in": "header", "schema": id_schema}));
     }

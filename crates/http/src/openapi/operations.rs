@@ -1,23 +1,25 @@
-//! The summary and the schemas of each route. A reply that a handler writes without a Rust type has its schema
-//! spelled out here.
+//! The summary and the types of each route.
 
-use quirelog_api::backup::BackupStatus;
-use quirelog_api::session::StepEntry;
-use quirelog_api::sql::{SqlValue, StatementList};
-use quirelog_workflow::{JournalPage, WorkflowInfo, WorkflowPage};
+use quirelog_api::backup::{BackupSettings, BackupStatus};
+use quirelog_api::cluster::{
+    ClusterDescription, ClusterStatus, ClusterVersion, HealthReply, HotBudget, NewStore, SequenceReply, SlotMap,
+    SlotMapOptions, StoreStatus,
+};
+use quirelog_api::session::{
+    CloneOptions, ImportOptions, LsnReply, MigrationReply, MoveOptions, SessionListOptions, SessionPage, SessionStatus,
+    StepPage, Verification,
+};
+use quirelog_api::snapshot::{Snapshot, SnapshotList, SnapshotOptions};
+use quirelog_api::sql::{MigrationOptions, StatementList, StepReply};
+use quirelog_api::workflow::{
+    CancelOptions, JournalPage, NewWorkflow, SearchOptions, SearchPage, WaitOptions, WorkflowInfo, WorkflowListOptions,
+    WorkflowPage,
+};
+use quirelog_api::{EmptyReply, PageOptions};
 use schemars::{JsonSchema, Schema, SchemaGenerator};
-use serde_json::{Map, Value, json};
+use serde_json::Value;
 
-use crate::Route;
-use crate::cluster::{BackupSettings, ClusterVersion, HotBudget, NewStore};
-use crate::database::{CloneOptions, ImportQuery};
-use crate::migrations::{MigrationQuery, MigrationReply};
-use crate::sessions::{ListQuery, MoveOptions};
-use crate::slot_map::{SlotMap, SlotMapQuery};
-use crate::snapshots::SnapshotOptions;
-use crate::transactions::JournalQuery;
-use crate::workflow_search::{SearchPage, SearchQuery};
-use crate::workflows::{Parameters as RouteParameters, StartBody};
+use crate::route::Route;
 
 type SchemaBuilder = fn(&mut SchemaGenerator) -> Schema;
 
@@ -30,8 +32,7 @@ pub enum Body {
 
 pub struct Operation {
     pub summary: &'static str,
-    /// The query's type, and those of its fields that the operation uses.
-    pub query: Option<(SchemaBuilder, &'static [&'static str])>,
+    pub query: Option<SchemaBuilder>,
     pub has_idempotency_key: bool,
     pub body: Option<Body>,
     pub reply: Body,
@@ -46,8 +47,8 @@ impl Operation {
         Self { body: Some(Body::OptionalJson(build_schema)), ..self }
     }
 
-    fn with_query<T: JsonSchema>(self, names: &'static [&'static str]) -> Self {
-        Self { query: Some((T::json_schema, names)), ..self }
+    fn with_query<T: JsonSchema>(self) -> Self {
+        Self { query: Some(T::json_schema), ..self }
     }
 
     fn with_key(self) -> Self {
@@ -55,7 +56,11 @@ impl Operation {
     }
 }
 
-fn define_operation(summary: &'static str, reply: Body) -> Operation {
+fn define_operation<Reply: JsonSchema>(summary: &'static str) -> Operation {
+    define_raw_operation(summary, refer_to::<Reply>())
+}
+
+fn define_raw_operation(summary: &'static str, reply: Body) -> Operation {
     Operation { summary, query: None, has_idempotency_key: false, body: None, reply }
 }
 
@@ -63,148 +68,81 @@ fn refer_to<T: JsonSchema>() -> Body {
     Body::Json(SchemaGenerator::subschema_for::<T>)
 }
 
-const LSN: Body = Body::Json(|_| describe_object(json!({"lsn": "integer"})));
-const SEQUENCE: Body = Body::Json(|_| describe_object(json!({"sequence": ["integer", "null"]})));
-const EMPTY: Body = Body::Json(|_| describe_object(json!({})));
-const RESULTS: Body = Body::Json(describe_results);
-const STATUS: Body = Body::Json(|_| describe_status());
-const STATUSES: Body = Body::Json(|_| describe_page("sessions", describe_status()));
-const JOURNAL: Body = Body::Json(|generator| describe_page("entries", generator.subschema_for::<StepEntry>()));
-const SNAPSHOT: Body = Body::Json(|_| describe_object(json!({"snapshot_id": "string", "lsn": "integer"})));
-const SNAPSHOTS: Body = Body::Json(|_| {
-    let snapshot = describe_object(json!({
-        "snapshot_id": "string", "lsn": "integer", "ttl_ms": "integer", "pinned_bytes": "integer",
-        "hot_bytes": "integer", "bulk_bytes": "integer", "is_session_deleted": "boolean", "is_archived": "boolean",
-    }));
-    describe_object(json!({
-        "snapshots": describe_array(snapshot), "retained_bytes": "integer", "retained_limit_bytes": "integer",
-    }))
-});
-const PROBLEMS: Body = Body::Json(|_| describe_object(json!({"lsn": "integer", "ok": "boolean", "problems": "array"})));
-const WORKFLOW: Body = Body::Json(SchemaGenerator::subschema_for::<WorkflowInfo>);
-const MAP: Body = Body::Json(|_| {
-    describe_object(json!({"nodes": "array", "hot_budget_bytes": "integer", "cluster_version": "integer"}))
-});
-const USAGE: Body = Body::Json(|generator| {
-    describe_object(json!({
-        "nodes": "array", "hot_budget_bytes": "integer", "hot_bytes": "integer", "bulk_bytes": "integer",
-        "session_count": "integer", "promotion_backlog_bytes": "integer", "unavailable_shards": "array",
-        "shards": "array", "enforced_hot_budget_bytes": "integer", "backup": generator.subschema_for::<BackupStatus>(),
-    }))
-});
-const STORE: Body = Body::Json(|_| describe_object(json!({"name": "string", "held_replica_count": "integer"})));
-const HEALTH: Body = Body::Json(|_| describe_object(json!({"status": "string"})));
-
 /// Returns `None` for an internal route.
 #[rustfmt::skip]
 pub fn get_operation(route: Route) -> Option<Operation> {
     Some(match route {
         Route::DeliverMessages | Route::CopyDatabase | Route::ArmFaultPoints => return None,
         Route::DescribeProcess | Route::ValidateStart => return None,
-        Route::Transact => define_operation("Commit statements as one step", RESULTS)
-            .with_body::<StatementList>().with_key().with_query::<MigrationQuery>(&["migrate"]),
-        Route::Query => define_operation("Read one committed state", RESULTS)
-            .with_body::<StatementList>().with_query::<MigrationQuery>(&["migrate"]),
-        Route::MigrateSession => define_operation("Run the migrations that it lacks", refer_to::<MigrationReply>()),
-        Route::ListJournal => define_operation("List the committed steps", JOURNAL)
-            .with_query::<JournalQuery>(&["cursor", "limit"]),
-        Route::GetSequence => define_operation("Get the value for Quirelog-Bound-Sequence", SEQUENCE),
-        Route::CreateSnapshot => define_operation("Pin the current state, or a past one", SNAPSHOT)
+        Route::Transact => define_operation::<StepReply>("Commit statements as one step")
+            .with_body::<StatementList>().with_key().with_query::<MigrationOptions>(),
+        Route::Query => define_operation::<StepReply>("Read one committed state")
+            .with_body::<StatementList>().with_query::<MigrationOptions>(),
+        Route::MigrateSession => define_operation::<MigrationReply>("Run the migrations that it lacks"),
+        Route::ListJournal => define_operation::<StepPage>("List the committed steps")
+            .with_query::<PageOptions>(),
+        Route::GetSequence => define_operation::<SequenceReply>("Get the value for Quirelog-Bound-Sequence"),
+        Route::CreateSnapshot => define_operation::<Snapshot>("Pin the current state, or a past one")
             .with_optional_body(SchemaGenerator::subschema_for::<SnapshotOptions>),
-        Route::ListSnapshots => define_operation("List the live snapshots, also of a deleted session", SNAPSHOTS),
-        Route::QuerySnapshot => define_operation("Read a pinned state", RESULTS)
+        Route::ListSnapshots => define_operation::<SnapshotList>("List the live snapshots, also of a deleted session"),
+        Route::QuerySnapshot => define_operation::<StepReply>("Read a pinned state")
             .with_body::<StatementList>(),
-        Route::ReleaseSnapshot => define_operation("Release a snapshot", EMPTY),
+        Route::ReleaseSnapshot => define_operation::<EmptyReply>("Release a snapshot"),
         Route::ImportDatabase => Operation {
             body: Some(Body::Database),
-            ..define_operation("Create the session from a SQLite file", LSN).with_query::<ImportQuery>(&["engine_state"])
+            ..define_operation::<LsnReply>("Create the session from a SQLite file").with_query::<ImportOptions>()
         },
-        Route::ExportDatabase => define_operation("Download one committed state", Body::Database),
-        Route::CloneSession => define_operation("Create a copy of the current state, or of a past one", LSN).with_body::<CloneOptions>(),
-        Route::VacuumSession => define_operation("Rebuild the database without free pages", LSN),
-        Route::VerifySession => define_operation("Reread every page from the durable tiers", PROBLEMS),
-        Route::CheckpointSession => define_operation("Turn the tail into a pack", LSN),
-        Route::PromoteSession => define_operation("Move hot packs to bulk storage", LSN),
-        Route::CompactSession => define_operation("Merge packs", LSN),
-        Route::CleanUpSession => define_operation("Delete data that nothing refers to", LSN),
-        Route::PurgeSession => define_operation("Erase a deleted session from the backup", EMPTY),
-        Route::MoveSession => define_operation("Move the session's slot", STATUS).with_body::<MoveOptions>(),
-        Route::GetSession => define_operation("Get the session's status", STATUS),
-        Route::DeleteSession => define_operation("Delete the session", EMPTY),
-        Route::ListSessions => define_operation("List sessions in id order", STATUSES)
-            .with_query::<ListQuery>(&["prefix", "cursor", "limit", "workflows"]),
-        Route::ListWorkflows => define_operation("List the session's workflows", refer_to::<WorkflowPage>())
-            .with_query::<RouteParameters>(&["status", "cursor", "limit", "name"]),
-        Route::StartWorkflow => define_operation("Start a workflow, once per id", WORKFLOW).with_key()
-            .with_body::<StartBody>().with_query::<RouteParameters>(&["wait_ms"]),
-        Route::GetWorkflow => define_operation("Get a workflow", WORKFLOW)
-            .with_query::<RouteParameters>(&["wait_ms"]),
-        Route::ListWorkflowJournal => define_operation("List a workflow's steps", refer_to::<JournalPage>())
-            .with_query::<RouteParameters>(&["cursor", "limit"]),
-        Route::SignalWorkflow => define_operation("Send a signal", WORKFLOW)
+        Route::ExportDatabase => define_raw_operation("Download one committed state", Body::Database),
+        Route::CloneSession => define_operation::<LsnReply>("Create a copy of the current state, or of a past one").with_body::<CloneOptions>(),
+        Route::VacuumSession => define_operation::<LsnReply>("Rebuild the database without free pages"),
+        Route::VerifySession => define_operation::<Verification>("Reread every page from the durable tiers"),
+        Route::CheckpointSession => define_operation::<LsnReply>("Turn the tail into a pack"),
+        Route::PromoteSession => define_operation::<LsnReply>("Move hot packs to bulk storage"),
+        Route::CompactSession => define_operation::<LsnReply>("Merge packs"),
+        Route::CleanUpSession => define_operation::<LsnReply>("Delete data that nothing refers to"),
+        Route::PurgeSession => define_operation::<EmptyReply>("Erase a deleted session from the backup"),
+        Route::MoveSession => define_operation::<SessionStatus>("Move the session's slot").with_body::<MoveOptions>(),
+        Route::GetSession => define_operation::<SessionStatus>("Get the session's status"),
+        Route::DeleteSession => define_operation::<EmptyReply>("Delete the session"),
+        Route::ListSessions => define_operation::<SessionPage>("List sessions in id order")
+            .with_query::<SessionListOptions>(),
+        Route::ListWorkflows => define_operation::<WorkflowPage>("List the session's workflows")
+            .with_query::<WorkflowListOptions>(),
+        Route::StartWorkflow => define_operation::<WorkflowInfo>("Start a workflow, once per id").with_key()
+            .with_body::<NewWorkflow>().with_query::<WaitOptions>(),
+        Route::GetWorkflow => define_operation::<WorkflowInfo>("Get a workflow")
+            .with_query::<WaitOptions>(),
+        Route::ListWorkflowJournal => define_operation::<JournalPage>("List a workflow's steps")
+            .with_query::<PageOptions>(),
+        Route::SignalWorkflow => define_operation::<WorkflowInfo>("Send a signal")
             .with_optional_body(Value::json_schema).with_key(),
-        Route::CancelWorkflow => define_operation("Cancel a workflow", WORKFLOW).with_key()
-            .with_query::<RouteParameters>(&["force", "wait_ms"]),
-        Route::ResumeWorkflow => define_operation("Resume a paused workflow", WORKFLOW).with_key(),
-        Route::RetryWorkflow => define_operation("Continue a failed workflow from the step that failed", WORKFLOW)
-            .with_key().with_query::<RouteParameters>(&["wait_ms"]),
-        Route::SearchWorkflows => define_operation("Find workflows across sessions", refer_to::<SearchPage>())
-            .with_query::<SearchQuery>(&["status", "name", "prefix", "cursor", "limit"]),
-        Route::GetSlotMap => define_operation("Get the owner of each slot", refer_to::<SlotMap>())
-            .with_query::<SlotMapQuery>(&["known_version"]),
-        Route::GetCluster => define_operation("Get the nodes and the use of both tiers", USAGE),
-        Route::AllocateChangeSequence => define_operation("Allocate a value for Quirelog-Change-Sequence", SEQUENCE),
-        Route::SetHotBudget => define_operation("Change the hot tier's budget", MAP)
+        Route::CancelWorkflow => define_operation::<WorkflowInfo>("Cancel a workflow").with_key()
+            .with_query::<CancelOptions>(),
+        Route::ResumeWorkflow => define_operation::<WorkflowInfo>("Resume a paused workflow").with_key(),
+        Route::RetryWorkflow => define_operation::<WorkflowInfo>("Continue a failed workflow from the step that failed")
+            .with_key().with_query::<WaitOptions>(),
+        Route::SearchWorkflows => define_operation::<SearchPage>("Find workflows across sessions")
+            .with_query::<SearchOptions>(),
+        Route::GetSlotMap => define_operation::<SlotMap>("Get the owner of each slot")
+            .with_query::<SlotMapOptions>(),
+        Route::GetCluster => define_operation::<ClusterStatus>("Get the nodes and the use of both tiers"),
+        Route::AllocateChangeSequence => define_operation::<SequenceReply>("Allocate a value for Quirelog-Change-Sequence"),
+        Route::SetHotBudget => define_operation::<ClusterDescription>("Change the hot tier's budget")
             .with_body::<HotBudget>(),
-        Route::SetClusterVersion => define_operation("End an upgrade, after which no node can be rolled back", MAP)
+        Route::SetClusterVersion => define_operation::<ClusterDescription>("End an upgrade, after which no node can be rolled back")
             .with_body::<ClusterVersion>(),
-        Route::ConfigureBackup => define_operation("Change the backup's retention", refer_to::<BackupStatus>())
+        Route::ConfigureBackup => define_operation::<BackupStatus>("Change the backup's retention")
             .with_body::<BackupSettings>(),
-        Route::ReleaseWorkflows => define_operation("Let the workflows of a restored cluster run", EMPTY),
-        Route::GetStore => define_operation("Count a store node's replicas", STORE),
-        Route::AddStore => define_operation("Add a store node", MAP).with_body::<NewStore>(),
-        Route::DrainStore => define_operation("Move its replicas away", MAP),
-        Route::RemoveStore => define_operation("Remove a store node", MAP),
-        Route::DrainServer => define_operation("Move its slots away", MAP),
-        Route::RemoveServer => define_operation("Remove a serving process", MAP),
-        Route::CheckHealth => define_operation("Check that the process runs", HEALTH),
-        Route::CheckReadiness => define_operation("Check that the process can serve", HEALTH),
-        Route::GetMetrics => define_operation("Get Prometheus metrics", Body::Text),
-        Route::GetOpenapiDocument => define_operation("Get this document", EMPTY),
+        Route::ReleaseWorkflows => define_operation::<EmptyReply>("Let the workflows of a restored cluster run"),
+        Route::GetStore => define_operation::<StoreStatus>("Count a store node's replicas"),
+        Route::AddStore => define_operation::<ClusterDescription>("Add a store node").with_body::<NewStore>(),
+        Route::DrainStore => define_operation::<ClusterDescription>("Move its replicas away"),
+        Route::RemoveStore => define_operation::<ClusterDescription>("Remove a store node"),
+        Route::DrainServer => define_operation::<ClusterDescription>("Move its slots away"),
+        Route::RemoveServer => define_operation::<ClusterDescription>("Remove a serving process"),
+        Route::CheckHealth => define_operation::<HealthReply>("Check that the process runs"),
+        Route::CheckReadiness => define_operation::<HealthReply>("Check that the process can serve"),
+        Route::GetMetrics => define_raw_operation("Get Prometheus metrics", Body::Text),
+        Route::GetOpenapiDocument => define_operation::<EmptyReply>("Get this document"),
     })
-}
-
-/// `fields` maps each required field to its schema, or just to its JSON type or types.
-fn describe_object(fields: Value) -> Schema {
-    let expand = |schema: &Value| if schema.is_object() { schema.clone() } else { json!({"type": schema}) };
-    let properties: Map<_, _> =
-        fields.as_object().into_iter().flatten().map(|(name, schema)| (name.clone(), expand(schema))).collect();
-    schemars::json_schema!({"type": "object", "required": properties.keys().collect::<Vec<_>>(), "properties": properties})
-}
-
-fn describe_array(items: impl serde::Serialize) -> Value {
-    json!({"type": "array", "items": items})
-}
-
-fn describe_page(field: &str, item: Schema) -> Schema {
-    describe_object(json!({field: describe_array(item), "next_cursor": ["string", "null"]}))
-}
-
-fn describe_results(generator: &mut SchemaGenerator) -> Schema {
-    let result = describe_object(json!({
-        "columns": describe_array(String::json_schema(generator)),
-        "rows": describe_array(describe_array(generator.subschema_for::<SqlValue>())),
-        "changes": "integer",
-    }));
-    describe_object(json!({"lsn": "integer", "results": describe_array(result)}))
-}
-
-fn describe_status() -> Schema {
-    describe_object(json!({
-        "id": "string", "uid": "string", "owner": ["string", "null"], "epoch": "integer", "lsn": "integer",
-        "checkpoint_lsn": "integer", "uncached_bytes": ["integer", "null"],
-        "size_bytes": "integer", "hot_bytes": "integer", "bulk_bytes": "integer", "tail_bytes": "integer",
-        "hot_pack_count": "integer", "bulk_pack_count": "integer", "slot": "integer", "shard": "integer",
-        "wake_at": ["string", "null"], "paused_workflow_count": "integer", "failed_workflow_count": "integer",
-    }))
 }

@@ -5,8 +5,6 @@
 //! a request authorizes it and forwards it as a peer, so tokens never travel between nodes.
 
 mod browser;
-mod policy;
-mod tokens;
 
 use std::net::SocketAddr;
 use std::path::Path;
@@ -15,14 +13,13 @@ use std::sync::Arc;
 use anyhow::ensure;
 use http::header::AUTHORIZATION;
 use http::request::Parts;
-pub(crate) use policy::{Access, SessionPrefix};
+use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_protocol::net::TlsOptions;
-use tokens::TokenFile;
-pub use tokens::{Scope, create_token};
+use quirelog_service::{Access, Grant, Scope, TokenFile};
 use tokio_rustls::TlsAcceptor;
 
-use crate::{ASSIGNMENT_VERSION, Route};
-use quirelog_engine::error::{Error, ErrorCode, Result};
+use crate::headers::ASSIGNMENT_VERSION;
+use crate::route::Route;
 
 /// The TLS configuration and the tokens of a listener. The default has neither, and serves only loopback.
 #[derive(Clone, Default)]
@@ -54,38 +51,44 @@ impl Security {
         }
     }
 
-    /// Checks the method, path and headers. The handler must check any other session id against the returned prefix.
-    /// Only an authenticated client gets the error of `route`.
+    /// Checks the method, path and headers, so that a refused body is never read.
+    /// The service checks the grant again, with the arguments in
+    /// the body. Only an authenticated client gets the error of `route`.
     pub(crate) fn authorize_request(
         &self,
         route: Result<Route>,
         parts: &Parts,
         has_node_certificate: bool,
-    ) -> Result<(Route, SessionPrefix)> {
+    ) -> Result<(Route, Grant)> {
         if self.tokens.is_none() && !has_node_certificate {
             browser::check_local_request(parts)?;
         }
         if has_node_certificate || self.tls_acceptor.is_none() {
-            return Ok((route?, SessionPrefix::default()));
+            return Ok((route?, Grant::Peer));
         }
         let access = match parts.headers.contains_key(ASSIGNMENT_VERSION) {
             true => Access::Peer,
             false => route.as_ref().map_or(Access::AnyToken, |route| route.access()),
         };
-        let (scope, prefix) = match &self.tokens {
+        let grant = match &self.tokens {
             Some(tokens) if access != Access::Public => authenticate_request(tokens, parts)?,
-            _ => (Scope::Admin, String::new()),
+            _ => Grant::Client { scope: Scope::Admin, prefix: String::new() },
         };
-        let (route, prefix) = (route?, SessionPrefix::new(prefix));
-        access.check_grant(route, parts.uri.path(), scope, &prefix)?;
-        Ok((route, prefix))
+        let route = route?;
+        match access {
+            Access::Session(_) => {
+                grant.check_session_access(access, &route.decode_parameter(parts.uri.path(), "{session}")?)?
+            }
+            _ => grant.check_access(access)?,
+        }
+        Ok((route, grant))
     }
 }
 
-fn authenticate_request(tokens: &TokenFile, parts: &Parts) -> Result<(Scope, String)> {
+fn authenticate_request(tokens: &TokenFile, parts: &Parts) -> Result<Grant> {
     let reject = |detail| Error::new(ErrorCode::Unauthenticated, detail);
     let token = find_bearer_token(parts).ok_or_else(|| reject("the request has no `Authorization: Bearer` header"))?;
-    tokens.find_grant(token).ok_or_else(|| reject("the bearer token is unknown or revoked"))
+    Grant::from_token(tokens, token).ok_or_else(|| reject("the bearer token is unknown or revoked"))
 }
 
 fn find_bearer_token(parts: &Parts) -> Option<&str> {

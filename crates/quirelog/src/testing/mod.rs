@@ -41,10 +41,11 @@ use quirelog_engine::clock::Clock;
 pub use quirelog_engine::error::{Error as RequestError, ErrorCode};
 use quirelog_engine::{Engine, EngineConfig};
 use quirelog_format::{ShardId, WorkflowSummary};
-use quirelog_http::{Router, create_tcp_transport};
+use quirelog_http::{HttpLink, create_tcp_transport};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{Query, Reply, SessionFilter};
+use quirelog_service::SessionService;
 use quirelog_state::MemoryStore;
 use quirelog_workflow::{Registry, convert_to_ms, convert_to_timestamp};
 pub use requests::TestRequest;
@@ -68,14 +69,14 @@ pub struct TestEngine {
 }
 
 struct Process {
-    router: Arc<Router>,
+    service: Arc<SessionService>,
     connection: Arc<StoreConnection>,
 }
 
 impl Drop for Process {
     fn drop(&mut self) {
-        self.router.engine.abort();
-        self.connection.close(self.router.engine.membership.server);
+        self.service.engine.abort();
+        self.connection.close(self.service.engine.membership.server);
     }
 }
 
@@ -129,7 +130,7 @@ impl TestEngine {
         let run = async {
             while self.find_next_wake_ms().await?.is_some_and(|wake_ms| wake_ms <= self.clock.now_ms()) {
                 let progress = durable.progress.notified();
-                self.call_process(async |router| router.engine.wake_due_sessions().await).await??;
+                self.call_process(async |service| service.engine.wake_due_sessions().await).await??;
                 let _ = tokio::time::timeout(POLL_INTERVAL, progress).await;
             }
             Ok(())
@@ -176,13 +177,13 @@ impl TestEngine {
     }
 
     /// Runs `call` on the process, and again on its successor after each crash.
-    async fn call_process<T>(&mut self, call: impl AsyncFn(&Router) -> T) -> Result<T> {
+    async fn call_process<T>(&mut self, call: impl AsyncFn(&SessionService) -> T) -> Result<T> {
         loop {
             let process = self.ensure_process().await?;
             tokio::select! {
                 biased;
                 () = process.connection.wait_until_cut() => {}
-                value = call(&process.router) => return Ok(value),
+                value = call(&process.service) => return Ok(value),
             }
         }
     }
@@ -195,8 +196,9 @@ impl TestEngine {
             let connection = self.durable.connect();
             let (bulk, clock, registry) = (self.bulk.clone(), self.clock.clone(), self.registry.clone());
             let engine = Engine::connect(connection.clone(), bulk, clock, EngineConfig::default()).await?;
-            let router = Router::start(engine, registry, create_tcp_transport(None)).await;
-            self.process = Some(Process { router, connection });
+            let link = HttpLink::new(engine.clone(), create_tcp_transport(None));
+            let service = SessionService::start(engine, registry, link).await;
+            self.process = Some(Process { service, connection });
         }
     }
 }

@@ -1,16 +1,22 @@
-//! The test engine's client side. Every method goes through the HTTP routes, without a socket.
+//! The test engine's client side. Every method calls the session service, as a transport does.
 
 use anyhow::{Result, bail};
-use http::Method;
+use quirelog_api::PageOptions;
+use quirelog_api::sql::{Statement, StatementList};
+use quirelog_api::workflow::{CancelOptions, NewWorkflow, WaitOptions, WorkflowListOptions};
+use quirelog_engine::error::Result as ServiceResult;
 use quirelog_format::SessionId;
-use quirelog_http::{SessionRequest, check_query_names};
-use quirelog_workflow::{JournalEntry, JournalPage, Status, WorkflowInfo, WorkflowPage, check_plain_json};
-use serde::de::{DeserializeOwned, IgnoredAny};
+use quirelog_http::call_session_route;
+use quirelog_service::{Grant, RequestContext, RequestOptions, SessionService, StatementRequest, Statements};
+use quirelog_workflow::{JournalEntry, Status, WorkflowInfo, check_plain_json};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::value::to_raw_value;
 use uuid::Uuid;
 
 use super::TestEngine;
+
+const NO_WAIT: WaitOptions = WaitOptions { wait_ms: None };
 
 /// A request for a route under `/v1/sessions/{session}`, for [`TestEngine::send_request`].
 #[derive(Clone, Debug, Default)]
@@ -27,12 +33,6 @@ pub struct TestRequest<'a> {
     pub body: String,
 }
 
-#[derive(Serialize)]
-struct StartBody<'a, I> {
-    name: &'a str,
-    input: &'a I,
-}
-
 #[derive(Deserialize)]
 struct QueryReply<Row> {
     results: (QueryResult<Row>,),
@@ -46,37 +46,52 @@ struct QueryResult<Row> {
 impl TestEngine {
     /// Sends any request and parses its reply. An error reply becomes a [`RequestError`](super::RequestError).
     pub async fn send_request<T: DeserializeOwned>(&mut self, session: &str, request: TestRequest<'_>) -> Result<T> {
-        let key = request.idempotency_key.map_or_else(|| Uuid::now_v7().to_string(), String::from);
-        let (method, body) = (request.method.parse::<Method>()?, request.body.into());
-        let mut session_request = SessionRequest::new(SessionId::new(session)?, method, request.segments, key, body)?;
-        session_request.uri = format!("{}?{}", session_request.uri, request.query).parse()?;
-        check_query_names(session_request.route, &session_request.uri)?;
-        let response = self.call_process(async |router| router.call_session(&session_request).await).await??;
-        let body = axum::body::to_bytes(response.into_body(), usize::MAX).await?;
-        Ok(serde_json::from_slice(if body.is_empty() { b"null" } else { &body })?)
+        let (method, body) = (request.method.parse()?, axum::body::Bytes::from(request.body));
+        let reply = self.call_with_key(session, request.idempotency_key, async |service, context| {
+            call_session_route(service, context, &method, request.segments, request.query, body.clone()).await
+        });
+        Ok(serde_json::from_slice(&reply.await?)?)
     }
 
-    async fn call_route<T: DeserializeOwned>(
+    async fn call_service<T>(
         &mut self,
         session: &str,
-        method: &str,
-        segments: &[&str],
-        body: String,
+        call: impl AsyncFn(&SessionService, &RequestContext) -> ServiceResult<T>,
     ) -> Result<T> {
-        self.send_request(session, TestRequest { method, segments, body, ..TestRequest::default() }).await
+        self.call_with_key(session, None, call).await
+    }
+
+    /// Repeats `call` after each crash, with the same idempotency key.
+    async fn call_with_key<T>(
+        &mut self,
+        session: &str,
+        key: Option<&str>,
+        call: impl AsyncFn(&SessionService, &RequestContext) -> ServiceResult<T>,
+    ) -> Result<T> {
+        let (session, key) = (SessionId::new(session)?, key.map_or_else(|| Uuid::now_v7().to_string(), String::from));
+        let result = self.call_process(async |service| {
+            let options = RequestOptions { idempotency_key: Some(key.clone()), ..RequestOptions::default() };
+            let mut context = service.create_context(session.clone(), Grant::Peer, options);
+            // No request is in flight during another, so none can be a retry from before a delete.
+            context.has_unbound_key = false;
+            call(service, &context).await
+        });
+        Ok(result.await??)
     }
 
     /// Commits `statements` as one transaction.
     pub async fn execute(&mut self, session: &str, statements: &[&str]) -> Result<()> {
-        let statements: Vec<_> = statements.iter().map(|sql| json!({ "sql": sql })).collect();
-        let body = json!({ "statements": statements }).to_string();
-        self.call_route::<IgnoredAny>(session, "POST", &["transactions"], body).await.map(drop)
+        let request = build_statement_request(statements);
+        self.call_service(session, async |service, context| service.execute_transaction(context, &request).await)
+            .await?;
+        Ok(())
     }
 
     /// Returns the rows of `sql`, each as a tuple such as `(String, i64)`.
     pub async fn query<Row: DeserializeOwned>(&mut self, session: &str, sql: &str) -> Result<Vec<Row>> {
-        let body = json!({ "statements": [{ "sql": sql }] }).to_string();
-        Ok(self.call_route::<QueryReply<Row>>(session, "POST", &["query"], body).await?.results.0.rows)
+        let request = build_statement_request(&[sql]);
+        let reply = self.call_service(session, async |service, context| service.execute_query(context, &request).await);
+        Ok(serde_json::from_slice::<QueryReply<Row>>(&reply.await?.into_json())?.results.0.rows)
     }
 
     /// Starts the workflow registered as `name`, and returns once the start is durable.
@@ -88,7 +103,12 @@ impl TestEngine {
         input: &impl Serialize,
     ) -> Result<WorkflowInfo> {
         check_plain_json("the input", input).map_err(anyhow::Error::msg)?;
-        self.call_route(session, "PUT", &["workflows", id], serde_json::to_string(&StartBody { name, input })?).await
+        let input = to_raw_value(input)?;
+        let workflow = NewWorkflow { name: name.into(), input: Some(&input) };
+        self.call_service(session, async |service, context| {
+            service.start_workflow(context, id, &workflow, &NO_WAIT).await?.into_value()
+        })
+        .await
     }
 
     /// Sends a signal, and returns once it is durable.
@@ -100,30 +120,43 @@ impl TestEngine {
         payload: &impl Serialize,
     ) -> Result<WorkflowInfo> {
         check_plain_json("the payload", payload).map_err(anyhow::Error::msg)?;
-        self.call_route(session, "POST", &["workflows", id, "signals", name], serde_json::to_string(payload)?).await
+        let payload = to_raw_value(payload)?;
+        self.call_service(session, async |service, context| {
+            service.signal_workflow(context, id, name, &payload).await?.into_value()
+        })
+        .await
     }
 
     /// Asks a workflow to cancel.
     pub async fn cancel_workflow(&mut self, session: &str, id: &str) -> Result<WorkflowInfo> {
-        let segments = &["workflows", id, "cancel"];
-        let request = TestRequest { method: "POST", segments, query: "wait_ms=0", ..TestRequest::default() };
-        self.send_request(session, request).await
+        let options = CancelOptions { force: false, wait_ms: Some(0) };
+        self.call_service(session, async |service, context| {
+            service.cancel_workflow(context, id, &options).await?.into_value()
+        })
+        .await
     }
 
     /// Resumes a paused workflow.
     pub async fn resume_workflow(&mut self, session: &str, id: &str) -> Result<WorkflowInfo> {
-        self.call_route(session, "POST", &["workflows", id, "resume"], String::new()).await
+        self.call_service(session, async |service, context| service.resume_workflow(context, id).await?.into_value())
+            .await
     }
 
     /// Continues a failed workflow from the step that failed.
     pub async fn retry_workflow(&mut self, session: &str, id: &str) -> Result<WorkflowInfo> {
-        self.call_route(session, "POST", &["workflows", id, "retry"], String::new()).await
+        self.call_service(session, async |service, context| {
+            service.retry_workflow(context, id, &NO_WAIT).await?.into_value()
+        })
+        .await
     }
 
     /// Runs until idle, and returns the workflow's state.
     pub async fn get_workflow(&mut self, session: &str, id: &str) -> Result<WorkflowInfo> {
         self.run_until_idle().await?;
-        self.call_route(session, "GET", &["workflows", id], String::new()).await
+        self.call_service(session, async |service, context| {
+            service.get_workflow(context, id, &NO_WAIT).await?.into_value()
+        })
+        .await
     }
 
     /// Runs until idle, and returns the workflow's output. It is an error if the workflow has not completed.
@@ -137,34 +170,43 @@ impl TestEngine {
 
     /// Runs until idle, and returns the workflow's whole journal.
     pub async fn get_journal(&mut self, session: &str, id: &str) -> Result<Vec<JournalEntry>> {
-        self.read_pages(session, &["workflows", id, "journal"], "", |page: JournalPage| {
-            (page.entries, page.next_cursor)
-        })
-        .await
+        let read_page = async |service: &SessionService, context: &RequestContext, cursor: String| {
+            let page = service.list_workflow_journal(context, id, &PageOptions { cursor, limit: None }).await?;
+            page.into_value().map(|page| (page.entries, page.next_cursor))
+        };
+        self.read_pages(session, read_page).await
     }
 
     /// Runs until idle, and returns the session's workflows that have `status`, or all of them, oldest first.
     pub async fn list_workflows(&mut self, session: &str, status: Option<Status>) -> Result<Vec<WorkflowInfo>> {
-        let filter = status.map_or_else(String::new, |status| format!("&status={status}"));
-        self.read_pages(session, &["workflows"], &filter, |page: WorkflowPage| (page.workflows, page.next_cursor)).await
+        let read_page = async |service: &SessionService, context: &RequestContext, cursor: String| {
+            let options = WorkflowListOptions { status, cursor, ..WorkflowListOptions::default() };
+            service.list_workflows(context, &options).await?.into_value().map(|page| (page.workflows, page.next_cursor))
+        };
+        self.read_pages(session, read_page).await
     }
 
-    async fn read_pages<Page: DeserializeOwned, Item>(
+    /// `read_page` returns the items at a cursor, and the next cursor.
+    async fn read_pages<Item>(
         &mut self,
         session: &str,
-        segments: &[&str],
-        filter: &str,
-        split_page: fn(Page) -> (Vec<Item>, Option<String>),
+        read_page: impl AsyncFn(&SessionService, &RequestContext, String) -> ServiceResult<(Vec<Item>, Option<String>)>,
     ) -> Result<Vec<Item>> {
         self.run_until_idle().await?;
         let (mut items, mut next_cursor) = (Vec::new(), Some(String::new()));
         while let Some(cursor) = next_cursor {
-            let query = &format!("cursor={cursor}{filter}");
-            let request = TestRequest { method: "GET", segments, query, ..TestRequest::default() };
-            let (page_items, cursor) = split_page(self.send_request(session, request).await?);
+            let page =
+                self.call_service(session, async |service, context| read_page(service, context, cursor.clone()).await);
+            let (page_items, cursor) = page.await?;
             items.extend(page_items);
             next_cursor = cursor;
         }
         Ok(items)
     }
+}
+
+fn build_statement_request(statements: &[&str]) -> StatementRequest {
+    let build_statement = |sql: &&str| Statement { sql: sql.to_string().into(), ..Statement::default() };
+    let list = StatementList { statements: statements.iter().map(build_statement).collect() };
+    StatementRequest { statements: Statements::from_list(list), options: Default::default() }
 }

@@ -34,10 +34,17 @@ async fn every_documented_operation_is_routed_and_replies_with_its_required_fiel
             let reply = api.send(&method.to_uppercase(), &template.replace(['{', '}'], ""), None, "").await;
             let is_routed = reply.status != 405 && !String::from_utf8_lossy(&reply.body).contains("no route matches");
             assert!(is_routed && reply.status < 500, "{method} {template}: {reply:?}");
-            let fields = operation["responses"]["200"]["content"]["application/json"]["schema"]["required"].as_array();
-            for field in fields.filter(|_| reply.status == 200).into_iter().flatten() {
-                assert!(reply.json().get(field.as_str().unwrap()).is_some(), "{method} {template} lacks {field}");
+            let reference = operation["responses"]["200"]["content"]["application/json"]["schema"]["$ref"].as_str();
+            let Some(reference) = reference.filter(|_| reply.status == 200 && template != "/openapi.json") else {
+                continue;
+            };
+            let (schema, body) = (document.pointer(&reference[1..]).unwrap(), reply.json());
+            for field in schema["required"].as_array().into_iter().flatten() {
+                assert!(body.get(field.as_str().unwrap()).is_some(), "{method} {template} lacks {field}");
                 checked_field_count += 1;
+            }
+            for field in body.as_object().unwrap().keys() {
+                assert!(schema["properties"].get(field).is_some(), "{method} {template} does not document {field}");
             }
         }
     }

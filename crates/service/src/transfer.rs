@@ -1,8 +1,12 @@
-//! Bounds the time for which a client can hold memory by sending or reading slowly.
+//! Payloads that arrive or leave in pieces, and the time for which a client can hold memory by sending or reading slowly.
 
 use std::pin::pin;
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use parking_lot::Mutex;
 use quirelog_admission::Pool;
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use tokio::time::{Instant, timeout};
@@ -63,6 +67,44 @@ impl<'a> TransferTimer<'a> {
     pub fn record_progress(&mut self, size_bytes: usize) {
         self.lag = self.lag.saturating_sub(Duration::from_secs_f64(size_bytes as f64 / MIN_BYTES_PER_SECOND));
     }
+}
+
+/// The file of an import, which is too large to hold in memory.
+pub struct Upload {
+    /// If the client has declared it.
+    pub size_bytes: Option<u64>,
+    pub chunks: BoxStream<'static, Result<Bytes>>,
+}
+
+impl Upload {
+    pub(crate) async fn read_chunk(&mut self, timer: &mut TransferTimer<'_>) -> Result<Option<Bytes>> {
+        let chunk = timer.wait_for_client(self.chunks.next()).await?.transpose()?;
+        Ok(chunk.inspect(|chunk| timer.record_progress(chunk.len())))
+    }
+}
+
+/// Holds an upload between the attempts of its request. The attempt that takes it is the last.
+pub struct UploadSlot(Mutex<Option<Upload>>);
+
+impl UploadSlot {
+    pub(crate) fn new(upload: Upload) -> Self {
+        Self(Mutex::new(Some(upload)))
+    }
+
+    pub fn take_upload(&self) -> Result<Upload> {
+        self.0.lock().take().ok_or_else(|| Error::internal("an earlier attempt of the import has taken its upload"))
+    }
+
+    pub(crate) fn is_taken(&self) -> bool {
+        self.0.lock().is_none()
+    }
+}
+
+pub fn check_body_size(size_bytes: u64, max_bytes: u64) -> Result<()> {
+    if size_bytes > max_bytes {
+        return Err(Error::limit_exceeded(format!("the request body exceeds the limit of {max_bytes} bytes")));
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -5,43 +5,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, to_bytes};
-use bytes::Bytes;
 use futures::future::join_all;
-use http::Request;
 use parking_lot::Mutex;
+use quirelog_api::workflow::NewWorkflow;
 use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_protocol::control::{ClusterMap, ServerId};
-use quirelog_workflow::{Registry, Release};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use quirelog_workflow::Registry;
 
-use crate::{Route, Transport};
+use crate::link::{PeerLink, ProcessDescription};
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// How long starts of a workflow are accepted after the last process that had it has left.
 const NAME_RETENTION_MS: u64 = 86_400_000;
-const MAX_REPLY_BYTES: usize = 4 << 20;
-
-#[derive(Serialize, Deserialize)]
-pub struct ProcessDescription {
-    /// Of Quirelog.
-    pub version: String,
-    pub release: Release,
-    /// Its last migration.
-    pub schema_version: usize,
-    workflow_names: BTreeSet<String>,
-    /// The workflows that it has seen in the cluster, each with the time at which it may be forgotten.
-    name_expiries_ms: BTreeMap<String, u64>,
-}
 
 pub struct Peers {
     engine: Arc<Engine>,
     registry: Arc<Registry>,
-    transport: Arc<dyn Transport>,
+    link: Arc<dyn PeerLink>,
     state: Mutex<State>,
 }
 
@@ -70,8 +51,8 @@ impl State {
 }
 
 impl Peers {
-    pub fn new(engine: Arc<Engine>, registry: Arc<Registry>, transport: Arc<dyn Transport>) -> Arc<Self> {
-        Arc::new(Self { engine, registry, transport, state: Mutex::default() })
+    pub fn new(engine: Arc<Engine>, registry: Arc<Registry>, link: Arc<dyn PeerLink>) -> Arc<Self> {
+        Arc::new(Self { engine, registry, link, state: Mutex::default() })
     }
 
     /// Asks each process for its description when it joins, since it may be gone by the time that it is needed.
@@ -102,19 +83,19 @@ impl Peers {
         if server == self.engine.membership.server {
             return Ok(self.describe_process());
         }
-        self.call_peer(url, Route::DescribeProcess, Bytes::new()).await
+        self.link.describe_process(url).await
     }
 
-    /// Succeeds if some process can run the workflow `name` with `input`, or recently had a workflow of that name that
-    /// none has now. `body` is that of the request.
-    pub async fn validate_start(&self, name: &str, input: &str, body: &Bytes) -> Result<()> {
-        match self.registry.validate_start(name, input) {
+    /// Succeeds if some process can run `workflow`, or recently had a workflow of that name that none has now.
+    pub async fn validate_start(&self, workflow: &NewWorkflow<'_>) -> Result<()> {
+        match self.registry.validate_start(&workflow.name, workflow.get_input_json()) {
             Ok(()) => Ok(()),
-            Err(reason) => Box::pin(self.validate_on_peers(name, body, Error::invalid_request(reason))).await,
+            Err(reason) => Box::pin(self.validate_on_peers(workflow, Error::invalid_request(reason))).await,
         }
     }
 
-    async fn validate_on_peers(&self, name: &str, body: &Bytes, mut rejection: Error) -> Result<()> {
+    async fn validate_on_peers(&self, workflow: &NewWorkflow<'_>, mut rejection: Error) -> Result<()> {
+        let name = workflow.name.as_str();
         let mut completeness = self.fetch_new_members().await;
         let (urls_by_release, is_known) = {
             let state = self.state.lock();
@@ -127,7 +108,7 @@ impl Peers {
         for (_, url) in
             urls_by_release.iter().filter(|(release, _)| !is_registered || **release != self.registry.release)
         {
-            match self.call_peer(url, Route::ValidateStart, body.clone()).await {
+            match self.link.validate_start(url, workflow).await {
                 Ok(()) => return Ok(()),
                 Err(error) if error.code == ErrorCode::InvalidRequest => (rejection, is_rejected) = (error, true),
                 Err(error) => completeness = Err(error),
@@ -159,19 +140,5 @@ impl Peers {
         let result = join_all(fetches).await.into_iter().collect();
         self.state.lock().update_names(&self.engine.membership.get_routes().map, self.engine.clock.now_ms());
         result
-    }
-
-    async fn call_peer<T: DeserializeOwned>(&self, url: &str, route: Route, body: Bytes) -> Result<T> {
-        let call = async {
-            let request = Request::builder().method(route.method()).uri(format!("{url}{}", route.path()));
-            let (parts, body) = self.transport.send_request(request.body(Body::from(body))?).await?.into_parts();
-            let body = to_bytes(body, MAX_REPLY_BYTES).await?;
-            anyhow::Ok(match parts.status.is_success() {
-                true => Ok(serde_json::from_slice(&body)?),
-                false => Err(serde_json::from_slice(&body)?),
-            })
-        };
-        let result = timeout(REQUEST_TIMEOUT, call).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
-        result.unwrap_or_else(|error| Err(Error::unavailable(format!("no reply from {url}: {error}"))))
     }
 }

@@ -64,7 +64,7 @@ struct Entry {
 
 type EntriesByHash = FxHashMap<[u8; 32], Entry>;
 
-pub(super) struct TokenFile {
+pub struct TokenFile {
     path: PathBuf,
     entries: ArcSwap<EntriesByHash>,
 }
@@ -75,7 +75,7 @@ impl TokenFile {
     }
 
     /// Returns the token's scope and session prefix.
-    pub fn find_grant(&self, token: &str) -> Option<(Scope, String)> {
+    pub(super) fn find_grant(&self, token: &str) -> Option<(Scope, String)> {
         let hash: [u8; 32] = Sha256::digest(token).into();
         self.entries.load().get(&hash).map(|entry| (entry.scope, entry.prefix.clone()))
     }

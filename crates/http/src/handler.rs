@@ -1,0 +1,279 @@
+//! The entry point of every HTTP request: it authenticates, reads the body within the limits, and adds the reply's headers.
+
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+use axum::body::{Body, HttpBody};
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::AbortHandle;
+use http::request::Parts;
+use http::{HeaderName, HeaderValue, Request};
+use hyper::body::Incoming;
+use metrics::{Histogram, histogram};
+use quirelog_admission::{Permit, SessionKey};
+use quirelog_engine::Limits;
+use quirelog_engine::error::{Error, Outcome, Result};
+use quirelog_format::SessionId;
+use quirelog_process::{Stage, StageTimer};
+use quirelog_service::{
+    AdmissionError, Grant, ReplyMemory, RequestId, SessionService, TransferTimer, parse_session_id,
+    reserve_parsed_memory,
+};
+use quirelog_workflow::MAX_BATCH_BYTES;
+
+use crate::body::{convert_to_upload, count_buffered_bytes, discard_body, read_body, skip_body};
+use crate::cluster_identity::IdentityHeader;
+use crate::headers::{
+    ASSIGNMENT_VERSION, CHANGE_SEQUENCE, CLUSTER_IDENTITY, read_integer_header, read_request_id, read_request_options,
+};
+use crate::link::negotiate_version;
+use crate::query::check_query_names;
+use crate::refusal::RefusalReplies;
+use crate::reply::attach_memory;
+use crate::response::{Response, build_problem_response, get_error_counter};
+use crate::route::Route;
+use crate::security::Security;
+use crate::session_routes::SessionRequest;
+use crate::{process_routes, session_routes};
+
+const OWNER: HeaderName = HeaderName::from_static("quirelog-owner");
+
+/// What a request knows about its connection.
+pub struct Connection {
+    pub has_node_certificate: bool,
+    /// Closes it.
+    pub abort_handle: AbortHandle,
+}
+
+pub struct Handler {
+    /// Empty until the process has joined the cluster.
+    member: OnceLock<(Arc<SessionService>, IdentityHeader)>,
+    pub(crate) limits: Limits,
+    pub(crate) security: Security,
+    refusal_replies: RefusalReplies,
+    transaction_durations: Histogram,
+    query_durations: Histogram,
+}
+
+/// A request that has passed authorization.
+struct AuthorizedRequest {
+    route: Route,
+    parts: Parts,
+    body: Incoming,
+    grant: Grant,
+    id: Option<RequestId>,
+}
+
+impl Handler {
+    pub fn new(limits: &Limits, security: Security) -> Self {
+        Self {
+            member: OnceLock::new(),
+            limits: limits.clone(),
+            security,
+            refusal_replies: RefusalReplies::new(),
+            transaction_durations: histogram!("quirelog_request_duration_seconds", "route" => "transactions"),
+            query_durations: histogram!("quirelog_request_duration_seconds", "route" => "query"),
+        }
+    }
+
+    /// Until this call, only health checks, metrics and the OpenAPI document are served. A second call has no effect.
+    pub fn set_service(&self, service: Arc<SessionService>) {
+        let identity = IdentityHeader::new(service.engine.clone());
+        _ = self.member.set((service, identity));
+    }
+
+    pub fn get_service(&self) -> Option<&SessionService> {
+        self.member.get().map(|(service, _)| &**service)
+    }
+
+    pub(crate) fn handle_request(
+        &self,
+        request: Request<Incoming>,
+        connection: &Connection,
+    ) -> impl Future<Output = Response> {
+        let is_head = request.method() == http::Method::HEAD;
+        let expected_identity = request.headers().get(CLUSTER_IDENTITY).cloned();
+        let cluster_check = expected_identity.as_ref().map_or(Ok(()), |identity| self.check_cluster(identity));
+        // The sender compares for equality, also if only one side knows the second part of the value.
+        let accepted_identity = expected_identity.filter(|_| cluster_check.is_ok());
+        self.serve_request(request, connection, cluster_check).map(move |mut response| {
+            if let Some(identity) = accepted_identity
+                .or_else(|| Some(self.member.get().filter(|member| member.1.is_sent_by_all_members())?.1.get_value()))
+            {
+                response.headers_mut().insert(CLUSTER_IDENTITY, identity);
+            }
+            if is_head { remove_body(response) } else { response }
+        })
+    }
+
+    fn check_cluster(&self, expected_identity: &HeaderValue) -> Result<()> {
+        let (_, identity) = self.member.get().ok_or_else(create_not_joined_error)?;
+        identity.matches(expected_identity).then_some(()).ok_or_else(|| {
+            let own_identity = identity.get_value();
+            Error::unavailable(format!(
+                "the request is for cluster {expected_identity:?}, but this is {own_identity:?}"
+            ))
+        })
+    }
+
+    async fn serve_request(
+        &self,
+        request: Request<Incoming>,
+        connection: &Connection,
+        cluster_check: Result<()>,
+    ) -> Response {
+        let (parts, body) = request.into_parts();
+        let is_forwarded = parts.headers.contains_key(ASSIGNMENT_VERSION);
+        let route = Route::resolve(&parts.method, parts.uri.path());
+        let is_write = route.as_ref().map_or(!parts.method.is_safe(), |route| route.is_write());
+        let build_error_response = |mut error: Error| {
+            get_error_counter(error.code).increment(1);
+            error.is_ownership_lost &= is_forwarded;
+            build_problem_response(&error, is_write)
+        };
+        let grant = cluster_check
+            .and_then(|()| self.security.authorize_request(route, &parts, connection.has_node_certificate));
+        let (route, grant) = match grant.and_then(|grant| check_query_names(grant.0, &parts.uri).map(|()| grant)) {
+            Ok(grant) => grant,
+            Err(error) => {
+                discard_body(body);
+                let mut response = build_error_response(error);
+                if response.status() == http::StatusCode::METHOD_NOT_ALLOWED
+                    && let Ok(methods) = Route::list_methods(parts.uri.path()).join(", ").try_into()
+                {
+                    response.headers_mut().insert(http::header::ALLOW, methods);
+                }
+                return response;
+            }
+        };
+        let id = read_request_id(&parts.headers);
+        let registration = self.get_service().zip(id.as_ref()).map(|(service, id)| service.register_request(id));
+        let _registration = match registration.transpose() {
+            Ok(registration) => registration,
+            Err(error) => {
+                skip_body(body).await;
+                return build_error_response(error);
+            }
+        };
+        if !route.is_session_route() {
+            let request = AuthorizedRequest { route, parts, body, grant, id };
+            return Box::pin(self.serve_process_request(request, connection))
+                .await
+                .unwrap_or_else(build_error_response);
+        }
+        let session = match route.decode_parameter(parts.uri.path(), "{session}").and_then(|id| parse_session_id(&id)) {
+            Ok(session) => session,
+            Err(error) => return build_error_response(error),
+        };
+        let Some(service) = self.get_service() else { return build_error_response(create_not_joined_error()) };
+        let admission = service.create_admission(&session);
+        let mut timer = StageTimer::start_sampled();
+        let mut response = match admission.admit_request(count_buffered_bytes(&body, parts.version)).await {
+            Ok(permit) => {
+                timer.end_stage(Stage::Admission);
+                let request = AuthorizedRequest { route, parts, body, grant, id };
+                let work = pin!(self.serve_session_request(service, session.clone(), request, permit, connection));
+                admission.measure_work(work).await.unwrap_or_else(build_error_response)
+            }
+            Err(error) => {
+                skip_body(body).await;
+                match error {
+                    AdmissionError::Memory(error) => build_error_response(error),
+                    AdmissionError::Cpu(refusal) => self.refusal_replies.build_response(refusal, is_write),
+                }
+            }
+        };
+        if response.status() == http::StatusCode::TOO_MANY_REQUESTS {
+            admission.wait_for_refusal_turn().await;
+        }
+        if let Some(url) = service.engine.membership.get_routes().find_owner_url(&session) {
+            response.headers_mut().insert(OWNER, url.clone());
+        }
+        response
+    }
+
+    async fn serve_session_request(
+        &self,
+        service: &SessionService,
+        session: SessionId,
+        AuthorizedRequest { route, parts, body, grant, id }: AuthorizedRequest,
+        mut permit: Permit,
+        connection: &Connection,
+    ) -> Result<Response> {
+        let started_at = Instant::now();
+        let context = service.create_context(session, grant, read_request_options(&parts.headers, id)?);
+        let change_sequence = read_integer_header(&parts.headers, CHANGE_SEQUENCE)?;
+        let (body, upload) = if route == Route::ImportDatabase {
+            (Bytes::new(), Some(convert_to_upload(body)))
+        } else {
+            let body = self.read_body(service, route, body, &mut permit).await?;
+            reserve_parsed_memory(&body, &mut permit)?;
+            (body, None)
+        };
+        if context.is_forwarded() {
+            negotiate_version(&parts.headers, service.engine.membership.get_routes().map.cluster_version)?;
+        }
+        // Freed before the wait for durability, their memory is reused while it is still in the CPU's cache.
+        drop(parts.headers);
+        let request = SessionRequest { route, uri: parts.uri, body, change_sequence };
+        let result = session_routes::dispatch_request(service, &context, &request, upload).await;
+        match route {
+            _ if context.is_forwarded() => {}
+            Route::Transact => self.transaction_durations.record(started_at.elapsed()),
+            Route::Query => self.query_durations.record(started_at.elapsed()),
+            _ => {}
+        }
+        // A transaction has reserved its reply already. Another write has committed, and its client must repeat it.
+        attach_memory(&service.engine, &context.reply_memory, result?, &connection.abort_handle, context.is_forwarded())
+            .map_err(|error| error.with_outcome(Outcome::Unknown))
+    }
+
+    async fn serve_process_request(&self, request: AuthorizedRequest, connection: &Connection) -> Result<Response> {
+        let AuthorizedRequest { route, parts, body, grant, .. } = request;
+        let service = self.get_service().ok_or_else(create_not_joined_error);
+        if let Some(response) = process_routes::serve_probe(route, service.clone())? {
+            return Ok(response);
+        }
+        let service = service?;
+        let mut permit = service.engine.resources.admission.request_memory.create_permit(SessionKey::PROCESS);
+        let body = self.read_body(service, route, body, &mut permit).await?;
+        let response = process_routes::dispatch_request(service, &grant, route, &parts, &body).await?;
+        attach_memory(
+            &service.engine,
+            &ReplyMemory::new(SessionKey::PROCESS),
+            response,
+            &connection.abort_handle,
+            false,
+        )
+        .map_err(|error| error.with_outcome(Outcome::Unknown))
+    }
+
+    async fn read_body(
+        &self,
+        service: &SessionService,
+        route: Route,
+        mut body: Incoming,
+        permit: &mut Permit,
+    ) -> Result<Bytes> {
+        // A refused batch would block its outbox for ever, so the limit on clients' requests does not apply to it.
+        let max_bytes = if route == Route::DeliverMessages { MAX_BATCH_BYTES } else { self.limits.max_request_bytes };
+        let timer =
+            TransferTimer::new(&service.engine.resources.admission.request_memory, self.limits.transfer_timeout);
+        read_body(&mut body, max_bytes, permit, timer).await.inspect_err(|_| discard_body(body))
+    }
+}
+
+fn create_not_joined_error() -> Error {
+    Error::unavailable("this process has not joined the cluster yet")
+}
+
+/// hyper omits the body of a reply to HEAD only over HTTP/1.1.
+fn remove_body(response: Response) -> Response {
+    let (mut parts, body) = response.into_parts();
+    if let Some(size_bytes) = body.size_hint().exact() {
+        parts.headers.insert(http::header::CONTENT_LENGTH, size_bytes.into());
+    }
+    Response::from_parts(parts, Body::empty())
+}

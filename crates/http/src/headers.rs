@@ -1,0 +1,64 @@
+//! The API's own headers, and the `RequestOptions` that they carry.
+
+use http::{HeaderMap, HeaderName, HeaderValue, request};
+use quirelog_engine::error::{Error, Result};
+use quirelog_engine::idempotency_key::{encode_forwarded_key, parse_key_header};
+use quirelog_service::{Forwarding, RequestContext, RequestId, RequestOptions};
+
+/// Marks a forwarded request. See `Forwarding`.
+pub const ASSIGNMENT_VERSION: HeaderName = HeaderName::from_static("quirelog-assignment-version");
+pub const BOUND_SEQUENCE: HeaderName = HeaderName::from_static("quirelog-bound-sequence");
+pub const CHANGE_SEQUENCE: HeaderName = HeaderName::from_static("quirelog-change-sequence");
+pub const CLUSTER_IDENTITY: HeaderName = HeaderName::from_static("quirelog-cluster-identity");
+const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+/// Marks a forwarded request whose client sent a key but no sequence.
+const UNBOUND_KEY: HeaderName = HeaderName::from_static("quirelog-unbound-key");
+const REQUEST_ID: HeaderName = HeaderName::from_static("quirelog-request-id");
+const COPY_OF: HeaderName = HeaderName::from_static("quirelog-copy-of");
+
+pub fn read_request_id(headers: &HeaderMap) -> Option<RequestId> {
+    let read_header = |name, is_copy| {
+        Some(RequestId { text: String::from_utf8_lossy(headers.get(name)?.as_bytes()).into(), is_copy })
+    };
+    read_header(COPY_OF, true).or_else(|| read_header(REQUEST_ID, false))
+}
+
+pub fn read_request_options(headers: &HeaderMap, request_id: Option<RequestId>) -> Result<RequestOptions> {
+    let forwarding = read_integer_header(headers, ASSIGNMENT_VERSION)?.map(|assignment_version| Forwarding {
+        assignment_version,
+        has_unbound_key: headers.contains_key(UNBOUND_KEY),
+    });
+    let keys = headers.get_all(IDEMPOTENCY_KEY).iter().map(HeaderValue::as_bytes);
+    Ok(RequestOptions {
+        idempotency_key: parse_key_header(keys, forwarding.is_some())?,
+        bound_sequence: read_integer_header(headers, BOUND_SEQUENCE)?,
+        request_id,
+        forwarding,
+    })
+}
+
+/// The inverse of `read_request_options`.
+pub fn write_forwarding_headers(
+    mut builder: request::Builder,
+    context: &RequestContext,
+    assignment_version: u64,
+) -> request::Builder {
+    if let Some(RequestId { text, is_copy }) = &context.request_id {
+        builder = builder.header(if *is_copy { COPY_OF } else { REQUEST_ID }, text.as_bytes());
+    }
+    if context.has_unbound_key {
+        builder = builder.header(UNBOUND_KEY, 1);
+    }
+    builder
+        .header(IDEMPOTENCY_KEY, encode_forwarded_key(&context.idempotency_key))
+        .header(ASSIGNMENT_VERSION, assignment_version)
+        .header(BOUND_SEQUENCE, context.get_bound_sequence().0)
+}
+
+pub fn read_integer_header(headers: &HeaderMap, name: HeaderName) -> Result<Option<u64>> {
+    let parse_value = |value: &HeaderValue| {
+        let integer = value.to_str().ok().and_then(|text| text.parse().ok());
+        integer.ok_or_else(|| Error::invalid_request(format!("{name} must be an integer")))
+    };
+    headers.get(&name).map(parse_value).transpose()
+}

@@ -1,0 +1,75 @@
+//! Admits a request to the process's memory and CPU, before its payload is read.
+
+use std::pin::Pin;
+
+use memchr::{memchr2, memchr3};
+use quirelog_admission::{Admission, Class, Permit, Refusal, SessionKey};
+use quirelog_engine::error::{Error, Result};
+
+/// What a request costs besides its payload: its connection, its future and a small reply.
+pub const REQUEST_OVERHEAD_BYTES: usize = 8 << 10;
+/// A smaller text is not scanned, which keeps the scan off the path of a typical step.
+const MIN_SCANNED_BYTES: usize = 8 << 10;
+const PARSED_VALUE_BYTES: usize = 32;
+/// The mean of a statement and its map of named parameters.
+const PARSED_OBJECT_BYTES: usize = 320;
+const MAX_PARSED_BYTES: usize = 128 << 20;
+
+pub enum AdmissionError {
+    Memory(Error),
+    /// Without a message, because refusals compete with steps for the saturated CPU. A transport encodes each kind once.
+    Cpu(Refusal),
+}
+
+/// The admission of one request for a session.
+pub struct RequestAdmission<'a> {
+    pub(crate) admission: &'a Admission,
+    pub(crate) session: SessionKey,
+}
+
+impl RequestAdmission<'_> {
+    /// Waits for the session's share of the CPU. `buffered_bytes` is what the transport holds of the request meanwhile.
+    /// The transport resizes the permit as it reads the payload, and drops it once it has the reply.
+    pub async fn admit_request(&self, buffered_bytes: usize) -> Result<Permit, AdmissionError> {
+        let mut permit = self.admission.request_memory.create_permit(self.session);
+        let reservation = permit.try_resize(REQUEST_OVERHEAD_BYTES + buffered_bytes);
+        reservation.map_err(|error| AdmissionError::Memory(error.into()))?;
+        self.admission.cpu.admit_request(self.session).await.map_err(AdmissionError::Cpu)?;
+        Ok(permit)
+    }
+
+    /// Charges the session for the CPU time of `work`, which decodes, serves and encodes the admitted request.
+    pub fn measure_work<F: Future>(&self, work: Pin<&mut F>) -> impl Future<Output = F::Output> {
+        self.admission.cpu.measure_work(Class::Request, self.session, work)
+    }
+
+    /// Call it before sending any `overloaded` error, so that clients that retry at once cannot starve admitted requests.
+    pub async fn wait_for_refusal_turn(&self) {
+        self.admission.cpu.wait_for_turn(Class::Refusal, self.session).await;
+    }
+}
+
+/// Adds the memory of the parsed form of `json` to `permit`. That can be 16 times the size of the text.
+pub fn reserve_parsed_memory(json: &[u8], permit: &mut Permit) -> Result<()> {
+    if json.len() < MIN_SCANNED_BYTES {
+        return Ok(());
+    }
+    let (mut parsed_bytes, mut is_in_string, mut remainder) = (0, false, json);
+    while let Some(index) =
+        if is_in_string { memchr2(b'"', b'\\', remainder) } else { memchr3(b'"', b',', b'{', remainder) }
+    {
+        match remainder[index] {
+            b'"' => is_in_string = !is_in_string,
+            b',' => parsed_bytes += PARSED_VALUE_BYTES,
+            b'{' => parsed_bytes += PARSED_OBJECT_BYTES,
+            _ => {}
+        }
+        remainder = remainder.get(index + 1 + usize::from(remainder[index] == b'\\')..).unwrap_or_default();
+    }
+    if parsed_bytes > MAX_PARSED_BYTES {
+        return Err(Error::limit_exceeded(format!(
+            "the request body has too many values: parsed, they would exceed the limit of {MAX_PARSED_BYTES} bytes"
+        )));
+    }
+    Ok(permit.try_resize(permit.amount() + parsed_bytes)?)
+}

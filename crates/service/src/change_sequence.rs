@@ -1,0 +1,71 @@
+//! Orders an operator's changes, so that a late copy of one, from a client or from this process, cannot undo a later one.
+//!
+//! Each change has a sequence from the control group. The state machine that applies it refuses one below the last for the
+//! same subject. A client that may send copies allocates the sequence itself. See journal/bug-late-copy-of-a-write.md.
+
+use quirelog_engine::Engine;
+use quirelog_engine::error::{Error, Outcome, Result};
+use quirelog_protocol::StoreError;
+use quirelog_protocol::control::{ChangeSubject, ControlCommand, ControlReply, ControlRequest};
+use quirelog_protocol::shard::Rejection;
+
+pub fn supports_sequences(engine: &Engine) -> bool {
+    engine.membership.get_routes().map.cluster_version >= 4
+}
+
+pub async fn allocate_sequence(engine: &Engine) -> Result<u64> {
+    if !supports_sequences(engine) {
+        return Err(Error::not_found("change sequences need cluster version 4"));
+    }
+    change_cluster(engine, ControlCommand::AllocateSequence).await
+}
+
+/// Returns the client's sequence, or a new one. A sequence that was never allocated would block all later changes.
+pub async fn resolve_sequence(engine: &Engine, client_sequence: Option<u64>) -> Result<Option<u64>> {
+    if client_sequence.is_none() && !supports_sequences(engine) {
+        return Ok(None);
+    }
+    let allocate = async || allocate_sequence(engine).await.map_err(Error::mark_not_committed);
+    let Some(sequence) = client_sequence else { return allocate().await.map(Some) };
+    let is_valid = sequence <= engine.membership.get_routes().map.version || sequence < allocate().await?;
+    let detail = || format!("quirelog-change-sequence {sequence} was not returned by POST /v1/cluster/sequence");
+    is_valid.then_some(client_sequence).ok_or_else(|| Error::invalid_request(detail()))
+}
+
+pub async fn change_in_sequence(
+    engine: &Engine,
+    subject: ChangeSubject,
+    client_sequence: Option<u64>,
+    command: ControlCommand,
+) -> Result<()> {
+    let command = match resolve_sequence(engine, client_sequence).await? {
+        Some(sequence) => ControlCommand::Sequenced { subject, sequence, command: Box::new(command) },
+        None => command,
+    };
+    change_cluster(engine, command).await.map(drop)
+}
+
+/// Returns the version of the resulting map, by which this process then routes.
+pub async fn change_cluster(engine: &Engine, command: ControlCommand) -> Result<u64> {
+    // The control group remembers a refusal only by its sequence. Without one, a late copy of the command is judged again.
+    let refusal_outcome =
+        if matches!(command, ControlCommand::Sequenced { .. }) { Outcome::NotCommitted } else { Outcome::Unknown };
+    match engine.store.call_control(ControlRequest::Change(command)).await {
+        Ok(ControlReply::Map(map)) => {
+            if map.cluster_version > engine.membership.get_routes().map.cluster_version {
+                // The store client refuses the new version's commands until its own map has that version.
+                let _ = engine.store.call_control(ControlRequest::WatchMap { known_version: map.version - 1 }).await;
+            }
+            engine.membership.update_map(map.clone());
+            Ok(map.version)
+        }
+        Ok(_) => Err(Error::from_unexpected_reply("Change")),
+        Err(StoreError::Rejected(rejection @ Rejection::SequenceUnallocated)) => {
+            Err(StoreError::Unavailable(rejection.to_string()).into())
+        }
+        Err(StoreError::Rejected(rejection)) if rejection != Rejection::Superseded => {
+            Err(Error::invalid_request(rejection.to_string()).with_outcome(refusal_outcome))
+        }
+        Err(error) => Err(error.into()),
+    }
+}

@@ -1,0 +1,119 @@
+//! What the service sends to other serving processes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use quirelog_api::PageOptions;
+use quirelog_api::session::ImportOptions;
+use quirelog_api::workflow::{CancelOptions, NewWorkflow, WaitOptions, WorkflowListOptions};
+use quirelog_engine::PastPoint;
+use quirelog_engine::error::Result;
+use quirelog_format::SessionId;
+use quirelog_workflow::{MessageBatch, Release};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+use crate::context::RequestContext;
+use crate::operation::Operation;
+use crate::statements::StatementRequest;
+use crate::transfer::UploadSlot;
+
+/// Reaches the serving processes of one cluster.
+pub trait PeerLink: Send + Sync + 'static {
+    /// Sends `request` at most once, and returns the whole reply as JSON, with its memory reserved in `context`. The owner
+    /// calls the request's method with `Forwarding`. If no reply arrives, the error has `is_ownership_lost`, unless the
+    /// owner has stopped answering health checks.
+    fn forward_request<'a>(
+        &'a self,
+        owner_url: &'a str,
+        assignment_version: u64,
+        context: &'a RequestContext,
+        request: OwnerRequest<'a>,
+    ) -> BoxFuture<'a, Result<Bytes>>;
+
+    /// Calls `SessionService::describe_process` at `url`.
+    fn describe_process<'a>(&'a self, url: &'a str) -> BoxFuture<'a, Result<ProcessDescription>>;
+
+    /// Calls `SessionService::validate_start` at `url`.
+    fn validate_start<'a>(&'a self, url: &'a str, workflow: &'a NewWorkflow<'a>) -> BoxFuture<'a, Result<()>>;
+}
+
+/// An operation that runs on its session's owner, with the arguments of its method.
+#[derive(Clone, Copy)]
+pub enum OwnerRequest<'a> {
+    Transact(&'a StatementRequest),
+    Query(&'a StatementRequest),
+    ListJournal(&'a PageOptions),
+    StartWorkflow { id: &'a str, workflow: &'a NewWorkflow<'a>, options: &'a WaitOptions },
+    GetWorkflow { id: &'a str, options: &'a WaitOptions },
+    SignalWorkflow { id: &'a str, name: &'a str, payload: &'a RawValue },
+    CancelWorkflow { id: &'a str, options: &'a CancelOptions },
+    ResumeWorkflow { id: &'a str },
+    RetryWorkflow { id: &'a str, options: &'a WaitOptions },
+    ListWorkflows(&'a WorkflowListOptions),
+    ListWorkflowJournal { id: &'a str, options: &'a PageOptions },
+    DeliverMessages(&'a MessageBatch),
+    ImportDatabase { upload: &'a UploadSlot, options: &'a ImportOptions },
+    CopyDatabase(&'a CopySource),
+    MigrateSession,
+    RunMaintenance(Maintenance),
+    VerifySession,
+    GetSession,
+    DeleteSession,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Maintenance {
+    Checkpoint,
+    Promote,
+    Compact,
+    Cleanup,
+    Vacuum,
+}
+
+/// The session that a clone copies, and its past state, if any.
+#[derive(Serialize, Deserialize)]
+pub struct CopySource(pub SessionId, pub Option<PastPoint>);
+
+#[derive(Serialize, Deserialize)]
+pub struct ProcessDescription {
+    /// Of Quirelog.
+    pub(crate) version: String,
+    pub(crate) release: Release,
+    /// Its last migration.
+    pub(crate) schema_version: usize,
+    pub(crate) workflow_names: BTreeSet<String>,
+    /// The workflows that it has seen in the cluster, each with the time at which it may be forgotten.
+    pub(crate) name_expiries_ms: BTreeMap<String, u64>,
+}
+
+impl OwnerRequest<'_> {
+    pub fn get_operation(self) -> Operation {
+        match self {
+            Self::Transact(_) => Operation::Transact,
+            Self::Query(_) => Operation::Query,
+            Self::ListJournal(_) => Operation::ListJournal,
+            Self::StartWorkflow { .. } => Operation::StartWorkflow,
+            Self::GetWorkflow { .. } => Operation::GetWorkflow,
+            Self::SignalWorkflow { .. } => Operation::SignalWorkflow,
+            Self::CancelWorkflow { .. } => Operation::CancelWorkflow,
+            Self::ResumeWorkflow { .. } => Operation::ResumeWorkflow,
+            Self::RetryWorkflow { .. } => Operation::RetryWorkflow,
+            Self::ListWorkflows(_) => Operation::ListWorkflows,
+            Self::ListWorkflowJournal { .. } => Operation::ListWorkflowJournal,
+            Self::DeliverMessages(_) => Operation::DeliverMessages,
+            Self::ImportDatabase { .. } => Operation::ImportDatabase,
+            Self::CopyDatabase(_) => Operation::CopyDatabase,
+            Self::MigrateSession => Operation::MigrateSession,
+            Self::RunMaintenance(Maintenance::Checkpoint) => Operation::CheckpointSession,
+            Self::RunMaintenance(Maintenance::Promote) => Operation::PromoteSession,
+            Self::RunMaintenance(Maintenance::Compact) => Operation::CompactSession,
+            Self::RunMaintenance(Maintenance::Cleanup) => Operation::CleanUpSession,
+            Self::RunMaintenance(Maintenance::Vacuum) => Operation::VacuumSession,
+            Self::VerifySession => Operation::VerifySession,
+            Self::GetSession => Operation::GetSession,
+            Self::DeleteSession => Operation::DeleteSession,
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! Migrates a session on an operator's request.
+
+use quirelog_api::session::MigrationReply;
+use quirelog_engine::error::{Outcome, Result};
+
+use crate::context::RequestContext;
+use crate::link::OwnerRequest;
+use crate::reply::Reply;
+use crate::service::SessionService;
+
+impl SessionService {
+    /// Runs the migrations that the session lacks. It never creates the session.
+    pub async fn migrate_session(&self, context: &RequestContext) -> Result<Reply<MigrationReply>> {
+        let serve = || async {
+            let session = self.engine.open_bound_session(context.get_write_target(), false).await?;
+            session.reset_migration_state().await;
+            if !session.exists() {
+                session.require_present().await?;
+            }
+            let migrate = async {
+                let migration = session.migrate(&self.registry.migrations).await?;
+                session.read(|step| migration.clone().and_then(|()| step.read_schema_version())).await?.wait().await?
+            };
+            // Each migration is a step of its own, so those before the error may have committed.
+            let schema = migrate.await.map_err(|error| error.with_outcome(Outcome::Unknown))?;
+            Ok(Reply::Value(MigrationReply { schema_version: schema.version }))
+        };
+        self.router.route_to_owner(context, OwnerRequest::MigrateSession, serve).await
+    }
+}

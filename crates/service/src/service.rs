@@ -1,0 +1,74 @@
+//! The service's state. Each group of operations adds its methods in a module of its own.
+
+use std::sync::{Arc, Weak};
+
+use quirelog_admission::{Class, SessionKey};
+use quirelog_engine::Engine;
+use quirelog_engine::error::{Error, Result};
+use quirelog_format::SessionId;
+use quirelog_workflow::{Registry, Runtime};
+
+use crate::admission::RequestAdmission;
+use crate::authorization::Grant;
+use crate::context::{RequestContext, RequestOptions};
+use crate::link::PeerLink;
+use crate::peers::Peers;
+use crate::routing::Router;
+use crate::running_requests::{Registration, RequestId, RunningRequests};
+
+/// An engine and its workflow runtime, as a member of the cluster.
+pub struct SessionService {
+    pub engine: Arc<Engine>,
+    pub(crate) workflows: Arc<Runtime>,
+    pub(crate) registry: Arc<Registry>,
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) router: Router,
+    running_requests: RunningRequests,
+}
+
+impl SessionService {
+    /// Starts `engine`, and returns once the process has joined the cluster. Workflows run while the result exists.
+    pub async fn start(engine: Arc<Engine>, registry: Arc<Registry>, link: Arc<dyn PeerLink>) -> Arc<Self> {
+        let service = Arc::new_cyclic(|service: &Weak<Self>| Self {
+            workflows: Arc::new(Runtime::new(engine.clone(), registry.clone(), service.clone())),
+            peers: Peers::new(engine.clone(), registry.clone(), link.clone()),
+            router: Router::new(engine.clone(), link),
+            running_requests: RunningRequests::default(),
+            registry,
+            engine,
+        });
+        service.engine.start(Arc::<Runtime>::downgrade(&service.workflows)).await;
+        service.workflows.spawn_tasks();
+        service.engine.spawn_task(&tokio::runtime::Handle::current(), |_| service.peers.clone().watch_members());
+        service
+    }
+
+    pub fn check_readiness(&self) -> Result<()> {
+        self.engine.rollback_detector.check_readiness()?;
+        self.engine.membership.check_readiness().map_err(Error::unavailable)
+    }
+
+    /// Fails for a copy of a request that is still in progress.
+    pub fn register_request(&self, id: &RequestId) -> Result<Registration<'_>> {
+        self.running_requests.register_request(id)
+    }
+
+    /// While refusals wait, a new connection would only add to them, so it waits too.
+    pub async fn wait_for_connection_turn(&self) {
+        self.engine.resources.admission.cpu.wait_for_turn(Class::Connection, SessionKey::PROCESS).await;
+    }
+
+    pub fn create_admission(&self, session: &SessionId) -> RequestAdmission<'_> {
+        RequestAdmission { admission: &self.engine.resources.admission, session: session.into() }
+    }
+
+    /// A context serves one request, since it holds that request's idempotency key.
+    pub fn create_context(&self, session: SessionId, grant: Grant, options: RequestOptions) -> RequestContext {
+        RequestContext::new(&self.engine, session, grant, options)
+    }
+
+    /// For a request that this process makes itself.
+    pub(crate) fn create_internal_context(&self, session: SessionId) -> RequestContext {
+        self.create_context(session, Grant::Peer, RequestOptions::default())
+    }
+}

@@ -1,0 +1,184 @@
+//! Transactions, queries and the session's journal.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use quirelog_api::PageOptions;
+use quirelog_api::session::StepPage;
+use quirelog_api::sql::{StatementList, StepReply};
+use quirelog_engine::error::{Error, Result};
+use quirelog_engine::session::{Session, Step};
+use quirelog_engine::sql::{hash_statements, restore_results, shorten_results};
+use quirelog_engine::{Engine, journal};
+use quirelog_format::Lsn;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::context::RequestContext;
+use crate::link::OwnerRequest;
+use crate::paging::{truncate_page, validate_page_size};
+use crate::reply::{Reply, ReplyMemory};
+use crate::service::SessionService;
+use crate::statements::{DecodedStatements, StatementRequest};
+
+enum MigrationStatus {
+    Skipped,
+    /// The session was absent and no migration has created it, so an import or a clone can precede the step.
+    Unverified,
+    Finished(Result<()>),
+}
+
+impl SessionService {
+    /// Commits the statements as one step, at most once for the context's idempotency key. It creates and migrates the
+    /// session if necessary.
+    pub fn execute_transaction(
+        &self,
+        context: &RequestContext,
+        request: &StatementRequest,
+    ) -> impl Future<Output = Result<Reply<StepReply>>> {
+        self.router
+            .route_to_owner(context, OwnerRequest::Transact(request), move || self.run_transaction(context, request))
+    }
+
+    /// Reads one committed state.
+    pub async fn execute_query(
+        &self,
+        context: &RequestContext,
+        request: &StatementRequest,
+    ) -> Result<Reply<StepReply>> {
+        self.router.route_to_owner(context, OwnerRequest::Query(request), || self.run_query(context, request)).await
+    }
+
+    pub async fn list_journal(&self, context: &RequestContext, options: &PageOptions) -> Result<Reply<StepPage>> {
+        let serve = || async {
+            let limit = validate_page_size(options.limit)?;
+            let after_lsn = match options.cursor.as_str() {
+                "" => 0,
+                cursor => {
+                    cursor.parse().map_err(|_| Error::invalid_request(format!("cursor {cursor:?} is not valid")))?
+                }
+            };
+            let session = self.engine.open_bound_session(context.get_read_target(), false).await?;
+            let read = session.read(|step| journal::list_entries(step.get_engine_connection(), after_lsn, limit + 1));
+            let mut entries = read.await?.wait().await??;
+            let next_cursor = truncate_page(&mut entries, limit).map(|last| last.lsn.to_string());
+            Ok(Reply::Value(StepPage { entries, next_cursor }))
+        };
+        self.router.route_to_owner(context, OwnerRequest::ListJournal(options), serve).await
+    }
+
+    async fn run_transaction(&self, context: &RequestContext, request: &StatementRequest) -> Result<Reply<StepReply>> {
+        let (engine, key, list) = (&self.engine, &context.idempotency_key, request.statements.decode_list()?);
+        let session = engine.open_or_create_session(context.get_write_target()).await?;
+        if context.has_unbound_key && session.pages().last_delete().is_some() {
+            Box::pin(engine.check_deleted_key(&session, key)).await?;
+        }
+        let may_be_imported_later = self.registry.migrations.is_empty() && !session.exists();
+        let migration = match request.skips_migrations() {
+            true => MigrationStatus::Skipped,
+            false => match session.migrate(&self.registry.migrations).await? {
+                Ok(()) if may_be_imported_later => MigrationStatus::Unverified,
+                result => MigrationStatus::Finished(result),
+            },
+        };
+        session.warm_up_statements(&list.borrow_dependent().statements).await;
+        if !session.is_busy() {
+            return commit_statements(engine, &session, key, &context.reply_memory, list, migration).await;
+        }
+        let (engine, queued_session, key) = (engine.clone(), session.clone(), key.clone());
+        let step = async move {
+            let reply_memory = ReplyMemory::new(queued_session.get_key());
+            (commit_statements(&engine, &queued_session, &key, &reply_memory, list, migration).await, reply_memory)
+        };
+        let (result, reply_memory) = Box::pin(session.run_in_queue(step)).await;
+        context.reply_memory.take_permit_from(reply_memory);
+        result
+    }
+
+    async fn run_query(&self, context: &RequestContext, request: &StatementRequest) -> Result<Reply<StepReply>> {
+        let (engine, decoded) = (&self.engine, request.statements.decode_list()?);
+        let list = decoded.borrow_dependent();
+        let session = engine.open_bound_session(context.get_read_target(), false).await?;
+        let mut migration = Ok(());
+        if !request.skips_migrations() {
+            // A migration would create the session.
+            if !session.exists() {
+                session.require_present().await?;
+            }
+            migration = session.migrate(&self.registry.migrations).await?;
+        }
+        let run_statements = |step: &mut Step<'_>| {
+            migration.clone().and_then(|()| read_statements(engine, &context.reply_memory, step, list))
+        };
+        // A single statement would only repeat the query's own misses.
+        let start_prefetch = || (list.statements.len() > 1).then(|| start_prefetch(&session, &decoded))?;
+        session.read_with_prefetch(run_statements, Some(&start_prefetch)).await?.wait().await?
+    }
+}
+
+async fn commit_statements(
+    engine: &Engine,
+    session: &Arc<Session>,
+    key: &str,
+    reply_memory: &ReplyMemory,
+    decoded: Arc<DecodedStatements>,
+    migration: MigrationStatus,
+) -> Result<Reply<StepReply>> {
+    let list = decoded.borrow_dependent();
+    let request_hash = hash_statements(list);
+    let run_statements = |step: &mut Step<'_>| {
+        if let Some(recorded) = step.find_keyed_step(key, request_hash)? {
+            let mut reply = start_reply(recorded.lsn);
+            reply.extend(restore_results(&recorded.reply));
+            return finish_reply(engine, reply_memory, reply);
+        }
+        match &migration {
+            MigrationStatus::Finished(result) => result.clone()?,
+            MigrationStatus::Unverified if step.lsn() > Lsn(1) => step.check_no_breaking_migration()?,
+            MigrationStatus::Unverified | MigrationStatus::Skipped => {}
+        }
+        let mut reply = start_reply(step.lsn());
+        let results_offset = reply.len();
+        step.execute_statements(&list.statements, &mut reply)?;
+        step.append_keyed_journal("transaction", key, request_hash, &shorten_results(&reply[results_offset..]))?;
+        finish_reply(engine, reply_memory, reply)
+    };
+    let gated = session.write_with_prefetch(run_statements, Some(&|| start_prefetch(session, &decoded))).await?;
+    // The next request reuses this memory while it is still in the CPU's cache.
+    drop(decoded);
+    if matches!(migration, MigrationStatus::Skipped) {
+        Box::pin(session.reset_migration_state()).await;
+    }
+    gated.wait().await?
+}
+
+/// A transaction that waits for the session's lock suspends its task. A prefetch in that task would stop too, and keep
+/// bulk permits that the lock's holder may need. So it gets its own task.
+fn start_prefetch(session: &Arc<Session>, list: &Arc<DecodedStatements>) -> Option<AbortOnDropHandle<()>> {
+    session.pages().has_bulk_packs().then(|| {
+        let (session, list) = (session.clone(), list.clone());
+        let prefetch = async move { session.prefetch_statements(&list.borrow_dependent().statements).await };
+        AbortOnDropHandle::new(tokio::spawn(prefetch))
+    })
+}
+
+pub fn read_statements(
+    engine: &Engine,
+    reply_memory: &ReplyMemory,
+    step: &mut Step<'_>,
+    list: &StatementList<'_>,
+) -> Result<Reply<StepReply>> {
+    let mut reply = start_reply(step.lsn());
+    step.execute_statements(&list.statements, &mut reply)?;
+    finish_reply(engine, reply_memory, reply)
+}
+
+fn start_reply(lsn: Lsn) -> Vec<u8> {
+    let mut reply = Vec::with_capacity(512);
+    write!(reply, r#"{{"lsn":{lsn},"results":"#).expect("writing to a vector cannot fail");
+    reply
+}
+
+fn finish_reply(engine: &Engine, reply_memory: &ReplyMemory, mut reply: Vec<u8>) -> Result<Reply<StepReply>> {
+    reply.push(b'}');
+    reply_memory.reserve_bytes(engine, reply.len()).map(|()| Reply::Json(reply.into()))
+}

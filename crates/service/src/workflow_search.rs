@@ -1,0 +1,147 @@
+//! Finds workflows across sessions, in the order of session id and then of start.
+//!
+//! The shards index the sessions that have failed or paused workflows, so a search for those opens no other session.
+
+use base64::Engine as _;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use futures::{StreamExt, stream};
+use quirelog_api::workflow::{
+    FoundWorkflow, SearchOptions, SearchPage, Status, WorkflowInfo, WorkflowListOptions, WorkflowPage,
+};
+use quirelog_engine::Engine;
+use quirelog_engine::error::{Error, ErrorCode, Result};
+use quirelog_format::SessionId;
+use quirelog_protocol::shard::SessionFilter;
+
+use crate::authorization::Grant;
+use crate::paging::validate_page_size;
+use crate::service::SessionService;
+use crate::sessions::fetch_statuses;
+
+/// Bound the time and memory of one page, which may therefore be short or empty before the last.
+const MAX_PAGE_SESSION_COUNT: u32 = 1_000;
+const MAX_PAGE_BYTES: usize = 4 << 20;
+const SESSION_CONCURRENCY: usize = 16;
+
+#[derive(Debug)]
+pub struct SearchError {
+    pub error: Error,
+    /// Where the search can continue after the session that it could not read.
+    pub next_cursor: Option<String>,
+}
+
+impl From<Error> for SearchError {
+    fn from(error: Error) -> Self {
+        Self { error, next_cursor: None }
+    }
+}
+
+/// A session, with the cursor of its listing unless that has ended.
+type Position = (SessionId, Option<String>);
+
+impl SessionService {
+    pub async fn search_workflows(&self, grant: &Grant, options: &SearchOptions) -> Result<SearchPage, SearchError> {
+        let limit = validate_page_size(options.limit)? as usize;
+        let (sessions, has_more_sessions) = list_candidates(&self.engine, options, grant).await?;
+        let session_count = sessions.len();
+        let mut listings = stream::iter(sessions.into_iter().enumerate())
+            .map(|(index, (session, cursor))| async move {
+                let listing = fetch_listing(self, options, &session, &cursor, limit).await;
+                (index, session, cursor, listing)
+            })
+            .buffered(SESSION_CONCURRENCY);
+        let (mut workflows, mut page_bytes, mut next_cursor) = (Vec::new(), 0, None);
+        while let Some((index, session, cursor, listing)) = listings.next().await {
+            let (mut page, size_bytes) = match listing {
+                Ok(listing) => listing,
+                Err(error) if index == 0 => {
+                    return Err(SearchError { error, next_cursor: Some(encode_cursor(&(session, None))) });
+                }
+                // The next page starts with this session.
+                Err(_) => break,
+            };
+            let remaining_count = limit - workflows.len();
+            let is_overfull = page.workflows.len() > remaining_count;
+            if is_overfull {
+                // The listings that are no longer polled may hold a session's lock or a permit.
+                drop(listings);
+                (page, _) = fetch_listing(self, options, &session, &cursor, remaining_count).await?;
+                append_workflows(&mut workflows, &session, page.workflows);
+                next_cursor = Some(encode_cursor(&(session, page.next_cursor)));
+                break;
+            }
+            append_workflows(&mut workflows, &session, page.workflows);
+            page_bytes += size_bytes;
+            let has_more_workflows = page.next_cursor.is_some();
+            let is_last = !has_more_workflows && !has_more_sessions && index + 1 == session_count;
+            next_cursor = (!is_last).then(|| encode_cursor(&(session, page.next_cursor)));
+            if has_more_workflows || workflows.len() == limit || page_bytes >= MAX_PAGE_BYTES {
+                break;
+            }
+        }
+        Ok(SearchPage { workflows, next_cursor })
+    }
+}
+
+fn append_workflows(found: &mut Vec<FoundWorkflow>, session: &SessionId, workflows: Vec<WorkflowInfo>) {
+    found.extend(workflows.into_iter().map(|workflow| FoundWorkflow { session: session.to_string(), workflow }));
+}
+
+/// Returns the sessions to list, each with the cursor to start from, and whether more sessions follow.
+async fn list_candidates(
+    engine: &Engine,
+    options: &SearchOptions,
+    grant: &Grant,
+) -> Result<(Vec<(SessionId, String)>, bool)> {
+    let prefix = grant.restrict_listing(&options.prefix)?;
+    let position = (!options.cursor.is_empty()).then(|| decode_cursor(&options.cursor, &prefix)).transpose()?;
+    let filter = match options.status {
+        Some(Status::Failed) => SessionFilter::HasFailedWorkflows,
+        Some(Status::Paused) => SessionFilter::HasPausedWorkflows,
+        _ => SessionFilter::All,
+    };
+    let after = position.as_ref().map(|(session, _)| session.clone());
+    let statuses = fetch_statuses(engine, prefix, after, filter, MAX_PAGE_SESSION_COUNT + 1).await?;
+    let has_more_sessions = statuses.len() > MAX_PAGE_SESSION_COUNT as usize;
+    let unfinished = position.and_then(|(session, cursor)| Some((session, cursor?)));
+    let following = statuses.into_iter().take(MAX_PAGE_SESSION_COUNT as usize);
+    Ok((
+        unfinished.into_iter().chain(following.map(|status| (status.session, String::new()))).collect(),
+        has_more_sessions,
+    ))
+}
+
+/// Returns a page of the session's matching workflows, from its owner, and the size of that reply.
+async fn fetch_listing(
+    service: &SessionService,
+    options: &SearchOptions,
+    session: &SessionId,
+    cursor: &str,
+    limit: usize,
+) -> Result<(WorkflowPage, usize)> {
+    let (status, name) = (options.status, options.name.clone());
+    let listing = WorkflowListOptions { status, name, cursor: cursor.into(), limit: Some(limit as u32) };
+    let reply = match service.list_workflows(&service.create_internal_context(session.clone()), &listing).await {
+        Ok(reply) => reply,
+        // The session was deleted after the shard listed it.
+        Err(Error { code: ErrorCode::NotFound, .. }) => {
+            return Ok((WorkflowPage { workflows: Vec::new(), next_cursor: None }, 0));
+        }
+        Err(error) => {
+            return Err(Error { detail: format!("session {:?}: {}", session.as_str(), error.detail), ..error });
+        }
+    };
+    let size_bytes = reply.count_json_bytes();
+    Ok((reply.into_value()?, size_bytes))
+}
+
+fn encode_cursor(position: &Position) -> String {
+    BASE64_URL_SAFE_NO_PAD.encode(serde_json::to_vec(position).expect("strings serialize to JSON"))
+}
+
+/// A client can forge a cursor, so its session must have `prefix` too.
+fn decode_cursor(cursor: &str, prefix: &str) -> Result<Position> {
+    let position = BASE64_URL_SAFE_NO_PAD.decode(cursor).ok().and_then(|json| serde_json::from_slice(&json).ok());
+    let position = position.filter(|(session, _): &Position| session.as_str().starts_with(prefix));
+    position.ok_or_else(|| Error::invalid_request(format!("cursor {cursor:?} is not valid")))
+}
