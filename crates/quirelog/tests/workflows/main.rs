@@ -14,6 +14,7 @@ mod replay_order;
 mod residency;
 mod retention;
 mod retry;
+mod retry_as_outage;
 mod retry_deadlines;
 mod retry_nesting;
 mod routes;
