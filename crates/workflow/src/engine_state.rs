@@ -63,7 +63,9 @@ fn is_plain_table(db: &Connection, table: &str) -> rusqlite::Result<bool> {
 fn restore_engine_state(session: &Session, step: &mut Step<'_>) -> Result<Lsn> {
     let objects = list_engine_objects(step.get_engine_connection())?;
     let has_table = |table: &str| objects.iter().any(|(name, ..)| name == table);
-    let (journal_schemas, workflow_schemas) = (journal::list_schemas(has_table), restore::list_schemas(has_table));
+    let find_definition = |table: &str| objects.iter().find(|(name, ..)| name == table)?.2.as_deref();
+    let (journal_schemas, workflow_schemas) =
+        (journal::list_schemas(has_table), restore::list_schemas(find_definition));
     check_schema(step.get_engine_connection(), &objects, journal_schemas.iter().chain(&workflow_schemas))?;
     // The records of the import must not make it fail for a file at the size limit.
     step.remove_size_limit();

@@ -366,7 +366,7 @@ async fn released_stream_with_a_consumer_posts_each_item_once_or_pauses() {
     wait_until(async || list_workflows(&api).await[0]["status"] == "waiting").await;
     let sql = r#"
         DELETE FROM _quirelog_workflow_inputs WHERE key < -(1 << 48);
-        INSERT INTO _quirelog_workflow_journal
+        INSERT INTO _quirelog_workflow_journal(position, kind, name, occurrence, committed_at_ms, error, output)
             SELECT journal_key << 24 | column1, column2, column3, column4, 0, NULL, column5 FROM _quirelog_workflows, (VALUES
             (0, 'signal', 'start', 0, 'null'),
             (1, 'run_key', 'pay', 0, '"a"'), (2, 'run_key', 'pay', 1, '"b"'), (3, 'run_key', 'pay', 2, '"c"'),

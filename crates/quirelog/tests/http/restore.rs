@@ -261,7 +261,11 @@ async fn restored_call_ends_although_its_reply_arrived_after_the_export() {
 #[tokio::test(flavor = "multi_thread")]
 async fn undelivered_call_in_the_tables_of_the_first_release_completes() {
     check_undelivered_call(
-        "DROP TABLE _quirelog_workflow_calls; UPDATE _quirelog_workflow_state SET version = 1; \
+        "DROP TABLE _quirelog_workflow_calls; ALTER TABLE _quirelog_workflow_state DROP COLUMN last_version_1_key;
+        ALTER TABLE _quirelog_workflows DROP COLUMN run_number;
+        ALTER TABLE _quirelog_workflow_journal DROP COLUMN branch;
+        ALTER TABLE _quirelog_workflow_journal DROP COLUMN argument_hash;
+        UPDATE _quirelog_workflow_state SET version = 1; \
         UPDATE _quirelog_workflow_outbox SET message = json_remove(message, '$.start.binding', '$.start.caller.is_tracked')",
     )
     .await;

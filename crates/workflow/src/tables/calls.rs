@@ -11,7 +11,7 @@ use quirelog_engine::session::Step;
 use quirelog_format::SessionId;
 use rusqlite::Connection;
 
-use super::{Json, Millis, SCHEMA_VERSION_WITH_CALLS, execute, outbox, query_page, query_value, read_version};
+use super::{Json, Millis, execute, outbox, query_page, query_value, schema};
 use crate::message::{Binding, Caller, Message, OutgoingMessage};
 
 /// The delay before the next check equals the age of the call, within these bounds.
@@ -22,11 +22,6 @@ const MIN_RESEND_AGE_MS: u64 = 60_000;
 /// An absent target drops the request for a reply, and its import notifies no caller.
 const ABSENT_TARGET_CHECK_DELAY_MS: u64 = 10_000;
 const MAX_CHECKED_CALL_COUNT: u32 = 256;
-
-pub const SCHEMA: &str = "
-    CREATE TABLE _quirelog_workflow_calls(key INTEGER, callee_id TEXT, target TEXT, binding TEXT, \
-        created_at_ms INTEGER, check_at_ms INTEGER, PRIMARY KEY (key, callee_id)) WITHOUT ROWID;
-    CREATE INDEX _quirelog_workflow_calls_by_check ON _quirelog_workflow_calls(check_at_ms, target);";
 
 pub struct Call {
     pub workflow_key: i64,
@@ -51,7 +46,7 @@ pub struct CalleeRetry {
 }
 
 fn has_table(db: &Connection) -> Result<bool> {
-    Ok(read_version(db)? == SCHEMA_VERSION_WITH_CALLS)
+    Ok(schema::read_version(db)?.has_calls_table)
 }
 
 fn compute_first_check_time(binding: Binding, now_ms: u64) -> Millis {
@@ -83,12 +78,9 @@ fn insert_call(
     check_at: Option<Millis>,
 ) -> Result<()> {
     let db = step.get_engine_connection();
-    if !has_table(db)? {
-        db.execute_batch(SCHEMA)?;
-        execute(db, "UPDATE _quirelog_workflow_state SET version = ?1", [SCHEMA_VERSION_WITH_CALLS])?;
-    }
+    schema::ensure_calls_table(db)?;
     let row = (workflow_key, callee_id, target.as_str(), Json(binding), Millis(step.now_ms()), check_at);
-    execute(db, "INSERT INTO _quirelog_workflow_calls VALUES (?1, ?2, ?3, ?4, ?5, ?6)", row).map(drop)
+    execute(db, "INSERT INTO _quirelog_workflow_calls VALUES (?1, ?2, ?3, ?4, ?5, ?6, NULL)", row).map(drop)
 }
 
 pub fn list_unsent_retries(db: &Connection, workflow_key: i64) -> Result<Vec<CalleeRetry>> {

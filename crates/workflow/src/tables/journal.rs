@@ -30,7 +30,9 @@ pub fn append_entry(
     let StepId { kind, name, occurrence } = &entry.step;
     let (error, output) = (entry.outcome.as_ref().err().map(Json), entry.outcome.as_ref().ok());
     let row = (compute_position(journal_key, index), kind, name, occurrence, Millis(now_ms), error, output);
-    execute(db, "INSERT INTO _quirelog_workflow_journal VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)", row)?;
+    let sql = "INSERT INTO _quirelog_workflow_journal(position, kind, name, occurrence, committed_at_ms, error, output) \
+        VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)";
+    execute(db, sql, row)?;
     ordering::record_trial_polls(db, journal_key, index, entry, is_rollback_possible)
 }
 

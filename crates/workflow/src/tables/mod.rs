@@ -15,6 +15,7 @@ pub mod ordering;
 pub mod outbox;
 pub mod progress;
 pub mod restore;
+pub mod schema;
 
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::Step;
@@ -24,58 +25,16 @@ use rusqlite::{Connection, Params, Row, ToSql};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const SCHEMA_VERSION: i64 = 1;
-/// Adds the table of `calls`.
-const SCHEMA_VERSION_WITH_CALLS: i64 = 2;
-
-/// `wake_at_ms` is when the runtime must next look at a row: at once while it runs, at its earliest deadline while it
-/// waits, and at the end of retention once it has finished. `sender` is set while a workflow that a message started
-/// holds back the later ones from the same outbox. A row without an `id` only marks a journal for pruning. The
-/// index of wake times keeps active rows apart, so that no timer queues behind a day's expired workflows. Rows that have not
-/// completed are scattered over the history, so their index holds every column of a listing.
-const SCHEMA: &str = "
-    CREATE TABLE _quirelog_workflow_state(version INTEGER, origin TEXT, last_key INTEGER, last_sequence INTEGER, \
-        paused_count INTEGER, failed_count INTEGER);
-    CREATE TABLE _quirelog_workflows(key INTEGER PRIMARY KEY, id TEXT UNIQUE, name TEXT, status TEXT, \
-        wake_at_ms INTEGER, cancellation INTEGER, sender TEXT, journal_key INTEGER, created_at_ms INTEGER, \
-        deferred_at_ms INTEGER, start_hash INTEGER, caller TEXT, error TEXT, output TEXT);
-    CREATE INDEX _quirelog_workflows_completed ON _quirelog_workflows(status) WHERE status = 'completed';
-    CREATE INDEX _quirelog_workflows_by_status ON _quirelog_workflows(status, key, id, name, cancellation, \
-        created_at_ms, wake_at_ms, error) WHERE status != 'completed';
-    CREATE INDEX _quirelog_workflows_by_wake ON _quirelog_workflows(status IN ('running', 'waiting'), wake_at_ms) \
-        WHERE wake_at_ms IS NOT NULL;
-    CREATE INDEX _quirelog_workflows_by_sender ON _quirelog_workflows(sender) WHERE sender IS NOT NULL;
-    CREATE TABLE _quirelog_workflow_inputs(key INTEGER PRIMARY KEY, input TEXT);
-    CREATE TABLE _quirelog_workflow_journal(position INTEGER PRIMARY KEY, kind TEXT, name TEXT, occurrence INTEGER, \
-        committed_at_ms INTEGER, error TEXT, output TEXT);
-    CREATE TABLE _quirelog_workflow_inbox(sequence INTEGER PRIMARY KEY, key INTEGER, name TEXT, error TEXT, output TEXT);
-    CREATE INDEX _quirelog_workflow_inbox_by_name ON _quirelog_workflow_inbox(key, name);
-    CREATE TABLE _quirelog_workflow_outbox(sequence INTEGER PRIMARY KEY, target TEXT, created_at_ms INTEGER, message TEXT);
-    CREATE INDEX _quirelog_workflow_outbox_by_target ON _quirelog_workflow_outbox(target);
-    CREATE TABLE _quirelog_workflow_senders(origin TEXT PRIMARY KEY, sequence INTEGER) WITHOUT ROWID;";
-
 pub fn has_tables(db: &Connection) -> Result<bool> {
     if !db.prepare_cached("SELECT 1 FROM sqlite_schema WHERE name = '_quirelog_workflow_state'")?.exists([])? {
         return Ok(false);
     }
-    match read_version(db)? {
-        SCHEMA_VERSION | SCHEMA_VERSION_WITH_CALLS => Ok(true),
-        version => Err(Error::unavailable(format!(
-            "the session's workflow tables have version {version}, but this process supports only {SCHEMA_VERSION} and \
-            {SCHEMA_VERSION_WITH_CALLS}"
-        ))),
-    }
-}
-
-fn read_version(db: &Connection) -> Result<i64> {
-    query_value(db, "SELECT version FROM _quirelog_workflow_state", [])
+    schema::read_version(db).map(|_| true)
 }
 
 pub fn ensure_tables(db: &Connection, session: &SessionId) -> Result<()> {
     if !has_tables(db)? {
-        db.execute_batch(SCHEMA)?;
-        let origin = outbox::generate_origin();
-        execute(db, "INSERT INTO _quirelog_workflow_state VALUES (?1, ?2, 0, 0, 0, 0)", (SCHEMA_VERSION, origin))?;
+        schema::create_tables(db)?;
     }
     copies::record_session(db, session)
 }
@@ -97,8 +56,8 @@ pub fn update_summary(step: &mut Step<'_>) -> Result<()> {
     ) = step.get_engine_connection().prepare_cached(sql)?.query_row([], |row| row.try_into())?;
     // Wake times are by this process's clock, and expiry also waits for the store nodes' clocks.
     let expiry = expiry.map(|time| Millis(time.0.saturating_add_signed(step.read_time().lead_ms.max(0))));
-    let call_check =
-        if version == SCHEMA_VERSION_WITH_CALLS { calls::find_next_check(step.get_engine_connection())? } else { None };
+    let has_calls_table = schema::SchemaVersion::decode(version)?.has_calls_table;
+    let call_check = if has_calls_table { calls::find_next_check(step.get_engine_connection())? } else { None };
     let wake_at_ms = [workflow_wake, expiry, outbox_wake, call_check].into_iter().flatten().map(|time| time.0).min();
     step.set_summary(WorkflowSummary { wake_at_ms, paused_count, failed_count });
     Ok(())

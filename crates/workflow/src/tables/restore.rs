@@ -7,10 +7,8 @@ use quirelog_format::SessionId;
 use rusqlite::{Connection, Row};
 use serde::de::IgnoredAny;
 
-use super::{
-    Json, Millis, SCHEMA, SCHEMA_VERSION, SCHEMA_VERSION_WITH_CALLS, calls, copies, ensure_tables, holds, outbox,
-    read_version, update_summary,
-};
+use super::schema::{self, SchemaVersion};
+use super::{Json, Millis, calls, copies, ensure_tables, holds, outbox, query_value, update_summary};
 use crate::message::{Binding, Caller, Message};
 use crate::{EntryKind, Status};
 
@@ -56,10 +54,15 @@ const INVARIANTS: [(&str, &str); 6] = [
     ),
 ];
 
-/// The schemas that a file must match, given the tables that it has.
-pub fn list_schemas(has_table: impl Fn(&str) -> bool) -> Vec<&'static str> {
-    let schemas = [("_quirelog_workflows", SCHEMA), ("_quirelog_workflow_calls", calls::SCHEMA)];
-    schemas.into_iter().take_while(|(table, _)| has_table(table)).map(|(_, schema)| schema).collect()
+/// The schemas that a file must match, given the definition of each table that it has.
+pub fn list_schemas<'a>(find_definition: impl Fn(&str) -> Option<&'a str>) -> Vec<&'static str> {
+    find_definition("_quirelog_workflows").map_or_else(Vec::new, |definition| {
+        let has_calls_table = find_definition("_quirelog_workflow_calls").is_some();
+        schema::list_definitions(SchemaVersion {
+            has_calls_table,
+            has_added_columns: definition.contains("run_number"),
+        })
+    })
 }
 
 /// The tables must match `list_schemas`.
@@ -152,12 +155,21 @@ fn check_columns(db: &Connection) -> Result<()> {
     check!("origin, sequence FROM _quirelog_workflow_senders", String, i64);
 
     let has_calls = has_calls_table(db)?;
-    let (version, expected_version) =
-        (read_version(db)?, if has_calls { SCHEMA_VERSION_WITH_CALLS } else { SCHEMA_VERSION });
+    let has_added_columns = db.column_exists(None, "_quirelog_workflows", "run_number")?;
+    let version: i64 = query_value(db, "SELECT version FROM _quirelog_workflow_state", [])?;
+    let expected_version = SchemaVersion { has_calls_table: has_calls, has_added_columns }.encode();
     if version != expected_version {
         return Err(Error::invalid_request(format!(
             "the workflow tables have version {version}, expected {expected_version}"
         )));
+    }
+    if has_added_columns {
+        check!("version, last_version_1_key FROM _quirelog_workflow_state", i64, i64);
+        check!("key, run_number FROM _quirelog_workflows", i64, Option<u32>);
+        check!("branch, argument_hash FROM _quirelog_workflow_journal", Option<String>, Option<u32>);
+    }
+    if has_added_columns && has_calls {
+        check!("key, deadline_ms FROM _quirelog_workflow_calls", i64, Option<Millis>);
     }
     if has_calls {
         check!("key, callee_id, json_quote(target) FROM _quirelog_workflow_calls", i64, String, Json<SessionId>);
