@@ -1,3 +1,5 @@
+**Status.** What remains is a [stated assumption](../docs/guarantees.md#nodes-that-are-declared-lost-stay-off).
+
 # Lost nodes served after a forced recovery while the bucket was down
 
 **Found by** an independent model tester of the documented limits.

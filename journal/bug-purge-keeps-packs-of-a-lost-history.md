@@ -1,3 +1,5 @@
+**Status.** Ended by [the operator's intent as an input](forced-recovery-intent.md).
+
 # A purge left the bulk objects of a lost history
 
 **Found by** an independent model tester of the backup.

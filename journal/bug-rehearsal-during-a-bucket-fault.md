@@ -1,3 +1,5 @@
+**Status.** Ended by [the operator's intent as an input](forced-recovery-intent.md).
+
 # A rehearsal took a fault of the bucket for a stop of the original
 
 **Found by** an independent model tester of the fix for [rehearsals on the live prefix](bug-rehearsal-on-the-live-prefix.md).

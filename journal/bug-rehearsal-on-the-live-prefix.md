@@ -1,3 +1,5 @@
+**Status.** Ended by [the operator's intent as an input](forced-recovery-intent.md).
+
 # A rehearsal on the live prefix stopped the live cluster
 
 **Found by** an independent model tester of the documented limits.

@@ -1,3 +1,5 @@
+**Status.** Ended by [the removal of cluster version 3](bucket-verifier.md).
+
 # Restored disks served old state while the bucket was down
 
 **Found by** an independent model tester of the documented limits.

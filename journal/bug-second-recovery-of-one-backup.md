@@ -1,4 +1,6 @@
-# A second forced recovery of one backup must be repeated (open)
+**Status.** Ended by [the operator's intent as an input](forced-recovery-intent.md).
+
+# A second forced recovery of one backup must be repeated
 
 **Found by** an independent model tester of the operator's procedures.
 

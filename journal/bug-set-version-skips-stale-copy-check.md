@@ -1,3 +1,5 @@
+**Status.** Ended by [the removal of cluster version 3](bucket-verifier.md).
+
 # `set-version 4` cancelled a pending check for a stale copy
 
 **Found by** an independent model reviewer of the fix for [uploads that hide a stale copy](bug-upload-hides-stale-copy.md).

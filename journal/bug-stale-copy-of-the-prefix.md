@@ -1,3 +1,5 @@
+**Status.** What remains is a [stated assumption](../docs/guarantees.md#the-buckets-contents-are-not-replaced).
+
 # A stale copy of the prefix was accepted
 
 **Found by** an independent model tester of the operator's procedures.

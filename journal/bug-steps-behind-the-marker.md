@@ -1,3 +1,5 @@
+**Status.** What remains is a [stated assumption](../docs/guarantees.md#restored-store-disks-are-declared).
+
 # Restored disks behind a lagging marker lost steps silently
 
 **Found by** an independent model tester of the documented limits.

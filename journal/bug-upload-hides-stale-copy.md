@@ -1,3 +1,5 @@
+**Status.** Ended by [the removal of cluster version 3](bucket-verifier.md).
+
 # A process that started during an outage hid a stale copy from its own check
 
 **Found by** an independent model tester of the checks of [stale copies](bug-stale-copy-of-the-prefix.md).

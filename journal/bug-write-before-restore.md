@@ -1,3 +1,5 @@
+**Status.** What remains is a [stated assumption](../docs/guarantees.md#a-cluster-that-is-meant-for-a-restore-says-so).
+
 # A write before the restore blocked it
 
 **Found by** an independent model tester who reproduced the manual's limits.

@@ -328,13 +328,16 @@ impl Archiver {
             self.finish_purge(&record.purge, &state.targets).await?;
             state.oldest_deletes.records.retain(|other| *other != record);
         }
-        if !std::mem::replace(&mut state.are_lost_packs_swept, true) && retention.expired_uids != state.swept_uids {
+        if std::mem::replace(&mut state.are_lost_packs_swept, true) {
+            return Ok(());
+        }
+        if retention.expired_uids != state.swept_uids {
             let ShardArchive { bucket, layout, .. } = &self.archive;
             let is_expired = |uid| retention.expired_uids.binary_search(&uid).is_ok();
             delete_orphan_packs(&*self.store, bucket, layout.cluster, self.shard, is_expired).await?;
             state.swept_uids = retention.expired_uids;
         }
-        Ok(())
+        self.sweep_discarded_history(&status).await
     }
 
     /// Deletes the retention records of the bases that expire at `now_ms`, before the shard releases their packs. It fails

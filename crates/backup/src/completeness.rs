@@ -5,13 +5,11 @@ use std::time::Duration;
 
 use quirelog_protocol::shard::{ArchiveEvent, ArchiveQuery, ArchiveStatus, Query, Rejection, Reply};
 use quirelog_protocol::{Store, StoreError};
-use tokio::time::{Instant, sleep};
 
 use crate::segment::take_event;
 use crate::{Error, Result, ShardArchive};
 
 pub const MAX_LISTING_LAG: Duration = Duration::from_secs(5);
-const LISTING_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl ShardArchive {
     /// Returns the positions at which an absent segment ends. It reads no object.
@@ -32,28 +30,6 @@ impl ShardArchive {
             ends.remove(&status.start_position);
         }
         Ok(ends)
-    }
-
-    /// Returns the highest end of a segment that was last modified before `end_seconds`, or 0.
-    pub async fn find_end_position_before(&self, end_seconds: i64) -> Result<u64> {
-        let segments = self.list_segment_objects(0..u64::MAX).await?.into_iter();
-        let earlier_segments = segments.filter(|(_, object)| object.last_modified.timestamp() < end_seconds);
-        Ok(earlier_segments.map(|(key, _)| key.end).max().unwrap_or_default())
-    }
-
-    /// Returns whether the listing has a segment that ends at or after `position` within `MAX_LISTING_LAG`.
-    pub async fn wait_for_segment(&self, position: u64) -> Result<bool> {
-        let (deadline, mut last_start) = (Instant::now() + MAX_LISTING_LAG, 0);
-        loop {
-            let is_last_attempt = Instant::now() >= deadline;
-            let segments = self.list_segments(last_start..position).await?;
-            let is_listed = segments.iter().any(|(key, _)| key.end >= position);
-            if is_listed || is_last_attempt {
-                return Ok(is_listed);
-            }
-            last_start = segments.last().map_or(last_start, |(key, _)| key.start);
-            sleep(LISTING_POLL_INTERVAL).await;
-        }
     }
 
     /// Whether the queue has a base at `position`. A queue that has moved on proves no gap, because an archiver that uses

@@ -19,6 +19,7 @@ mod latest_cut;
 mod latest_uploads;
 mod layout;
 mod lookup;
+mod lost_history;
 mod orphans;
 mod pacing;
 mod plan;

@@ -19,10 +19,22 @@ pub(crate) async fn delete_orphan_packs(
     is_purged: impl Fn(SessionUid) -> bool,
 ) -> Result<()> {
     let generation = fetch_status(store, shard).await?.generation;
+    let is_included = |key: &ObjectKey| get_generation(key.pack.sequence()) < generation && is_purged(key.uid);
+    delete_unknown_packs(store, bucket, cluster, shard, is_included).await
+}
+
+/// `is_included` must reject the packs of the shard's current generation.
+pub(crate) async fn delete_unknown_packs(
+    store: &dyn Store,
+    bucket: &Bucket,
+    cluster: ClusterId,
+    shard: ShardId,
+    is_included: impl Fn(&ObjectKey) -> bool,
+) -> Result<()> {
     let prefix = Path::from(ObjectKey::format_shard_prefix(cluster, shard));
     let objects = bucket.list_objects(&prefix, prefix.clone(), |_| true).await?;
     let keys: Vec<_> = (objects.iter().filter_map(|object| object.location.as_ref().parse::<ObjectKey>().ok()))
-        .filter(|key| get_generation(key.pack.sequence()) < generation && is_purged(key.uid))
+        .filter(is_included)
         .collect();
     for keys in keys.chunks(MAX_PACK_COUNT_PER_QUERY) {
         let query = Query::GetPackStatuses(keys.iter().map(|key| key.pack).collect());

@@ -2,6 +2,7 @@
 
 mod credentials;
 mod operator;
+mod recovery;
 
 use std::io::Write;
 use std::process::ExitCode;
@@ -11,7 +12,7 @@ use quirelog::{App, ServeOptions};
 use quirelog_dev::{DevOptions, run_dev_cluster};
 use quirelog_process::{init_logging, init_queued_logging, parse_options, report_exit, wait_for_shutdown_signal};
 use quirelog_s3::{S3Options, S3Server};
-use quirelog_store::{InitOptions, RecoverOptions, StoreOptions, initialize_store, recover_store, run_store_node};
+use quirelog_store::{InitOptions, StoreOptions, initialize_store, run_store_node};
 use tokio::runtime::Builder;
 
 #[global_allocator]
@@ -32,7 +33,7 @@ enum Command {
     /// Format the data directory of a founding store node of a new cluster. Use the same options on all, apart from --data-dir and --node-id
     InitStore(InitOptions),
     /// Force a stopped store node to continue without its lost peers. This can lose acknowledged steps
-    RecoverStore(RecoverOptions),
+    RecoverStore(Box<recovery::RecoverCommand>),
     /// Run one store node
     Store(StoreOptions),
     /// Run one serving process with the built-in workflows
@@ -62,7 +63,7 @@ fn run_command() -> ExitCode {
     match parse_options::<Cli>().command {
         Command::Dev(options) => run_async(run_dev_cluster(options)),
         Command::InitStore(options) => report_exit(initialize_store(options)),
-        Command::RecoverStore(options) => report_exit(recover_store(options)),
+        Command::RecoverStore(command) => run_async(command.recover_store()),
         Command::Store(options) => {
             init_queued_logging();
             let mut builder = Builder::new_multi_thread();

@@ -3,10 +3,13 @@
 //! It knows neither workflows nor HTTP. Applications use it through the `quirelog` crate.
 
 mod backup;
+mod bucket_verification;
 pub mod cancellation;
 pub mod clock;
+mod cluster_metadata;
 mod engine;
 pub mod error;
+mod forced_recovery;
 pub mod idempotency_key;
 pub mod journal;
 mod rollback_detection;
@@ -16,4 +19,5 @@ pub mod task;
 
 pub use backup::PastPoint;
 pub use engine::{BoundSession, Engine, EngineConfig, Limits, SessionWaker};
+pub use forced_recovery::RecoveryBucket;
 pub use rollback_detection::{claim_bucket, complete_startup_verification};

@@ -32,7 +32,7 @@ impl IdentityHeader {
         }
         let cluster_id = self.engine.membership.get_routes().map.settings.cluster_id.0;
         let convert = |text: String| HeaderValue::try_from(text).expect("hexadecimal digits are a header value");
-        match self.engine.rollback_detector.get_identity() {
+        match self.engine.bucket_verifier.get_identity() {
             Some(identity) => {
                 self.complete_value.get_or_init(|| convert(format!("{cluster_id:016x}-{:016x}", identity.0))).clone()
             }

@@ -11,5 +11,6 @@ mod options;
 mod runtime;
 pub mod storage;
 
+pub use node::RecoveryInput;
 pub use options::{FoundingMember, InitOptions, RecoverOptions, StoreOptions};
-pub use runtime::{initialize_store, recover_store, run_store_node};
+pub use runtime::{Survivor, initialize_store, run_store_node};

@@ -110,7 +110,7 @@ pub struct InitOptions {
     pub await_restore: bool,
 }
 
-/// Options of [`recover_store`](crate::recover_store).
+/// Options of [`Survivor::open`](crate::Survivor::open).
 #[derive(Clone, Debug, clap::Args)]
 pub struct RecoverOptions {
     /// Data directory of the surviving node, which must be stopped.
@@ -126,6 +126,9 @@ pub struct RecoverOptions {
     /// Confirm that acknowledged steps may be lost. Without it, the command states the risks and changes nothing.
     #[arg(long)]
     pub accept_data_loss: bool,
+    /// Take over a data directory of release 0.3.0 or earlier, which cannot be rolled back.
+    #[arg(long)]
+    pub upgrade: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

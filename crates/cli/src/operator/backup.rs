@@ -1,6 +1,7 @@
 //! `quirelog backup`.
 
 mod bucket;
+mod lost_history;
 
 use std::time::Duration;
 
@@ -39,6 +40,8 @@ pub enum BackupCommand {
     Restore(Box<bucket::RestoreCommand>),
     /// Let the workflows of a restored cluster run
     ReleaseWorkflows(ConnectionOptions),
+    /// Give up the disks from before a forced recovery, so that the objects that only they name are deleted
+    DiscardLostHistory(lost_history::DiscardCommand),
     /// Erase a deleted session from the backup without waiting for the retention
     Purge {
         session: String,
@@ -51,6 +54,7 @@ pub async fn run_command(command: BackupCommand) -> anyhow::Result<()> {
     match command {
         BackupCommand::Verify(command) => command.verify_backup().await,
         BackupCommand::Restore(command) => command.restore_cluster().await,
+        BackupCommand::DiscardLostHistory(command) => command.discard_lost_history().await,
         BackupCommand::Status(connection) => {
             let connection = connection.connect()?;
             let status = connection.client.get_cluster().await?["backup"].take();

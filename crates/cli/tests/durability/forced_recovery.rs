@@ -4,24 +4,38 @@ use std::process::{Command, Output};
 use std::time::Duration;
 
 use futures::future::join_all;
-use quirelog_client::{Method, Request, Statement};
+use quirelog_client::{Method, Request};
 use quirelog_testkit::{DevOptions, Role, TestCluster, wait_until};
 
-use crate::bucket::list_object_keys;
+use crate::bucket::{list_all_keys, list_object_keys};
+use crate::compatibility::load_fixture;
 use crate::files::replace_directory;
+use crate::history::wait_for_refusal;
 use crate::ledger::Ledger;
 use crate::membership::{add_store, wait_until_replicated_on};
 use crate::nodes::*;
 
-/// Runs the command on the directory of `store-0`, which is node 1.
+/// Runs the command with `--replace-original` on the directory of `store-0`, which is node 1.
 pub fn recover_store(cluster: &TestCluster, arguments: &[&str]) -> Output {
     recover_node(cluster, 0, arguments)
 }
 
 fn recover_node(cluster: &TestCluster, index: u64, arguments: &[&str]) -> Output {
+    build_recover_command(cluster, index).arg("--replace-original").args(arguments).output().unwrap()
+}
+
+/// The command has the bulk storage options of `server-0`, and lacks the intent.
+pub fn build_recover_command(cluster: &TestCluster, index: u64) -> Command {
+    let mut command = build_bucket_command(cluster, &["recover-store", &format!("--node-id={}", index + 1)]);
+    command.arg("--data-dir").arg(get_data_directory(cluster, &format!("store-{index}")));
+    command
+}
+
+fn build_bucket_command(cluster: &TestCluster, arguments: &[&str]) -> Command {
+    let server_arguments = cluster.find_node("server-0").unwrap().command.iter();
     let mut command = Command::new(env!("CARGO_BIN_EXE_quirelog"));
-    command.args(["recover-store", &format!("--node-id={}", index + 1), "--data-dir"]);
-    command.arg(get_data_directory(cluster, &format!("store-{index}"))).args(arguments).output().unwrap()
+    command.args(arguments).args(server_arguments.filter(|argument| argument.starts_with("--bulk-")));
+    command
 }
 
 /// Kills the running store nodes, and runs the command on all but `lost_indexes`. Returns the survivors' names.
@@ -53,7 +67,7 @@ fn set_peers(cluster: &mut TestCluster, survivors: &[String]) -> Vec<String> {
     addresses
 }
 
-fn kill_stores(cluster: &mut TestCluster) {
+pub fn kill_stores(cluster: &mut TestCluster) {
     for store in cluster.list_nodes(Role::Store) {
         if cluster.is_running(&store.name) {
             cluster.kill_node(&store.name).unwrap();
@@ -61,7 +75,7 @@ fn kill_stores(cluster: &mut TestCluster) {
     }
 }
 
-async fn wait_for_recovery_cause(cluster: &TestCluster, name: &str, expected_cause: &str) {
+pub async fn wait_for_recovery_cause(cluster: &TestCluster, name: &str, expected_cause: &str) {
     let log_file = &cluster.find_node(name).unwrap().log_file;
     wait_until(&format!("{name} waits because {expected_cause}"), async || {
         std::fs::read_to_string(log_file).ok()?.contains(expected_cause).then_some(())
@@ -70,7 +84,7 @@ async fn wait_for_recovery_cause(cluster: &TestCluster, name: &str, expected_cau
 }
 
 #[track_caller]
-fn assert_refused(output: Output, expected_message: &str) {
+pub fn assert_refused(output: Output, expected_message: &str) {
     let message = String::from_utf8(output.stderr).unwrap();
     assert!(!output.status.success() && message.contains(expected_message), "{message}");
 }
@@ -245,45 +259,46 @@ async fn rehearsal_with_a_lost_node_does_not_contact_that_node_of_the_original()
 }
 
 #[tokio::test]
-async fn rehearsal_on_the_live_prefix_is_refused_although_its_lost_node_has_no_replica() {
-    assert_rehearsal_with_a_lost_node_is_refused(false).await;
+async fn recovered_copies_stop_their_original_although_their_lost_node_has_no_replica() {
+    assert_copies_with_a_lost_node_stop_their_original(false).await;
 }
 
 #[tokio::test]
-async fn rehearsal_on_the_live_prefix_is_refused_although_its_disks_have_gained_a_witness() {
-    assert_rehearsal_with_a_lost_node_is_refused(true).await;
+async fn recovered_copies_stop_their_original_although_they_have_gained_a_witness() {
+    assert_copies_with_a_lost_node_stop_their_original(true).await;
 }
 
-async fn assert_rehearsal_with_a_lost_node_is_refused(should_start_copies_first: bool) {
+/// If the copies continued the original's generation, both would serve.
+async fn assert_copies_with_a_lost_node_stop_their_original(should_start_copies_first: bool) {
     let mut original = start_cluster(3, |options| options.shard_count = Some(1)).await;
-    let mut ledger = Ledger::create(&original.client, "acme", 2).await;
+    let ledger = Ledger::create(&original.client, "acme", 2).await;
     let configure_cluster = |options: &mut DevOptions| (options.servers, options.stores) = (1, Some(3));
-    let mut rehearsal = original.start_neighbor(configure_cluster).await.unwrap();
-    rehearsal.kill_all_nodes().unwrap();
+    let mut copy = original.start_neighbor(configure_cluster).await.unwrap();
+    copy.kill_all_nodes().unwrap();
     kill_stores(&mut original);
     for name in ["store-0", "store-1", "store-2"] {
-        replace_directory(&get_data_directory(&original, name), &get_data_directory(&rehearsal, name));
-        remove_witness(&rehearsal, name);
+        replace_directory(&get_data_directory(&original, name), &get_data_directory(&copy, name));
+        remove_witness(&copy, name);
     }
     if should_start_copies_first {
         let names = ["store-0", "store-1", "store-2"];
-        names.iter().for_each(|name| rehearsal.start_node(name).unwrap());
+        names.iter().for_each(|name| copy.start_node(name).unwrap());
         for name in names {
-            let path = rehearsal.directory().join("run").join(name).join("witness");
+            let path = copy.directory().join("run").join(name).join("witness");
             let read_witness = async || std::fs::read(&path).ok().filter(|bytes| !bytes.is_empty());
             wait_until("the copy has a witness", read_witness).await;
         }
-        kill_stores(&mut rehearsal);
+        kill_stores(&mut copy);
     }
     resume_cluster(&mut original).await;
 
-    let survivors = recover_survivors(&mut rehearsal, &[3]);
-    survivors.iter().for_each(|name| rehearsal.start_node(name).unwrap());
-    wait_until_node_ready(&rehearsal, "store-0").await;
-    rehearsal.start_node("server-0").unwrap();
-    wait_until_unready(&rehearsal, "server-0", "the cluster from before the forced recovery still runs").await;
-    ledger.append_rows(1).await;
-    ledger.assert_intact().await;
+    let survivors = recover_survivors(&mut copy, &[3]);
+    survivors.iter().for_each(|name| copy.start_node(name).unwrap());
+    wait_until_node_ready(&copy, "store-0").await;
+    copy.client = quirelog_client::Client::new([&copy.find_node("server-0").unwrap().url]).unwrap();
+    copy.start_node("server-0").unwrap();
+    wait_until_unready(&original, "server-0", "rolled back").await;
+    ledger.with_client(&copy.client).assert_intact().await;
 }
 
 #[tokio::test]
@@ -423,10 +438,9 @@ async fn restored_backup_of_a_sole_survivor_is_recovered_with_the_same_lost_node
     assert!(!keys.is_empty() && keys.iter().all(|key| key.contains("/r01_")), "{keys:?}");
 }
 
-/// The store nodes cannot read the marker, so the second recovery takes the generation that the first one has used.
-#[tokio::test]
-#[should_panic(expected = "the second recovery of one backup had to be repeated")]
-async fn second_recovery_of_one_backup_resumes_at_once() {
+/// Returns a cluster that was recovered from the directory `backup`, and has acknowledged a step since. Its store node is
+/// stopped, and has that backup as its data directory again.
+async fn restore_backup_after_its_recovery() -> (TestCluster, Ledger) {
     let mut cluster = start_cluster(1, |options| options.shard_count = Some(1)).await;
     let ledger = Ledger::create(&cluster.client, "acme", 2).await;
     let (data_directory, backup_directory) =
@@ -434,25 +448,77 @@ async fn second_recovery_of_one_backup_resumes_at_once() {
     cluster.kill_node("store-0").unwrap();
     replace_directory(&data_directory, &backup_directory);
     recover_survivors(&mut cluster, &[]);
+    replace_directory(&data_directory, &cluster.directory().join("requested"));
     resume_cluster(&mut cluster).await;
     ledger.clone().append_rows(1).await;
     cluster.kill_node("store-0").unwrap();
+    replace_directory(&data_directory, &cluster.directory().join("recovered"));
     replace_directory(&backup_directory, &data_directory);
+    (cluster, ledger)
+}
+
+#[tokio::test]
+async fn second_recovery_of_one_backup_resumes_at_once() {
+    let (mut cluster, mut ledger) = restore_backup_after_its_recovery().await;
     recover_survivors(&mut cluster, &[]);
     cluster.start_node("store-0").unwrap();
-
-    let session = create_single_attempt_client(&cluster, "server-0", Duration::from_secs(30)).session("acme");
-    let is_rolled_back =
-        wait_until("the shard has answered", async || match session.query(&[Statement::new("SELECT 1")]).await {
-            Ok(_) => Some(false),
-            Err(error) => error.to_string().contains("rolled back").then_some(true),
-        })
-        .await;
-    if is_rolled_back {
-        stop_node(&mut cluster, "store-0").await;
-        recover_survivors(&mut cluster, &[]);
-        resume_cluster(&mut cluster).await;
-    }
     ledger.assert_intact().await;
-    assert!(!is_rolled_back, "the second recovery of one backup had to be repeated");
+    ledger.append_rows(20).await;
+    ledger.promote_packs().await;
+    let keys = list_object_keys(&cluster).await;
+    assert!(!keys.is_empty() && keys.iter().all(|key| key.contains("/r02_")), "{keys:?}");
+}
+
+/// Nobody has accepted the loss of the steps that followed the command.
+#[tokio::test]
+async fn copy_of_a_requested_recovery_is_refused_once_the_original_has_served() {
+    let (mut cluster, ledger) = restore_backup_after_its_recovery().await;
+    replace_directory(&cluster.directory().join("requested"), &get_data_directory(&cluster, "store-0"));
+    cluster.start_node("store-0").unwrap();
+    wait_for_refusal(&cluster, "server-0", &ledger, "rolled back").await;
+}
+
+#[tokio::test]
+async fn disks_of_a_discarded_history_are_refused_and_later_ones_are_not() {
+    let (mut cluster, mut ledger) = restore_backup_after_its_recovery().await;
+    let keys = list_all_keys(&cluster).await;
+    let cluster_id = keys[0].split('/').nth(1).unwrap();
+    let discard = |id| build_bucket_command(&cluster, &["backup", "discard-lost-history", "--cluster-id", id]).output();
+    assert_refused(discard("1").unwrap(), "check the cluster id and the prefix");
+    let output = discard(cluster_id).unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("history of 1 shards"), "{output:?}");
+    assert_refused(recover_store(&cluster, &["--accept-data-loss"]), "discard-lost-history");
+
+    replace_directory(&cluster.directory().join("recovered"), &get_data_directory(&cluster, "store-0"));
+    recover_survivors(&mut cluster, &[]);
+    cluster.start_node("store-0").unwrap();
+    ledger.row_count += 1;
+    ledger.assert_intact().await;
+}
+
+#[tokio::test]
+async fn command_changes_nothing_without_an_intent_or_the_bucket_of_the_cluster() {
+    let mut cluster = start_cluster(1, |options| options.shard_count = Some(1)).await;
+    cluster.kill_node("store-0").unwrap();
+    let output = build_recover_command(&cluster, 0).arg("--accept-data-loss").output().unwrap();
+    assert_refused(output, "<--replace-original|--rehearsal-prefix <PREFIX>>");
+    assert_refused(recover_store(&cluster, &["--accept-data-loss", "--rehearsal-prefix=copy"]), "cannot be used with");
+    assert_refused(
+        recover_store(&cluster, &["--accept-data-loss", "--bulk-prefix=other"]),
+        "do not belong to the cluster",
+    );
+    set_outage(&cluster, true).await;
+    assert_refused(recover_store(&cluster, &["--accept-data-loss"]), "once the bucket answers");
+    assert!(!get_data_directory(&cluster, "store-0").join("recovery.json").exists());
+}
+
+#[tokio::test]
+async fn directory_of_an_earlier_release_is_recovered_only_with_upgrade() {
+    let mut cluster = load_fixture("v5", &["s3"]).await;
+    assert_refused(recover_store(&cluster, &["--accept-data-loss"]), "belongs to an earlier release");
+    let output = recover_store(&cluster, &["--accept-data-loss", "--upgrade"]);
+    assert!(output.status.success(), "{output:?}");
+    resume_cluster(&mut cluster).await;
+    assert!(cluster.client.session("acme").verify().await.unwrap().ok);
+    Ledger::create(&cluster.client, "new", 20).await.promote_packs().await;
 }

@@ -3,6 +3,10 @@
 use std::time::Duration;
 
 use quirelog_client::{Method, Request, Statement};
+use quirelog_format::ShardId;
+use quirelog_protocol::Store;
+use quirelog_protocol::control::{ControlReply, ControlRequest};
+use quirelog_protocol::shard::{Query, Reply};
 use quirelog_testkit::{FaultSettings, Role, Signal, TestCluster, read_metric, wait_until};
 use serde_json::{Value, json};
 
@@ -13,6 +17,7 @@ use crate::ledger::Ledger;
 use crate::location::put_object;
 use crate::membership::{add_store, wait_until_replicated_on};
 use crate::nodes::*;
+use crate::restore::connect_store;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -35,26 +40,37 @@ pub fn restore_stores(cluster: &mut TestCluster, names: &[&str]) {
     }
 }
 
-async fn read_marker(cluster: &TestCluster) -> Value {
-    let key = list_all_keys(cluster).await.into_iter().find(|key| key.ends_with("/meta/marker")).unwrap();
-    let client = create_single_attempt_client(cluster, "s3", REQUEST_TIMEOUT);
-    let read =
-        async || client.send(Request::new(Method::GET, format!("/quirelog/{key}"))).await.ok()?.text().await.ok();
-    let text = wait_until("the marker was read between two writes", read).await;
-    serde_json::from_str(text.lines().next().unwrap()).unwrap()
-}
-
-/// Returns once an update that began after this call has been followed by another.
+/// Returns once the marker has every shard's current receipt, and the control group knows that.
 pub async fn wait_for_marker_updates(cluster: &TestCluster) {
-    let read_count = async || read_marker(cluster).await["shards"][0]["update_count"].as_u64().unwrap_or(0);
-    let expected_count = read_count().await + 3;
-    wait_until("the marker has been updated", async || (read_count().await >= expected_count).then_some(())).await;
+    let store = connect_store(cluster).await;
+    let shard_count = store.watch_map().borrow().settings.shard_count;
+    for shard in (0..shard_count).map(ShardId) {
+        let reply = async || store.query(shard, Query::CheckHistory(Default::default())).await.ok();
+        let Reply::Receipt(receipt) = wait_until("the shard answers", reply).await else { panic!("no receipt") };
+        wait_until("the marker has been updated", async || {
+            let reply = store.call_control(ControlRequest::GetLocation).await.ok()?;
+            let ControlReply::Location { location, .. } = reply else { panic!("unexpected reply {reply:?}") };
+            (*location?.marker_receipts.get(usize::from(shard.0))? >= receipt).then_some(())
+        })
+        .await;
+    }
 }
 
-/// The batch number of each shard in the marker.
+/// The highest batch number of each shard in the marker and its updates.
 async fn read_marker_sequences(cluster: &TestCluster) -> Vec<u64> {
-    let marker = read_marker(cluster).await;
-    marker["shards"].as_array().unwrap().iter().map(|shard| shard["receipt"]["sequence"].as_u64().unwrap()).collect()
+    let (client, mut sequences) = (create_single_attempt_client(cluster, "s3", REQUEST_TIMEOUT), Vec::new());
+    for key in list_all_keys(cluster).await.into_iter().filter(|key| key.contains("/meta/marker")) {
+        let read =
+            async || client.send(Request::new(Method::GET, format!("/quirelog/{key}"))).await.ok()?.text().await.ok();
+        let text = wait_until("the marker was read between two writes", read).await;
+        let marker: Value = serde_json::from_str(text.lines().next().unwrap()).unwrap();
+        let shards = marker["shards"].as_array().unwrap();
+        sequences.resize(shards.len(), 0);
+        for (sequence, shard) in sequences.iter_mut().zip(shards) {
+            *sequence = shard["receipt"]["sequence"].as_u64().unwrap().max(*sequence);
+        }
+    }
+    sequences
 }
 
 /// Kills the serving process, and starts it as on a new machine: without the receipts in its cache directory.
@@ -104,6 +120,7 @@ async fn restored_stores_are_refused_until_a_forced_recovery() {
     assert_refused_as_rolled_back(&cluster, "server-0", &ledger).await;
 
     cluster.start_node("s3").unwrap();
+    wait_until("the bucket answers", async || cluster.get_bulk_probe().unwrap().get_stats().await.ok()).await;
     ["store-0", "store-1", "store-2"].iter().for_each(|name| cluster.kill_node(name).unwrap());
     let output = recover_store(&cluster, &["--lost-nodes=2,3", "--accept-data-loss"]);
     assert!(output.status.success(), "{output:?}");
@@ -227,12 +244,19 @@ async fn process_with_a_frozen_receipt_file_commits_during_an_outage_and_stops()
     stop_node(&mut cluster, "server-0").await;
 }
 
-/// A known issue: see journal/bug-steps-behind-the-marker.md.
+/// The limit of "Restored store disks are declared" in docs/guarantees.md.
 #[tokio::test]
-#[should_panic(expected = "the stale state was served")]
-async fn restore_behind_the_marker_is_noticed_after_the_loss_of_the_serving_machine() {
+async fn undeclared_restore_serves_its_intact_state_until_a_receipt_of_a_lost_step_returns() {
     let (mut cluster, ledger) = restore_stores_behind_marker().await;
+    let cache_directory = cluster.find_node("server-0").unwrap().cache_dir.clone().unwrap();
+    let lost_cache_directory = cluster.directory().join("lost-cache");
+    replace_directory(&cache_directory, &lost_cache_directory);
     replace_server(&mut cluster, "server-0");
+    ledger.assert_intact().await;
+
+    cluster.kill_node("server-0").unwrap();
+    replace_directory(&lost_cache_directory, &cache_directory);
+    cluster.start_node("server-0").unwrap();
     wait_for_refusal(&cluster, "server-0", &ledger, "rolled back").await;
 }
 
@@ -467,10 +491,9 @@ async fn nodes_that_a_forced_recovery_declared_lost_acknowledge_no_change_of_the
     wait_for_refusals("shard 0 lacks the history of a forced recovery").await;
 }
 
-/// A known issue: see journal/bug-lost-nodes-during-an-outage.md.
+/// The limit of "Nodes that are declared lost stay off" in docs/guarantees.md.
 #[tokio::test]
-#[should_panic(expected = "the stale state was served")]
-async fn nodes_that_a_forced_recovery_declared_lost_serve_no_process_that_has_run_since_before_it() {
+async fn lost_nodes_serve_a_process_from_before_the_recovery_only_until_it_reaches_the_bucket() {
     let mut cluster = start_cluster(3, |options| (options.servers, options.shard_count) = (2, Some(1))).await;
     let ledger = Ledger::create(&cluster.client, "acme", 20).await;
     // Only a process that has read the marker can promote packs.
@@ -494,5 +517,8 @@ async fn nodes_that_a_forced_recovery_declared_lost_serve_no_process_that_has_ru
     set_outage(&cluster, true).await;
     ["store-1", "store-2"].iter().for_each(|name| cluster.start_node(name).unwrap());
     cluster.signal_node("server-1", Signal::CONT).unwrap();
-    wait_for_refusal(&cluster, "server-1", &ledger, "only the marker can show").await;
+    let stale_ledger = ledger.with_client(&create_single_attempt_client(&cluster, "server-1", REQUEST_TIMEOUT));
+    wait_until("the lost nodes serve their history", async || stale_ledger.check_rows().await.ok()).await;
+    set_outage(&cluster, false).await;
+    assert_refused_as_rolled_back(&cluster, "server-1", &ledger).await;
 }

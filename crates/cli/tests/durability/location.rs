@@ -5,11 +5,15 @@ use std::time::Duration;
 use quirelog_backup::{fetch_status, submit_command};
 use quirelog_client::{Method, Request};
 use quirelog_format::ShardId;
+use quirelog_protocol::Store;
+use quirelog_protocol::control::{ControlReply, ControlRequest};
 use quirelog_protocol::shard::{ArchiveCommand, Cut};
 use quirelog_testkit::{FaultSettings, Signal, TcpProxy, TestCluster, wait_until};
 use serde_json::json;
 
 use crate::bucket::{delete_objects, list_all_keys, list_object_keys};
+use crate::compatibility::{STORED_NODES, load_fixture};
+use crate::corruption::{assert_reported_as_corrupt, create_cold_ledger};
 use crate::files::replace_directory;
 use crate::forced_recovery::recover_store;
 use crate::history::{back_up_stores, restore_stores, wait_for_marker_updates};
@@ -459,13 +463,34 @@ async fn complete_copy_is_accepted_while_the_base_after_a_gap_awaits_its_upload(
     Ledger::create(&cluster.client, "acme", 2).await.assert_intact().await;
 }
 
-/// A known issue: see journal/bug-stale-copy-of-the-prefix.md.
+/// The limit of "The bucket's contents are not replaced" in docs/guarantees.md.
 #[tokio::test]
-#[should_panic(expected = "the stale copy was accepted")]
-async fn stale_copy_behind_the_recorded_names_is_refused() {
+async fn copy_with_equal_names_times_and_marker_is_accepted_and_its_missing_pack_is_an_error() {
     let mut cluster = start_cluster(1, |_| {}).await;
-    Ledger::create(&cluster.client, "acme", 20).await.promote_packs().await;
-    stop_node(&mut cluster, "server-0").await;
+    let ledger = create_cold_ledger(&mut cluster).await;
+    wait_for_marker_updates(&cluster).await;
     delete_objects(&cluster, ".pack").await;
-    assert_stale_copy_is_refused(&mut cluster).await;
+    restart_servers(&mut cluster).await;
+    assert_reported_as_corrupt(&ledger).await;
+    let other_ledger = Ledger::create(&cluster.client, "other", 20).await;
+    other_ledger.promote_packs().await;
+    other_ledger.assert_intact().await;
+}
+
+#[tokio::test]
+async fn upgraded_cluster_records_no_incomplete_copy_as_its_first_location() {
+    let mut cluster = load_fixture("v5", &STORED_NODES).await;
+    copy_objects(&cluster, PREFIX).await;
+    let keys = list_all_keys(&cluster).await;
+    for key in keys.iter().filter(|key| key.starts_with(PREFIX) && key.ends_with(".pack")) {
+        delete_objects(&cluster, key).await;
+    }
+    set_option(&mut cluster, "server-0", "bulk-prefix", Some(PREFIX));
+    assert_start_is_refused(&mut cluster, "server-0", ".pack; stop all serving processes").await;
+    let reply = connect_store(&cluster).await.call_control(ControlRequest::GetLocation).await.unwrap();
+    assert!(matches!(reply, ControlReply::Location { location: None, .. }), "{reply:?}");
+
+    set_option(&mut cluster, "server-0", "bulk-prefix", None);
+    resume_cluster(&mut cluster).await;
+    assert!(cluster.client.session("acme").verify().await.unwrap().ok);
 }

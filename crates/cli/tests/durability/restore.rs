@@ -18,6 +18,7 @@ use quirelog_testkit::{DevOptions, TestCluster, wait_until};
 use serde_json::Value;
 
 use crate::bucket::{delete_objects, list_all_keys};
+use crate::forced_recovery::assert_refused;
 use crate::ledger::Ledger;
 use crate::nodes::*;
 
@@ -150,17 +151,20 @@ async fn cluster_that_awaits_a_restore_takes_no_write_until_it_has_finished() {
     assert_restored(&target, &ledgers).await;
 }
 
-/// A known issue: see journal/bug-write-before-restore.md.
+/// The limit of "A cluster that is meant for a restore says so" in docs/guarantees.md.
 #[tokio::test]
-#[should_panic(expected = "an early write has blocked the restore")]
-async fn write_to_a_cluster_without_await_restore_does_not_block_the_restore() {
+async fn restore_after_a_write_to_a_cluster_without_await_restore_is_refused_and_loses_nothing() {
     let (source, ledgers) = start_source().await;
     let target = source.start_neighbor(configure_cluster).await.unwrap();
-    let _ =
-        target.client.session(ledgers[0].session.id()).transact(&[Statement::new("CREATE TABLE early(cents)")]).await;
-    let output = run_restore(&source, &get_cluster_id(&source).await, &target, &[]).await;
-    let is_blocked = String::from_utf8_lossy(&output.stderr).contains("created with --await-restore");
-    assert!(!is_blocked, "an early write has blocked the restore");
+    let early_ledger = Ledger::create(&target.client, ledgers[0].session.id(), 1).await;
+    let source_id = get_cluster_id(&source).await;
+    let output = run_restore(&source, &source_id, &target, &[]).await;
+    assert_refused(output, "restore into a new one, created with --await-restore");
+    early_ledger.assert_intact().await;
+
+    let target = source.start_neighbor(configure_cluster).await.unwrap();
+    let output = run_restore(&source, &source_id, &target, &[]).await;
+    assert!(output.status.success(), "{output:?}");
     assert_restored(&target, &ledgers).await;
 }
 

@@ -283,7 +283,6 @@ async fn record_latest_cuts(engine: Arc<Engine>) {
 
 async fn archive_shard(engine: Arc<Engine>, shard: ShardId) {
     let (archiver, interval) = (engine.create_archiver(shard), engine.config.backup_interval);
-    engine.rollback_detector.wait_for_replacement_check(shard, &engine.membership).await;
     // The random start keeps the shards from being read at the same time.
     let first_upload_at = Instant::now() + interval.mul_f64(quirelog_random::draw_value());
     wait_until_upload_is_due(&*engine.store, shard, first_upload_at).await;

@@ -34,7 +34,9 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::backup::Backup;
+use crate::bucket_verification::BucketVerifier;
 use crate::clock::Clock;
+use crate::cluster_metadata::ClusterMetadata;
 use crate::error::{Error, ErrorCode, Result};
 use crate::rollback_detection::RollbackDetector;
 use crate::session::{Session, TransactionResources};
@@ -56,6 +58,7 @@ pub struct Engine {
     pub store: Arc<dyn Store>,
     pub pages: Pages,
     pub membership: Membership,
+    pub bucket_verifier: Arc<BucketVerifier>,
     pub rollback_detector: RollbackDetector,
     pub resources: Arc<TransactionResources>,
     pub(crate) backup: Backup,
@@ -77,10 +80,17 @@ impl Engine {
         let membership = Membership::connect(&*store, info).await;
         let settings = membership.get_routes().map.settings;
         let gate = BulkGate::default();
-        let rollback_detector =
-            RollbackDetector::new(store.clone(), bulk.clone(), gate.clone(), settings, membership.server, &config);
+        let bucket_verifier = Arc::new(BucketVerifier::new(
+            store,
+            ClusterMetadata::new(bulk.clone(), settings.cluster_id),
+            gate.clone(),
+            membership.server,
+            settings.shard_count,
+            config.bulk_location.clone(),
+        ));
+        let rollback_detector = RollbackDetector::new(bucket_verifier.clone(), config.receipt_directory.clone());
         rollback_detector.start().await?;
-        let store = rollback_detector.create_fenced_store(&membership);
+        let store = bucket_verifier.create_fenced_store();
         config.pages.read.bulk.gate = gate;
         let bucket = Bucket::with_config(bulk.clone(), config.pages.read.bulk.clone());
         let backup = Backup::new(store.clone(), bucket, settings.shard_count);
@@ -95,6 +105,7 @@ impl Engine {
             store,
             pages,
             membership,
+            bucket_verifier,
             rollback_detector,
             resources: Arc::new(resources),
             backup,
@@ -136,7 +147,7 @@ impl Engine {
             }
             let shard = self.find_shard(id);
             self.rollback_detector.check_shard(shard)?;
-            self.rollback_detector.wait_for_location(version).await?;
+            self.bucket_verifier.wait_for_location(version).await?;
             if !create {
                 // An absent session has no epoch whose generation could be checked.
                 self.rollback_detector.wait_for_current_history(shard).await?;
@@ -183,7 +194,7 @@ impl Engine {
         if timeout(STOP_STAGE_TIMEOUT, leave).await.is_err() {
             tracing::warn!("the store did not confirm the stop within {STOP_STAGE_TIMEOUT:?}");
         }
-        self.rollback_detector.publish_final_evidence().await;
+        self.rollback_detector.publish_final_tokens().await;
     }
 
     /// Stops as a crash would: closes every session locally and ends the background tasks.
@@ -238,22 +249,18 @@ impl Engine {
             &runtime,
             |engine| async move { engine.rollback_detector.watch_bucket(&engine.membership).await },
         );
-        self.spawn_task(
-            &runtime,
-            |engine| async move { engine.rollback_detector.watch_location(&engine.membership).await },
-        );
         self.spawn_task(&runtime, |engine| async move {
-            engine.rollback_detector.record_marker_progress(&engine.membership).await
+            engine.bucket_verifier.run_background_checks(&engine.membership).await
         });
-        self.spawn_task(
-            &runtime,
-            |engine| async move { engine.rollback_detector.report_access(&engine.membership).await },
-        );
-        self.spawn_task(&runtime, |engine| async move { engine.rollback_detector.exchange_evidence().await });
+        self.spawn_task(&runtime, |engine| async move {
+            engine.rollback_detector.report_marker_progress(&engine.membership).await
+        });
+        self.spawn_task(&runtime, |engine| async move { engine.rollback_detector.exchange_tokens().await });
         self.spawn_task(&runtime, |engine| async move { engine.rollback_detector.watch_startup_verifications().await });
-        self.spawn_task(&runtime, |engine| async move {
-            engine.rollback_detector.remove_evidence(&engine.membership).await
-        });
+        self.spawn_task(
+            &runtime,
+            |engine| async move { engine.rollback_detector.remove_tokens(&engine.membership).await },
+        );
         self.spawn_task(&runtime, background::close_unused_sessions);
         self.spawn_backup_tasks(&runtime);
         quirelog_allocator::start_release_thread(background::MEMORY_RELEASE_INTERVAL);

@@ -1,7 +1,7 @@
 //! Keeps the two sides of a forced recovery from both serving a shard.
 //!
-//! The new generation enters the marker only after the old one has stopped updating its record there, because a recovery
-//! of copied disks must not stop their running original. Its sessions open once the marker has named it for a while.
+//! The marker names a new generation before its sessions open, for long enough that every process that reaches the bucket stops
+//! using the nodes that the recovery has replaced.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,24 +14,13 @@ use quirelog_protocol::control::{ClusterMap, NodeId};
 use quirelog_protocol::shard::Receipt;
 use tokio::time::{sleep, timeout};
 
-use super::marker::{BucketError, Marker, ShardRecord};
 use super::monitor::SHARD_TIMEOUT;
-use super::quiet_period::QuietPeriod;
 use super::{RollbackDetector, ShardStatus};
+use crate::cluster_metadata::Marker;
 use crate::error::{Error, Result};
 
 const GENERATION_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// One change may be the last write of a generation that has ended.
-const MAX_CHANGE_COUNT: u32 = 1;
-
-/// The marker's records of the shards whose current generation it lacks.
-#[derive(Default)]
-pub(super) struct OldRecords {
-    records: Vec<(ShardId, ShardRecord)>,
-    pub quiet_period: QuietPeriod,
-    change_count: u32,
-}
 
 impl RollbackDetector {
     /// Waits until no other history of `shard` than that of `epoch` can be the current one.
@@ -48,7 +37,7 @@ impl RollbackDetector {
     /// were replaced.
     pub async fn wait_for_current_cluster(&self) -> Result<()> {
         try_join_all(self.list_shards().map(|shard| self.wait_for_current_history(shard))).await?;
-        let map = self.fetch_map().await.map_err(|error| Error::unavailable(error.to_string()))?;
+        let map = self.verifier.fetch_map().await.map_err(|error| Error::unavailable(error.to_string()))?;
         // A replaced shard may have no leader to report the rollback.
         let is_replaced = |shard: &ShardStatus| {
             shard.recorded_generation
@@ -115,8 +104,6 @@ impl RollbackDetector {
             let is_recorded = status.shards[index].recorded_generation >= generation;
             match &status.marker {
                 Ok(marker) => return marker.shards[index].open_generation >= generation,
-                // A refusal is no outage, which a cluster before `MIN_CHECK_VERSION` would ignore.
-                Err(_) if self.refusal.get().is_some() && !is_recorded => return false,
                 Err(_) if status.has_read_marker && is_recorded => return true,
                 Err(_) if status.shards[index].checked_generation >= Some(generation) => return true,
                 Err(_) => is_recorded,
@@ -147,42 +134,9 @@ impl RollbackDetector {
         status.receipt.filter(|receipt| receipt.generation == status.recorded_generation)
     }
 
-    /// The shards whose last answer had a later generation than `marker` has, with their records.
-    pub(super) fn list_unrecorded_shards(&self, marker: &Marker) -> Vec<(ShardId, ShardRecord)> {
+    /// Whether the last answer of a shard had a later generation than `marker` has.
+    pub(super) fn has_unrecorded_generation(&self, marker: &Marker) -> bool {
         let status = self.status.borrow();
-        let is_unrecorded = |(shard, record): &(ShardId, ShardRecord)| {
-            status.shards[usize::from(shard.0)].generation > record.receipt.generation
-        };
-        self.list_shards().zip(marker.shards.iter().copied()).filter(is_unrecorded).collect()
-    }
-
-    /// Returns the shards whose new generation may enter `marker`, or `None` while it must not be written at all.
-    /// `previous` is kept between calls.
-    pub(super) fn check_old_generations(
-        &self,
-        marker: &Marker,
-        previous: &mut Option<OldRecords>,
-    ) -> Result<Option<Vec<ShardId>>, BucketError> {
-        let records = self.list_unrecorded_shards(marker);
-        let shards: Vec<_> = records.iter().map(|(shard, _)| *shard).collect();
-        if shards.is_empty() {
-            *previous = None;
-            return Ok(Some(shards));
-        }
-        let old = previous.get_or_insert_default();
-        if old.records != records {
-            let has_changed = |entry: &(ShardId, ShardRecord)| shards.contains(&entry.0) && !records.contains(entry);
-            old.change_count += u32::from(old.records.iter().any(has_changed));
-            old.records = records;
-            old.quiet_period.restart();
-        }
-        if old.change_count > MAX_CHANGE_COUNT {
-            return Err(self.refuse_bucket(
-                "the cluster from before the forced recovery still runs on it; give a rehearsal a copy of the prefix, or \
-                 stop the old nodes, and then restart this process"
-                    .to_owned(),
-            ));
-        }
-        Ok(Some(shards).filter(|_| old.quiet_period.has_elapsed()))
+        status.shards.iter().zip(&marker.shards).any(|(shard, record)| shard.generation > record.receipt.generation)
     }
 }

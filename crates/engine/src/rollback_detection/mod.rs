@@ -1,78 +1,52 @@
-//! Ties this process to one cluster and one history.
+//! Ties this process to one history of each shard.
 //!
-//! The shards themselves refuse requests once they lack a receipt. This module carries receipts through the marker
-//! object to processes that were not there to get them, reports a refusal, and keeps the process out of a bucket that
-//! is not the cluster's. Small sessions depend on the bucket only while their shard's history is in doubt.
+//! A shard refuses requests once it lacks a consistency token, which is a `Receipt` or a `KnownHistory`. This module carries the
+//! tokens through the bucket to processes that were not there to get them, and reports such a refusal. Small sessions depend on
+//! the bucket only while their shard's history is unverified.
 
-mod access;
-mod completeness;
-mod evidence;
-mod fenced_store;
 mod generation;
-mod identity;
-mod location;
-mod marker;
 mod monitor;
-mod quiet_period;
-mod receipt_objects;
-mod replacement;
 mod startup_verification;
+mod token_exchange;
+mod token_objects;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use futures::future::join_all;
-use parking_lot::Mutex;
-use quirelog_format::{ClusterIdentity, ShardId, get_generation};
+use quirelog_format::{ShardId, get_generation};
 use quirelog_pages::bulk::{BulkGate, BulkLocation, BulkStore};
 use quirelog_protocol::Store;
-use quirelog_protocol::control::{ClusterMap, ClusterSettings, ControlReply, ControlRequest, ServerId};
-use quirelog_protocol::shard::{LocationVersion, Receipt, Rejection};
+use quirelog_protocol::control::{ClusterSettings, ServerId};
+use quirelog_protocol::shard::{Receipt, Rejection};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use self::access::CheckSeries;
-use self::evidence::EvidenceObjects;
-use self::identity::describe_store_failure;
-use self::location::LocationStatus;
-use self::marker::{Bucket, BucketError, Marker};
-use crate::engine::EngineConfig;
+use crate::bucket_verification::BucketVerifier;
+use crate::cluster_metadata::{BucketError, ClusterMetadata, Marker, TokenSets};
 use crate::error::{Error, Result};
 
 /// How long a starting process waits for the bucket before it serves small sessions without it.
 const START_TIMEOUT: Duration = Duration::from_secs(3);
 const START_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// The cluster version from which the store knows of holds, of the location and of access to the bucket.
-const MIN_CHECK_VERSION: u32 = 4;
+/// After this time the process starts, and the verifier repeats its check for a copy in the background.
+const COPY_CHECK_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub struct RollbackDetector {
     store: Arc<dyn Store>,
-    bucket: Bucket,
-    gate: BulkGate,
-    server: ServerId,
-    shard_count: u16,
-    location: Option<BulkLocation>,
+    metadata: Arc<ClusterMetadata>,
+    verifier: Arc<BucketVerifier>,
     receipt_directory: Option<PathBuf>,
-    identity: OnceLock<ClusterIdentity>,
-    refusal: OnceLock<BucketError>,
-    has_started: AtomicBool,
+    receipt_file_attachment: Once,
     status: watch::Sender<Status>,
-    location_status: watch::Sender<LocationStatus>,
-    /// The last reply of the control group that allowed `location`. `None` before `MIN_CHECK_VERSION`.
-    confirmed_version: Arc<Mutex<Option<LocationVersion>>>,
-    /// The shards that `check_replacement` has yet to compare. `None` once it has passed.
-    unchecked_shards: Mutex<Option<BTreeSet<ShardId>>>,
-    has_recorded_unchecked_use: AtomicBool,
     /// The shards whose poll is overdue.
     silent_shards: watch::Sender<BTreeSet<ShardId>>,
     /// As of the last listing.
-    evidence: watch::Sender<EvidenceObjects>,
-    /// As of the last listing during a hold. Unlike `evidence`, it is read before the marker has been verified.
-    hold_evidence: tokio::sync::Mutex<EvidenceObjects>,
-    access_checks: Mutex<Option<CheckSeries>>,
+    token_sets: watch::Sender<TokenSets>,
+    /// As of the last listing for a startup verification. Unlike `token_sets`, they are read before the marker is verified.
+    startup_token_sets: tokio::sync::Mutex<TokenSets>,
 }
 
 struct Status {
@@ -80,6 +54,7 @@ struct Status {
     shards: Vec<ShardStatus>,
     /// The result of the last check of the bucket.
     marker: Result<Marker, BucketError>,
+    /// Whether `marker` has ever been `Ok`.
     has_read_marker: bool,
 }
 
@@ -105,7 +80,7 @@ pub async fn claim_bucket(
     let detector = RollbackDetector::create_for_tool(store, bulk, settings);
     detector.start().await?;
     if detector.status.borrow().marker.is_err() {
-        detector.load_marker().await?;
+        detector.verifier.load_marker().await?;
     }
     Ok(())
 }
@@ -118,54 +93,41 @@ pub async fn complete_startup_verification(store: Arc<dyn Store>, bulk: Arc<dyn 
 }
 
 impl RollbackDetector {
-    pub fn new(
-        store: Arc<dyn Store>,
-        bulk: Arc<dyn BulkStore>,
-        gate: BulkGate,
-        settings: ClusterSettings,
-        server: ServerId,
-        config: &EngineConfig,
-    ) -> Self {
-        let ClusterSettings { cluster_id: cluster, shard_count, .. } = settings;
-        let shards = vec![ShardStatus::default(); shard_count.into()];
-        let status = Status { shards, marker: Err(create_start_timeout_error()), has_read_marker: false };
+    pub(crate) fn new(verifier: Arc<BucketVerifier>, receipt_directory: Option<PathBuf>) -> Self {
+        let shards = verifier.list_shards().map(|_| ShardStatus::default()).collect();
         Self {
-            store,
-            bucket: Bucket { store: bulk, cluster },
-            gate,
-            server,
-            shard_count,
-            location: config.bulk_location.clone(),
-            receipt_directory: config.receipt_directory.clone(),
-            identity: OnceLock::new(),
-            refusal: OnceLock::new(),
-            has_started: AtomicBool::new(false),
-            status: watch::Sender::new(status),
-            location_status: Default::default(),
-            confirmed_version: Default::default(),
-            unchecked_shards: Mutex::new(Some((0..shard_count).map(ShardId).collect())),
-            has_recorded_unchecked_use: AtomicBool::new(false),
+            store: verifier.store.clone(),
+            metadata: verifier.metadata.clone(),
+            verifier,
+            receipt_directory,
+            receipt_file_attachment: Once::new(),
+            status: watch::Sender::new(Status {
+                shards,
+                marker: Err(create_start_timeout_error()),
+                has_read_marker: false,
+            }),
             silent_shards: Default::default(),
-            evidence: Default::default(),
-            hold_evidence: Default::default(),
-            access_checks: Mutex::default(),
+            token_sets: Default::default(),
+            startup_token_sets: Default::default(),
         }
     }
 
     fn create_for_tool(store: Arc<dyn Store>, bulk: Arc<dyn BulkStore>, settings: ClusterSettings) -> Self {
-        let server = ServerId(quirelog_random::draw_value());
-        Self::new(store, bulk, BulkGate::default(), settings, server, &EngineConfig::default())
+        let (metadata, server) =
+            (ClusterMetadata::new(bulk, settings.cluster_id), ServerId(quirelog_random::draw_value()));
+        let verifier = BucketVerifier::new(store, metadata, BulkGate::default(), server, settings.shard_count, None);
+        Self::new(Arc::new(verifier), None)
     }
 
     /// Checks the bucket once, and fails if it is not the cluster's. The gate is closed until a check has passed.
     pub async fn start(&self) -> anyhow::Result<()> {
-        self.gate.close("the marker has not been read yet".to_owned());
-        self.refuse_unrecorded_uploads();
+        self.verifier.gate.close("the marker has not been read yet".to_owned());
         // A wait for the control group must not count as an outage of the bucket.
-        while let Err(error) = self.record_identity(None).await {
+        while let Err(error) = self.verifier.fetch_identity().await {
             tracing::warn!(%error, "waiting for the control group");
             sleep(START_RETRY_DELAY).await;
         }
+        self.attach_receipt_file();
         let marker = tokio::select! {
             biased;
             marker = self.read_first_marker() => marker,
@@ -176,39 +138,67 @@ impl RollbackDetector {
             Err(error @ BucketError::Mismatch(_)) => return Err(error.clone().into()),
             Err(error @ BucketError::Unavailable(_)) => {
                 tracing::warn!(%error, "starting without bulk storage");
-                self.gate.close(error.to_string());
+                self.verifier.gate.close(error.to_string());
             }
         }
         self.publish_marker(marker);
-        self.check_replacement_at_start().await?;
-        self.has_started.store(true, Ordering::Relaxed);
+        self.check_for_copy_at_start().await?;
+        self.verifier.finish_start();
         Ok(())
+    }
+
+    /// Fails only for an incomplete copy. A shard or a bucket that is down must not prevent the start.
+    async fn check_for_copy_at_start(&self) -> Result<(), BucketError> {
+        // A shard in its startup verification needs the published tokens meanwhile.
+        let watch_shards = join_all(self.list_shards().map(|shard| self.watch_shard(shard)));
+        let result = tokio::select! {
+            biased;
+            result = timeout(COPY_CHECK_TIMEOUT, self.verifier.check_for_copy()) => result,
+            _ = async { futures::join!(watch_shards, self.exchange_tokens(), self.watch_startup_verifications()) } => Ok(Ok(())),
+        };
+        self.silent_shards.send_modify(|shards| shards.clear());
+        match result {
+            Ok(Err(error @ BucketError::Mismatch(_))) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Does nothing before the cluster's identity is known, and after the first call that follows. The file's name keeps apart
+    /// the receipts of clusters with the same id.
+    fn attach_receipt_file(&self) {
+        let (Some(directory), Some(identity)) = (&self.receipt_directory, self.verifier.get_identity()) else { return };
+        self.receipt_file_attachment.call_once(|| {
+            let location_hash = self.verifier.location.as_ref().map_or(0, BulkLocation::compute_hash);
+            let path = directory.join(format!("receipts-{:016x}-{location_hash:016x}", identity.0));
+            match self.store.attach_receipt_file(&path, self.create_publisher(identity)) {
+                Ok(receipts) => self.record_generations(receipts),
+                Err(error) => {
+                    tracing::warn!(path = %path.display(), %error, "cannot start the thread of the receipt file");
+                    metrics::counter!("quirelog_receipt_file_failures_total").increment(1);
+                }
+            }
+        });
     }
 
     async fn read_first_marker(&self) -> Result<Marker, BucketError> {
         let poll_shards = join_all(self.list_shards().map(|shard| self.poll_shard(shard)));
-        if self.identity.get().is_none() {
+        if self.verifier.get_identity().is_none() {
             // The first claim of a bucket asks the shards, which hold requests after a reboot. That is no outage either.
             poll_shards.await;
-        } else if self.fetch_map().await.is_ok_and(|map| get_generation(map.version) > 0) {
+        } else if self.verifier.fetch_map().await.is_ok_and(|map| get_generation(map.version) > 0) {
             // The gate must not open for a generation that the marker lacks.
             let _ = timeout(START_TIMEOUT, poll_shards).await;
         }
         let mut marker = Err(create_start_timeout_error());
         let check_bucket = async {
             loop {
-                marker = self.load_marker().await;
+                marker = self.verifier.load_marker().await;
                 let Err(BucketError::Unavailable(_)) = marker else { return };
                 sleep(START_RETRY_DELAY).await;
             }
         };
         let _ = timeout(START_TIMEOUT, check_bucket).await;
         self.accept_marker(marker).await
-    }
-
-    /// `None` until the first process of a new cluster has reached the bucket.
-    pub fn get_identity(&self) -> Option<ClusterIdentity> {
-        self.identity.get().copied()
     }
 
     /// Returns why this process should get no requests, if there is a reason.
@@ -228,54 +218,23 @@ impl RollbackDetector {
     }
 
     async fn read_current_marker(&self) -> Result<Marker, BucketError> {
-        self.accept_marker(self.load_marker().await).await
+        self.accept_marker(self.verifier.load_marker().await).await
     }
 
     /// Checks the location, makes every later request to a shard carry its receipt, and opens or closes the gate.
     async fn accept_marker(&self, marker: Result<Marker, BucketError>) -> Result<Marker, BucketError> {
-        let check = async {
-            self.refusal.get().cloned().map_or(Ok(()), Err)?;
-            let marker = marker?;
-            self.check_location(&marker).await?;
-            if self.has_started.load(Ordering::Relaxed) {
-                self.record_unchecked_use().await;
-                // The background check may have refused the bucket meanwhile.
-                self.refusal.get().cloned().map_or(Ok(()), Err)?;
-            }
-            Ok(marker)
-        };
-        let marker = check.await;
-        match &marker {
-            Ok(marker) => {
-                for (shard, record) in self.list_shards().zip(&marker.shards) {
-                    self.store.require_receipt(shard, record.receipt);
-                }
-                self.record_generations(marker.shards.iter().map(|record| record.receipt));
-                if self.list_unrecorded_shards(marker).is_empty() {
-                    self.open_gate();
-                } else {
-                    self.gate.close("a forced recovery is not yet recorded in the bucket".to_owned());
-                }
-            }
-            Err(error @ BucketError::Mismatch(_)) => self.gate.close(error.to_string()),
-            Err(BucketError::Unavailable(_)) => {}
+        self.attach_receipt_file();
+        let marker = self.verifier.verify_marker(marker).await?;
+        for (shard, record) in self.list_shards().zip(&marker.shards) {
+            self.store.require_receipt(shard, record.receipt);
         }
-        marker
-    }
-
-    /// Keeps this process out of the bucket until it restarts. Returns the first such refusal.
-    fn refuse_bucket(&self, reason: String) -> BucketError {
-        let error = self.refusal.get_or_init(|| BucketError::Mismatch(reason));
-        self.gate.close(error.to_string());
-        error.clone()
-    }
-
-    /// A store client answers from its own copy.
-    async fn fetch_map(&self) -> Result<Arc<ClusterMap>, BucketError> {
-        match self.store.call_control(ControlRequest::WatchMap { known_version: 0 }).await {
-            Ok(ControlReply::Map(map)) => Ok(map),
-            other => Err(describe_store_failure("WatchMap", other)),
+        self.record_generations(marker.shards.iter().map(|record| record.receipt));
+        if self.has_unrecorded_generation(&marker) {
+            self.verifier.gate.close("a forced recovery is not yet recorded in the bucket".to_owned());
+        } else {
+            self.verifier.open_gate();
         }
+        Ok(marker)
     }
 
     fn publish_marker(&self, marker: Result<Marker, BucketError>) {
@@ -308,7 +267,7 @@ impl RollbackDetector {
     }
 
     fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
-        (0..self.shard_count).map(ShardId)
+        self.verifier.list_shards()
     }
 }
 

@@ -1,5 +1,5 @@
-//! The background tasks: one polls each shard, one reads the marker and keeps it current, and one removes the evidence
-//! that the marker implies.
+//! The background tasks: one polls each shard, one reads the marker and keeps it current, and one removes the
+//! published tokens that the marker implies.
 
 use std::time::Duration;
 
@@ -10,9 +10,8 @@ use quirelog_protocol::control::{ClusterMap, NodeId};
 use quirelog_protocol::shard::{Command, KnownHistory, Query, Receipt, Rejection, Reply, WriterId};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::generation::OldRecords;
-use super::marker::{BucketError, Marker, ShardRecord};
 use super::{RollbackDetector, Status};
+use crate::cluster_metadata::{BucketError, Marker, ShardRecord};
 use crate::engine::Membership;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -33,7 +32,6 @@ struct MarkerWriter {
     shard_replicas: Vec<Vec<NodeId>>,
     /// The generations in the marker, and since when this process has seen them there.
     generations: Option<(Vec<u64>, Instant)>,
-    old_records: Option<OldRecords>,
 }
 
 impl MarkerWriter {
@@ -64,13 +62,13 @@ impl RollbackDetector {
         self.fetch_receipt(shard, Receipt::default(), false).await.is_some() || self.check_shard(shard).is_err()
     }
 
-    /// The evidence is sent again with each poll, so that it stays queued for as long as a poll does.
+    /// The published tokens are sent again with each poll, so that they stay queued for as long as a poll does.
     async fn wait_for_shard(&self, shard: ShardId) {
         loop {
             let has_answered = tokio::select! {
                 biased;
                 has_answered = self.poll_shard(shard) => has_answered,
-                () = self.present_evidence(shard) => false,
+                () = self.present_tokens(shard) => false,
             };
             if has_answered {
                 return;
@@ -79,11 +77,11 @@ impl RollbackDetector {
         }
     }
 
-    pub async fn remove_evidence(&self, membership: &Membership) {
+    pub async fn remove_tokens(&self, membership: &Membership) {
         loop {
             sleep(CLEANUP_INTERVAL).await;
             if self.is_designated_writer(&membership.get_routes().map)
-                && let Err(error) = self.remove_implied_evidence().await
+                && let Err(error) = self.remove_implied_tokens().await
             {
                 tracing::debug!(%error, "cannot remove the published receipts");
             }
@@ -91,8 +89,8 @@ impl RollbackDetector {
     }
 
     /// An object is deleted only after a marker with later receipts of all shards has been written.
-    async fn remove_implied_evidence(&self) -> Result<(), BucketError> {
-        let paths = self.find_included_evidence().await?;
+    async fn remove_implied_tokens(&self) -> Result<(), BucketError> {
+        let paths = self.find_included_tokens().await?;
         if paths.is_empty() {
             return Ok(());
         }
@@ -108,26 +106,25 @@ impl RollbackDetector {
         if timeout(CLEANUP_INTERVAL, status.wait_for(is_implied)).await.is_err() {
             return Ok(());
         }
-        self.bucket.delete_objects(paths).await
+        self.metadata.delete_objects(paths).await
     }
 
-    pub(super) fn is_designated_writer(&self, map: &ClusterMap) -> bool {
-        map.slots[0].server == Some(self.server)
+    fn is_designated_writer(&self, map: &ClusterMap) -> bool {
+        map.slots[0].server == Some(self.verifier.server)
     }
 
     pub async fn watch_bucket(&self, membership: &Membership) {
         let mut writer = MarkerWriter::default();
-        let mut is_verified = self.gate.check().is_ok();
+        let mut is_verified = self.verifier.gate.check().is_ok();
         loop {
             let map = membership.get_routes().map.clone();
             let started_at = Instant::now();
             let marker = self.read_current_marker().await;
-            self.record_access(marker.is_ok(), started_at);
-            if let Some(old_records) = &mut writer.old_records {
-                old_records.quiet_period.record_read(marker.is_ok(), started_at, Instant::now());
-            }
+            self.verifier.record_access(marker.is_ok(), started_at);
             is_verified |= marker.is_ok();
-            if (!is_verified || self.refusal.get().is_some()) && matches!(marker, Err(BucketError::Mismatch(_))) {
+            if (!is_verified || self.verifier.check_mismatch().is_err())
+                && matches!(marker, Err(BucketError::Mismatch(_)))
+            {
                 // The options of this process are wrong, so the others can serve its sessions.
                 membership.start_draining();
             }
@@ -144,6 +141,21 @@ impl RollbackDetector {
         }
     }
 
+    /// Reports each marker that this process has written to the verifier.
+    pub async fn report_marker_progress(&self, membership: &Membership) {
+        let mut status = self.status.subscribe();
+        loop {
+            status.changed().await.expect("self holds the sender");
+            if !self.is_designated_writer(&membership.get_routes().map) {
+                continue;
+            }
+            let marker = status.borrow_and_update().marker.clone();
+            if let Ok(marker) = marker {
+                self.verifier.record_marker_progress(&marker).await;
+            }
+        }
+    }
+
     fn has_unopened_generation(&self, marker: &Marker) -> bool {
         let status = self.status.borrow();
         status.shards.iter().zip(&marker.shards).any(|(shard, record)| shard.generation > record.open_generation)
@@ -155,33 +167,27 @@ impl RollbackDetector {
         writer: &mut MarkerWriter,
         shard_replicas: &[Vec<NodeId>],
     ) -> Result<Marker, BucketError> {
-        let Some(recovered_shards) = self.check_old_generations(&stored_marker, &mut writer.old_records)? else {
-            return Ok(stored_marker);
-        };
         // A backup from before a change of replicas names the wrong voters, so even an idle shard gets a new receipt.
         let should_extend = writer.shard_replicas != shard_replicas;
-        let path = self.location.as_ref().map(|location| location.path.clone());
-        let mut marker = Marker { new_endpoints: Default::default(), path, ..stored_marker.clone() };
+        let mut marker = stored_marker.clone();
+        marker.new_endpoints.clear();
+        marker.path = self.verifier.location.as_ref().map(|location| location.path.clone());
         writer.open_fenced_generations(&mut marker, Instant::now());
         let update_record = async |(shard, record): (ShardId, &mut ShardRecord)| {
             let receipt = timeout(SHARD_TIMEOUT, self.fetch_receipt(shard, record.receipt, should_extend)).await;
-            let is_allowed = |receipt: &Receipt| {
-                receipt.generation == record.receipt.generation || recovered_shards.contains(&shard)
-            };
-            let Some(receipt) = receipt.ok().flatten().filter(is_allowed) else {
+            let Some(receipt) = receipt.ok().flatten() else {
                 // A marker that was deleted must regain the generation of a silent shard too, or the gate stays closed.
-                if recovered_shards.contains(&shard) {
-                    record.receipt = record.receipt.max(self.get_receipt_of_recorded_generation(shard)?);
+                let last_receipt = self.get_receipt_of_recorded_generation(shard)?;
+                if last_receipt.generation > record.receipt.generation {
+                    record.receipt = last_receipt;
                 }
                 return None;
             };
-            (record.receipt, record.update_count) = (receipt, record.update_count + 1);
+            record.receipt = receipt;
             Some(())
         };
         let updates = join_all(self.list_shards().zip(&mut marker.shards).map(update_record)).await;
-        if marker != stored_marker {
-            self.bucket.write_marker(&marker).await?;
-        }
+        let marker = self.metadata.update_marker(&stored_marker, marker).await?;
         if updates.iter().all(Option::is_some) {
             writer.shard_replicas = shard_replicas.to_vec();
         }
@@ -191,7 +197,7 @@ impl RollbackDetector {
     /// Returns the shard's last receipt, if it answers and its history includes `recorded`.
     async fn fetch_receipt(&self, shard: ShardId, recorded: Receipt, should_extend: bool) -> Option<Receipt> {
         let known = KnownHistory { recorded, ..KnownHistory::default() };
-        let command = Command::ExtendHistory { writer: WriterId::from_random(self.server.0), known };
+        let command = Command::ExtendHistory { writer: WriterId::from_random(self.verifier.server.0), known };
         let reply = if should_extend {
             self.store.submit(shard, command.clone())
         } else {
@@ -204,7 +210,7 @@ impl RollbackDetector {
             }
             Err(StoreError::Rejected(Rejection::RolledBack)) => {
                 self.publish_shard(shard, None);
-                // A query cannot change the shard. The command makes it refuse the processes without evidence too.
+                // A query cannot change the shard. The command makes it refuse the processes without a token too.
                 let _ = self.store.submit(shard, command).await;
             }
             Ok(_) | Err(_) => {}

@@ -1,4 +1,4 @@
-//! Ends the hold of a shard that may have been restored, by presenting every receipt that the bucket has for it.
+//! Completes the startup verification of a shard that may have been restored, by presenting every receipt that the bucket has for it.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -9,10 +9,10 @@ use quirelog_format::ShardId;
 use quirelog_protocol::shard::{HistoryStatus, KnownHistory, Query, Reply};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::evidence::{EXCHANGE_INTERVAL, Evidence, EvidenceObjects};
-use super::marker::{Bucket, BucketError};
+use super::RollbackDetector;
 use super::monitor::SHARD_TIMEOUT;
-use super::{MIN_CHECK_VERSION, RollbackDetector};
+use super::token_exchange::EXCHANGE_INTERVAL;
+use crate::cluster_metadata::{BucketError, ClusterMetadata, TokenSet, TokenSets};
 
 const MAX_CONCURRENT_READS: usize = 64;
 /// A process that keeps replacing its object is running. Within this time it finds the shard silent, and publishes the
@@ -34,67 +34,65 @@ impl RollbackDetector {
         }
     }
 
-    /// The bucket is read after the holds have begun, so it has every receipt that was written before the restore.
+    /// The bucket is read after the verifications have begun, so it has every receipt that was written before the restore.
     pub(super) async fn report_bucket_check(&self, shards: Vec<ShardId>) {
-        let find_hold = async |shard| Some((shard, self.fetch_history_status(shard).await?.hold_id?));
-        let holds: Vec<_> = join_all(shards.into_iter().map(find_hold)).await.into_iter().flatten().collect();
-        if holds.is_empty() || self.refusal.get().is_some() {
+        let find_verification = async |shard| Some((shard, self.fetch_history_status(shard).await?.hold_id?));
+        let verifications: Vec<_> =
+            join_all(shards.into_iter().map(find_verification)).await.into_iter().flatten().collect();
+        if verifications.is_empty() || self.verifier.check_mismatch().is_err() {
             return;
         }
         let receipts = match self.read_all_receipts().await {
             Ok(receipts) => receipts,
             Err(error) => return tracing::warn!(%error, "shards that may have been restored await the bucket"),
         };
-        let reports = holds.into_iter().map(|(shard, hold_id)| {
+        let reports = verifications.into_iter().map(|(shard, hold_id)| {
             let histories = receipts.iter().filter(|(named, _)| *named == shard).map(|(_, known)| *known).collect();
             timeout(SHARD_TIMEOUT, self.store.query(shard, Query::ReportBucketCheck { hold_id, histories }))
         });
-        // A shard that misses its report names its hold again.
+        // A shard that misses its report names its verification again.
         join_all(reports).await;
     }
 
-    /// Returns `None` if the leader does not answer in time. Before `MIN_CHECK_VERSION` it reports no doubt.
+    /// Returns `None` if the leader does not answer in time.
     pub(super) async fn fetch_history_status(&self, shard: ShardId) -> Option<HistoryStatus> {
-        if self.fetch_map().await.ok()?.cluster_version < MIN_CHECK_VERSION {
-            return Some(HistoryStatus { recorded_generation: Some(u64::MAX), ..HistoryStatus::default() });
-        }
         match timeout(SHARD_TIMEOUT, self.store.query(shard, Query::GetHistoryStatus)).await {
             Ok(Ok(Reply::HistoryStatus(status))) => Some(status),
             _ => None,
         }
     }
 
-    async fn read_all_evidence(&self) -> Result<Vec<Evidence>, BucketError> {
-        let mut objects = self.hold_evidence.lock().await;
-        read_current_evidence(&self.bucket, &mut objects).await?;
+    async fn read_all_tokens(&self) -> Result<Vec<TokenSet>, BucketError> {
+        let mut objects = self.startup_token_sets.lock().await;
+        read_current_tokens(&self.metadata, &mut objects).await?;
         Ok(objects.values().cloned().collect())
     }
 
     /// Fails unless every object can be read.
     async fn read_all_receipts(&self) -> Result<Vec<(ShardId, KnownHistory)>, BucketError> {
         // The first claim of a bucket needs the shards, and nothing is written before it.
-        if self.bucket.read_marker().await?.is_none() && self.record_identity(None).await?.is_none() {
+        if self.metadata.read_marker().await?.is_none() && self.verifier.fetch_identity().await?.is_none() {
             return Ok(Vec::new());
         }
-        let objects = self.read_all_evidence().await?;
+        let objects = self.read_all_tokens().await?;
         // The marker implies each object that the cleanup deleted meanwhile, so it is read last.
-        let marker = self.load_marker().await?;
-        let objects = objects.into_iter().filter(|evidence| evidence.identity == marker.identity);
+        let marker = self.verifier.load_marker().await?;
+        let objects = objects.into_iter().filter(|tokens| tokens.identity == marker.identity);
         let recorded_histories =
             marker.shards.iter().map(|record| KnownHistory { recorded: record.receipt, ..KnownHistory::default() });
-        Ok(self.list_shards().zip(recorded_histories).chain(objects.flat_map(|evidence| evidence.shards)).collect())
+        Ok(self.list_shards().zip(recorded_histories).chain(objects.flat_map(|tokens| tokens.shards)).collect())
     }
 }
 
 /// Lists again if a listed object is absent, because its process may have replaced it with one that the listing lacks.
-async fn read_current_evidence(bucket: &Bucket, objects: &mut EvidenceObjects) -> Result<(), BucketError> {
-    let mut is_complete = Ok(read_listed_evidence(bucket, objects).await?);
+async fn read_current_tokens(metadata: &ClusterMetadata, objects: &mut TokenSets) -> Result<(), BucketError> {
+    let mut is_complete = Ok(read_listed_tokens(metadata, objects).await?);
     let deadline = Instant::now() + REPLACEMENT_TIMEOUT;
     let mut is_last_listing = false;
     while is_complete != Ok(true) && !is_last_listing {
         sleep(EXCHANGE_INTERVAL).await;
         is_last_listing = Instant::now() >= deadline;
-        is_complete = read_listed_evidence(bucket, objects).await;
+        is_complete = read_listed_tokens(metadata, objects).await;
     }
     is_complete.map(drop)
 }
@@ -103,16 +101,16 @@ async fn read_current_evidence(bucket: &Bucket, objects: &mut EvidenceObjects) -
 ///
 /// An object never changes, so only those that no earlier call has read are requested. Otherwise a bucket that fails a
 /// share of its requests would fail nearly every call.
-async fn read_listed_evidence(bucket: &Bucket, objects: &mut EvidenceObjects) -> Result<bool, BucketError> {
-    let paths = bucket.list_evidence().await?;
+async fn read_listed_tokens(metadata: &ClusterMetadata, objects: &mut TokenSets) -> Result<bool, BucketError> {
+    let paths = metadata.list_token_sets().await?;
     objects.retain(|path, _| paths.contains(path));
     let new_paths: Vec<_> = paths.into_iter().filter(|path| !objects.contains_key(path)).collect();
-    let read_object = async |path| (bucket.read_object::<Evidence>(&path).await, path);
+    let read_object = async |path| (metadata.read_token_set(&path).await, path);
     let mut reads = stream::iter(new_paths).map(read_object).buffer_unordered(MAX_CONCURRENT_READS);
     let (mut is_complete, mut last_error) = (true, None);
     while let Some((result, path)) = reads.next().await {
         match result {
-            Ok(Some(evidence)) => drop(objects.insert(path, evidence)),
+            Ok(Some(tokens)) => drop(objects.insert(path, tokens)),
             Ok(None) => is_complete = false,
             Err(error) => last_error = Some(error),
         }
@@ -130,23 +128,23 @@ mod tests {
 
     use super::*;
 
-    /// Returns the number of objects that a hold reads if the only one is replaced during each of its first
+    /// Returns the number of objects that a verification reads if the only one is replaced during each of its first
     /// `replacement_count` reads.
     async fn count_read_objects(replacement_count: u64) -> usize {
         let config = ThrottleConfig { wait_get_per_call: 2 * REPLACEMENT_TIMEOUT, ..Default::default() };
-        let bucket = Bucket { store: Arc::new(ThrottledStore::new(InMemory::new(), config)), cluster: ClusterId(7) };
-        let evidence = Evidence { identity: ClusterIdentity(1), shards: Vec::new() };
-        let mut path = bucket.write_indexed_evidence(&evidence, 0).await.unwrap();
+        let metadata = ClusterMetadata::new(Arc::new(ThrottledStore::new(InMemory::new(), config)), ClusterId(7));
+        let tokens = TokenSet { identity: ClusterIdentity(1), shards: Vec::new() };
+        let mut path = metadata.write_indexed_token_set(&tokens, 0).await.unwrap();
         let replace_objects = async {
             for index in 1..=replacement_count {
                 sleep(REPLACEMENT_TIMEOUT).await;
-                let next_path = bucket.write_indexed_evidence(&evidence, index).await.unwrap();
-                bucket.delete_objects(vec![std::mem::replace(&mut path, next_path)]).await.unwrap();
+                let next_path = metadata.write_indexed_token_set(&tokens, index).await.unwrap();
+                metadata.delete_objects(vec![std::mem::replace(&mut path, next_path)]).await.unwrap();
             }
             std::future::pending::<Infallible>().await
         };
-        let mut objects = EvidenceObjects::new();
-        let read = timeout(100 * REPLACEMENT_TIMEOUT, read_current_evidence(&bucket, &mut objects));
+        let mut objects = TokenSets::new();
+        let read = timeout(100 * REPLACEMENT_TIMEOUT, read_current_tokens(&metadata, &mut objects));
         tokio::select! {
             biased;
             result = read => result.unwrap().unwrap(),
@@ -156,12 +154,12 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn hold_reads_the_successor_of_a_replaced_object() {
+    async fn verification_reads_the_successor_of_a_replaced_object() {
         assert_eq!(count_read_objects(1).await, 1);
     }
 
     #[tokio::test(start_paused = true)]
-    async fn hold_ends_during_continuous_replacements() {
+    async fn verification_ends_during_continuous_replacements() {
         count_read_objects(u64::MAX).await;
     }
 }

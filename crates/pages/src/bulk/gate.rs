@@ -12,7 +12,6 @@ use super::PackError;
 #[derive(Clone, Debug, Default)]
 pub struct BulkGate {
     closure_reason: Arc<Mutex<Option<String>>>,
-    upload_refusal: Arc<Mutex<Option<String>>>,
     /// `None` if the location cannot move.
     confirmed_until: watch::Sender<Option<Instant>>,
 }
@@ -24,16 +23,6 @@ impl BulkGate {
 
     pub fn close(&self, reason: String) {
         *self.closure_reason.lock() = Some(reason);
-    }
-
-    /// While `reason` is `Some`, no pack is uploaded or copied. Reads and deletions continue.
-    pub fn set_upload_refusal(&self, reason: Option<String>) {
-        *self.upload_refusal.lock() = reason;
-    }
-
-    pub(super) fn check_upload(&self) -> Result<(), PackError> {
-        self.check()?;
-        self.upload_refusal.lock().clone().map_or(Ok(()), |reason| Err(PackError::BulkUnavailable(reason)))
     }
 
     /// States that the gate's state covers the writes that finish up to `deadline`. Later ones wait for the next call.

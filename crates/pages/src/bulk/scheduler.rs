@@ -74,7 +74,6 @@ impl BulkScheduler {
 
     /// Copies an object inside bulk storage.
     pub async fn copy_object(&self, source: ObjectKey, target: ObjectKey) -> Result<(), PackError> {
-        self.runner.config.gate.check_upload()?;
         let request = Request { required_pack: Some(source.pack), ..Request::for_maintenance("copy", target.uid, 0) };
         let (source, target) = (format_path(source), format_path(target));
         let send = || async {

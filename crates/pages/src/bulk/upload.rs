@@ -40,7 +40,6 @@ impl Upload {
 
     /// Starts to upload the next part, first waiting for an earlier one if too many are in flight.
     pub async fn add_part(&mut self, bytes: Bytes) -> Result<(), PackError> {
-        self.scheduler.runner.config.gate.check_upload()?;
         let (scheduler, path) = (self.scheduler.clone(), format_path(self.key));
         let start_multipart = || {
             let (scheduler, path) = (scheduler.clone(), path.clone());
@@ -66,7 +65,6 @@ impl Upload {
 
     /// Ends the object with `bytes`. Without earlier parts this is a single PUT.
     pub async fn finish(mut self, mut bytes: Bytes) -> Result<(), PackError> {
-        self.scheduler.runner.config.gate.check_upload()?;
         let (scheduler, path) = (self.scheduler.clone(), format_path(self.key));
         let Some(id) = self.multipart_id.clone() else {
             let send = || async { Ok(scheduler.store.put(&path, bytes.clone().into()).await.map(drop)?) };

@@ -7,6 +7,7 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use quirelog::App;
 use quirelog_backup::{fetch_retention, submit_command};
+use quirelog_engine::RecoveryBucket;
 use quirelog_engine::clock::format_time;
 use quirelog_format::{ClusterId, SessionId};
 use quirelog_protocol::Store;
@@ -386,18 +387,54 @@ async fn snapshot_of_a_lost_state_keeps_its_packs_beyond_the_retention() {
     wait_until(async || backup.count_bulk_packs().await == 0).await;
 }
 
-/// A known issue: the packs of a session that nobody has deleted may be the only copy of the lost steps.
+async fn discard_lost_history(backup: &BackupCluster) {
+    let (bulk, cluster_id) = (&backup.cluster.bulk, backup.cluster.store.get_settings().cluster_id);
+    let discard = async || RecoveryBucket::open(bulk.clone(), cluster_id).await?.discard_lost_history().await;
+    wait_until(async || discard().await.unwrap() == 1).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the lost history's pack has outlived the retention")]
-async fn packs_of_a_session_that_only_a_lost_history_knew_expire() {
-    let backup = BackupCluster::start_with(|config| config.sweep_interval = Duration::from_millis(25)).await;
-    let survivor = backup.cluster.store.copy_shard(backup.shard);
-    backup.insert_values(&["1"]).await;
+async fn packs_of_a_session_that_only_a_lost_history_knew_stay_until_it_is_discarded() {
+    let check_discard = async |retention_ms| {
+        let backup = BackupCluster::start_with(|config| config.sweep_interval = Duration::from_millis(25)).await;
+        backup.set_retention(retention_ms).await;
+        let survivor = backup.cluster.store.copy_shard(backup.shard);
+        backup.insert_values(&["1"]).await;
+        backup.api.run_maintenance("a", "promote").await;
+        backup.cluster.store.recover_shard(backup.shard, survivor);
+        if retention_ms > 0 {
+            backup.expire_history().await;
+            backup.wait_for_backup().await;
+        }
+        assert_eq!(backup.count_bulk_packs().await, 1);
+        discard_lost_history(&backup).await;
+        wait_until(async || backup.count_bulk_packs().await == 0).await;
+    };
+    tokio::join!(check_discard(8 * DAY_MS), check_discard(0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn discarded_history_keeps_its_packs_for_the_retention_and_for_a_snapshot() {
+    let mut backup = BackupCluster::start_with(|config| config.sweep_interval = Duration::from_millis(25)).await;
+    backup.api.transact("a", &["CREATE TABLE other(value)"]).await.expect_ok();
     backup.api.run_maintenance("a", "promote").await;
+    let (survivor, live_pack_count) = (backup.cluster.store.copy_shard(backup.shard), backup.count_bulk_packs().await);
+    backup.create_large_session().await;
+    backup.wait_for_backup().await;
+    let at = format_time(backup.take_time_ms().await);
+    backup.wait_for_backup().await;
     backup.cluster.store.recover_shard(backup.shard, survivor);
+    discard_lost_history(&backup).await;
+    wait_until(async || backup.api.transact("a", &["INSERT INTO other VALUES (1)"]).await.status == 200).await;
+    backup.advance_to_next_base(3 * DAY_MS).await;
+    let snapshot = backup.create_snapshot(json!({"at": at, "ttl_ms": DAY_MS})).await.expect_ok();
     backup.expire_history().await;
     backup.wait_for_backup().await;
-    assert_eq!(backup.count_bulk_packs().await, 0, "the lost history's pack has outlived the retention");
+    assert_eq!(backup.query_on_new_node(&snapshot, SUM_SQL).await, 20_000_000);
+    backup.release_snapshot(&snapshot).await;
+    wait_until(async || backup.count_bulk_packs().await == live_pack_count).await;
+    let snapshot = backup.create_snapshot(json!({"ttl_ms": DAY_MS})).await.expect_ok();
+    assert_eq!(backup.query_on_new_node(&snapshot, "SELECT count(*) FROM other").await, 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -152,6 +152,19 @@ impl ControlMachine {
         &self.map
     }
 
+    pub fn get_identity(&self) -> Option<ClusterIdentity> {
+        self.identity
+    }
+
+    /// For the rehearsal of a forced recovery.
+    pub fn replace_identity(&mut self, identity: ClusterIdentity) {
+        (self.identity, self.is_dirty) = (Some(identity), true);
+    }
+
+    pub fn get_location_path(&self) -> Option<&str> {
+        self.location.as_ref().map(|location| &*location.path)
+    }
+
     pub fn get_location(&self) -> ControlReply {
         ControlReply::Location { location: self.location.clone(), map_version: self.map.version }
     }

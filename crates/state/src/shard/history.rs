@@ -56,6 +56,11 @@ impl History {
 }
 
 impl ShardMachine {
+    /// Rises with each forced recovery and each restore.
+    pub fn get_generation(&self) -> u64 {
+        get_generation(self.header.last_sequence)
+    }
+
     pub(super) fn require_current_history(&self) -> Result<(), Rejection> {
         if self.history.missing_receipt.is_some() { Err(Rejection::RolledBack) } else { Ok(()) }
     }

@@ -36,7 +36,7 @@ pub use self::job::{Completion, Job, JobKind};
 pub use self::machine::{format_disks, format_disks_with_backup};
 pub use self::message::{GroupMessage, MemberMessage, PeerMessage};
 pub use self::record::{APPLIED_RECORD_KEY, Loss};
-pub use self::recovery::{RecoveryOutcome, force_recovery};
+pub use self::recovery::{RecoveryInput, RecoveryOutcome, force_recovery};
 use self::replica::{HeldRequest, Replica};
 pub use self::replica::{ReplicaStatus, RestrictionStatus};
 pub use self::writer::LogWriter;

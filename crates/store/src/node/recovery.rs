@@ -8,13 +8,15 @@ mod plan;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quirelog_format::CommitRecord;
+use quirelog_format::{CommitRecord, get_generation};
 use quirelog_protocol::control::{ControlCommand, NodeId, StoreInfo};
 use quirelog_protocol::shard::{Command, KnownHistory, RecordId};
 use quirelog_state::ControlMachine;
 use raft::eraftpb::EntryType;
 
-pub use self::plan::{GroupPlan, RecoveryPlan, SurvivingReplica, SurvivorReport, SurvivorReports, list_known_nodes};
+pub use self::plan::{
+    GroupPlan, RecoveryInput, RecoveryPlan, SurvivingReplica, SurvivorReport, SurvivorReports, list_known_nodes,
+};
 use super::commit_buffer::CommitBuffer;
 use super::machine::{LoadedState, Machine};
 use super::record::{AppliedRecord, LogPosition, LogRecord, Membership};
@@ -63,6 +65,8 @@ pub fn create_report(disks: &Disks) -> DiskResult<SurvivorReport> {
         match replay_log(disks, group, &record) {
             Ok(Some((replica, machine))) => {
                 if let Machine::Control(machine) = machine {
+                    report.identity = machine.get_identity();
+                    report.location_path = machine.get_location_path().map(str::to_owned);
                     let map = machine.get_map();
                     report.shard_count = map.settings.shard_count;
                     report.store_addresses = map.stores.iter().map(|(&id, info)| (id, info.address.clone())).collect();
@@ -120,6 +124,7 @@ fn replay_log(disks: &Disks, group: GroupId, record: &LogRecord) -> DiskResult<O
         matches!(&machine, Machine::Shard(machine) if machine.check_history(KnownHistory::default()).is_err());
     let replica = SurvivingReplica {
         last_position,
+        generation: get_machine_generation(&machine),
         // Copied disks that have started together have witnesses, but their history stays unconfirmed until a hold ends.
         has_loss: record.loss.is_some() || damage.is_some() || record.is_history_unconfirmed,
         is_verified: record.vote_floor.is_some(),
@@ -134,6 +139,13 @@ fn replay_log(disks: &Disks, group: GroupId, record: &LogRecord) -> DiskResult<O
         },
     };
     Ok(Some((replica, machine)))
+}
+
+fn get_machine_generation(machine: &Machine) -> u64 {
+    match machine {
+        Machine::Shard(machine) => machine.get_generation(),
+        Machine::Control(machine) => get_generation(machine.get_map().version),
+    }
 }
 
 /// Returns the next records of the commit buffer of `group` after `cursor`, and none at its end.
@@ -160,7 +172,7 @@ pub fn recover_group(
     lost_nodes: &[NodeId],
     other_records: Vec<CommitRecord>,
 ) -> DiskResult<RecoveryOutcome> {
-    let (survivors, plan) = (&plan.survivors, &plan.groups[&group]);
+    let (survivors, rehearsal_identity, plan) = (&plan.survivors, plan.rehearsal_identity, &plan.groups[&group]);
     let mut record = read_resumed_records(disks)?.remove(&group).unwrap_or_default();
     let (SurvivingReplica { last_position, damage, .. }, mut machine) = replay_log(disks, group, &record)?
         .ok_or_else(|| DiskError::Corrupt(format!("the replica of {group} that was reported is missing")))?;
@@ -179,9 +191,18 @@ pub fn recover_group(
                 let _ = machine.apply(Command::CommitBuffered(record));
             }
             machine.start_generation();
+            while machine.get_generation() <= plan.used_generation {
+                machine.start_generation();
+            }
         }
         Machine::Control(machine) => {
             machine.start_generation(lost_nodes);
+            while get_generation(machine.get_map().version) <= plan.used_generation {
+                machine.start_generation(lost_nodes);
+            }
+            if let Some(identity) = rehearsal_identity {
+                machine.replace_identity(identity);
+            }
             add_unlisted_survivors(machine, survivors);
         }
     }

@@ -21,7 +21,7 @@ use tokio::task::spawn_blocking;
 use self::http_listener::HttpListener;
 use self::identity::KnownCluster;
 use self::recovery::PendingRecovery;
-pub use self::recovery::recover_store;
+pub use self::recovery::Survivor;
 use self::threads::DiskThreads;
 use crate::disk::{DiskConfig, open_disks, open_disks_with_config, require_current_directory, upgrade_directory};
 use crate::driver::{Driver, DriverParts};

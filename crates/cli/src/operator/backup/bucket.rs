@@ -57,7 +57,7 @@ pub struct RestoreCommand {
     tls: TlsOptions,
 }
 
-fn parse_cluster_id(text: &str) -> Result<ClusterId, String> {
+pub(super) fn parse_cluster_id(text: &str) -> Result<ClusterId, String> {
     u64::from_str_radix(text, 16).map(ClusterId).map_err(|_| "a cluster id is up to 16 hexadecimal digits".to_owned())
 }
 

@@ -3,11 +3,32 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use quirelog_format::ClusterIdentity;
 use quirelog_protocol::control::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::node::record::{LogPosition, Membership};
 use crate::storage::GroupId;
+
+/// What the operator and the bucket have told `recover-store`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryInput {
+    /// By `ShardId`: the generation in the marker. Another recovery of the same disks may have used it.
+    pub used_generations: Vec<u64>,
+    /// Replaces the cluster's identity, so that the recovered cluster cannot use the original's objects.
+    pub rehearsal_identity: Option<ClusterIdentity>,
+}
+
+impl RecoveryInput {
+    /// Every recovery of a shard has also recovered the control group, whose generation the marker lacks.
+    fn get_used_generation(&self, group: GroupId) -> u64 {
+        let generation = match group.to_shard() {
+            Some(shard) => self.used_generations.get(usize::from(shard.0)),
+            None => self.used_generations.iter().max(),
+        };
+        generation.copied().unwrap_or_default()
+    }
+}
 
 /// What one survivor's disks hold.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,12 +42,17 @@ pub struct SurvivorReport {
     pub shard_count: u16,
     /// Whether the witness vouches for the log. `None` before the node's first start after `recover-store`.
     pub has_witness: Option<bool>,
+    /// Those of the control replica.
+    pub identity: Option<ClusterIdentity>,
+    pub location_path: Option<String>,
+    pub input: RecoveryInput,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SurvivingReplica {
     /// The last readable entry.
     pub last_position: LogPosition,
+    pub generation: u64,
     /// Why later entries are unreadable.
     pub damage: Option<String>,
     pub(super) membership: Membership,
@@ -48,6 +74,7 @@ pub struct SurvivingReplica {
 pub struct RecoveryPlan {
     pub survivors: BTreeSet<NodeId>,
     pub groups: BTreeMap<GroupId, GroupPlan>,
+    pub(super) rehearsal_identity: Option<ClusterIdentity>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +82,8 @@ pub struct GroupPlan {
     /// The only voter from now on.
     pub node: NodeId,
     pub(super) position: LogPosition,
+    /// The new generation exceeds it.
+    pub(super) used_generation: u64,
     /// The other survivors with a replica. They contribute their commit buffers, and then discard their replicas.
     pub other_holders: Vec<NodeId>,
 }
@@ -113,11 +142,16 @@ impl RecoveryPlan {
             };
             let holders = reports.iter().filter(|(other, report)| **other != node && report.has_group(group));
             let other_holders = holders.map(|(&other, _)| other).collect();
-            (lost_nodes.is_empty() || group == GroupId::CONTROL || !newest.can_continue(is_intact))
-                .then_some((group, GroupPlan { node, position: newest.recovered_position, other_holders }))
+            let used_generation =
+                reports.values().map(|report| report.input.get_used_generation(group)).fold(0, u64::max);
+            (lost_nodes.is_empty() || group == GroupId::CONTROL || !newest.can_continue(is_intact)).then_some((
+                group,
+                GroupPlan { node, position: newest.recovered_position, used_generation, other_holders },
+            ))
         };
         let groups = find_newest_replicas(reports).into_iter().filter_map(plan_group).collect();
-        Self { survivors: reports.keys().copied().collect(), groups }
+        let rehearsal_identity = reports.values().find_map(|report| report.input.rehearsal_identity);
+        Self { survivors: reports.keys().copied().collect(), groups, rehearsal_identity }
     }
 
     pub fn list_groups_of(&self, node: NodeId) -> impl Iterator<Item = (GroupId, &GroupPlan)> {
@@ -135,6 +169,7 @@ mod tests {
         let [voters, learners] = [voters, learners].map(|ids| ids.iter().copied().map(NodeId).collect());
         let replica = SurvivingReplica {
             last_position: LogPosition { term: 2, index },
+            generation: 0,
             damage: None,
             membership: Membership { index: 1, voters, learners },
             has_unapplied_change: false,

@@ -67,7 +67,11 @@ impl PendingRecovery {
         let disks = open_disks(&options.data_dir, &options.runtime_dir)?;
         ensure!(
             state.stage != Stage::Requested
-                || SurvivorReport { has_witness: state.report.has_witness, ..create_report(&disks)? } == state.report,
+                || SurvivorReport {
+                    has_witness: state.report.has_witness,
+                    input: state.report.input.clone(),
+                    ..create_report(&disks)?
+                } == state.report,
             "the replicas have changed since recover-store ran; run it again, or delete recovery.json to cancel it"
         );
         if state.report.has_witness.is_none() {

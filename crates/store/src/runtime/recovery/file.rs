@@ -13,7 +13,7 @@ use crate::disk::replace_file;
 use crate::node::recovery::{RecoveryPlan, SurvivorReport};
 
 const FILE_NAME: &str = "recovery.json";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 /// It is also what the node tells the other survivors.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,7 +44,11 @@ impl RecoveryState {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             result => serde_json::from_slice(&result.with_context(describe_file)?).with_context(describe_file)?,
         };
-        ensure!(version == FORMAT_VERSION, "{} has version {version}, expected {FORMAT_VERSION}", path.display());
+        ensure!(
+            version == FORMAT_VERSION,
+            "{} has version {version}, expected {FORMAT_VERSION}; run recover-store again",
+            path.display()
+        );
         serde_json::from_value(state).map(Some).with_context(describe_file)
     }
 

@@ -8,10 +8,10 @@ use quirelog_protocol::control::NodeId;
 use super::file::{RecoveryState, Stage};
 use crate::node::recovery::{RecoveryPlan, SurvivorReports, list_known_nodes};
 
-const REPEAT_ADVICE: &str = "stop the survivors, and run recover-store on each with the same --lost-nodes";
+const REPEAT_ADVICE: &str = "stop the survivors, and run recover-store on each with the same options";
 
 pub enum PeerStatus {
-    Recovering(RecoveryState),
+    Recovering(Box<RecoveryState>),
     Running { replica_count: u32 },
 }
 
@@ -27,7 +27,7 @@ pub struct Answers {
 impl Answers {
     pub fn list_states(&self) -> impl Iterator<Item = (NodeId, &RecoveryState)> {
         self.statuses.iter().filter_map(|(&node, (_, status))| match status {
-            PeerStatus::Recovering(state) => Some((node, state)),
+            PeerStatus::Recovering(state) => Some((node, &**state)),
             PeerStatus::Running { .. } => None,
         })
     }
@@ -42,6 +42,11 @@ impl Answers {
                     ensure!(
                         state.lost_nodes == own.lost_nodes,
                         "node {} has other lost nodes; {REPEAT_ADVICE}",
+                        other.0
+                    );
+                    ensure!(
+                        state.report.input.rehearsal_identity == own.report.input.rehearsal_identity,
+                        "node {} has another --replace-original or --rehearsal-prefix; {REPEAT_ADVICE}",
                         other.0
                     );
                     let is_polled = state.addresses.is_subset(&self.polled_addresses);
@@ -75,8 +80,12 @@ impl Answers {
             match self.statuses.get(other).map(|(_, status)| status) {
                 // It started only after it had seen that all survivors had recovered.
                 Some(PeerStatus::Running { .. }) => {}
-                Some(PeerStatus::Recovering(RecoveryState { stage: Stage::Recovered(other_plan), .. })) => {
-                    ensure!(other_plan == plan, "node {} has made another plan; {REPEAT_ADVICE}", other.0);
+                Some(PeerStatus::Recovering(state)) if matches!(state.stage, Stage::Recovered(_)) => {
+                    ensure!(
+                        state.stage == Stage::Recovered(plan.clone()),
+                        "node {} has made another plan; {REPEAT_ADVICE}",
+                        other.0
+                    );
                 }
                 _ => bail!("node {} has not finished its part", other.0),
             }

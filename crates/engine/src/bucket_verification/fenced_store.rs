@@ -3,28 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use quirelog_format::ShardId;
 use quirelog_protocol::control::{ControlReply, ControlRequest, NodeId};
 use quirelog_protocol::shard::{Command, KnownHistory, LocationVersion, Query, Receipt, Reply};
 use quirelog_protocol::{Store, StoreFuture};
 
-use super::MIN_CHECK_VERSION;
-use crate::engine::Routes;
-
 /// `RollbackDetector` attaches the receipt file to `store` itself.
 pub(super) struct FencedStore {
     pub store: Arc<dyn Store>,
     pub confirmed_version: Arc<Mutex<Option<LocationVersion>>>,
-    pub routes: Arc<ArcSwap<Routes>>,
 }
 
 impl Store for FencedStore {
     fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply> {
-        // A forced recovery can lower the cluster version after a confirmation.
-        let supports_fence = |_: &LocationVersion| self.routes.load().map.cluster_version >= MIN_CHECK_VERSION;
-        self.store.submit(shard, command.bind_to_location(|| self.confirmed_version.lock().filter(supports_fence)))
+        self.store.submit(shard, command.bind_to_location(|| *self.confirmed_version.lock()))
     }
 
     fn query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply> {

@@ -10,16 +10,15 @@ use futures::future::join_all;
 use object_store::path::Path;
 use parking_lot::Mutex;
 
-use super::evidence::Evidence;
-use super::marker::Bucket;
+use crate::cluster_metadata::{ClusterMetadata, TokenSet};
 
 /// Beyond it, the oldest paths are left to the owner of slot 0, which deletes them once every shard answers.
 const MAX_OBSOLETE_PATH_COUNT: usize = 1_024;
 /// Above 1, so that a backlog drains.
 const MAX_DELETES_PER_WRITE: usize = 4;
 
-pub(super) struct ReceiptObjects {
-    bucket: Bucket,
+pub(super) struct TokenObjects {
+    metadata: Arc<ClusterMetadata>,
     state: Mutex<State>,
 }
 
@@ -41,24 +40,24 @@ impl State {
     }
 }
 
-impl ReceiptObjects {
-    pub fn new(bucket: Bucket) -> Arc<Self> {
-        Arc::new(Self { bucket, state: Mutex::default() })
+impl TokenObjects {
+    pub fn new(metadata: Arc<ClusterMetadata>) -> Arc<Self> {
+        Arc::new(Self { metadata, state: Mutex::default() })
     }
 
-    /// Resolves to whether the bucket has `evidence`, which must imply that of all earlier calls. The write runs in a task,
+    /// Resolves to whether the bucket has `tokens`, which must imply that of all earlier calls. The write runs in a task,
     /// because the bucket can store the object of a request that its caller has dropped.
-    pub fn publish_evidence(self: &Arc<Self>, evidence: Evidence) -> impl Future<Output = bool> + use<> {
+    pub fn publish_tokens(self: &Arc<Self>, tokens: TokenSet) -> impl Future<Output = bool> + use<> {
         let mut state = self.state.lock();
         let (objects, index) = (self.clone(), state.next_index);
         state.next_index += 1;
-        let write = tokio::spawn(objects.write_object(evidence, index));
+        let write = tokio::spawn(objects.write_object(tokens, index));
         async { write.await.unwrap_or(false) }
     }
 
-    async fn write_object(self: Arc<Self>, evidence: Evidence, index: u64) -> bool {
-        let is_written = self.bucket.write_indexed_evidence(&evidence, index).await.is_ok();
-        let mut obsolete = Some((index, self.bucket.get_indexed_evidence_path(&evidence, index)));
+    async fn write_object(self: Arc<Self>, tokens: TokenSet, index: u64) -> bool {
+        let is_written = self.metadata.write_indexed_token_set(&tokens, index).await.is_ok();
+        let mut obsolete = Some((index, self.metadata.get_indexed_token_set_path(&tokens, index)));
         let mut state = self.state.lock();
         if is_written && obsolete > state.newest {
             std::mem::swap(&mut obsolete, &mut state.newest);
@@ -74,7 +73,7 @@ impl ReceiptObjects {
     /// A later write repeats the deletes that fail.
     async fn delete_objects(self: Arc<Self>, paths: Vec<Path>) {
         let deletes = paths.into_iter().map(async |path| {
-            if self.bucket.delete_objects(vec![path.clone()]).await.is_err() {
+            if self.metadata.delete_objects(vec![path.clone()]).await.is_err() {
                 self.state.lock().add_obsolete_path(path);
             }
         });
@@ -94,19 +93,19 @@ mod tests {
 
     use super::*;
 
-    const EVIDENCE: Evidence = Evidence { identity: ClusterIdentity(1), shards: Vec::new() };
+    const TOKENS: TokenSet = TokenSet { identity: ClusterIdentity(1), shards: Vec::new() };
     /// Above the timeout of a request.
     const LONG_DELAY: Duration = Duration::from_secs(100);
 
-    fn create_objects(config: ThrottleConfig) -> (Arc<ThrottledStore<InMemory>>, Arc<ReceiptObjects>) {
+    fn create_objects(config: ThrottleConfig) -> (Arc<ThrottledStore<InMemory>>, Arc<TokenObjects>) {
         let store = Arc::new(ThrottledStore::new(InMemory::new(), config));
-        (store.clone(), ReceiptObjects::new(Bucket { store, cluster: ClusterId(7) }))
+        (store.clone(), TokenObjects::new(Arc::new(ClusterMetadata::new(store, ClusterId(7)))))
     }
 
-    async fn check_remaining_object(objects: &ReceiptObjects, expected_index: u64) {
+    async fn check_remaining_object(objects: &TokenObjects, expected_index: u64) {
         sleep(LONG_DELAY).await;
-        let expected_path = objects.bucket.get_indexed_evidence_path(&EVIDENCE, expected_index);
-        assert_eq!(objects.bucket.list_evidence().await, Ok([expected_path].into()));
+        let expected_path = objects.metadata.get_indexed_token_set_path(&TOKENS, expected_index);
+        assert_eq!(objects.metadata.list_token_sets().await, Ok([expected_path].into()));
     }
 
     #[tokio::test(start_paused = true)]
@@ -114,7 +113,7 @@ mod tests {
         let (_, objects) =
             create_objects(ThrottleConfig { wait_put_per_call: Duration::from_millis(200), ..Default::default() });
         for _ in 0..20 {
-            assert_eq!(objects.publish_evidence(EVIDENCE).now_or_never(), None);
+            assert_eq!(objects.publish_tokens(TOKENS).now_or_never(), None);
             sleep(Duration::from_millis(110)).await;
         }
         check_remaining_object(&objects, 19).await;
@@ -123,11 +122,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn failed_write_is_deleted_and_replaces_no_object() {
         let (store, objects) = create_objects(ThrottleConfig::default());
-        assert!(objects.publish_evidence(EVIDENCE).await);
+        assert!(objects.publish_tokens(TOKENS).await);
         // The bucket has the object, but the reply is lost.
-        objects.bucket.write_indexed_evidence(&EVIDENCE, 1).await.unwrap();
+        objects.metadata.write_indexed_token_set(&TOKENS, 1).await.unwrap();
         store.config_mut(|config| config.wait_put_per_call = LONG_DELAY);
-        assert!(!objects.publish_evidence(EVIDENCE).await);
+        assert!(!objects.publish_tokens(TOKENS).await);
         check_remaining_object(&objects, 0).await;
     }
 
@@ -137,7 +136,7 @@ mod tests {
         for (delay, write_count) in [(LONG_DELAY, 10), (Duration::ZERO, 3)] {
             store.config_mut(|config| config.wait_delete_per_call = delay);
             for _ in 0..write_count {
-                assert!(objects.publish_evidence(EVIDENCE).await);
+                assert!(objects.publish_tokens(TOKENS).await);
             }
             sleep(LONG_DELAY).await;
         }

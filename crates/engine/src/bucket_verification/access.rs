@@ -6,8 +6,7 @@ use std::time::Duration;
 use quirelog_protocol::control::{BucketAccess, ControlRequest};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{MIN_CHECK_VERSION, RollbackDetector};
-use crate::engine::Membership;
+use super::BucketVerifier;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -19,28 +18,24 @@ pub(super) struct CheckSeries {
     last_started_at: Instant,
 }
 
-impl RollbackDetector {
-    pub(super) fn record_access(&self, has_access: bool, started_at: Instant) {
+impl BucketVerifier {
+    pub(crate) fn record_access(&self, has_access: bool, started_at: Instant) {
         let mut series = self.access_checks.lock();
         let current = series.filter(|series| series.has_access == has_access);
         let first_started_at = current.map_or(started_at, |series| series.first_started_at);
         *series = Some(CheckSeries { has_access, first_started_at, last_started_at: started_at });
     }
 
-    pub async fn report_access(&self, membership: &Membership) {
+    pub(crate) async fn report_access(&self) {
         loop {
             sleep(REPORT_INTERVAL).await;
-            let series = *self.access_checks.lock();
-            let Some(series) = series.filter(|_| membership.get_routes().map.cluster_version >= MIN_CHECK_VERSION)
-            else {
-                continue;
-            };
+            let Some(series) = *self.access_checks.lock() else { continue };
             let access = BucketAccess {
                 has_access: series.has_access,
                 first_check_age_ms: series.first_started_at.elapsed().as_millis() as u64,
                 last_check_age_ms: series.last_started_at.elapsed().as_millis() as u64,
             };
-            let request = ControlRequest::ReportBucketAccess { server: membership.server, access };
+            let request = ControlRequest::ReportBucketAccess { server: self.server, access };
             let _ = timeout(REPORT_INTERVAL, self.store.call_control(request)).await;
         }
     }

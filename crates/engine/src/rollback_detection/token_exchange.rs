@@ -1,10 +1,9 @@
-//! Carries a process's receipts through the bucket when it cannot present them to a shard itself.
+//! Carries a process's consistency tokens through the bucket when it cannot present them to a shard itself.
 //!
 //! A shard that may have been restored holds all requests for a few seconds, so to every process it is *silent*, as is one
 //! that the process cannot reach. While a shard is silent, a process publishes what it knows of that shard, and presents
 //! to it what the others have published. A process that stops publishes what it knows of every shard.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -12,56 +11,46 @@ use object_store::path::Path;
 use quirelog_format::{ClusterIdentity, ShardId};
 use quirelog_protocol::ReceiptPublisher;
 use quirelog_protocol::shard::{KnownHistory, Query, Receipt};
-use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::marker::{Bucket, BucketError};
-use super::receipt_objects::ReceiptObjects;
+use super::token_objects::TokenObjects;
 use super::{RollbackDetector, Status};
+use crate::cluster_metadata::{BucketError, TokenSet};
 
 pub(super) const EXCHANGE_INTERVAL: Duration = Duration::from_millis(500);
 /// A stop must not wait long for a bucket that is down.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The contents of an object that is written once. See docs/formats.md.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Evidence {
-    pub(super) identity: ClusterIdentity,
-    pub(super) shards: Vec<(ShardId, KnownHistory)>,
-}
-
-pub type EvidenceObjects = BTreeMap<Path, Evidence>;
-
 impl RollbackDetector {
     /// Uses the bucket only while a shard is silent.
-    pub async fn exchange_evidence(&self) {
-        let publish_evidence = async {
+    pub async fn exchange_tokens(&self) {
+        let publish_tokens = async {
             let mut published_shards = Vec::new();
             loop {
-                let mut shards = self.collect_evidence(self.wait_for_silent_shards().await);
+                let mut shards = self.collect_tokens(self.wait_for_silent_shards().await);
                 shards.retain(|entry| !published_shards.contains(entry));
-                if self.publish_evidence(shards.clone()).await.is_ok() {
+                if self.publish_tokens(shards.clone()).await.is_ok() {
                     published_shards.retain(|(published, _)| shards.iter().all(|(shard, _)| shard != published));
                     published_shards.extend(shards);
                 }
                 sleep(EXCHANGE_INTERVAL).await;
             }
         };
-        let read_evidence = async {
+        let read_tokens = async {
             loop {
                 self.wait_for_silent_shards().await;
-                if let Err(error) = self.refresh_evidence().await {
+                if let Err(error) = self.refresh_tokens().await {
                     tracing::debug!(%error, "cannot read the receipts of the other processes");
                 }
                 sleep(EXCHANGE_INTERVAL).await;
             }
         };
-        futures::join!(publish_evidence, read_evidence);
+        futures::join!(publish_tokens, read_tokens);
     }
 
     /// Call it after the process's last acknowledgement.
-    pub async fn publish_final_evidence(&self) {
-        let publication = self.publish_evidence(self.collect_evidence(self.list_shards()));
+    pub async fn publish_final_tokens(&self) {
+        let publication = self.publish_tokens(self.collect_tokens(self.list_shards()));
         if !matches!(timeout(STOP_TIMEOUT, publication).await, Ok(Ok(()))) {
             tracing::warn!("cannot write this process's receipts to the bucket within {STOP_TIMEOUT:?}");
         }
@@ -69,22 +58,22 @@ impl RollbackDetector {
 
     /// For the receipts that the receipt file cannot take in time.
     pub(super) fn create_publisher(&self, identity: ClusterIdentity) -> ReceiptPublisher {
-        let objects = ReceiptObjects::new(Bucket { store: self.bucket.store.clone(), cluster: self.bucket.cluster });
-        let (gate, status) = (self.gate.clone(), self.status.subscribe());
+        let objects = TokenObjects::new(self.metadata.clone());
+        let (gate, status) = (self.verifier.gate.clone(), self.status.subscribe());
         Box::new(move |histories| {
             if gate.check().is_err() {
                 return Box::pin(std::future::ready(false));
             }
-            let shards = select_evidence((0..).map(ShardId).zip(histories.iter().copied()), &status.borrow());
-            Box::pin(objects.publish_evidence(Evidence { identity, shards }))
+            let shards = select_tokens((0..).map(ShardId).zip(histories.iter().copied()), &status.borrow());
+            Box::pin(objects.publish_tokens(TokenSet { identity, shards }))
         })
     }
 
     /// Sends each published receipt of `shard` to it once. It never returns.
-    pub(super) async fn present_evidence(&self, shard: ShardId) {
-        let (mut receiver, mut presented_histories) = (self.evidence.subscribe(), Vec::new());
+    pub(super) async fn present_tokens(&self, shard: ShardId) {
+        let (mut receiver, mut presented_histories) = (self.token_sets.subscribe(), Vec::new());
         loop {
-            for &(named_shard, known) in receiver.borrow_and_update().values().flat_map(|evidence| &evidence.shards) {
+            for &(named_shard, known) in receiver.borrow_and_update().values().flat_map(|tokens| &tokens.shards) {
                 if named_shard == shard && !presented_histories.contains(&known) {
                     presented_histories.push(known);
                     // The shard acts on the query, and the next poll reports the result.
@@ -96,12 +85,12 @@ impl RollbackDetector {
     }
 
     /// Returns the objects whose receipts the shards include. The shards' next receipts imply those.
-    pub(super) async fn find_included_evidence(&self) -> Result<Vec<Path>, BucketError> {
-        self.refresh_evidence().await?;
-        let objects = self.evidence.borrow().clone();
-        let checks = objects.into_iter().map(async |(path, evidence)| {
+    pub(super) async fn find_included_tokens(&self) -> Result<Vec<Path>, BucketError> {
+        self.refresh_tokens().await?;
+        let objects = self.token_sets.borrow().clone();
+        let checks = objects.into_iter().map(async |(path, tokens)| {
             let check_shard = |(shard, known)| self.store.query(shard, Query::CheckHistory(known));
-            try_join_all(evidence.shards.into_iter().map(check_shard)).await.ok().map(|_| path)
+            try_join_all(tokens.shards.into_iter().map(check_shard)).await.ok().map(|_| path)
         });
         Ok(join_all(checks).await.into_iter().flatten().collect())
     }
@@ -112,28 +101,28 @@ impl RollbackDetector {
         shards.iter().copied().collect()
     }
 
-    fn collect_evidence(&self, shards: impl IntoIterator<Item = ShardId>) -> Vec<(ShardId, KnownHistory)> {
+    fn collect_tokens(&self, shards: impl IntoIterator<Item = ShardId>) -> Vec<(ShardId, KnownHistory)> {
         let histories = shards.into_iter().map(|shard| (shard, self.store.get_known_history(shard)));
-        select_evidence(histories, &self.status.borrow())
+        select_tokens(histories, &self.status.borrow())
     }
 
-    async fn publish_evidence(&self, shards: Vec<(ShardId, KnownHistory)>) -> Result<(), BucketError> {
+    async fn publish_tokens(&self, shards: Vec<(ShardId, KnownHistory)>) -> Result<(), BucketError> {
         if shards.is_empty() {
             return Ok(());
         }
-        let evidence = Evidence { identity: self.get_verified_identity()?, shards };
-        self.bucket.write_evidence(&evidence).await
+        let tokens = TokenSet { identity: self.get_verified_identity()?, shards };
+        self.metadata.write_token_set(&tokens).await
     }
 
     /// Reads the objects that are new since the last call. One that cannot be read is tried again in the next.
-    async fn refresh_evidence(&self) -> Result<(), BucketError> {
+    async fn refresh_tokens(&self) -> Result<(), BucketError> {
         let identity = self.get_verified_identity()?;
-        let paths = self.bucket.list_evidence().await?;
-        self.evidence.send_modify(|objects| objects.retain(|path, _| paths.contains(path)));
-        let new_paths: Vec<_> = paths.into_iter().filter(|path| !self.evidence.borrow().contains_key(path)).collect();
-        let reads = new_paths.into_iter().map(async |path| match self.bucket.read_object::<Evidence>(&path).await {
-            Ok(Some(evidence)) if evidence.identity == identity => {
-                self.evidence.send_modify(|objects| drop(objects.insert(path, evidence)));
+        let paths = self.metadata.list_token_sets().await?;
+        self.token_sets.send_modify(|objects| objects.retain(|path, _| paths.contains(path)));
+        let new_paths: Vec<_> = paths.into_iter().filter(|path| !self.token_sets.borrow().contains_key(path)).collect();
+        let reads = new_paths.into_iter().map(async |path| match self.metadata.read_token_set(&path).await {
+            Ok(Some(tokens)) if tokens.identity == identity => {
+                self.token_sets.send_modify(|objects| drop(objects.insert(path, tokens)));
             }
             Ok(_) => {}
             Err(error) => tracing::debug!(%error, "cannot read the receipts of another process"),
@@ -144,13 +133,13 @@ impl RollbackDetector {
 
     /// Fails unless the bucket is known to be the cluster's.
     fn get_verified_identity(&self) -> Result<ClusterIdentity, BucketError> {
-        let identity = self.identity.get().copied().filter(|_| self.gate.check().is_ok());
+        let identity = self.verifier.get_identity().filter(|_| self.verifier.gate.check().is_ok());
         identity.ok_or_else(|| BucketError::Unavailable("the marker has not been verified".to_owned()))
     }
 }
 
-/// Leaves out the receipts from the marker, and those of a generation that it lacks, which may be a rehearsal's.
-fn select_evidence(
+/// Leaves out the receipts from the marker, and those of a generation that it lacks, which no process may use yet.
+fn select_tokens(
     histories: impl Iterator<Item = (ShardId, KnownHistory)>,
     status: &Status,
 ) -> Vec<(ShardId, KnownHistory)> {

@@ -7,94 +7,79 @@
 
 use futures::future::try_join_all;
 use quirelog_format::{ClusterIdentity, ObjectKey, ShardId, get_generation};
-use quirelog_pages::bulk::BulkLocation;
 use quirelog_protocol::StoreError;
 use quirelog_protocol::control::{ControlCommand, ControlReply, ControlRequest};
 use quirelog_protocol::shard::{KnownHistory, PackStatus, Query, Reply};
 
-use super::RollbackDetector;
-use super::marker::{BucketError, Marker};
+use super::BucketVerifier;
+use crate::cluster_metadata::{BucketError, Marker};
 
-impl RollbackDetector {
+impl BucketVerifier {
     /// Returns the marker of this cluster, after creating it if necessary.
-    pub(super) async fn load_marker(&self) -> Result<Marker, BucketError> {
+    pub(crate) async fn load_marker(&self) -> Result<Marker, BucketError> {
         // The marker is read first, so that one which a peer has just written never meets an absent identity.
-        let marker = self.bucket.read_marker().await?;
-        let identity = self.record_identity(None).await?;
+        let marker = self.metadata.read_marker().await?;
+        let identity = self.fetch_identity().await?;
         if let Some(marker) = marker {
             if Some(marker.identity) == identity && marker.shards.len() == usize::from(self.shard_count) {
                 return Ok(marker);
             }
-            let path = self.bucket.get_marker_path();
+            let path = self.metadata.get_marker_path();
             return Err(BucketError::Mismatch(format!(
-                "{path} belongs to another cluster with the same id; give each cluster its own prefix"
+                "{path} belongs to another cluster with the same id; give each cluster and each rehearsal its own prefix"
             )));
         }
         let identity = match identity {
             Some(identity) => identity,
             None => self.claim_location().await?,
         };
-        if !self.bucket.has_claim(identity).await? {
-            let path = self.bucket.get_claim_path(identity);
+        if !self.metadata.has_claim(identity).await? {
+            let path = self.metadata.get_claim_path(identity);
             return Err(BucketError::Mismatch(format!(
                 "{path} is absent; use the options of the other serving processes, or create that object, empty, if \
                  it was deleted"
             )));
         }
         let marker = Marker::new(identity, self.shard_count);
-        self.bucket.write_marker(&marker).await?;
+        self.metadata.create_marker(&marker).await?;
         Ok(marker)
     }
 
+    /// Returns `None` until the first process of a new cluster has reached the bucket.
+    pub(crate) async fn fetch_identity(&self) -> Result<Option<ClusterIdentity>, BucketError> {
+        self.record_identity(None).await
+    }
+
     /// Returns the cluster's identity, which becomes `proposal` if there was none.
-    pub(super) async fn record_identity(
-        &self,
-        proposal: Option<ClusterIdentity>,
-    ) -> Result<Option<ClusterIdentity>, BucketError> {
+    async fn record_identity(&self, proposal: Option<ClusterIdentity>) -> Result<Option<ClusterIdentity>, BucketError> {
         if let Some(identity) = self.identity.get() {
             return Ok(Some(*identity));
         }
         match self.store.call_control(ControlRequest::Change(ControlCommand::RecordIdentity(proposal))).await {
             Ok(ControlReply::Identity(identity)) => {
-                Ok(identity.map(|identity| *self.identity.get_or_init(|| self.attach_receipt_file(identity))))
+                Ok(identity.map(|identity| *self.identity.get_or_init(|| identity)))
             }
             other => Err(describe_store_failure("RecordIdentity", other)),
         }
-    }
-
-    /// Returns `identity`. The file's name keeps apart the receipts of a cluster with the same id, and of a rehearsal.
-    fn attach_receipt_file(&self, identity: ClusterIdentity) -> ClusterIdentity {
-        if let Some(directory) = &self.receipt_directory {
-            let location_hash = self.location.as_ref().map_or(0, BulkLocation::compute_hash);
-            let path = directory.join(format!("receipts-{:016x}-{location_hash:016x}", identity.0));
-            match self.store.attach_receipt_file(&path, self.create_publisher(identity)) {
-                Ok(receipts) => self.record_generations(receipts),
-                Err(error) => {
-                    tracing::warn!(path = %path.display(), %error, "cannot start the thread of the receipt file");
-                    metrics::counter!("quirelog_receipt_file_failures_total").increment(1);
-                }
-            }
-        }
-        identity
     }
 
     /// Returns the identity of the first claim, which may be that of another process.
     async fn claim_location(&self) -> Result<ClusterIdentity, BucketError> {
         let check = self.check_existing_objects().await;
         // A peer may have claimed a location and stored packs during the check.
-        if let Some(identity) = self.record_identity(None).await? {
+        if let Some(identity) = self.fetch_identity().await? {
             return Ok(identity);
         }
         check?;
         let proposal = ClusterIdentity(self.server.0);
-        self.bucket.write_claim(proposal).await?;
+        self.metadata.write_claim(proposal).await?;
         Ok(self.record_identity(Some(proposal)).await?.unwrap_or(proposal))
     }
 
     /// A cluster of an earlier release has packs but no marker. So the location must hold packs if this cluster has
     /// any, and none that it never allocated.
     async fn check_existing_objects(&self) -> Result<(), BucketError> {
-        let packs = self.bucket.sample_packs().await?;
+        let packs = self.metadata.sample_packs().await?;
         let object_counts =
             try_join_all(self.list_shards().map(|shard| self.check_shard_objects(shard, &packs))).await?;
         match object_counts.into_iter().sum::<u64>() {

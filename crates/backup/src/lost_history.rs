@@ -1,0 +1,61 @@
+//! Deletes the bulk objects of the histories that forced recoveries have lost, once the operator has discarded them.
+//!
+//! Until then a disk of such a history may still be recovered, and nothing in the shard or the bucket shows whether one exists.
+//! The operator's decision is one empty object for each discarded generation, so no later write can undo it.
+
+use object_store::path::Path;
+use quirelog_format::{ObjectKey, get_generation};
+use quirelog_protocol::StoreError;
+use quirelog_protocol::shard::{ArchiveQuery, ArchiveStatus, Query, Rejection, Reply, get_first_position};
+
+use crate::orphans::delete_unknown_packs;
+use crate::{Archiver, Error, Result, ShardArchive};
+
+impl ShardArchive {
+    fn get_discard_path(&self, generation: u64) -> Path {
+        let cluster_prefix = ObjectKey::format_cluster_prefix(self.layout.cluster);
+        Path::from(format!("{cluster_prefix}/meta/discarded-{:04x}-{generation:02x}", self.layout.shard.0))
+    }
+
+    /// Discards the generations before `current_generation`. The last record permits the sweep, so it follows the others.
+    pub async fn discard_earlier_generations(&self, current_generation: u64) -> Result<()> {
+        for generation in 0..current_generation {
+            self.bucket.put_object(&self.get_discard_path(generation), "".into()).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn is_generation_discarded(&self, generation: u64) -> Result<bool> {
+        match self.bucket.get_object_size(&self.get_discard_path(generation)).await {
+            Err(Error::Missing(_)) => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+}
+
+impl Archiver {
+    /// A lost history can name the packs of any generation before its own, so this waits until all of them are discarded, have
+    /// expired from the backup, and have no snapshot.
+    pub(crate) async fn sweep_discarded_history(&self, status: &ArchiveStatus) -> Result<()> {
+        let Some(previous_generation) = status.generation.checked_sub(1) else { return Ok(()) };
+        let lost_end_position = get_first_position(status.generation) - 1;
+        // A restore copies a session's packs before the shard knows them.
+        if status.restore_stage.is_incomplete()
+            || status.expired_position < lost_end_position
+            || !self.archive.is_generation_discarded(previous_generation).await?
+        {
+            return Ok(());
+        }
+        for pin in self.fetch_retention().await?.detached_pins {
+            match self.store.query(self.shard, Query::Archive(ArchiveQuery::GetHold(pin))).await {
+                Ok(Reply::RetentionLease(lease)) if lease.base_position < lost_end_position => return Ok(()),
+                Ok(Reply::RetentionLease(_)) | Err(StoreError::Rejected(Rejection::PinExpired)) => {}
+                Ok(_) => return Err(Error::from_unexpected_reply("GetHold")),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        let is_discarded = |key: &ObjectKey| get_generation(key.pack.sequence()) < status.generation;
+        delete_unknown_packs(&*self.store, &self.archive.bucket, self.archive.layout.cluster, self.shard, is_discarded)
+            .await
+    }
+}

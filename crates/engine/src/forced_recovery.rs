@@ -1,0 +1,108 @@
+//! The bucket's part in the operator's commands for a forced recovery. They need neither a store node nor a serving process.
+
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use futures::future::try_join_all;
+use quirelog_backup::{Bucket, ShardArchive};
+use quirelog_format::{ClusterId, ClusterIdentity, ShardId};
+use quirelog_pages::bulk::BulkStore;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::cluster_metadata::{ClusterMetadata, Marker};
+
+/// One bucket and prefix, with the marker that it had when it was opened.
+pub struct RecoveryBucket {
+    metadata: ClusterMetadata,
+    bucket: Bucket,
+    marker: Option<Marker>,
+}
+
+impl RecoveryBucket {
+    pub async fn open(bulk: Arc<dyn BulkStore>, cluster: ClusterId) -> anyhow::Result<Self> {
+        let metadata = ClusterMetadata::new(bulk.clone(), cluster);
+        Ok(Self { marker: metadata.read_marker().await?, metadata, bucket: Bucket::new(bulk) })
+    }
+
+    /// By `ShardId`: the highest generation that has opened a session or written an object. Empty if there is no marker.
+    pub fn list_used_generations(&self) -> Vec<u64> {
+        self.marker.iter().flat_map(|marker| &marker.shards).map(|record| record.receipt.generation).collect()
+    }
+
+    /// Fails unless the objects are those of the cluster with `identity`.
+    pub async fn check_identity(&self, identity: ClusterIdentity) -> anyhow::Result<()> {
+        let is_own = match &self.marker {
+            Some(marker) => marker.identity == identity,
+            None => self.metadata.has_claim(identity).await?,
+        };
+        ensure!(
+            is_own,
+            "the bucket and prefix do not belong to the cluster of this data directory: {} is absent or names another cluster. \
+             If all objects are lost for good, create the empty object {}",
+            self.metadata.get_marker_path(),
+            self.metadata.get_claim_path(identity)
+        );
+        Ok(())
+    }
+
+    /// Fails if the operator has discarded the generation of one of `replicas`.
+    pub async fn check_generations(&self, replicas: &[(ShardId, u64)]) -> anyhow::Result<()> {
+        let check_replica = async |&(shard, generation): &(ShardId, u64)| {
+            ensure!(
+                !self.open_archive(shard).is_generation_discarded(generation).await?,
+                "generation {generation} of shard {shard}, which this data directory holds, was given up with `backup \
+                 discard-lost-history`, so its objects may be deleted; recover from newer disks, or restore the backup"
+            );
+            Ok(())
+        };
+        try_join_all(replicas.iter().map(check_replica)).await.map(drop)
+    }
+
+    /// Gives this copy, which is at `path`, an identity of its own, so that a cluster with that identity and the original
+    /// refuse each other's prefix. Every survivor gets the same result. The other arguments are from the survivor's control
+    /// replica, if it has them.
+    pub async fn claim_for_rehearsal(
+        &self,
+        path: &str,
+        original_identity: Option<ClusterIdentity>,
+        original_path: Option<&str>,
+    ) -> anyhow::Result<ClusterIdentity> {
+        let advice = "copy the original's objects to another prefix";
+        let stored = self.marker.as_ref().with_context(|| format!("{path} has no marker of this cluster; {advice}"))?;
+        let used_paths = [stored.path.as_deref(), original_path];
+        ensure!(!used_paths.contains(&Some(path)), "a cluster has used {path}, so it is no fresh copy; {advice}");
+        if stored.rehearsal_path.as_deref() == Some(path) {
+            return Ok(stored.identity);
+        }
+        ensure!(
+            used_paths.iter().any(Option::is_some),
+            "neither the marker nor the data directory records the original's prefix, so {path} may be that; rehearse with \
+             `backup restore` instead"
+        );
+        if let Some(identity) = original_identity {
+            self.check_identity(identity).await?;
+        }
+        let mut marker = stored.clone();
+        marker.rehearsal_path = Some(path.to_owned());
+        marker.identity = ClusterIdentity(xxh3_64(&serde_json::to_vec(&marker)?));
+        self.metadata.write_claim(marker.identity).await?;
+        Ok(self.metadata.update_marker(stored, marker).await?.identity)
+    }
+
+    /// Gives up every history that precedes a shard's current generation. Returns the number of shards that have one.
+    pub async fn discard_lost_history(&self) -> anyhow::Result<usize> {
+        ensure!(
+            self.marker.is_some(),
+            "{} is absent; check the cluster id and the prefix",
+            self.metadata.get_marker_path()
+        );
+        let shards = (0..).map(ShardId).zip(self.list_used_generations()).filter(|(_, generation)| *generation > 0);
+        let discard =
+            async |(shard, generation)| self.open_archive(shard).discard_earlier_generations(generation).await;
+        Ok(try_join_all(shards.map(discard)).await?.len())
+    }
+
+    fn open_archive(&self, shard: ShardId) -> ShardArchive {
+        ShardArchive::new(self.bucket.clone(), self.metadata.cluster, shard)
+    }
+}
