@@ -1,6 +1,7 @@
 //! What all attempts of a write carry, so that a late one takes effect neither on a later incarnation of its session nor
 //! after a later change of the cluster.
 
+use quirelog_api::session::CloneOptions;
 use reqwest::header::HeaderName;
 use reqwest::{Method, RequestBuilder};
 use serde::Deserialize;
@@ -20,16 +21,6 @@ pub(crate) enum Binding {
     Incarnation(String),
     /// Allocates a sequence first.
     Change,
-}
-
-#[derive(Deserialize)]
-pub(crate) struct SequenceReply {
-    pub sequence: Option<u64>,
-}
-
-#[derive(Deserialize)]
-struct CloneBody {
-    target: String,
 }
 
 impl Binding {
@@ -73,16 +64,11 @@ impl Binding {
             (_, Some(sequence)) => builder.header(BOUND_SEQUENCE, sequence),
         }
     }
+}
 
-    /// Whether a second attempt of `request` is harmless while the first may still run.
-    pub fn allows_copies(&self, request: &Request, sequence: Option<u64>, is_cluster_upgraded: bool) -> bool {
-        match split_path(request).as_slice() {
-            ["v1", "sessions", _, "vacuum"] => false,
-            // A process of the previous release ignores the sequence of a purge.
-            ["v1", "sessions", _, "purge"] => sequence.is_some() && is_cluster_upgraded,
-            _ => sequence.is_some() || !matches!(self, Self::Change),
-        }
-    }
+/// Whether a second attempt of `request` is harmless while the first may still run.
+pub(crate) fn allows_copies(request: &Request) -> bool {
+    !matches!(split_path(request).as_slice(), ["v1", "sessions", _, "vacuum"])
 }
 
 fn split_path(request: &Request) -> Vec<&str> {
@@ -92,7 +78,7 @@ fn split_path(request: &Request) -> Vec<&str> {
 fn parse_clone_target(request: &Request) -> Option<String> {
     let body = match &request.raw_body {
         Some(raw_body) => serde_json::from_str(raw_body.get()),
-        None => CloneBody::deserialize(request.body.as_ref()?),
+        None => CloneOptions::deserialize(request.body.as_ref()?),
     };
     // URL normalization would remove these from the lookup's path.
     body.ok().map(|body| body.target).filter(|target| !matches!(target.as_str(), "." | ".."))

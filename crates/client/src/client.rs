@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use quick_cache::sync::Cache;
+use quirelog_api::backup::BackupSettings;
+use quirelog_api::cluster::{ClusterStatus, ClusterVersion, SequenceReply};
 use quirelog_random::Backoff;
 use reqwest::header::{CONTENT_TYPE, HeaderName, RETRY_AFTER};
 use reqwest::{Body, Method, RequestBuilder, Response, StatusCode};
@@ -16,7 +18,7 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use crate::balancer::{REQUEST_ID, send_with_copies};
-use crate::binding::{BOUND_SEQUENCE, Binding, SequenceReply};
+use crate::binding::{BOUND_SEQUENCE, Binding, allows_copies};
 use crate::endpoint::Endpoint;
 use crate::export::check_export;
 use crate::router::Router;
@@ -97,6 +99,10 @@ impl Request {
 
     pub fn with_body(self, body: Value) -> Self {
         Self { body: Some(body), ..self }
+    }
+
+    pub(crate) fn with_json(self, body: &impl serde::Serialize) -> Self {
+        self.with_raw_body(serde_json::value::to_raw_value(body).expect("request types serialize to JSON"))
     }
 
     pub fn with_raw_body(self, raw_body: Box<RawValue>) -> Self {
@@ -184,20 +190,25 @@ impl Client {
         self.0.retry_count.load(Ordering::Relaxed)
     }
 
+    pub async fn get_cluster_status(&self) -> Result<ClusterStatus, Error> {
+        self.call(Request::new(Method::GET, "/v1/cluster")).await
+    }
+
+    /// As `get_cluster_status`, with any field that a later server adds.
     pub async fn get_cluster(&self) -> Result<Value, Error> {
         self.call(Request::new(Method::GET, "/v1/cluster")).await
     }
 
     /// Returns the backup's status. A retention of 0 turns the backup off and deletes it.
     pub async fn set_backup_retention(&self, retention: Duration) -> Result<Value, Error> {
-        let body = serde_json::json!({ "retention_ms": u64::try_from(retention.as_millis()).unwrap_or(u64::MAX) });
-        self.call(Request::new(Method::PUT, "/v1/cluster/backup").with_body(body)).await
+        let body = BackupSettings { retention_ms: u64::try_from(retention.as_millis()).unwrap_or(u64::MAX) };
+        self.call(Request::new(Method::PUT, "/v1/cluster/backup").with_json(&body)).await
     }
 
     /// Ends an upgrade, after which no node can be rolled back. Fails unless every node supports `cluster_version`.
     pub async fn set_cluster_version(&self, cluster_version: u32) -> Result<Value, Error> {
-        let body = serde_json::json!({ "cluster_version": cluster_version });
-        self.call(Request::new(Method::PUT, "/v1/cluster/version").with_body(body)).await
+        let body = ClusterVersion { cluster_version };
+        self.call(Request::new(Method::PUT, "/v1/cluster/version").with_json(&body)).await
     }
 
     /// Lets the workflows of a restored cluster run.
@@ -258,7 +269,7 @@ impl Client {
         }
         let binding = Binding::choose(&request);
         let sequence = self.find_sequence(&binding).await?;
-        request.is_idempotent &= binding.allows_copies(&request, sequence, self.0.router.cluster.is_known());
+        request.is_idempotent &= allows_copies(&request);
         self.send_bound(request, &binding, sequence, read_response).await
     }
 
@@ -363,14 +374,13 @@ impl Client {
         }
     }
 
-    /// Returns the sequence for all attempts of a call. A cluster that has not finished its upgrade may have none.
+    /// Returns the sequence for all attempts of a call. A request without a binding has none.
     async fn find_sequence(&self, binding: &Binding) -> Result<Option<u64>, Error> {
         let Some(lookup) = binding.build_lookup() else {
             return Ok(binding.get_session().map(|session| self.0.bound_sequences.get(session).unwrap_or(0)));
         };
         match self.send_bound(lookup, &Binding::None, None, Response::json::<SequenceReply>).boxed().await {
-            Ok(reply) => Ok(reply.sequence),
-            Err(error) if error.code() == Some("not_found") => Ok(None),
+            Ok(reply) => Ok(Some(reply.sequence)),
             Err(error) => Err(error.with_outcome(Outcome::NotCommitted)),
         }
     }

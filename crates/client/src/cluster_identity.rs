@@ -14,11 +14,6 @@ const CLUSTER_IDENTITY: HeaderName = HeaderName::from_static("quirelog-cluster-i
 pub(crate) struct ClusterIdentity(OnceLock<HeaderValue>);
 
 impl ClusterIdentity {
-    /// A cluster names itself from cluster version 4 on.
-    pub fn is_known(&self) -> bool {
-        self.0.get().is_some()
-    }
-
     /// A process of another cluster refuses a request with this header.
     pub fn add_header(&self, builder: RequestBuilder) -> RequestBuilder {
         match self.0.get() {

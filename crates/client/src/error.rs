@@ -1,31 +1,9 @@
 //! Errors, and what each says about a write.
 
-use serde::{Deserialize, Serialize};
+pub use quirelog_api::error::Outcome;
 
-/// What is known about a write that failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Outcome {
-    NotCommitted,
-    /// It may have committed. Sending it again with the same idempotency key is safe.
-    Unknown,
-}
-
-/// An `application/problem+json` reply.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Problem {
-    #[serde(default)]
-    pub status: u16,
-    pub code: String,
-    pub detail: String,
-    pub retryable: bool,
-    /// For a write, covers all of the client's attempts.
-    pub outcome: Option<Outcome>,
-    /// For an error in a list of statements, the index of the one that failed.
-    pub statement_index: Option<usize>,
-    /// Where a search continues after the session that it could not read.
-    pub next_cursor: Option<Box<str>>,
-}
+/// An `application/problem+json` reply. For a write, its `outcome` covers all of the client's attempts.
+pub type Problem = quirelog_api::error::Problem<String>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -39,10 +39,12 @@ mod workflow_search;
 pub use client::{Client, ClientOptions, Request};
 pub use error::{Error, Outcome, Problem};
 pub use parameter::IntoParameter;
+pub use quirelog_api as api;
+pub use quirelog_api::cluster::SlotMap;
+pub use quirelog_api::session::{EngineState, SessionStatus, Verification};
+pub use quirelog_api::snapshot::{Snapshot, SnapshotList, SnapshotStatus};
+pub use quirelog_api::sql::{StatementResult, StepReply};
 pub use reqwest::{Body, Method, Response};
 pub use session::{Session, build_file_body, encode_path_segment};
-pub use types::{
-    EngineState, PastPoint, SessionStatus, SlotMap, Snapshot, SnapshotList, SnapshotStatus, Statement, StatementResult,
-    StepReply, Verification, Wait, Workflow,
-};
+pub use types::{PastPoint, Statement, Wait, Workflow};
 pub use workflow_search::{FoundWorkflow, WorkflowFilter, WorkflowPage};

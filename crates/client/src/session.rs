@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use quirelog_api::session::{CloneOptions, LsnReply, MigrationReply, MoveOptions};
+use quirelog_api::snapshot::SnapshotOptions;
+use quirelog_api::workflow::NewWorkflow;
 use reqwest::{Body, Method, Response};
-use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::Value;
+use serde_json::value::to_raw_value;
 use tokio_util::io::ReaderStream;
 
 use crate::parameter::build_statements_body;
@@ -36,11 +39,6 @@ fn encode_id(id: &str) -> Result<String, Error> {
         "" | "." | ".." => Err(Error::InvalidArgument(format!("id `{id}` cannot be a URL path segment"))),
         _ => Ok(encode_path_segment(id)),
     }
-}
-
-#[derive(Deserialize)]
-struct LsnReply {
-    lsn: u64,
 }
 
 #[derive(Clone)]
@@ -100,10 +98,6 @@ impl Session {
 
     /// Runs the application's migrations that the session lacks, and returns its schema version.
     pub async fn migrate(&self) -> Result<u32, Error> {
-        #[derive(Deserialize)]
-        struct MigrationReply {
-            schema_version: u32,
-        }
         let request = self.build_request(Method::POST, "/migrate")?.without_timeout();
         Ok(self.client.call::<MigrationReply>(request).await?.schema_version)
     }
@@ -119,18 +113,19 @@ impl Session {
     }
 
     pub async fn move_to(&self, server_name: &str) -> Result<(), Error> {
-        let request = self.build_request(Method::POST, "/move")?.with_body(json!({ "server": server_name }));
+        let request = self.build_request(Method::POST, "/move")?.with_json(&MoveOptions { server: server_name.into() });
         self.client.call_without_result(request).await
     }
 
     /// Creates the session `target_id` as a copy of this one and returns its LSN.
     pub async fn clone_to(&self, target_id: &str) -> Result<u64, Error> {
-        self.send_clone(json!({ "target": target_id })).await
+        self.send_clone(CloneOptions { target: target_id.into(), at: None, lsn: None }).await
     }
 
     /// As `clone_to`, for a past state from the backup. Works also after the session was deleted.
     pub async fn clone_past_to(&self, target_id: &str, point: &PastPoint) -> Result<u64, Error> {
-        self.send_clone(point.add_to(json!({ "target": target_id }))).await
+        let (at, lsn) = point.split_fields();
+        self.send_clone(CloneOptions { target: target_id.into(), at, lsn }).await
     }
 
     /// Starts to erase the deleted session from the backup. `Client::get_cluster` counts the purges that are pending.
@@ -138,8 +133,8 @@ impl Session {
         self.client.call_without_result(self.build_request(Method::POST, "/purge")?).await
     }
 
-    async fn send_clone(&self, body: Value) -> Result<u64, Error> {
-        let request = self.build_request(Method::POST, "/clone")?.with_body(body);
+    async fn send_clone(&self, options: CloneOptions) -> Result<u64, Error> {
+        let request = self.build_request(Method::POST, "/clone")?.with_json(&options);
         Ok(self.client.call::<LsnReply>(Request { is_idempotent: false, ..request.without_timeout() }).await?.lsn)
     }
 
@@ -164,14 +159,15 @@ impl Session {
     }
 
     pub async fn create_snapshot(&self, ttl: Duration) -> Result<Snapshot, Error> {
-        let body = json!({ "ttl_ms": ttl.as_millis() as u64 });
-        self.client.call(self.build_request(Method::POST, "/snapshots")?.with_body(body)).await
+        let options = SnapshotOptions { at: None, lsn: None, ttl_ms: Some(ttl.as_millis() as u64) };
+        self.client.call(self.build_request(Method::POST, "/snapshots")?.with_json(&options)).await
     }
 
     /// Pins a past state from the backup. Works also after the session was deleted.
     pub async fn create_past_snapshot(&self, point: &PastPoint, ttl: Duration) -> Result<Snapshot, Error> {
-        let body = point.add_to(json!({ "ttl_ms": ttl.as_millis() as u64 }));
-        self.client.call(self.build_request(Method::POST, "/snapshots")?.with_body(body).without_timeout()).await
+        let (at, lsn) = point.split_fields();
+        let options = SnapshotOptions { at, lsn, ttl_ms: Some(ttl.as_millis() as u64) };
+        self.client.call(self.build_request(Method::POST, "/snapshots")?.with_json(&options).without_timeout()).await
     }
 
     /// Works also after the session was deleted.
@@ -191,7 +187,8 @@ impl Session {
     /// Starts workflow `name` at most once per `workflow_id`.
     pub async fn start_workflow(&self, workflow_id: &str, name: &str, input: Value) -> Result<Workflow, Error> {
         let request = self.build_workflow_request(Method::PUT, workflow_id, "")?;
-        self.client.call(request.with_body(json!({ "name": name, "input": input }))).await
+        let input = to_raw_value(&input).expect("a `Value` serializes to JSON");
+        self.client.call(request.with_json(&NewWorkflow { name: name.into(), input: Some(&input) })).await
     }
 
     pub async fn get_workflow(&self, workflow_id: &str) -> Result<Workflow, Error> {

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use serde::Deserialize;
+use quirelog_api::cluster::SlotMap;
 
 /// One write fetches the sequences after this long, and every write does after twice as long.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
@@ -16,11 +16,6 @@ const FETCH_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// The known version omits the owners.
 pub(crate) const SEQUENCES_PATH: &str = "/v1/slots?known_version=9223372036854775807";
-
-#[derive(Deserialize)]
-pub(crate) struct SequencesReply {
-    sequences: Vec<u64>,
-}
 
 #[derive(Default)]
 pub(crate) struct ShardSequences(Mutex<State>);
@@ -43,10 +38,10 @@ impl ShardSequences {
         })
     }
 
-    pub fn finish_fetch(&self, reply: Option<SequencesReply>) {
+    pub fn finish_fetch(&self, reply: Option<SlotMap>) {
         let mut state = self.0.lock();
         state.finished_at = Some(Instant::now());
-        if let Some(SequencesReply { sequences }) = reply {
+        if let Some(SlotMap { sequences, .. }) = reply {
             state.sequences.resize(sequences.len(), 0);
             state.sequences.iter_mut().zip(sequences).for_each(|(known, fetched)| *known = fetched.max(*known));
         }

@@ -1,4 +1,4 @@
-//! Request and reply bodies. A SQL value is a JSON value; a blob is `{"$base64": "..."}`.
+//! The client's own forms of arguments and replies. The others are those of `quirelog-api`.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +8,7 @@ use serde_json::value::RawValue;
 
 use crate::IntoParameter;
 
-/// One SQL statement and its positional parameters.
+/// One SQL statement and its positional parameters. A blob is `{"$base64": "..."}`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Statement {
     pub sql: String,
@@ -28,81 +28,7 @@ impl Statement {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct StatementResult {
-    pub columns: Vec<String>,
-    pub rows: Vec<Vec<Value>>,
-    pub changes: u64,
-}
-
-/// The reply to a transaction or a query.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct StepReply {
-    pub lsn: u64,
-    pub results: Vec<StatementResult>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SessionStatus {
-    /// Part of the keys of the session's bulk objects.
-    pub uid: String,
-    pub owner: Option<String>,
-    pub epoch: u64,
-    pub lsn: u64,
-    pub size_bytes: u64,
-    pub hot_bytes: u64,
-    pub bulk_bytes: u64,
-    /// The part of `bulk_bytes` that is not on the owner's disk. `None` if the owner did not report it.
-    pub uncached_bytes: Option<u64>,
-}
-
-/// Which serving process owns each slot.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SlotMap {
-    pub map_version: u64,
-    pub urls: Vec<String>,
-    /// By slot: the owner's index in `urls`. `None` if the request's `known_version` was not below `map_version`.
-    pub owners: Option<Vec<Option<usize>>>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Snapshot {
-    pub snapshot_id: String,
-    pub lsn: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SnapshotList {
-    /// Oldest first.
-    pub snapshots: Vec<SnapshotStatus>,
-    /// The hot bytes that the snapshots together keep beyond the session's current state.
-    pub retained_bytes: u64,
-    /// While `retained_bytes` is above this, a new snapshot is refused.
-    pub retained_limit_bytes: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SnapshotStatus {
-    pub snapshot_id: String,
-    pub lsn: u64,
-    pub ttl_ms: u64,
-    /// The sum of `hot_bytes` and `bulk_bytes`. It includes what the snapshot shares with other states.
-    pub pinned_bytes: u64,
-    pub hot_bytes: u64,
-    pub bulk_bytes: u64,
-    pub is_session_deleted: bool,
-    /// Whether it is a past state in the backup, which pins no bytes of its own.
-    #[serde(default)]
-    pub is_archived: bool,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Verification {
-    pub lsn: u64,
-    pub ok: bool,
-    pub problems: Vec<Value>,
-}
-
+/// Unlike the server's `WorkflowInfo`, it holds any status and kind of wait that a later server may send.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(from = "WorkflowReply")]
 pub struct Workflow {
@@ -165,15 +91,6 @@ fn parse_output(json: &str, depth: usize) -> Value {
     }
 }
 
-/// What an import does with the journal, idempotency keys and workflows in the export of a session.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum EngineState {
-    /// Restores them. The workflows resume, and a retried key commits once.
-    Keep,
-    /// Imports only the user's tables.
-    Drop,
-}
-
 /// A moment in a session's history.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PastPoint {
@@ -183,11 +100,11 @@ pub enum PastPoint {
 }
 
 impl PastPoint {
-    pub(crate) fn add_to(&self, mut body: Value) -> Value {
+    /// Returns the request's fields `at` and `lsn`.
+    pub(crate) fn split_fields(&self) -> (Option<String>, Option<u64>) {
         match self {
-            Self::Lsn(lsn) => body["lsn"] = (*lsn).into(),
-            Self::Time(time) => body["at"] = time.as_str().into(),
+            Self::Lsn(lsn) => (None, Some(*lsn)),
+            Self::Time(time) => (Some(time.clone()), None),
         }
-        body
     }
 }

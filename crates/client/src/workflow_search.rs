@@ -17,11 +17,7 @@ pub struct WorkflowFilter {
 }
 
 /// A page can be empty before the last one.
-#[derive(Clone, Debug, Deserialize)]
-pub struct WorkflowPage {
-    pub workflows: Vec<FoundWorkflow>,
-    pub next_cursor: Option<String>,
-}
+pub type WorkflowPage = quirelog_api::workflow::SearchPage<FoundWorkflow>;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(try_from = "Box<RawValue>")]

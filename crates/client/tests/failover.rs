@@ -80,7 +80,12 @@ impl Server {
 
 /// The servers share one slot map, which lists the first two.
 async fn start_servers<const COUNT: usize>() -> [Arc<Server>; COUNT] {
-    let slot_map = Arc::new(Mutex::new(SlotMap { map_version: 0, urls: vec![], owners: Some(vec![Some(0); 16_384]) }));
+    let slot_map = Arc::new(Mutex::new(SlotMap {
+        map_version: 0,
+        urls: vec![],
+        owners: Some(vec![Some(0); 16_384]),
+        sequences: vec![],
+    }));
     let mut servers = Vec::new();
     for _ in 0..COUNT {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -107,40 +107,16 @@ async fn long_running_request_is_copied_if_a_load_balancer_sent_it_to_a_silent_p
 }
 
 #[tokio::test]
-async fn write_that_the_cluster_cannot_deduplicate_is_sent_once() {
-    let write_count = std::sync::Arc::new(std::sync::atomic::AtomicUsize::new(0));
-    let counter = write_count.clone();
-    let url = start_server(move |head| {
-        if head.contains("/sequence ") || head.starts_with("GET") {
-            // As the previous release, which lacks the routes for sequences.
-            return "HTTP/1.1 404 Not Found\r\n\r\n{\"code\":\"not_found\",\"detail\":\"\",\"retryable\":false}".into();
-        }
-        counter.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
-        "HTTP/1.1 504 Gateway Timeout\r\n\r\n".into()
-    });
-    let client = create_client(url.await, TIMEOUT, Duration::from_secs(1));
-    let session = client.session("a");
-    for result in [
-        session.run_maintenance("vacuum").await,
-        session.purge().await,
-        client.set_backup_retention(TIMEOUT).await.map(drop),
-    ] {
-        assert_eq!(result.unwrap_err().outcome(), Outcome::Unknown);
-    }
-    assert_eq!(write_count.load(std::sync::atomic::Ordering::Relaxed), 3);
-}
-
-#[tokio::test]
-async fn purge_is_repeated_only_in_a_cluster_that_has_finished_its_upgrade() {
-    for (identity_header, is_repeated) in [("", false), ("Quirelog-Cluster-Identity: 1-1\r\n", true)] {
+async fn write_is_repeated_after_a_lost_reply_only_if_the_cluster_deduplicates_it() {
+    for (operation, expected_result) in [("purge", Ok(())), ("vacuum", Err(Outcome::Unknown))] {
         let has_failed = std::sync::Arc::new(std::sync::atomic::AtomicBool::new(false));
-        let url = start_server(move |head| match head.contains("/purge ") {
-            false => format!("HTTP/1.1 200 OK\r\n{identity_header}\r\n{{\"sequence\": 1}}"),
+        let url = start_server(move |head| match head.starts_with("POST") {
+            false => "HTTP/1.1 200 OK\r\n\r\n{\"sequence\": 1}".into(),
             true if has_failed.swap(true, std::sync::atomic::Ordering::Relaxed) => SUCCESS.into(),
             true => "HTTP/1.1 504 Gateway Timeout\r\n\r\n".into(),
         });
-        let result = create_client(url.await, TIMEOUT, TIMEOUT).session("a").purge().await;
-        assert_eq!(result.map_err(|error| error.outcome()), if is_repeated { Ok(()) } else { Err(Outcome::Unknown) });
+        let result = create_client(url.await, TIMEOUT, TIMEOUT).session("a").run_maintenance(operation).await;
+        assert_eq!(result.map_err(|error| error.outcome()), expected_result, "{operation}");
     }
 }
 
