@@ -40,7 +40,13 @@ impl RestorePlan {
     pub(crate) async fn find_later_history(&self, latest_cut_ms: Option<u64>) -> Result<Option<String>> {
         let holes = try_join_all(self.shards.iter().map(ShardPlan::find_hole)).await?;
         let losses = try_join_all(self.shards.iter().map(|shard| shard.archive.check_latest_segment())).await?;
-        Ok(holes.into_iter().chain([self.describe_lag(latest_cut_ms)]).chain(losses).flatten().next())
+        Ok(holes
+            .into_iter()
+            .chain([self.describe_lag(latest_cut_ms)])
+            .chain(losses)
+            .chain([self.describe_stalled_cut()])
+            .flatten()
+            .next())
     }
 
     /// Returns a problem if this plan for the latest state is behind `latest_cut_ms`, from `Bucket::read_latest_cut`.

@@ -9,6 +9,7 @@ use quirelog_protocol::shard::{Catalog, Cut, CutMark, Purge, RestorePoint, Shard
 use crate::chain::{Chain, Period};
 use crate::cut_times::{CutTiming, MAX_CUT_DISTANCE_MS, check_cut_time, find_overlap};
 use crate::layout::{BaseKey, SegmentKey};
+use crate::omitted_changes::{ChangeCounter, MAX_OMITTED_DURATION_MS, OmittedChanges};
 use crate::purge_records::PurgeRecord;
 use crate::segment::{Entry, Extent};
 use crate::{Bucket, Error, Result, ShardArchive};
@@ -35,6 +36,10 @@ pub(crate) struct ShardPlan {
     pub later_purges: Vec<Purge>,
     /// The sessions that were damaged on every store node when they were archived.
     pub omitted_sessions: BTreeMap<SessionUid, SessionId>,
+    /// Counted only in a plan for the latest state.
+    omitted_changes: OmittedChanges,
+    /// Whether the archive has a restorable mark after `mark`. Known only in a plan for the latest state.
+    has_later_state: bool,
 }
 
 /// The marks of consecutive periods, in log order.
@@ -181,7 +186,7 @@ impl MarkSearch {
         Ok(true)
     }
 
-    async fn plan_shard(mut self, mark: CutMark, index: usize) -> Result<ShardPlan> {
+    async fn plan_shard(&mut self, mark: CutMark, index: usize) -> Result<ShardPlan> {
         let base_index = if mark.base_position == Some(self.bases[index].position) { index } else { index - 1 };
         let mut fold = ShardFold::new(self.archive.read_catalog(self.bases[base_index]).await?);
         for period_index in base_index..=index {
@@ -216,14 +221,38 @@ impl MarkSearch {
         let ShardFold { chains, tombstones, deleted_key_extents, omitted_sessions, .. } = fold;
         let chains = chains.into_values().collect();
         Ok(ShardPlan {
-            archive: self.archive,
+            archive: self.archive.clone(),
             mark,
             chains,
             tombstones,
             deleted_key_extents,
             later_purges,
             omitted_sessions,
+            omitted_changes: OmittedChanges::default(),
+            has_later_state: false,
         })
+    }
+
+    /// Reads the entries after the mark of `plan`, which is in the period of `bases[index]`.
+    async fn count_omitted_changes(&mut self, plan: &mut ShardPlan, index: usize) -> Result<()> {
+        let mut counter = None::<ChangeCounter>;
+        for period_index in index..self.bases.len() {
+            if let Some(counter) = &mut counter {
+                counter.add_catalog(self.archive.read_catalog(self.bases[period_index]).await?);
+            }
+            for (segment, entry) in &self.load_period(period_index).await?.entries {
+                if let Some(counter) = &mut counter {
+                    counter.add_entry(*segment, entry);
+                    plan.has_later_state |= matches!(entry, Entry::Cut(mark) if mark.base_position.is_some());
+                } else if *entry == Entry::Cut(plan.mark) {
+                    counter = Some(ChangeCounter::start(&plan.chains, *segment, &plan.mark));
+                }
+            }
+        }
+        if let Some(counter) = counter {
+            plan.omitted_changes = counter.finish(&self.archive).await?;
+        }
+        Ok(())
     }
 }
 
@@ -329,9 +358,34 @@ impl RestorePlan {
             filter.is_exact = true;
         };
         let time_ms = marks.iter().map(|(mark, _)| mark.cut.time_ms).min().unwrap_or_default();
-        let plans = searches.into_iter().zip(marks).map(|(search, (mark, index))| search.plan_shard(mark, index));
+        let is_for_latest = limit.time_ms == u64::MAX;
+        let plans = searches.into_iter().zip(marks).map(|(mut search, (mark, index))| async move {
+            let mut plan = search.plan_shard(mark, index).await?;
+            if is_for_latest && limit.number == u64::MAX {
+                search.count_omitted_changes(&mut plan, index).await?;
+            }
+            Ok::<_, Error>(plan)
+        });
         let point = RestorePoint { source, cut: Cut { number: filter.limit.number, time_ms } };
-        Ok(Self { point, shards: try_join_all(plans).await?, is_for_latest: limit.time_ms == u64::MAX })
+        Ok(Self { point, shards: try_join_all(plans).await?, is_for_latest })
+    }
+
+    /// What the bucket has after the cut, if this plan is for the latest state.
+    pub fn get_omitted_changes(&self) -> OmittedChanges {
+        self.shards.iter().map(|shard| shard.omitted_changes.clone()).fold(Default::default(), OmittedChanges::merge)
+    }
+
+    /// Returns a problem if the omitted changes last longer than the shards' uploads differ.
+    pub fn describe_stalled_cut(&self) -> Option<String> {
+        let changes = Some(self.get_omitted_changes()).filter(|changes| changes.duration_ms > MAX_OMITTED_DURATION_MS);
+        let stalled_shards = self.shards.iter().filter(|shard| !shard.has_later_state);
+        let ids: Vec<_> = stalled_shards.map(|shard| shard.archive.layout.shard.to_string()).collect();
+        let cause = match &ids[..] {
+            [] => "the shards have no later cut in common".to_owned(),
+            [id] => format!("the backup of shard {id} ends there"),
+            _ => format!("the backup of the shards {} ends there", ids.join(", ")),
+        };
+        Some(format!("{cause}, and {}", changes?.describe()?))
     }
 
     pub fn count_sessions(&self) -> usize {

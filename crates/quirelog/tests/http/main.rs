@@ -39,6 +39,7 @@ mod slow_clients;
 mod slow_uploads;
 mod snapshots;
 mod sql_edge_cases;
+mod stalled_cuts;
 mod stuck_code;
 mod transactions;
 mod version_1_journals;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
-use quirelog_backup::{Bucket, RestorePlan, VerifyOptions};
+use quirelog_backup::{Bucket, MAX_OMITTED_DURATION_MS, RestorePlan, VerifyOptions};
 use quirelog_engine::clock::{format_time, parse_time};
 use quirelog_engine::{claim_bucket, complete_startup_verification};
 use quirelog_format::ClusterId;
@@ -15,9 +15,6 @@ use quirelog_protocol::{StoreClient, StoreClientConfig};
 use serde_json::json;
 
 use crate::operator::output::{Output, start_progress};
-
-/// Cuts are a second apart. A state that is older than this at the requested time lies before a gap, or at the end.
-const MAX_CUT_DISTANCE_MS: u64 = 10_000;
 
 #[derive(clap::Args)]
 pub struct SourceOptions {
@@ -83,7 +80,7 @@ impl SourceOptions {
 
     fn check_time(&self, plan: &RestorePlan) -> anyhow::Result<()> {
         let time_ms = plan.point.cut.time_ms;
-        let Some(at_ms) = self.at.filter(|at_ms| at_ms.saturating_sub(time_ms) > MAX_CUT_DISTANCE_MS) else {
+        let Some(at_ms) = self.at.filter(|at_ms| at_ms.saturating_sub(time_ms) > MAX_OMITTED_DURATION_MS) else {
             return Ok(());
         };
         let (at, time) = (format_time(at_ms), format_time(time_ms));
@@ -126,6 +123,7 @@ impl VerifyCommand {
             plan.check_retention().await?;
             problems.push(problem);
         }
+        problems.extend(plan.describe_stalled_cut());
         drop(progress);
         let verb = if problems.is_empty() { "verified" } else { "checked" };
         self.source.print_result(verb, &plan, plan.count_sessions(), &problems)?;
@@ -170,6 +168,9 @@ impl RestoreCommand {
         let session_count = plan.count_sessions() - omissions.len();
         let problems = [plan.describe_omissions(), omissions].concat();
         self.source.print_result("restored", &plan, session_count, &problems)?;
+        if let Some(changes) = plan.get_omitted_changes().describe() {
+            eprintln!("note: the restore omits what only some shards had uploaded: {changes}");
+        }
         eprintln!("note: workflows stay paused until you run `quirelog backup release-workflows`");
         ensure!(problems.is_empty(), "{} sessions could not be restored", problems.len());
         Ok(())
