@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use quirelog_format::{PinId, SessionUid, ShardId};
 use quirelog_protocol::shard::{
-    ArchiveCommand, ArchiveEvent, ArchiveQuery, ArchiveStatus, Query, Rejection, Reply, RetentionStatus,
+    ArchiveCommand, ArchiveEvent, ArchiveQuery, ArchiveStatus, Query, Rejection, Reply,
 };
 use quirelog_protocol::{Store, StoreError};
 use tokio::time::Instant;
@@ -83,7 +83,7 @@ impl Archiver {
     }
 
     /// Uploads one segment, if there are events. Returns the time from the start of this call to the next.
-    pub async fn archive_events(&self, cluster_version: u32) -> Result<Duration> {
+    pub async fn archive_events(&self) -> Result<Duration> {
         let now = Instant::now();
         let period = now - std::mem::replace(&mut *self.polled_at.lock().unwrap_or_else(PoisonError::into_inner), now);
         let status = fetch_status(&*self.store, self.shard).await?;
@@ -91,7 +91,7 @@ impl Archiver {
         if start == status.end_position {
             return Ok(self.interval);
         }
-        let (builder, end) = match self.build_segment(&status, cluster_version).await {
+        let (builder, end) = match self.build_segment(&status).await {
             // The shard ignores this if it has moved on.
             Err(Error::Store(StoreError::Rejected(Rejection::NotFound | Rejection::PinExpired))) => {
                 self.submit(ArchiveCommand::Abandon { start_position: start }).await?;
@@ -151,7 +151,7 @@ impl Archiver {
     }
 
     /// Reads about the events that `status` lists, and returns the position after the last one. A base starts a segment.
-    async fn build_segment(&self, status: &ArchiveStatus, cluster_version: u32) -> Result<(SegmentBuilder, u64)> {
+    async fn build_segment(&self, status: &ArchiveStatus) -> Result<(SegmentBuilder, u64)> {
         let (start, limit) = (status.start_position, status.end_position);
         let (mut builder, mut position) = (SegmentBuilder::default(), start);
         while position < limit {
@@ -174,7 +174,7 @@ impl Archiver {
                         self.archive.bucket.put_object(&path, encode_checked(&catalog, position).into()).await?;
                         self.archive.write_upload_record(CATALOG_RECORD_NAME, &path).await?;
                         let is_first = status.ranges_ms.is_empty()
-                            && !(cluster_version >= 4 && self.fetch_retention().await?.may_have_lost_backup);
+                            && !self.fetch_retention().await?.may_have_lost_backup;
                         // The backup starts here, so earlier objects belong to one that was turned off.
                         if is_first {
                             self.archive.write_expiry_record(position).await?;
@@ -194,6 +194,8 @@ impl Archiver {
                         builder.add_entry(Entry::Delete { session, uid, tombstone });
                     }
                     ArchiveEvent::Cut(mark) => builder.add_entry(Entry::Cut(mark)),
+                    ArchiveEvent::UnconfirmedCut(mark) => builder.add_entry(Entry::UnconfirmedCut(mark)),
+                    ArchiveEvent::CutConfirmation(cut) => builder.add_entry(Entry::CutConfirmation(cut)),
                     ArchiveEvent::DeletedKeys { .. } => builder.add_deleted_keys(encoded),
                 }
                 position += size_bytes;
@@ -248,21 +250,17 @@ impl Archiver {
         &self,
         now_ms: u64,
         common_cut_ms: u64,
-        cluster_version: u32,
         state: &mut CleanupState,
     ) -> Result<()> {
         let mut status = fetch_status(&*self.store, self.shard).await?;
         let now_ms = now_ms.min(common_cut_ms.saturating_add(status.retention_ms).saturating_sub(1));
         if status.next_expiry_ms.is_some_and(|expiry_ms| expiry_ms <= now_ms) {
-            if cluster_version >= 4 {
-                state.recorded_positions.clear();
-                self.prepare_expiry(now_ms, status.expired_position).await?;
-            }
+            state.recorded_positions.clear();
+            self.prepare_expiry(now_ms, status.expired_position).await?;
             self.submit(ArchiveCommand::Expire { now_ms }).await?;
             status = fetch_status(&*self.store, self.shard).await?;
         }
-        let can_detach = cluster_version >= 4;
-        let mut retention = if can_detach { self.fetch_retention().await? } else { RetentionStatus::default() };
+        let mut retention = self.fetch_retention().await?;
         if retention.may_have_lost_backup
             && status.retention_ms == 0
             && state.lost_backup_generation != Some(status.generation)
@@ -311,7 +309,7 @@ impl Archiver {
             self.erase_sessions(&extended_records, status.expired_position, &mut state.targets).await?;
             state.is_erased = true;
         }
-        if can_detach && state.copied_pins.as_ref() != Some(&retention.detached_pins) {
+        if state.copied_pins.as_ref() != Some(&retention.detached_pins) {
             state.copied_pins = Some(self.delete_unheld_copies().await?);
         }
         // The segments of a backup that is off end with its dropped queue.
@@ -321,7 +319,7 @@ impl Archiver {
         let requested_purges: Vec<_> =
             records.iter().filter(|record| record.expired_until_ms.is_none()).map(|record| &record.purge).collect();
         if status.generation > 0 && !requested_purges.is_empty() {
-            let known_uids = if can_detach { self.fetch_retention().await?.purged_uids } else { Vec::new() };
+            let known_uids = self.fetch_retention().await?.purged_uids;
             self.delete_lost_packs(&requested_purges, known_uids, &state.targets).await?;
         }
         for record in records {

@@ -13,6 +13,7 @@ use quirelog_format::{ClusterId, Lsn, SessionId, SessionUid, ShardId};
 use quirelog_protocol::codec::decode_message;
 use quirelog_protocol::shard::{ArchiveEvent, Catalog, CutMark, DeleteRecord, SessionImage};
 
+use crate::confirmations::Confirmations;
 use crate::layout::{BaseKey, Layout, SegmentKey, parse_base_key, parse_segment_key};
 use crate::segment::{Entry, Extent, Image, decode_checked, get_checked_size, take_event};
 use crate::{Bucket, Error, Result};
@@ -34,12 +35,13 @@ pub struct ShardArchive {
 #[derive(Default)]
 pub(crate) struct Period {
     pub entries: Vec<(SegmentKey, Entry)>,
+    pub confirmations: Confirmations,
     pub end_position: u64,
 }
 
 impl Period {
     pub fn iterate_marks(&self) -> impl Iterator<Item = &CutMark> {
-        self.entries.iter().filter_map(|(_, entry)| if let Entry::Cut(mark) = entry { Some(mark) } else { None })
+        self.entries.iter().filter_map(|(_, entry)| entry.get_mark())
     }
 }
 
@@ -191,8 +193,9 @@ impl ShardArchive {
         let read_index =
             |(key, size_bytes)| async move { Ok::<_, Error>((key, self.read_index(key, size_bytes).await?)) };
         let mut indexes = stream::iter(join_segments(start, segments)).map(read_index).buffered(READ_CONCURRENCY);
-        let mut period = Period { entries: Vec::new(), end_position: start };
-        while let Some((key, mut entries)) = indexes.try_next().await? {
+        let mut period = Period { end_position: start, ..Period::default() };
+        while let Some((key, entries)) = indexes.try_next().await? {
+            let mut entries = entries.into_iter().filter_map(|entry| period.confirmations.absorb_entry(entry)).collect();
             select_entries(&mut entries);
             period.entries.extend(entries.into_iter().map(|entry| (key, entry)));
             period.end_position = key.end;

@@ -4,6 +4,8 @@
 //! So a durable commit precedes the mark of every cut that its shard has yet to announce. Before an effect of that commit
 //! is written to another shard, [`CutClock::order_shards`] has that shard mark what the first has announced. No cut can
 //! then hold the effect without its cause, whatever the clocks say.
+//!
+//! The creator of a cut then confirms each mark with a time that it reads after the reply. See `confirmations`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,14 +16,12 @@ use quirelog_faults::{Defect, has_defect};
 use quirelog_format::ShardId;
 use quirelog_protocol::Store;
 use quirelog_protocol::shard::{ArchiveCommand, ArchiveQuery, ArchiveStatus, Cut, Query, Reply};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 
-use crate::cut_times::MAX_CUT_DISTANCE_MS;
 use crate::{Error, Result, fetch_status, submit_command};
 
 /// A shard without a leader must not keep the others from their cuts.
 const SHARD_TIMEOUT: Duration = Duration::from_secs(1);
-const MARK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct CutClock {
     store: Arc<dyn Store>,
@@ -35,13 +35,7 @@ impl CutClock {
     }
 
     /// Afterwards, a cut that holds a new commit of `effect` holds all commits of `cause` that were durable before.
-    /// `read_time_ms` returns the time for a new cut.
-    pub async fn order_shards<F: Future<Output = u64>>(
-        &self,
-        cause: ShardId,
-        effect: ShardId,
-        read_time_ms: impl Fn() -> F,
-    ) -> Result<()> {
+    pub async fn order_shards(&self, cause: ShardId, effect: ShardId) -> Result<()> {
         if has_defect(Defect::NoCutOrder) {
             return Ok(());
         }
@@ -50,22 +44,7 @@ impl CutClock {
         if !is_marked() && effect != cause {
             self.fetch_announced_cut(effect).await?;
         }
-        // A mark includes the commits up to now, so it must not have the time of a cut that was announced before an outage.
-        // The clock of this process may be fast, so the cut's creator first gets `SHARD_TIMEOUT` to mark it or the next one.
-        let deadline = Instant::now() + SHARD_TIMEOUT;
-        while !is_marked() {
-            let time_ms = read_time_ms().await;
-            if time_ms.saturating_sub(cut.time_ms) <= MAX_CUT_DISTANCE_MS {
-                return self.mark_cut(effect, cut).await;
-            }
-            if Instant::now() >= deadline {
-                // With a new number, two shards would keep marking each other's cuts while the backup is off.
-                return self.mark_cut(effect, Cut { time_ms, ..cut }).await;
-            }
-            sleep(MARK_POLL_INTERVAL).await;
-            self.fetch_announced_cut(effect).await?;
-        }
-        Ok(())
+        if is_marked() { Ok(()) } else { self.mark_cut(effect, cut).await }
     }
 
     /// Returns each shard's status, if it answers in time.
@@ -75,16 +54,31 @@ impl CutClock {
         statuses.into_iter().map(|status| status.ok()?.ok()).collect()
     }
 
-    /// Marks a new cut in the shards that have a status, unless the backup is off in all of them.
-    pub async fn create_cut(&self, statuses: &[Option<ArchiveStatus>], time_ms: u64) {
+    /// Marks a new cut in the shards that have a status, unless the backup is off in all of them. `time_ms` is a
+    /// recent result of `read_time_ms`.
+    pub async fn create_cut<F: Future<Output = u64> + Send>(
+        self: &Arc<Self>,
+        statuses: &[Option<ArchiveStatus>],
+        time_ms: u64,
+        read_time_ms: impl Fn() -> F + Clone + Send + 'static,
+    ) {
         if statuses.iter().flatten().all(|status| status.retention_ms == 0) {
             return;
         }
         // The time keeps numbers apart from those of a history that a forced recovery lost.
         let number = statuses.iter().flatten().map(|status| status.announced.number + 1).fold(time_ms, u64::max);
         let shards = (0..).map(ShardId).zip(statuses).filter(|(_, status)| status.is_some());
-        // A shard that misses this cut has it at its next mark.
-        join_all(shards.map(|(shard, _)| timeout(SHARD_TIMEOUT, self.mark_cut(shard, Cut { number, time_ms })))).await;
+        // A slow shard gets its mark and its confirmation after the timeout. One that misses them has them with the next cut.
+        let spawn_mark = |shard| {
+            let (clock, read_time_ms) = (self.clone(), read_time_ms.clone());
+            tokio::spawn(async move {
+                clock.mark_cut(shard, Cut { number, time_ms }).await?;
+                // The reading is rounded down.
+                let confirmation = Cut { number, time_ms: read_time_ms().await + 1 };
+                submit_command(&*clock.store, shard, ArchiveCommand::ConfirmCut(confirmation)).await
+            })
+        };
+        join_all(shards.map(|(shard, _)| timeout(SHARD_TIMEOUT, spawn_mark(shard)))).await;
     }
 
     async fn fetch_announced_cut(&self, shard: ShardId) -> Result<Cut> {
@@ -96,15 +90,9 @@ impl CutClock {
         Ok(announced)
     }
 
-    async fn mark_cut(&self, shard: ShardId, mut cut: Cut) -> Result<()> {
-        let started_at = Instant::now();
+    async fn mark_cut(&self, shard: ShardId, cut: Cut) -> Result<()> {
         submit_command(&*self.store, shard, ArchiveCommand::AnnounceCut(cut)).await?;
         quirelog_faults::reach("cut.announced");
-        // The process was paused, or the shard had no leader. An even increment keeps the parity of `time_ms`.
-        let delay_ms = started_at.elapsed().as_millis() as u64;
-        if delay_ms > MAX_CUT_DISTANCE_MS {
-            cut.time_ms += delay_ms.next_multiple_of(2);
-        }
         submit_command(&*self.store, shard, ArchiveCommand::MarkCut(cut)).await?;
         self.observe_mark(shard, cut);
         Ok(())

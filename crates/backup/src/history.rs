@@ -79,11 +79,11 @@ impl Follower {
             (&Entry::Records { uid, last_lsn, extent }, Some(state)) if state.chain.uid == uid => {
                 state.chain.add_records(*segment, extent, last_lsn);
             }
-            (Entry::Records { .. } | Entry::Cut(_) | Entry::DeletedKeys { .. }, _) => {}
             (Entry::Delete { .. }, _) => self.deleted.extend(self.current.take()),
             (Entry::Create { .. } | Entry::Image { .. }, _) => {
                 self.current = Chain::start(*segment, entry).map(|chain| PastState { chain, base_position });
             }
+            _ => {}
         }
     }
 }
@@ -192,7 +192,7 @@ impl<'a> SessionHistory<'a> {
                 session == self.session
             }
             Entry::Records { uid, .. } => uids.contains(uid),
-            Entry::Cut(_) | Entry::DeletedKeys { .. } => true,
+            _ => true,
         };
         let select_entries = |entries: &mut Vec<Entry>| entries.retain(&mut is_selected);
         let mut period = self.archive.read_period(&self.bases, index, select_entries).await?;

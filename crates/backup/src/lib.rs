@@ -8,6 +8,7 @@ mod bucket;
 mod chain;
 mod completeness;
 mod completion;
+mod confirmations;
 mod cut_times;
 mod cutoff;
 mod cuts;

@@ -48,8 +48,10 @@ pub struct Cursor {
 /// The entries between the cuts on either side of a time.
 #[derive(Default)]
 pub struct CutInterval {
+    /// The first cut was marked after this time.
     pub start_ms: u64,
-    pub end_ms: u64,
+    /// The second cut was marked before this time. It is `None` until the bucket has a confirmation.
+    pub end_ms: Option<u64>,
     /// The incarnations up to this one were created before the interval.
     pub previous_uid: Option<SessionUid>,
     /// The session's deletes with their tombstones, oldest first.
@@ -62,7 +64,6 @@ impl CutInterval {
         match *entry {
             Entry::Delete { uid, tombstone, .. } => self.deletes.push((uid, tombstone)),
             Entry::DeletedKeys { extent } => self.delete_record_extents.entry(*segment).or_default().push(extent),
-            Entry::Cut(mark) => self.end_ms = mark.cut.time_ms,
             _ => {}
         }
     }
@@ -306,7 +307,7 @@ impl ShardArchive {
     /// Returns the history that was current at `time_ms`, a cursor at its first cut after that time, and the interval
     /// that this cut ends. There is none if the time is not archived.
     ///
-    /// A cut's time can be too late but not too early, so the search starts from the last cut up to `time_ms`.
+    /// A cut's time can be too late but not too early, so the search starts from the last cut that was confirmed by `time_ms`.
     pub async fn find_time<'a>(
         &'a self,
         session: &'a SessionId,
@@ -316,39 +317,43 @@ impl ShardArchive {
         // The first base can have a late time after its predecessor has expired. Its cuts then decide.
         let Some(&base) = bases.iter().rfind(|base| base.time_ms <= time_ms).or(bases.first()) else { return Ok(None) };
         let mut history = SessionHistory::open(self, session, bases, get_position_generation(base.position)).await?;
-        let first_index = history.bases.partition_point(|other| *other < base);
-        let mut follower = history.start_follower(first_index).await?;
+        let base_index = history.bases.partition_point(|other| *other < base);
+        // A base that continues a period has the time of the last mark of that period, and is no cut itself.
+        let first_index = base_index - usize::from(history.is_continuation(base_index).await?);
+        let (base, mut follower) = (history.bases[first_index], Follower::default());
         // A shard that has had no cut starts its first base at time 0, which is not when a restore added its sessions.
         let mut has_earlier_cut =
             base.time_ms <= time_ms && (base.time_ms > 0 || history.read_listing(first_index).await?.uid.is_none());
         let (mut cursor, mut timeline) = (None, Timeline::default());
-        if history.is_continuation(first_index).await? {
-            history.read_period(first_index - 1).await?.entries.iter().for_each(|(_, entry)| timeline.add_entry(entry));
-        }
         let start_interval = |start_ms, previous_uid| CutInterval { start_ms, previous_uid, ..CutInterval::default() };
         let mut interval = start_interval(base.time_ms, history.read_listing(first_index).await?.uid);
-        for period_index in first_index..history.bases.len().min(first_index + 2) {
+        for period_index in first_index..history.bases.len().min(base_index + 2) {
             if period_index > first_index && !history.is_continuation(period_index).await? {
                 (follower, has_earlier_cut) = (Follower::default(), false);
             }
             let listed_uid = history.read_listing(period_index).await?.uid;
-            for (index, entry) in history.read_period(period_index).await?.entries.iter().enumerate() {
+            let period = history.read_period(period_index).await?;
+            for (index, entry) in period.entries.iter().enumerate() {
                 timeline.add_entry(&entry.1);
                 if cursor.is_none() {
                     interval.add_entry(entry);
                 }
+                let confirmed_ms = entry.1.get_mark().and_then(|mark| period.confirmations.find_time_ms(mark));
                 match entry.1 {
-                    Entry::Cut(mark) if mark.cut.time_ms <= time_ms => {
+                    Entry::Cut(mark) if confirmed_ms.is_some_and(|confirmed_ms| confirmed_ms <= time_ms) => {
                         (has_earlier_cut, cursor) = (true, None);
                         follower.deleted.clear();
                         let uid = follower.current.as_ref().map(PastState::get_uid).max(listed_uid);
                         interval = start_interval(mark.cut.time_ms, uid);
                     }
-                    Entry::Cut(_) if has_earlier_cut && cursor.is_none() => {
+                    Entry::Cut(mark) if mark.cut.time_ms > time_ms && has_earlier_cut && cursor.is_none() => {
                         let last = follower.current.as_ref().map(|state| (state.get_uid(), state.get_lsn()));
                         cursor = Some(Cursor { period_index, entry_index: index, follower: follower.clone(), last });
                     }
                     _ => follower.apply_entry(history.bases[period_index].position, entry),
+                }
+                if cursor.is_some() {
+                    interval.end_ms = interval.end_ms.or(confirmed_ms);
                 }
             }
         }

@@ -28,6 +28,8 @@ pub struct RestorePlan {
 pub(crate) struct ShardPlan {
     pub archive: ShardArchive,
     pub mark: CutMark,
+    /// The time by which `mark` is known to have been in the log.
+    confirmed_ms: Option<u64>,
     /// In uid order.
     pub chains: Vec<Chain>,
     pub tombstones: BTreeMap<SessionId, ShardSequence>,
@@ -90,7 +92,7 @@ impl MarkSearch {
         get_position_generation(previous_position) < get_position_generation(self.bases[index].position)
     }
 
-    /// Returns the last restorable mark that holds a cut up to `limit.number` and is no later than `limit.time_ms`,
+    /// Returns the last restorable mark that holds a cut up to `limit.number` and was confirmed by `limit.time_ms`,
     /// with the index of its period.
     async fn find_mark(&mut self, filter: MarkFilter) -> Result<(CutMark, usize)> {
         let limit_ms = filter.limit.time_ms;
@@ -137,7 +139,10 @@ impl MarkSearch {
                 && mark.cut.time_ms <= limit.time_ms
                 && mark.base_position.is_some_and(|position| retained_positions.contains(&position))
         };
-        let marks: Vec<_> = self.load_period(index).await?.iterate_marks().copied().collect();
+        let period = self.load_period(index).await?;
+        let marks: Vec<_> = period.iterate_marks().copied().collect();
+        let confirmed_times_ms: Vec<_> =
+            marks.iter().rev().map(|mark| period.confirmations.find_time_ms(mark).unwrap_or(u64::MAX)).collect();
         let mut history = MarkHistory { marks: marks.clone(), first_index: index };
         let starts_generation = self.starts_generation(index);
         if marks.iter().any(is_usable) && (limit.time_ms < u64::MAX || starts_generation) {
@@ -159,6 +164,9 @@ impl MarkSearch {
                 }
             };
             if timing != CutTiming::MayBeEarly {
+                if confirmed_times_ms[later_count] > limit.time_ms {
+                    continue;
+                }
                 return Ok(Some((*mark, index)));
             }
             // Either run may be the one with the right times.
@@ -203,6 +211,7 @@ impl MarkSearch {
         if let Some(uid) = fold.pending_uids.first() {
             return Err(Error::Corrupt(format!("the base of shard {} lacks session uid {uid}", uid.shard())));
         }
+        let confirmed_ms = self.load_period(index).await?.confirmations.find_time_ms(&mark);
         let mut later_purges = Vec::new();
         for record in self.archive.read_all_purge_records().await? {
             if record.expired_until_ms > Some(mark.cut.time_ms) {
@@ -223,6 +232,7 @@ impl MarkSearch {
         Ok(ShardPlan {
             archive: self.archive.clone(),
             mark,
+            confirmed_ms,
             chains,
             tombstones,
             deleted_key_extents,
@@ -368,6 +378,12 @@ impl RestorePlan {
         });
         let point = RestorePoint { source, cut: Cut { number: filter.limit.number, time_ms } };
         Ok(Self { point, shards: try_join_all(plans).await?, is_for_latest })
+    }
+
+    /// The earliest time limit that selects this cut. If a shard has not confirmed it, a limit that selects an earlier one.
+    pub fn get_selecting_time_ms(&self) -> u64 {
+        let times_ms: Option<Vec<_>> = self.shards.iter().map(|shard| shard.confirmed_ms).collect();
+        times_ms.into_iter().flatten().max().unwrap_or(self.point.cut.time_ms)
     }
 
     /// What the bucket has after the cut, if this plan is for the latest state.

@@ -39,11 +39,7 @@ impl Archiver {
         }
         if let Some((image, is_continued)) = last_image {
             let packs = image.manifest.packs.iter().map(|info| info.id).collect();
-            match self.submit(ArchiveCommand::ExtendRetention(packs)).await {
-                // Below cluster version 4 the copy lasts only while its bulk packs are live or retained.
-                Ok(()) | Err(Error::Store(StoreError::Rejected(Rejection::Invalid(_)))) => {}
-                Err(error) => return Err(error),
-            }
+            self.submit(ArchiveCommand::ExtendRetention(packs)).await?;
             builder.add_image(session.clone(), uid, Some(&image));
             if self.is_pinned_state(image.get_state(), is_continued, &session, pin).await? {
                 tracing::warn!(%session, "the backup keeps its copy of a session that is damaged on every store node");

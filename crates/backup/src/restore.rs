@@ -42,7 +42,6 @@ type Omissions = BTreeMap<SessionUid, String>;
 struct Target<'a> {
     store: &'a dyn Store,
     cluster: ClusterId,
-    cluster_version: u32,
     copy_permits: Semaphore,
     report_progress: &'a (dyn Fn(u64) + Sync),
 }
@@ -98,8 +97,9 @@ impl RestorePlan {
             return Err(Error::Refused(format!("the cluster holds part of another restore; {advice}")));
         }
         if is_for_latest && let Some(evidence) = plan.find_later_history(latest_cut_ms).await? {
-            let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(plan.point.cut.time_ms));
-            let advice = format!("try again later, or pass --at {time} to accept the loss of the later steps");
+            let [time, selecting_time] = [plan.point.cut.time_ms, plan.get_selecting_time_ms()]
+                .map(|time_ms| humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time_ms)));
+            let advice = format!("try again later, or pass --at {selecting_time} to accept the loss of the later steps");
             return Err(Error::Refused(format!("the last complete state is from {time}, but {evidence}; {advice}")));
         }
         plan.check_settings(settings).map(|()| plan)
@@ -129,10 +129,9 @@ impl RestorePlan {
         &self,
         store: &dyn Store,
         cluster: ClusterId,
-        cluster_version: u32,
         report_progress: &(dyn Fn(u64) + Sync),
     ) -> Result<Vec<String>> {
-        self.restore_and_report_omissions(store, cluster, cluster_version, report_progress, &|_| {}).await
+        self.restore_and_report_omissions(store, cluster, report_progress, &|_| {}).await
     }
 
     /// Like `restore_cluster`. `report_omissions` gets the lines of the shards that this run fills before any of them
@@ -141,12 +140,11 @@ impl RestorePlan {
         &self,
         store: &dyn Store,
         cluster: ClusterId,
-        cluster_version: u32,
         report_progress: &(dyn Fn(u64) + Sync),
         report_omissions: &(dyn Fn(Vec<String>) + Sync),
     ) -> Result<Vec<String>> {
         let target =
-            Target { store, cluster, cluster_version, copy_permits: Semaphore::new(COPY_CONCURRENCY), report_progress };
+            Target { store, cluster, copy_permits: Semaphore::new(COPY_CONCURRENCY), report_progress };
         let statuses = try_join_all(self.shards.iter().map(|shard| fetch_status(store, shard.get_id()))).await?;
         let get_stage = |shard: &ShardPlan| statuses[usize::from(shard.get_id().0)].restore_stage;
         let unfinished_shards: Vec<_> =
@@ -155,7 +153,7 @@ impl RestorePlan {
         let (incomplete_shards, complete_shards): (Vec<_>, Vec<_>) = self.shards.iter().partition(|shard| {
             unfinished_shards.len() == self.shards.len()
                 || matches!(get_stage(shard), RestoreStage::Recovered { .. })
-                || (cluster_version >= 4 && is_awaiting_after_recovery(&statuses[usize::from(shard.get_id().0)]))
+                || is_awaiting_after_recovery(&statuses[usize::from(shard.get_id().0)])
         });
         let begin = |shard: &&ShardPlan| {
             // The tombstone of a purge can be from a generation after the cut.
@@ -168,9 +166,7 @@ impl RestorePlan {
         let restores = stream::iter(restores).buffer_unordered(SHARD_CONCURRENCY);
         let mut omissions: Omissions = restores.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
         report_omissions(omissions.values().cloned().collect());
-        if cluster_version >= 4 {
-            try_join_all(unfinished_shards.iter().map(|shard| target.prepare_shard(shard, &omissions))).await?;
-        }
+        try_join_all(unfinished_shards.iter().map(|shard| target.prepare_shard(shard, &omissions))).await?;
         quirelog_faults::reach("restore.copied");
         let finish = |shard: &&ShardPlan| target.submit(shard.get_id(), RestoreCommand::Finish);
         try_join_all(unfinished_shards.iter().map(finish)).await?;
@@ -248,9 +244,7 @@ impl Target<'_> {
     async fn restore_shard(&self, plan: &ShardPlan) -> Result<Omissions> {
         let mut omissions = Omissions::new();
         self.add_tombstones(plan, plan.tombstones.clone().into_iter().collect()).await?;
-        if self.cluster_version >= 4 {
-            self.restore_deleted_keys(plan).await?;
-        }
+        self.restore_deleted_keys(plan).await?;
         for chains in plan.iterate_batches() {
             let images = plan.load_unpurged_images(chains).await?;
             if images.len() < chains.len() {
@@ -268,15 +262,10 @@ impl Target<'_> {
         }
         let lost_chains = plan.chains.iter().filter(|chain| omissions.contains_key(&chain.uid));
         let omitted_sessions = lost_chains.map(|chain| (&chain.uid, &chain.session)).chain(&plan.omitted_sessions);
-        let tombstones = omitted_sessions.map(|(uid, session)| (session.clone(), self.get_omission_tombstone(*uid)));
+        // They keep messages and steps from creating the omitted sessions again.
+        let tombstones = omitted_sessions.map(|(uid, session)| (session.clone(), ShardSequence::from_omitted_uid(*uid)));
         self.add_tombstones(plan, tombstones.collect()).await?;
         Ok(omissions)
-    }
-
-    /// It keeps messages, and from cluster version 4 a client's step, from creating an omitted session again. An older shard
-    /// keeps it if a later run restores the session, so there it must not exceed `uid`, or a purge would cover that session.
-    fn get_omission_tombstone(&self, uid: SessionUid) -> ShardSequence {
-        if self.cluster_version >= 4 { ShardSequence::from_omitted_uid(uid) } else { ShardSequence(uid.sequence()) }
     }
 
     async fn add_tombstones(&self, plan: &ShardPlan, tombstones: Vec<(SessionId, ShardSequence)>) -> Result<()> {
@@ -297,7 +286,7 @@ impl Target<'_> {
         let Reply::Tombstone(tombstone) = query(Query::GetTombstone(chain.session.clone())).await? else {
             return Err(Error::from_unexpected_reply("GetTombstone"));
         };
-        let is_deleted = tombstone.is_some_and(|tombstone| tombstone.sequence > self.get_omission_tombstone(chain.uid));
+        let is_deleted = tombstone.is_some_and(|tombstone| tombstone.sequence > ShardSequence::from_omitted_uid(chain.uid));
         let line = format!("session {:?} was left out by an earlier run", chain.session.as_str());
         Ok((!is_deleted).then_some((chain.uid, line)))
     }

@@ -47,7 +47,6 @@ impl ShardArchive {
 }
 
 impl Archiver {
-    /// It needs cluster version 4.
     pub(crate) async fn fetch_retention(&self) -> Result<RetentionStatus> {
         fetch_retention(&*self.store, self.shard).await
     }

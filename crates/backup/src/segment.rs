@@ -10,7 +10,7 @@ use bytes::Bytes;
 use object_store::PutPayload;
 use quirelog_format::{CommitRecord, DatabaseState, Lsn, Manifest, PackId, SessionId, SessionUid, WorkflowSummary};
 use quirelog_protocol::codec::{decode_message, encode_message};
-use quirelog_protocol::shard::{ArchiveEvent, CutMark, SessionImage, ShardSequence};
+use quirelog_protocol::shard::{ArchiveEvent, Cut, CutMark, SessionImage, ShardSequence};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -53,11 +53,14 @@ pub enum Entry {
         uid: SessionUid,
         tombstone: Option<ShardSequence>,
     },
+    /// Stored before protocol version 5. A `Period` has every mark in this form.
     Cut(CutMark),
     /// From cluster version 4. The extent holds `ArchiveEvent::DeletedKeys`.
     DeletedKeys {
         extent: Extent,
     },
+    UnconfirmedCut(CutMark),
+    CutConfirmation(Cut),
 }
 
 /// All that the hot tier holds of one state of a session.
@@ -114,7 +117,7 @@ impl Entry {
             | Self::Create { uid, .. }
             | Self::Image { uid, .. }
             | Self::Delete { uid, .. } => Some(uid),
-            Self::Cut(_) | Self::DeletedKeys { .. } => None,
+            Self::Cut(_) | Self::DeletedKeys { .. } | Self::UnconfirmedCut(_) | Self::CutConfirmation(_) => None,
         }
     }
 
@@ -122,8 +125,13 @@ impl Entry {
         match *self {
             Self::Records { extent, .. } | Self::DeletedKeys { extent } => Some(extent),
             Self::Image { extent, .. } => extent,
-            Self::Create { .. } | Self::Delete { .. } | Self::Cut(_) => None,
+            Self::Create { .. } | Self::Delete { .. } => None,
+            Self::Cut(_) | Self::UnconfirmedCut(_) | Self::CutConfirmation(_) => None,
         }
+    }
+
+    pub fn get_mark(&self) -> Option<&CutMark> {
+        if let Self::Cut(mark) | Self::UnconfirmedCut(mark) = self { Some(mark) } else { None }
     }
 }
 
@@ -204,6 +212,8 @@ impl SegmentBuilder {
     pub fn add_entry(&mut self, entry: Entry) {
         match entry.get_uid() {
             Some(uid) => drop(self.open_entries.remove(&uid)),
+            // Its order among the records has no meaning.
+            None if matches!(entry, Entry::CutConfirmation(_)) => {}
             None => self.open_entries.clear(),
         }
         self.entries.push(entry);
@@ -219,7 +229,7 @@ impl SegmentBuilder {
     }
 
     pub fn list_marks(&self) -> Vec<CutMark> {
-        self.entries.iter().filter_map(|entry| if let Entry::Cut(mark) = entry { Some(*mark) } else { None }).collect()
+        self.entries.iter().filter_map(Entry::get_mark).copied().collect()
     }
 
     pub fn finish(mut self, start_position: u64) -> PutPayload {

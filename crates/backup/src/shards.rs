@@ -13,7 +13,6 @@ pub async fn fetch_status(store: &dyn Store, shard: ShardId) -> Result<ArchiveSt
     }
 }
 
-/// It needs cluster version 4.
 pub async fn fetch_retention(store: &dyn Store, shard: ShardId) -> Result<RetentionStatus> {
     match store.query(shard, Query::Archive(ArchiveQuery::GetRetention)).await? {
         Reply::ArchiveRetention(status) => Ok(status),

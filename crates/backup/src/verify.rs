@@ -183,10 +183,10 @@ impl ShardPlan {
             let Some((bytes, entries)) = verification.record_result(None, result)?.flatten() else { continue };
             let base = bases.iter().rfind(|base| base.position <= key.start);
             // A base's copy of the deleted keys precedes even the cut that starts a recording.
-            let entries = entries.iter().filter(|entry| !matches!(entry, Entry::DeletedKeys { .. }));
+            let entries = entries.iter().filter(|entry| !matches!(entry, Entry::DeletedKeys { .. } | Entry::CutConfirmation(_)));
             for (index, entry) in entries.enumerate() {
                 match entry {
-                    Entry::Cut(mark) => {
+                    Entry::Cut(mark) | Entry::UnconfirmedCut(mark) => {
                         named_bases.extend(mark.base_position.filter(|position| *position > first_position));
                         // Only the first mark after the base gets here with a position that is not yet an end.
                         if let Some(base) = base.filter(|base| base.position > first_position)

@@ -119,7 +119,7 @@ async fn interrupt_restore(source: &TestCluster, target: &TestCluster, is_droppe
     let source_id = ClusterId(u64::from_str_radix(&get_cluster_id(source).await, 16).unwrap());
     let store = InterruptedStore { store, is_dropped };
     let plan = RestorePlan::create_for_cluster(&bucket, source_id, None, &store, settings).await.unwrap();
-    let error = plan.restore_cluster(&store, settings.cluster_id, PROTOCOL_VERSION, &|_| {}).await.unwrap_err();
+    let error = plan.restore_cluster(&store, settings.cluster_id, &|_| {}).await.unwrap_err();
     assert!(error.to_string().contains("interrupted"), "{error}");
 }
 

@@ -71,8 +71,9 @@ async fn restore_to_a_time_undoes_later_steps_and_keeps_deleted_sessions_deleted
         session.run_maintenance("promote").await.unwrap();
     }
     earlier.delete().await.unwrap();
-    let time = source.wait_for_backup().await;
+    // The first cut is confirmed before the second gets its time.
     source.wait_for_backup().await;
+    let time = source.wait_for_backup().await;
     execute_sql(&kept, "DELETE FROM document").await;
     kept.run_maintenance("vacuum").await.unwrap();
     dropped.delete().await.unwrap();

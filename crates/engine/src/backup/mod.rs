@@ -25,7 +25,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::clock::{format_time, wait_briefly_for_clock_check};
+use crate::clock::{Clock, format_time, wait_briefly_for_clock_check};
 use crate::engine::Engine;
 use crate::error::{Error, ErrorCode, Outcome, Result};
 use crate::session::Session;
@@ -35,7 +35,7 @@ const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Backup {
     bucket: Bucket,
-    cuts: CutClock,
+    cuts: Arc<CutClock>,
     images: past_states::ImageCache,
     /// By `ShardId`: the highest generation whose workflows are known not to be paused. A restore starts a new one.
     released_generations: Vec<AtomicU64>,
@@ -51,7 +51,7 @@ impl Backup {
     pub fn new(store: Arc<dyn Store>, bucket: Bucket, shard_count: u16) -> Self {
         Self {
             bucket,
-            cuts: CutClock::new(store, shard_count),
+            cuts: Arc::new(CutClock::new(store, shard_count)),
             images: Default::default(),
             released_generations: (0..shard_count).map(|_| AtomicU64::new(0)).collect(),
             release_requests: (0..shard_count).map(|_| Notify::new()).collect(),
@@ -96,7 +96,7 @@ impl Engine {
     /// second without the first.
     pub async fn order_commits(&self, cause: &SessionId, effect: &SessionId) -> Result<()> {
         let (cause, effect) = (self.find_shard(cause), self.find_shard(effect));
-        Ok(self.backup.cuts.order_shards(cause, effect, || self.read_cut_time_ms()).await?)
+        Ok(self.backup.cuts.order_shards(cause, effect).await?)
     }
 
     /// False in a restored cluster until its workflows are released. The poll for due sessions then wakes them.
@@ -115,25 +115,8 @@ impl Engine {
 
     /// A retention of 0 turns the backup off and deletes it.
     pub async fn configure_backup(&self, retention_ms: u64, precondition: Option<Precondition>) -> Result<()> {
-        wait_briefly_for_clock_check(&*self.clock).await;
-        let time_ms = self.clock.read_checked_ms() | u64::from(self.needs_time_parity());
+        let time_ms = read_cut_time_ms(self.clock.clone()).await;
         self.submit_to_all_shards(ArchiveCommand::Configure { retention_ms, time_ms }, precondition).await
-    }
-
-    /// Before cluster version 4, a reader takes a recording that has the time of its first cut for one which that cut started.
-    /// So a setting has an odd time in milliseconds, and a cut an even one.
-    fn needs_time_parity(&self) -> bool {
-        self.membership.get_routes().map.cluster_version < 4
-    }
-
-    async fn read_cut_time_ms(&self) -> u64 {
-        wait_briefly_for_clock_check(&*self.clock).await;
-        let time_ms = self.clock.read_checked_ms();
-        if time_ms.is_multiple_of(2) || !self.needs_time_parity() {
-            return time_ms;
-        }
-        sleep(Duration::from_millis(1)).await;
-        time_ms + 1
     }
 
     /// A released shard forgets its restore, so none is released before all have finished.
@@ -243,6 +226,11 @@ impl Engine {
     }
 }
 
+async fn read_cut_time_ms(clock: Arc<dyn Clock>) -> u64 {
+    wait_briefly_for_clock_check(&*clock).await;
+    clock.read_checked_ms()
+}
+
 async fn create_cuts(engine: Arc<Engine>) {
     let mut age = status::AgeEstimate::default();
     loop {
@@ -250,9 +238,10 @@ async fn create_cuts(engine: Arc<Engine>) {
         engine.backup.images.drop_unused_images();
         if engine.owns_first_slot(ShardId(0)) {
             let statuses = engine.backup.cuts.fetch_statuses().await;
-            let now_ms = engine.read_cut_time_ms().await;
+            let clock = engine.clock.clone();
+            let now_ms = read_cut_time_ms(clock.clone()).await;
             status::publish_metrics(Some(&age.complete_status(status::summarize_statuses(&statuses, now_ms), now_ms)));
-            engine.backup.cuts.create_cut(&statuses, now_ms).await;
+            engine.backup.cuts.create_cut(&statuses, now_ms, move || read_cut_time_ms(clock.clone())).await;
             engine.backup.update_latest_cut(&statuses);
             if let Err(error) = finish_remaining_shards(&*engine.store, &statuses).await {
                 tracing::warn!(%error, "cannot finish the restore of a shard");
@@ -289,8 +278,7 @@ async fn archive_shard(engine: Arc<Engine>, shard: ShardId) {
     loop {
         engine.wait_for_first_slot(shard).await;
         let started_at = Instant::now();
-        let cluster_version = engine.membership.get_routes().map.cluster_version;
-        let delay = archiver.archive_events(cluster_version).await.unwrap_or_else(|error| {
+        let delay = archiver.archive_events().await.unwrap_or_else(|error| {
             tracing::warn!(%shard, %error, "cannot archive the shard");
             interval
         });
@@ -314,10 +302,9 @@ async fn clean_up_archive(engine: Arc<Engine>, shard: ShardId) {
             state.request_sweep();
             next_sweep_at = Instant::now() + engine.config.sweep_interval;
         }
-        let cluster_version = engine.membership.get_routes().map.cluster_version;
         let common_cut_ms = engine.backup.fetch_latest_cut_ms(engine.config.backup_interval).await;
         let now_ms = engine.clock.read_time().earliest_ms();
-        if let Err(error) = archiver.clean_up(now_ms, common_cut_ms, cluster_version, &mut state).await {
+        if let Err(error) = archiver.clean_up(now_ms, common_cut_ms, &mut state).await {
             tracing::warn!(%shard, %error, "cannot clean up the shard's backup");
         }
     }

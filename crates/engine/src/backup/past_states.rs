@@ -222,9 +222,6 @@ impl Search<'_> {
 
     /// Whether the shard knows of every successor of `uid` that the bucket lacks.
     async fn is_delete_recorded(&self, uid: SessionUid) -> Result<bool> {
-        if self.engine.membership.get_routes().map.cluster_version < 4 {
-            return Ok(false);
-        }
         let query = ArchiveQuery::CheckDeleteRecord { session: self.session.clone(), uid };
         match self.engine.store.query(self.shard, Query::Archive(query)).await {
             Ok(_) => Ok(true),
@@ -235,9 +232,6 @@ impl Search<'_> {
 
     /// Whether a later incarnation, of which the bucket may have no trace, reached the LSN of `state`.
     async fn has_successor_in_gap(&self, state: &PastState) -> Result<bool> {
-        if self.engine.membership.get_routes().map.cluster_version < 4 {
-            return Ok(false);
-        }
         let deletes = fetch_retention(&*self.engine.store, self.shard).await?.unarchived_deletes;
         Ok(deletes.iter().any(|(session, delete)| {
             session == self.session && delete.last_uid > state.get_uid() && delete.max_lsn >= state.get_lsn()
@@ -295,17 +289,13 @@ impl Search<'_> {
         };
         let pin = guard.pin;
         let open = async {
+            // The lease renews the hold, so it precedes every request to the bucket.
+            let lease = engine.pages.lease_hold(pin).await?;
             // A purge ends the holds that exist, and the shard refuses new ones until the bucket has its record.
             if self.archive.is_purged(self.session, state.get_uid(), state.base_position).await? {
                 return Err(self.describe_absence(&format!("LSN {lsn}"), "").await);
             }
-            let lease = engine.pages.lease_hold(pin).await?;
-            let image = match engine.check_load(self.session, pin, self.archive.load_state(state).await).await {
-                Err(Error { code: ErrorCode::SnapshotExpired, .. }) => {
-                    return Err(self.describe_absence(&format!("LSN {lsn}"), "").await);
-                }
-                result => result?,
-            };
+            let image = engine.check_load(self.session, pin, self.archive.load_state(state).await).await?;
             engine.backup.images.insert_image(pin, image.clone());
             Ok(engine.pages.open_archived_image(image, lease)?)
         };
@@ -314,8 +304,33 @@ impl Search<'_> {
             Err(error) => {
                 // If this fails too, the hold expires.
                 let _ = guard.release_hold().await;
-                Err(error)
+                Err(self.explain_expiry(state, error).await)
             }
+        }
+    }
+
+    /// Replaces `SnapshotExpired` from a hold of `state` that this search created. Unless a purge has ended the hold, its
+    /// renewals were late.
+    async fn explain_expiry(&self, state: &PastState, error: Error) -> Error {
+        if error.code != ErrorCode::SnapshotExpired {
+            return error;
+        }
+        let (uid, lsn) = (state.get_uid(), state.get_lsn());
+        // A purge is pending until the bucket has its record.
+        let is_purged = async {
+            let purges = fetch_status(&*self.engine.store, self.shard).await?.purges;
+            Ok::<_, Error>(
+                purges.iter().any(|purge| purge.covers_incarnation(self.session, uid))
+                    || self.archive.is_purged(self.session, uid, state.base_position).await?,
+            )
+        };
+        match is_purged.await {
+            Ok(true) => self.describe_absence(&format!("LSN {lsn}"), "").await,
+            Ok(false) => Error::unavailable(format!(
+                "the shard received no renewal of the snapshot of LSN {lsn} within its ttl_ms of {}; repeat the request",
+                self.ttl_ms
+            )),
+            Err(error) => error,
         }
     }
 

@@ -25,7 +25,8 @@ pub fn get_position_generation(position: u64) -> u64 {
     position >> POSITION_GENERATION_SHIFT
 }
 
-/// A point in the history of all shards. Only `number` orders cuts; `time_ms` lets a user choose one.
+/// A point in the history of all shards. Only `number` orders cuts. The cut has every step that was acknowledged before
+/// `time_ms`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Cut {
     pub number: u64,
@@ -90,12 +91,17 @@ pub enum ArchiveEvent {
         tombstone: Option<ShardSequence>,
     },
     Base(Catalog),
+    /// Before protocol version 5.
     Cut(CutMark),
     /// From protocol version 4: a new record, or after a `Base` a copy of an earlier one. `index` orders a shard's records.
     DeletedKeys {
         index: u64,
         record: DeleteRecord,
     },
+    /// A mark that a time selects only after a `CutConfirmation`.
+    UnconfirmedCut(CutMark),
+    /// The earlier marks up to this number were in the log by this time.
+    CutConfirmation(Cut),
 }
 
 /// Part of the stored format of a log entry: only append variants. All reply `Done`, except `Hold`.
@@ -144,6 +150,8 @@ pub enum ArchiveCommand {
     ForgetLostBackup {
         generation: u64,
     },
+    /// The sender had the reply to the `MarkCut` of this number before it read this time.
+    ConfirmCut(Cut),
 }
 
 /// Fills an empty shard from a backup. Applying any of them twice is safe, so an interrupted restore can be repeated.
@@ -257,10 +265,10 @@ pub enum ArchiveQuery {
     ReadEvents { position: u64 },
     /// Replies `RetentionLease`.
     GetHold(PinId),
-    /// Replies `ArchiveRetention`. Send it only from cluster version 4.
+    /// Replies `ArchiveRetention`.
     GetRetention,
     /// Replies `Done` if the incarnation `uid` was deleted at version 4, so that `RetentionStatus::unarchived_deletes` covers
-    /// its successors, and otherwise `NotFound`. Send it only from cluster version 4.
+    /// its successors, and otherwise `NotFound`.
     CheckDeleteRecord { session: SessionId, uid: SessionUid },
 }
 

@@ -181,6 +181,7 @@ impl Command {
             Self::Leader(LeaderCommand::SetProtocolVersion(version)) => (*version).max(4),
             Self::Archive(ArchiveCommand::ExtendRetention(_) | ArchiveCommand::DetachHold(_)) => 4,
             Self::Archive(ArchiveCommand::ForgetLostBackup { .. }) => 4,
+            Self::Archive(ArchiveCommand::ConfirmCut(_)) => 5,
             Self::Open(_)
             | Self::Close(_)
             | Self::Commit(_)

@@ -36,11 +36,7 @@ impl BackupCluster {
 
     /// The retention is 8 days.
     pub async fn start_with(configure: impl Fn(&mut EngineConfig)) -> Self {
-        Self::start_at_version(PROTOCOL_VERSION, configure).await
-    }
-
-    pub async fn start_at_version(cluster_version: u32, configure: impl Fn(&mut EngineConfig)) -> Self {
-        let cluster = Cluster::start_at_version(cluster_version, 1, App::new, |config| {
+        let cluster = Cluster::start_app(1, App::new, |config| {
             config.backup_interval = Duration::from_millis(25);
             config.garbage_collection_interval = Duration::from_millis(25);
             configure(config);
@@ -181,7 +177,7 @@ impl BackupCluster {
         let settings = self.cluster.store.get_settings();
         let settings = ClusterSettings { cluster_id: ClusterId(settings.cluster_id.0 + 1), ..settings };
         let (store, plan) = (Arc::new(MemoryStore::new(settings)), self.plan_restore(time_ms).await.unwrap());
-        plan.restore_cluster(&*store, settings.cluster_id, PROTOCOL_VERSION, &|_| {}).await.unwrap();
+        plan.restore_cluster(&*store, settings.cluster_id, &|_| {}).await.unwrap();
         let mut cluster = Cluster { nodes: Vec::new(), store, ..self.cluster };
         cluster.add_node("server-0", App::new(), |config| config.backup_interval = Duration::from_millis(25)).await;
         Self { api: cluster.api(0), cluster, shard: self.shard }

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{join_all, maybe_done};
+use futures::future::maybe_done;
 use futures::poll;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -11,12 +11,11 @@ use quirelog_backup::{
     Archiver, Bucket, RestorePlan, ShardArchive, VerifyOptions, fetch_retention, fetch_status, submit_command,
 };
 use quirelog_engine::clock::format_time;
-use quirelog_format::{ClusterId, ObjectKey, SessionId, get_generation};
+use quirelog_format::{ClusterId, Lsn, ObjectKey, PinId, SessionId, SessionUid, get_generation};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::ClusterSettings;
-use quirelog_protocol::shard::{ArchiveCommand, Cut, Query, Reply, RestoreCommand};
-use quirelog_protocol::version::{BASE_VERSION, PROTOCOL_VERSION};
-use quirelog_state::{MemoryStore, ShardMachine};
+use quirelog_protocol::shard::{ArchiveCommand, Command, Cut, Query, Reply, RestoreCommand, RetentionLease};
+use quirelog_state::MemoryStore;
 use tokio::task::unconstrained;
 
 use crate::backup_fixture::{BackupCluster, DAY_MS};
@@ -25,8 +24,8 @@ use crate::harness::{build_bulk_insert, wait_until};
 const HISTORY_OPTIONS: VerifyOptions = VerifyOptions { skip_pages: true, include_history: true };
 
 /// The first of two periods holds a deleted session with bulk packs.
-async fn start_with_old_period(cluster_version: u32) -> BackupCluster {
-    let backup = BackupCluster::start_at_version(cluster_version, |_| {}).await;
+async fn start_with_old_period() -> BackupCluster {
+    let backup = BackupCluster::start().await;
     backup.api.transact("a", &["CREATE TABLE items(value)", &build_bulk_insert(20_000)]).await.expect_ok();
     backup.wait_for_backup().await;
     backup.delete_session().await;
@@ -55,10 +54,8 @@ async fn wait_for_retention_records(backup: &BackupCluster) {
 
 /// Deletes what an expiry does in a full bucket, which refuses the expiry record.
 async fn delete_first_period(backup: &BackupCluster) {
-    if backup.cluster.cluster_version >= 4 {
-        wait_for_retention_records(backup).await;
-        backup.cluster.bulk.delete(&backup.list_paths("retained").await[0]).await.unwrap();
-    }
+    wait_for_retention_records(backup).await;
+    backup.cluster.bulk.delete(&backup.list_paths("retained").await[0]).await.unwrap();
     for path in list_first_period(backup).await {
         backup.cluster.bulk.delete(&path).await.unwrap();
     }
@@ -78,8 +75,7 @@ async fn purge_during_a_verification_is_no_damage() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn segments_that_expire_after_the_listing_are_not_missing() {
-    for cluster_version in [BASE_VERSION, PROTOCOL_VERSION] {
-        let backup = start_with_old_period(cluster_version).await;
+        let backup = start_with_old_period().await;
         let plan = backup.plan_restore(u64::MAX).await.unwrap();
         // The first poll lists the objects, and stops before it reads one.
         backup.cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::from_millis(50));
@@ -88,13 +84,11 @@ async fn segments_that_expire_after_the_listing_are_not_missing() {
         backup.cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::ZERO);
         delete_first_period(&backup).await;
         assert_eq!(verification.await.unwrap().problems, [] as [String; 0]);
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn packs_that_expire_before_their_catalog_are_not_missing() {
-    for cluster_version in [BASE_VERSION, PROTOCOL_VERSION] {
-        let backup = start_with_old_period(cluster_version).await;
+        let backup = start_with_old_period().await;
         for path in backup.list_all_paths().await {
             if path.as_ref().parse::<ObjectKey>().is_ok() {
                 backup.cluster.bulk.delete(&path).await.unwrap();
@@ -107,13 +101,11 @@ async fn packs_that_expire_before_their_catalog_are_not_missing() {
         assert!(first_result.is_pending(), "{first_result:?}");
         delete_first_period(&backup).await;
         assert_eq!(verification.await.unwrap().problems, [] as [String; 0]);
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn cut_that_expires_during_its_verification_is_refused() {
-    for cluster_version in [BASE_VERSION, PROTOCOL_VERSION] {
-        let backup = BackupCluster::start_at_version(cluster_version, |_| {}).await;
+        let backup = BackupCluster::start().await;
         backup.insert_values(&["1"]).await;
         backup.wait_for_backup().await;
         let plan = backup.plan_restore(u64::MAX).await.unwrap();
@@ -121,7 +113,6 @@ async fn cut_that_expires_during_its_verification_is_refused() {
         delete_first_period(&backup).await;
         let error = plan.verify(VerifyOptions::default(), &|_| {}).await.unwrap_err();
         assert!(error.to_string().contains("expired during the verification"), "{error}");
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -159,10 +150,10 @@ async fn restore_names_a_concurrent_purge_and_continues_when_it_is_repeated() {
     backup.api.send("POST", "/v1/sessions/a/purge", None, "").await.expect_ok();
     wait_until(async || backup.fetch_status().await.purges.is_empty()).await;
 
-    let error = plan.restore_cluster(&target, settings.cluster_id, 4, &|_| {}).await.unwrap_err();
+    let error = plan.restore_cluster(&target, settings.cluster_id, &|_| {}).await.unwrap_err();
     assert!(error.to_string().contains("purged during the restore"), "{error}");
     let plan = create_plan().await.unwrap();
-    assert_eq!(plan.restore_cluster(&target, settings.cluster_id, 4, &|_| {}).await, Ok(Vec::new()));
+    assert_eq!(plan.restore_cluster(&target, settings.cluster_id, &|_| {}).await, Ok(Vec::new()));
     assert_eq!(plan.count_sessions(), 0);
 }
 
@@ -184,7 +175,7 @@ async fn repeated_restore_deletes_its_copies_of_a_session_that_was_purged_since(
     // An interrupted run has copied the objects, and has sent no session to a shard.
     let interrupted_target = MemoryStore::new(settings);
     let plan = backup.plan_restore(u64::MAX).await.unwrap();
-    plan.restore_cluster(&interrupted_target, settings.cluster_id, 4, &|_| {}).await.unwrap();
+    plan.restore_cluster(&interrupted_target, settings.cluster_id, &|_| {}).await.unwrap();
     backup.delete_session().await;
     backup.api.send("POST", "/v1/sessions/a/purge", None, "").await.expect_ok();
     wait_until(async || backup.fetch_status().await.purges.is_empty()).await;
@@ -193,7 +184,7 @@ async fn repeated_restore_deletes_its_copies_of_a_session_that_was_purged_since(
     assert_ne!(list_copies().await, expected_packs);
 
     let plan = backup.plan_restore(plan.point.cut.time_ms).await.unwrap();
-    plan.restore_cluster(&MemoryStore::new(settings), settings.cluster_id, 4, &|_| {}).await.unwrap();
+    plan.restore_cluster(&MemoryStore::new(settings), settings.cluster_id, &|_| {}).await.unwrap();
     assert_eq!(plan.count_sessions(), 1);
     assert!(!expected_packs.is_empty());
     assert_eq!(list_copies().await, expected_packs);
@@ -215,7 +206,7 @@ async fn repeated_restore_keeps_the_packs_of_a_session_that_a_forced_recovery_lo
     let survivors = MemoryStore::new(settings);
     let begin = RestoreCommand::Begin { point: plan.point, generation: backup.fetch_status().await.generation + 1 };
     submit_command(&survivors, backup.shard, ArchiveCommand::Restore(begin)).await.unwrap();
-    plan.restore_cluster(&survivors, settings.cluster_id, PROTOCOL_VERSION, &|_| {}).await.unwrap();
+    plan.restore_cluster(&survivors, settings.cluster_id, &|_| {}).await.unwrap();
     assert_eq!(backup.list_problems().await, [] as [String; 0]);
 }
 
@@ -241,7 +232,7 @@ async fn restored_shard_allocates_above_the_tombstone_of_a_purge_from_a_later_ge
             let begin = RestoreCommand::Begin { point: plan.point, generation: 1 };
             submit_command(&target, backup.shard, ArchiveCommand::Restore(begin)).await.unwrap();
         }
-        plan.restore_cluster(&target, settings.cluster_id, 4, &|_| {}).await.unwrap();
+        plan.restore_cluster(&target, settings.cluster_id, &|_| {}).await.unwrap();
         let reply = target.query(backup.shard, Query::GetTombstone(SessionId::new("a").unwrap())).await;
         let Ok(Reply::Tombstone(Some(tombstone))) = reply else { panic!("{reply:?}") };
         assert_eq!(get_generation(tombstone.sequence.0), 1);
@@ -250,8 +241,8 @@ async fn restored_shard_allocates_above_the_tombstone_of_a_purge_from_a_later_ge
 }
 
 /// The first period has expired and lost its packs, but its catalog and segments are in the bucket.
-async fn start_with_undeleted_period(cluster_version: u32) -> BackupCluster {
-    let backup = start_with_old_period(cluster_version).await;
+async fn start_with_undeleted_period() -> BackupCluster {
+    let backup = start_with_old_period().await;
     let (paths, mut objects) = (list_first_period(&backup).await, Vec::new());
     for path in paths.clone() {
         objects.push((backup.cluster.bulk.get(&path).await.unwrap().bytes().await.unwrap(), path));
@@ -267,7 +258,7 @@ async fn start_with_undeleted_period(cluster_version: u32) -> BackupCluster {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn packs_of_an_expired_period_whose_deletion_is_delayed_are_not_missing() {
-    let backup = start_with_undeleted_period(PROTOCOL_VERSION).await;
+    let backup = start_with_undeleted_period().await;
     assert_eq!(backup.list_problems().await, [] as [String; 0]);
 
     // The record hides no loss in the oldest retained period.
@@ -283,7 +274,7 @@ async fn packs_of_an_expired_period_whose_deletion_is_delayed_are_not_missing() 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn packs_of_an_expired_period_whose_record_is_delayed_too_are_not_missing() {
-    let backup = start_with_undeleted_period(PROTOCOL_VERSION).await;
+    let backup = start_with_undeleted_period().await;
     for path in backup.list_paths("expired").await {
         backup.cluster.bulk.delete(&path).await.unwrap();
     }
@@ -302,8 +293,8 @@ async fn assert_loss_of_oldest_catalog_is_reported(backup: &BackupCluster) {
 }
 
 /// The first of three periods has expired, and its objects are deleted.
-async fn start_with_expired_period(cluster_version: u32) -> BackupCluster {
-    let backup = start_with_old_period(cluster_version).await;
+async fn start_with_expired_period() -> BackupCluster {
+    let backup = start_with_old_period().await;
     backup.advance_to_next_base(5 * DAY_MS).await;
     let expired_paths = list_first_period(&backup).await;
     let now_ms = backup.fetch_status().await.next_expiry_ms.unwrap();
@@ -315,55 +306,29 @@ async fn start_with_expired_period(cluster_version: u32) -> BackupCluster {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn loss_of_the_oldest_retained_catalog_is_reported() {
-    assert_loss_of_oldest_catalog_is_reported(&start_with_expired_period(PROTOCOL_VERSION).await).await;
+    assert_loss_of_oldest_catalog_is_reported(&start_with_expired_period().await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn loss_of_the_oldest_catalog_is_reported_before_the_first_expiry() {
-    assert_loss_of_oldest_catalog_is_reported(&start_with_old_period(PROTOCOL_VERSION).await).await;
+    assert_loss_of_oldest_catalog_is_reported(&start_with_old_period().await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn loss_of_the_oldest_retained_catalog_and_its_first_segment_is_reported() {
-    let backup = start_with_expired_period(PROTOCOL_VERSION).await;
+    let backup = start_with_expired_period().await;
     backup.cluster.bulk.delete(&list_first_period(&backup).await[1]).await.unwrap();
     assert_loss_of_oldest_catalog_is_reported(&backup).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn loss_of_the_oldest_catalog_is_reported_before_set_version() {
-    let backups = tokio::join!(start_with_old_period(BASE_VERSION), start_with_expired_period(BASE_VERSION));
-    join_all([&backups.0, &backups.1].map(assert_loss_of_oldest_catalog_is_reported)).await;
-}
-
-/// A known issue: the bucket looks the same after an interrupted expiry by the previous release.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the lost catalog was not reported")]
-async fn loss_of_the_oldest_catalog_and_its_first_segment_is_reported_before_set_version() {
-    let backup = start_with_expired_period(BASE_VERSION).await;
-    backup.cluster.bulk.delete(&list_first_period(&backup).await[1]).await.unwrap();
-    assert_loss_of_oldest_catalog_is_reported(&backup).await;
-}
-
-/// A known issue: the previous release lets history expire without changing the bucket first.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "an expired pack was reported")]
-async fn packs_of_an_unrecorded_expiry_are_not_missing_before_set_version() {
-    let backup = start_with_undeleted_period(BASE_VERSION).await;
-    for path in backup.list_paths("expired").await {
-        backup.cluster.bulk.delete(&path).await.unwrap();
-    }
-    assert!(!backup.list_problems().await.iter().any(|text| text.contains(".pack")), "an expired pack was reported");
-}
-
-/// Returns a snapshot that keeps the catalog of an empty shard, because version 3 cannot detach it.
-async fn start_with_attached_snapshot() -> (BackupCluster, serde_json::Value) {
-    let backup = BackupCluster::start_at_version(3, |_| {}).await;
-    let lsn = backup.insert_values(&["1"]).await;
-    backup.delete_session().await;
-    backup.wait_for_backup().await;
-    let snapshot = backup.create_snapshot(serde_json::json!({"lsn": lsn})).await.expect_ok();
-    (backup, snapshot)
+/// Returns a hold that keeps the catalog of an empty shard. The archiver cannot detach it, because it finds no such state.
+async fn start_with_attached_hold() -> (BackupCluster, PinId) {
+    let backup = BackupCluster::start().await;
+    let (session, uid) = (SessionId::new("a").unwrap(), SessionUid::new(backup.shard, 1));
+    let hold = RetentionLease { session, uid, lsn: Lsn(1), base_position: 1, ttl_ms: DAY_MS };
+    let reply = backup.cluster.store.submit(backup.shard, Command::Archive(ArchiveCommand::Hold(hold))).await;
+    let Ok(Reply::ArchiveHeld(pin)) = reply else { panic!("{reply:?}") };
+    (backup, pin)
 }
 
 async fn restart_backup(backup: &BackupCluster) {
@@ -374,13 +339,13 @@ async fn restart_backup(backup: &BackupCluster) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_segment_is_missing_while_an_earlier_backup_is_being_deleted() {
-    let (backup, snapshot) = start_with_attached_snapshot().await;
+    let (backup, pin) = start_with_attached_hold().await;
     let old_path = backup.list_paths("bases").await.pop().unwrap();
     restart_backup(&backup).await;
     let plan = backup.plan_restore(u64::MAX).await.unwrap();
     let mut verification = pin!(maybe_done(unconstrained(plan.verify(HISTORY_OPTIONS, &|_| {}))));
     let _ = poll!(&mut verification);
-    backup.release_snapshot(&snapshot).await;
+    backup.cluster.store.submit(backup.shard, Command::Unpin(pin)).await.unwrap();
     wait_until(async || backup.list_paths("bases").await[0] > old_path).await;
     verification.as_mut().await;
     assert_eq!(verification.take_output().unwrap().unwrap().problems, [] as [String; 0]);
@@ -388,7 +353,7 @@ async fn no_segment_is_missing_while_an_earlier_backup_is_being_deleted() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_segment_is_missing_while_a_snapshot_keeps_an_earlier_backup() {
-    let (backup, _) = start_with_attached_snapshot().await;
+    let (backup, _) = start_with_attached_hold().await;
     // A first cut in the millisecond of its base identifies the new recording.
     for _ in 0..10 {
         restart_backup(&backup).await;
@@ -433,7 +398,7 @@ async fn packs_that_are_deleted_before_the_rest_of_a_disabled_backup_are_not_mis
 
 #[tokio::test(flavor = "multi_thread")]
 async fn retention_record_is_deleted_before_its_base_expires() {
-    let backup = start_with_old_period(PROTOCOL_VERSION).await;
+    let backup = start_with_old_period().await;
     wait_for_retention_records(&backup).await;
     let path = backup.list_paths("retained").await.remove(0);
     backup.cluster.bulk.config_mut(|config| config.wait_delete_per_call = Duration::from_millis(500));
@@ -459,7 +424,7 @@ async fn start_with_killed_archiver() -> BackupCluster {
         for command in [ArchiveCommand::AnnounceCut(cut), ArchiveCommand::MarkCut(cut)] {
             submit_command(&*store, backup.shard, command).await.unwrap();
         }
-        archiver.archive_events(PROTOCOL_VERSION).await.unwrap();
+        archiver.archive_events().await.unwrap();
     }
     assert_eq!(backup.list_problems().await, [] as [String; 0]);
     backup
@@ -498,20 +463,4 @@ async fn loss_of_the_last_segment_before_a_gap_is_reported() {
     assert_eq!(backup.list_problems().await, [format!("the segment {path} is missing")]);
     backup.set_retention(0).await;
     wait_until(async || backup.list_paths("gaps").await.is_empty()).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn shards_of_the_fixture_have_its_cluster_version() {
-    let mut backup = BackupCluster::start_at_version(BASE_VERSION, |_| {}).await;
-    backup.insert_values(&["1"]).await;
-    // It submits a command of version 4, which the store must refuse.
-    backup.api.run_maintenance("a", "promote").await;
-    backup.delete_session().await;
-    let read_version = |backup: &BackupCluster| {
-        ShardMachine::load(&backup.cluster.store.copy_shard(backup.shard)).unwrap().unwrap().get_protocol_version()
-    };
-    assert_eq!(read_version(&backup), BASE_VERSION);
-    backup.cluster.set_version(PROTOCOL_VERSION).await;
-    backup.wait_for_backup().await;
-    assert_eq!(read_version(&backup), PROTOCOL_VERSION);
 }

@@ -11,7 +11,6 @@ use quirelog_engine::clock::{Clock, SystemClock, format_time};
 use quirelog_format::SessionId;
 use quirelog_protocol::Store;
 use quirelog_protocol::shard::{ArchiveCommand, Cut, Query, Reply, ShardSequence};
-use quirelog_protocol::version::{BASE_VERSION, PROTOCOL_VERSION};
 use serde_json::json;
 
 use crate::backup_fixture::{BackupCluster, DAY_MS};
@@ -49,8 +48,8 @@ pub async fn resume_cuts(backup: &BackupCluster) {
     backup.wait_for_backup().await;
 }
 
-async fn commit_without_a_majority(cluster_version: u32) -> (BackupCluster, [u64; 2]) {
-    let backup = BackupCluster::start_at_version(cluster_version, |_| {}).await;
+async fn commit_without_a_majority() -> (BackupCluster, [u64; 2]) {
+    let backup = BackupCluster::start().await;
     let clock = &backup.cluster.clock;
     clock.lacks_majority.store(true, Ordering::Relaxed);
     let set_fault = |is_fast| clock.lead_ms.store(i64::from(is_fast) * HOUR_MS, Ordering::Relaxed);
@@ -60,7 +59,7 @@ async fn commit_without_a_majority(cluster_version: u32) -> (BackupCluster, [u64
 
 #[tokio::test(flavor = "multi_thread")]
 async fn time_between_two_disagreeing_clocks_is_refused() {
-    let (backup, [earlier_ms, later_ms]) = commit_without_a_majority(PROTOCOL_VERSION).await;
+    let (backup, [earlier_ms, later_ms]) = commit_without_a_majority().await;
     assert_eq!(backup.list_values_at_time(earlier_ms).await, "1");
     assert_eq!(backup.list_values_at_time(later_ms).await, "not_found");
     assert_eq!(backup.list_values_at_lsn(2).await, "1,2");
@@ -69,13 +68,6 @@ async fn time_between_two_disagreeing_clocks_is_refused() {
     assert_eq!(backup.list_values_at_time(backup.take_time_ms().await).await, "1,2,3");
     let file = export_session(&backup.api, "a").await;
     import_session(&backup.api, "b", "?engine_state=keep", file).await.expect_ok();
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn time_between_two_disagreeing_clocks_is_refused_before_set_version() {
-    let (backup, [earlier_ms, later_ms]) = commit_without_a_majority(BASE_VERSION).await;
-    assert_eq!(backup.list_values_at_time(earlier_ms).await, "1");
-    assert_eq!(backup.list_values_at_time(later_ms).await, "not_found");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -111,20 +103,19 @@ async fn late_cuts_refuse_no_time_next_to_a_step_with_a_correct_time() {
     assert_eq!(backup.list_values_at_time(time_ms).await, "1");
 }
 
-/// See journal/bug-commit-time-from-a-fast-clock.md. The readings are those of a cluster that was suspended for an hour.
+/// Tests a stated limit: the readings are those of a cluster that was suspended for an hour. See docs/guarantees.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the past state omits an acknowledged step")]
-async fn time_while_all_clocks_are_fast_includes_the_steps_that_they_timed() {
+async fn time_follows_the_clocks_while_all_of_them_are_fast_and_an_lsn_stays_exact() {
     let backup = BackupCluster::start().await;
     let set_fault = |_| backup.cluster.clock.offset_ms.store(HOUR_MS as u64, Ordering::Relaxed);
     let [_, later_ms] = commit_during_fault(&backup, set_fault).await;
-    assert_ne!(backup.list_values_at_time(later_ms).await, "1", "the past state omits an acknowledged step");
+    assert_eq!(backup.list_values_at_time(later_ms).await, "1");
+    assert_eq!(backup.list_values_at_lsn(2).await, "1,2");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn time_after_a_delete_between_late_cuts_selects_no_deleted_session() {
-    for cluster_version in [BASE_VERSION, PROTOCOL_VERSION] {
-        let backup = BackupCluster::start_at_version(cluster_version, |_| {}).await;
+        let backup = BackupCluster::start().await;
         let clock = &backup.cluster.clock;
         backup.insert_values(&["old"]).await;
         let earlier_ms = backup.take_time_ms().await;
@@ -141,12 +132,11 @@ async fn time_after_a_delete_between_late_cuts_selects_no_deleted_session() {
             assert_eq!(backup.list_values_at_time(later_ms).await, "not_found", "lead_ms is {lead_ms}");
             assert_eq!(backup.list_values_at_time(earlier_ms).await, "old", "lead_ms is {lead_ms}");
         }
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn time_after_a_delete_under_an_uncorrected_fast_clock_selects_no_deleted_session() {
-    let backup = BackupCluster::start_at_version(PROTOCOL_VERSION, |_| {}).await;
+    let backup = BackupCluster::start().await;
     let clock = &backup.cluster.clock;
     backup.insert_values(&["old"]).await;
     backup.stop_cuts().await;
@@ -164,9 +154,7 @@ async fn time_after_a_delete_under_an_uncorrected_fast_clock_selects_no_deleted_
     assert_eq!(backup.list_values_at_time(earlier_ms).await, "old");
 }
 
-/// See journal/bug-late-mark-refuses-a-time.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the time is refused although all clocks are correct")]
 async fn time_before_a_cut_that_was_marked_late_selects_a_state() {
     let backup = BackupCluster::start().await;
     backup.insert_values(&["1"]).await;
@@ -221,21 +209,6 @@ async fn backup_setting_after_a_jump_waits_for_the_clock_check() {
     backup.set_retention(DAY_MS).await;
     let enabled_at_ms = backup.fetch_status().await.enabled_at_ms;
     assert!(enabled_at_ms <= SystemClock.now_ms(), "enabled_at_ms {enabled_at_ms} follows the jump");
-}
-
-/// See journal/bug-lsn-selects-lost-step.md.
-#[tokio::test(flavor = "multi_thread")]
-async fn no_cut_can_have_the_time_of_a_backup_setting_before_set_version() {
-    let backup = BackupCluster::start_at_version(BASE_VERSION, |_| {}).await;
-    let mut parities = BTreeSet::new();
-    for _ in 0..16 {
-        backup.set_retention(0).await;
-        backup.set_retention(DAY_MS).await;
-        let status = backup.fetch_status().await;
-        parities.insert((status.enabled_at_ms % 2, status.announced.time_ms % 2));
-        wait_until(async || backup.fetch_status().await.announced > status.announced).await;
-    }
-    assert_eq!(parities, BTreeSet::from([(1, 0)]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -13,7 +13,6 @@ use quirelog_format::{ClusterId, SessionId};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{ArchiveCommand, Purge, Query, Rejection, Reply};
-use quirelog_protocol::version::{BASE_VERSION, PROTOCOL_VERSION};
 use quirelog_state::MemoryStore;
 use serde_json::{Value, json};
 
@@ -482,7 +481,7 @@ async fn shorter_retention_does_not_interrupt_the_restore_of_a_retained_cut() {
     backup.set_retention(DAY_MS / 24).await;
     wait_until(async || backup.find_secret_objects().await.is_empty()).await;
     let settings = ClusterSettings { cluster_id: ClusterId(2), ..backup.cluster.store.get_settings() };
-    let result = plan.restore_cluster(&MemoryStore::new(settings), settings.cluster_id, 4, &|_| {}).await;
+    let result = plan.restore_cluster(&MemoryStore::new(settings), settings.cluster_id, &|_| {}).await;
     assert_eq!(result, Ok(Vec::new()));
 }
 
@@ -529,14 +528,6 @@ async fn lost_history_stays_after_a_recovery_from_a_survivor_without_a_backup() 
     assert_eq!(backup.list_problems().await, [] as [String; 0]);
 }
 
-/// A known issue: see journal/bug-recovery-expires-lost-history.md.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the lost history has expired early")]
-async fn lost_history_stays_after_a_recovery_before_set_version() {
-    let backup = BackupCluster::start_at_version(BASE_VERSION, |_| {}).await;
-    assert_lost_history_stays_after_a_recovery_without_a_backup(&backup).await;
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn shorter_retention_purges_no_session_whose_delete_a_recovery_undid() {
     let backup = BackupCluster::start().await;
@@ -569,15 +560,13 @@ async fn shorter_retention_purges_no_session_whose_delete_a_recovery_undid() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn purge_erases_a_backup_that_only_a_lost_history_enabled() {
-    for cluster_version in [3, 4] {
-        let backup = BackupCluster::start_at_version(cluster_version, |_| {}).await;
+        let backup = BackupCluster::start().await;
         backup.recover_from_survivor_without_backup().await;
         backup.delete_session().await;
         assert!(!backup.find_secret_objects().await.is_empty());
         backup.purge_session().await;
         assert_eq!(backup.find_secret_objects().await.len(), 0);
         assert!(!backup.list_paths("segments").await.is_empty());
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -589,50 +578,16 @@ async fn zero_retention_deletes_a_backup_that_only_a_lost_history_enabled() {
     wait_until(async || backup.find_secret_objects().await.is_empty()).await;
 }
 
-/// A known issue: see journal/bug-purge-misses-lost-segments.md.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the lost history's backup has not expired")]
-async fn zero_retention_expires_a_backup_that_only_a_lost_history_enabled_before_set_version() {
-    assert_zero_retention_expires_a_lost_backup(BASE_VERSION).await;
-}
-
+/// The cleanup deletes only the segments below `expired_position`.
 #[tokio::test(flavor = "multi_thread")]
 async fn zero_retention_expires_a_backup_that_only_a_lost_history_enabled() {
-    assert_zero_retention_expires_a_lost_backup(PROTOCOL_VERSION).await;
-}
-
-/// The cleanup deletes only the segments below `expired_position`.
-async fn assert_zero_retention_expires_a_lost_backup(cluster_version: u32) {
-    let backup = BackupCluster::start_at_version(cluster_version, |_| {}).await;
+    let backup = BackupCluster::start().await;
     backup.recover_from_survivor_without_backup().await;
     let last_segment = backup.list_paths("segments").await.pop().unwrap();
     let (start_position, _) = last_segment.filename().unwrap().split_once('-').unwrap();
     let start_position = u64::from_str_radix(start_position, 16).unwrap();
     backup.set_retention(0).await;
     assert!(backup.fetch_status().await.expired_position > start_position, "the lost history's backup has not expired");
-}
-
-/// A known issue: see journal/bug-purge-completes-without-a-replica.md.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the recovery has undone a complete purge")]
-async fn recovery_undoes_no_complete_purge_before_set_version() {
-    let backup = BackupCluster::start_at_version(BASE_VERSION, |_| {}).await;
-    backup.insert_values(&[SECRET]).await;
-    let snapshot = backup.create_snapshot(json!({"ttl_ms": DAY_MS})).await.expect_ok();
-    backup.delete_session().await;
-    // The replica that stays at this state makes the leader withhold the garbage list.
-    let survivor = backup.cluster.store.copy_shard(backup.shard);
-    let reject_query = &backup.cluster.nodes[0].link.reject_query;
-    reject_query.send_replace(|query| matches!(query, Query::ListGarbage { .. }).then_some(Rejection::ReplicaLagging));
-    backup.request_purge().await;
-    let is_finished = |purge: &Purge| purge.position == Purge::FINISHED_POSITION;
-    wait_until(async || backup.fetch_status().await.purges.iter().all(is_finished)).await;
-    let is_complete = backup.fetch_pending_purge_count().await == 0;
-    backup.cluster.store.recover_shard(backup.shard, survivor);
-    backup.wait_for_backup().await;
-    let reply = BackupCluster::query_snapshot(&backup.api, &snapshot, LIST_SQL).await;
-    let has_secret = String::from_utf8_lossy(&reply.body).contains(SECRET);
-    assert!(!(is_complete && has_secret), "the recovery has undone a complete purge");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -689,14 +644,6 @@ async fn packs_of_a_lost_backup_stay_after_a_recovery_that_leaves_the_backup_off
         wait_until(async || backup.count_bulk_packs().await == 0).await;
     };
     tokio::join!(check_release(false), check_release(true));
-}
-
-/// A known issue: see journal/bug-recovery-without-backup-deletes-packs.md.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the pack of the lost backup is not retained")]
-async fn packs_of_a_lost_backup_stay_after_a_recovery_before_set_version() {
-    let backup = BackupCluster::start_at_version(BASE_VERSION, |_| {}).await;
-    assert_packs_of_a_lost_backup_stay_while_the_backup_is_off(&backup).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -39,9 +39,9 @@ async fn archiver_polls_sooner_after_a_segment_that_would_soon_fill_the_shard() 
     let archiver = Archiver::new(cluster.store.clone(), archive, INTERVAL);
 
     api.transact("a", &["CREATE TABLE items(value)"]).await.expect_ok();
-    assert_eq!(archiver.archive_events(PROTOCOL_VERSION).await.unwrap(), INTERVAL);
+    assert_eq!(archiver.archive_events().await.unwrap(), INTERVAL);
     api.transact("a", &["INSERT INTO items VALUES (randomblob(500000))"]).await.expect_ok();
-    assert_eq!(archiver.archive_events(PROTOCOL_VERSION).await.unwrap(), INTERVAL / 16);
+    assert_eq!(archiver.archive_events().await.unwrap(), INTERVAL / 16);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -576,7 +576,7 @@ async fn restore_cluster(backup: BackupCluster, time_ms: u64) -> BackupCluster {
     let settings = backup.cluster.store.get_settings();
     let settings = ClusterSettings { cluster_id: ClusterId(settings.cluster_id.0 + 1), ..settings };
     let (store, plan) = (Arc::new(MemoryStore::new(settings)), backup.plan_restore(time_ms).await.unwrap());
-    plan.restore_cluster(&*store, settings.cluster_id, PROTOCOL_VERSION, &|_| {}).await.unwrap();
+    plan.restore_cluster(&*store, settings.cluster_id, &|_| {}).await.unwrap();
     let mut cluster = Cluster { nodes: Vec::new(), store, ..backup.cluster };
     cluster.add_node("server-0", App::new(), |config| config.backup_interval = Duration::from_millis(25)).await;
     cluster.api(0).get(SESSION_PATH).await.expect_error(404, "not_found");

@@ -20,7 +20,7 @@ async fn archiver_deletes_a_segment_that_expired_during_its_upload() {
     // The call returns at once if the server's own archiver has emptied the queue.
     let upload = loop {
         backup.insert_values(&["1"]).await;
-        let mut upload = Box::pin(unconstrained(archiver.archive_events(PROTOCOL_VERSION)));
+        let mut upload = Box::pin(unconstrained(archiver.archive_events()));
         if poll!(&mut upload).is_pending() {
             break upload;
         }

@@ -121,7 +121,7 @@ async fn archive_with_lost_blob(backup: &BackupCluster, steps: impl Future<Outpu
     let archiver = Archiver::new(Arc::new(store), archive, Duration::ZERO);
     let end_position = backup.fetch_status().await.end_position;
     while backup.fetch_status().await.start_position < end_position {
-        archiver.archive_events(PROTOCOL_VERSION).await.unwrap();
+        archiver.archive_events().await.unwrap();
     }
     link.reject_query.send_replace(|_| None);
     backup.wait_for_backup().await;

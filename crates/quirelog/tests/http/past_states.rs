@@ -12,7 +12,6 @@ use quirelog_protocol::Store;
 use quirelog_protocol::shard::{
     ArchiveCommand, ArchiveQuery, Cut, Query, Rejection, Reply, RestoreCommand, RestorePoint, ShardSequence,
 };
-use quirelog_protocol::version::{BASE_VERSION, PROTOCOL_VERSION};
 use serde_json::{Value, json};
 
 use crate::backup_fixture::{BackupCluster, DAY_MS, LIST_SQL};
@@ -342,37 +341,9 @@ async fn last_cut_of_all_shards_outlives_the_retention_while_one_shard_is_down()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn lsn_of_a_session_that_lived_only_in_a_gap_selects_no_older_one_before_set_version() {
-    let mut backup = BackupCluster::start_at_version(BASE_VERSION, |_| {}).await;
-    backup.insert_values(&["old"; 3]).await;
-    let time_ms = backup.take_time_ms().await;
-    let replace_session = async {
-        backup.delete_session().await;
-        backup.insert_values(&["new"; 2]).await;
-        backup.delete_session().await;
-    };
-    backup.run_in_gap(replace_session).await;
-    let values = backup.list_values_at_lsn(2).await;
-    assert_ne!(values, "old,old", "the LSN selected an older session");
-    assert_eq!(values, "not_found");
-    assert_eq!(backup.list_values_at_time(time_ms).await, "old,old,old");
-    // The bucket has this delete, so it hides no successor.
-    backup.insert_values(&["newest"]).await;
-    backup.delete_session().await;
-    assert_eq!(backup.list_values_at_lsn(1).await, "newest");
-
-    backup.cluster.set_version(PROTOCOL_VERSION).await;
-    backup.cluster.add_node("upgraded", App::new(), |config| config.backup_interval = Duration::from_millis(25)).await;
-    backup.insert_values(&["live"]).await;
-    backup.cluster.move_session("a", 1).await;
-    backup.api = backup.cluster.api(1);
-    assert_eq!(backup.list_values_at_lsn(2).await, "not_found");
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn purge_covers_no_live_or_later_incarnation_below_a_restored_tombstone() {
-    for (cluster_version, is_live) in [(BASE_VERSION, true), (BASE_VERSION, false), (PROTOCOL_VERSION, false)] {
-        let backup = BackupCluster::start_at_version(cluster_version, |_| {}).await;
+    for is_live in [true, false] {
+        let backup = BackupCluster::start().await;
         let point = RestorePoint { source: quirelog_format::ClusterId(7), cut: Default::default() };
         let tombstone =
             ShardSequence(quirelog_format::skip_to_next_generation(0) + if is_live { 5 } else { 1_000_000 });
@@ -457,22 +428,21 @@ async fn time_after_an_uncorrected_fast_clock_is_refused() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn time_between_distant_cuts_selects_only_the_session_that_existed() {
-    // The cluster version, the actions between two cuts, and the result for the time of the action `select`.
+    // The actions between two cuts, and the result for the time of the action `select`.
     let cases = [
-        (PROTOCOL_VERSION, &["select", "delete", "import"][..], "old,1"),
-        (PROTOCOL_VERSION, &["select", "delete", "import", "insert", "delete", "import"], "old,1"),
-        (PROTOCOL_VERSION, &["select", "delete", "insert"], "old,1"),
-        (PROTOCOL_VERSION, &["delete", "select"], "not_found"),
-        (PROTOCOL_VERSION, &["delete", "select", "import"], "not_found"),
-        (PROTOCOL_VERSION, &["delete", "select", "import", "insert", "delete"], "not_found"),
-        (PROTOCOL_VERSION, &["delete", "select", "insert"], "not_found"),
-        (PROTOCOL_VERSION, &["delete", "insert", "select"], "new"),
-        (PROTOCOL_VERSION, &["delete", "import", "insert", "select", "delete", "import"], "old,new"),
-        (BASE_VERSION, &["select", "delete", "import"], "not_found"),
-        (BASE_VERSION, &["select", "insert", "delete"], "old,1"),
+        (&["select", "delete", "import"][..], "old,1"),
+        (&["select", "delete", "import", "insert", "delete", "import"], "old,1"),
+        (&["select", "delete", "insert"], "old,1"),
+        (&["delete", "select"], "not_found"),
+        (&["delete", "select", "import"], "not_found"),
+        (&["delete", "select", "import", "insert", "delete"], "not_found"),
+        (&["delete", "select", "insert"], "not_found"),
+        (&["delete", "insert", "select"], "new"),
+        (&["delete", "import", "insert", "select", "delete", "import"], "old,new"),
+        (&["select", "insert", "delete"], "old,1"),
     ];
-    for (cluster_version, actions, expected_value) in cases {
-        let backup = BackupCluster::start_at_version(cluster_version, |_| {}).await;
+    for (actions, expected_value) in cases {
+        let backup = BackupCluster::start().await;
         backup.insert_values(&["old"]).await;
         let file = export_session(&backup.api, "a").await;
         backup.insert_values(&["1"]).await;
@@ -490,7 +460,7 @@ async fn time_between_distant_cuts_selects_only_the_session_that_existed() {
         backup.cluster.clock.offset_ms.fetch_add(10_000, Ordering::Relaxed);
         backup.cluster.nodes[0].link.reject_query.send_replace(|_| None);
         backup.wait_for_backup().await;
-        assert_eq!(backup.list_values_at_time(time_ms).await, expected_value, "{actions:?} at {cluster_version}");
+        assert_eq!(backup.list_values_at_time(time_ms).await, expected_value, "{actions:?}");
     }
 }
 
@@ -531,7 +501,7 @@ async fn vacuum_between_distant_cuts_changes_no_row_or_rowid_of_a_past_state() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn time_after_a_delete_under_a_fast_clock_selects_the_successor() {
-    let backup = BackupCluster::start_at_version(PROTOCOL_VERSION, |_| {}).await;
+    let backup = BackupCluster::start().await;
     let clock = &backup.cluster.clock;
     backup.insert_values(&["old"]).await;
     backup.stop_cuts().await;
@@ -591,4 +561,14 @@ async fn deleted_marker_regains_the_generation_of_a_shard_without_a_quorum() {
     backup.cluster.bulk.delete(marker_path).await.unwrap();
     wait_until(&is_generation_open).await;
     assert_eq!(backup.list_values_at_lsn(lsn).await, "1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn snapshot_outlives_a_creation_that_takes_longer_than_its_ttl() {
+    let backup = BackupCluster::start().await;
+    let lsn = backup.insert_values(&["1"]).await;
+    backup.insert_values(&["2"]).await;
+    backup.wait_for_backup().await;
+    backup.cluster.bulk.config_mut(|config| config.wait_list_per_call = Duration::from_millis(1_500));
+    assert_eq!(backup.create_snapshot(json!({"lsn": lsn, "ttl_ms": 1_000})).await.expect_ok()["lsn"], lsn);
 }

@@ -2,7 +2,6 @@
 
 use quirelog_backup::submit_command;
 use quirelog_protocol::shard::{ArchiveCommand, Cut};
-use quirelog_protocol::version::{BASE_VERSION, PROTOCOL_VERSION};
 
 use crate::backup_fixture::{BackupCluster, DAY_MS};
 use crate::harness::wait_until;
@@ -16,8 +15,7 @@ async fn insert_after_recovery(backup: &BackupCluster, value: &str) -> u64 {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lsn_selects_no_lost_step_after_a_cut_that_the_recovered_shard_did_not_record() {
-    for cluster_version in [BASE_VERSION, PROTOCOL_VERSION] {
-        let backup = BackupCluster::start_at_version(cluster_version, |_| {}).await;
+        let backup = BackupCluster::start().await;
         let store = &backup.cluster.store;
         backup.set_retention(0).await;
         backup.insert_values(&["1"]).await;
@@ -38,9 +36,8 @@ async fn lsn_selects_no_lost_step_after_a_cut_that_the_recovered_shard_did_not_r
         }
         backup.set_retention(8 * DAY_MS).await;
         backup.wait_for_backup().await;
-        assert_eq!(backup.list_values_at_lsn(lsn).await, "not_found", "at cluster version {cluster_version}");
+        assert_eq!(backup.list_values_at_lsn(lsn).await, "not_found");
         assert_eq!(backup.list_problems().await, [] as [String; 0]);
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

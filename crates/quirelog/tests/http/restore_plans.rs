@@ -45,14 +45,14 @@ impl CutSource {
 
     async fn archive_cut(&self, shards: &[ShardId], cut: Cut) {
         for &shard in shards {
-            for command in [ArchiveCommand::AnnounceCut(cut), ArchiveCommand::MarkCut(cut)] {
+            for command in [ArchiveCommand::AnnounceCut, ArchiveCommand::MarkCut, ArchiveCommand::ConfirmCut].map(|create| create(cut)) {
                 submit_command(&*self.store, shard, command).await.unwrap();
             }
             let archive = ShardArchive::new(self.bucket.clone(), self.store.get_settings().cluster_id, shard);
             let archiver = Archiver::new(self.store.clone(), archive, Duration::from_secs(3_600));
             // A base starts a segment, so the queue can need two.
             for _ in 0..2 {
-                archiver.archive_events(PROTOCOL_VERSION).await.unwrap();
+                archiver.archive_events().await.unwrap();
             }
         }
     }
@@ -172,7 +172,7 @@ async fn shard_that_was_recovered_during_a_restore_opens_only_once_it_is_filled_
     let begin = RestoreCommand::Begin { point: plan.point, generation: 1 };
     submit_command(&target, backup.shard, ArchiveCommand::Restore(begin)).await.unwrap();
     let survivor = target.copy_shard(backup.shard);
-    plan.restore_cluster(&target, settings.cluster_id, PROTOCOL_VERSION, &|_| {}).await.unwrap();
+    plan.restore_cluster(&target, settings.cluster_id, &|_| {}).await.unwrap();
     target.recover_shard(backup.shard, survivor);
 
     let statuses = futures::future::join_all(SHARDS.map(|shard| fetch_status(&target, shard))).await;
@@ -182,7 +182,7 @@ async fn shard_that_was_recovered_during_a_restore_opens_only_once_it_is_filled_
 
     let bucket = Bucket::new(backup.cluster.bulk.clone());
     let plan = RestorePlan::create_for_cluster(&bucket, plan.point.source, None, &target, settings).await.unwrap();
-    let omissions = plan.restore_cluster(&target, settings.cluster_id, PROTOCOL_VERSION, &|_| {}).await;
+    let omissions = plan.restore_cluster(&target, settings.cluster_id, &|_| {}).await;
     assert_eq!(omissions, Ok(Vec::new()));
     assert_eq!(fetch_status(&target, backup.shard).await.unwrap().restore_stage, RestoreStage::Paused(plan.point));
     target.query(backup.shard, Query::GetSession(SessionId::new("a").unwrap())).await.unwrap();
@@ -213,7 +213,7 @@ async fn assert_awaiting_shard_is_filled_again(are_workflows_released: bool) {
     let target = MemoryStore::new(settings);
     target.await_restore();
     let survivor = target.copy_shard(backup.shard);
-    plan.restore_cluster(&target, settings.cluster_id, PROTOCOL_VERSION, &|_| {}).await.unwrap();
+    plan.restore_cluster(&target, settings.cluster_id, &|_| {}).await.unwrap();
     if are_workflows_released {
         for shard in SHARDS {
             submit_command(&target, shard, ArchiveCommand::Restore(RestoreCommand::ReleaseWorkflows)).await.unwrap();
@@ -233,7 +233,7 @@ async fn assert_awaiting_shard_is_filled_again(are_workflows_released: bool) {
         let stage = fetch_status(&target, backup.shard).now_or_never().unwrap().unwrap().restore_stage;
         assert!(stage.is_incomplete(), "the shard has the stage {stage:?} before the restore has filled it");
     };
-    let omissions = plan.restore_cluster(&target, settings.cluster_id, PROTOCOL_VERSION, &finish_shards).await;
+    let omissions = plan.restore_cluster(&target, settings.cluster_id, &finish_shards).await;
     assert_eq!(omissions, Ok(Vec::new()));
     assert_eq!(fetch_status(&target, backup.shard).await.unwrap().restore_stage, RestoreStage::Paused(point));
     target.query(backup.shard, Query::GetSession(SessionId::new("a").unwrap())).await.unwrap();
@@ -259,7 +259,7 @@ async fn interrupted_restore_whose_cut_has_expired_is_refused() {
     let error = result.map(|plan| plan.point).unwrap_err();
     assert!(error.to_string().contains("no complete state"), "{error}");
     // A run that made its plan before the expiry fails too.
-    plan.restore_cluster(&target, settings.cluster_id, PROTOCOL_VERSION, &|_| {}).await.unwrap_err();
+    plan.restore_cluster(&target, settings.cluster_id, &|_| {}).await.unwrap_err();
     assert!(fetch_status(&target, backup.shard).await.unwrap().restore_stage.is_incomplete());
 }
 
@@ -326,13 +326,13 @@ async fn continued_restore_adds_a_session_that_an_earlier_run_left_out() {
     let survivor = Mutex::new(None);
     let copy_shard = |_| *survivor.lock().unwrap() = Some(target.copy_shard(backup.shard));
     let restore =
-        plan.restore_and_report_omissions(&*target, settings.cluster_id, PROTOCOL_VERSION, &|_| {}, &copy_shard);
+        plan.restore_and_report_omissions(&*target, settings.cluster_id, &|_| {}, &copy_shard);
     assert_eq!(restore.await.unwrap().len(), 1);
     target.recover_shard(backup.shard, survivor.into_inner().unwrap().unwrap());
     for (path, bytes) in objects {
         backup.cluster.bulk.put(&path, bytes.into()).await.unwrap();
     }
-    assert_eq!(plan.restore_cluster(&*target, settings.cluster_id, PROTOCOL_VERSION, &|_| {}).await, Ok(Vec::new()));
+    assert_eq!(plan.restore_cluster(&*target, settings.cluster_id, &|_| {}).await, Ok(Vec::new()));
     let reply = target.query(backup.shard, Query::GetTombstone(SessionId::new("a").unwrap())).await;
     assert_eq!(reply, Ok(Reply::Tombstone(None)));
 }
@@ -352,7 +352,6 @@ async fn continued_restore_reports_the_omissions_of_a_finished_shard() {
         let restore = plan.restore_and_report_omissions(
             &target,
             settings.cluster_id,
-            PROTOCOL_VERSION,
             &|_| {},
             &report_omissions,
         );

@@ -62,14 +62,14 @@ async fn measure_pause(edit_status: fn(&mut ArchiveStatus)) -> Duration {
     let archive = ShardArchive::new(Bucket::new(bulk.clone()), settings.cluster_id, SHARD);
     let archiver = Archiver::new(store.clone(), archive, Duration::from_secs(3));
     submit_command(&*store, SHARD, ArchiveCommand::Configure { retention_ms: 86_400_000, time_ms: 1 }).await.unwrap();
-    archiver.archive_events(PROTOCOL_VERSION).await.unwrap();
+    archiver.archive_events().await.unwrap();
     let cut = Cut { number: 2, time_ms: 2 };
     for command in [ArchiveCommand::AnnounceCut(cut), ArchiveCommand::MarkCut(cut)] {
         submit_command(&*store, SHARD, command).await.unwrap();
     }
     bulk.config_mut(|config| config.wait_put_per_call = PUT_TIME);
     let started_at = Instant::now();
-    archiver.archive_events(PROTOCOL_VERSION).await.unwrap().saturating_sub(started_at.elapsed())
+    archiver.archive_events().await.unwrap().saturating_sub(started_at.elapsed())
 }
 
 #[tokio::test(start_paused = true)]

@@ -27,6 +27,10 @@ pub(super) enum Rule {
     HoldOneSession,
     /// `Archive::erasure` stayed empty.
     RecordErasure,
+    /// A mark was an `ArchiveEvent::Cut`, which needs no confirmation.
+    ConfirmCuts,
+    /// The backup's queue had at most 128 MiB and 256 images of a session, and a queued image did not postpone the next.
+    QueueUsesFreeBudget,
 }
 
 impl Rule {
@@ -40,6 +44,7 @@ impl Rule {
             | Self::ImageIntervalByPages
             | Self::HoldOneSession
             | Self::RecordErasure => 4,
+            Self::ConfirmCuts | Self::QueueUsesFreeBudget => 5,
         };
         protocol_version >= first_version
     }

@@ -84,7 +84,7 @@ async fn check_cleanup(auditor: &Server) -> anyhow::Result<()> {
             let bucket = Bucket::new(Arc::new(BulkClient { bucket: scenario.bucket.clone(), host: Host::Auditor }));
             let archive = ShardArchive::new(bucket, scenario.settings.cluster_id, shard);
             Archiver::new(auditor.store.clone(), archive, RETRY_DELAY)
-                .clean_up(0, 0, PROTOCOL_VERSION, &mut Default::default())
+                .clean_up(0, 0, &mut Default::default())
                 .await?;
         }
     }

@@ -95,7 +95,7 @@ async fn check_restore(scenario: &Scenario, bucket: &Bucket, first_ms: u64, time
         Ok(plan) if plan.point.cut.time_ms < first_ms => return Ok(()),
         plan => plan?,
     };
-    let omissions = plan.restore_cluster(&*store, settings.cluster_id, PROTOCOL_VERSION, &|_| {}).await?;
+    let omissions = plan.restore_cluster(&*store, settings.cluster_id, &|_| {}).await?;
     anyhow::ensure!(omissions.is_empty(), "{omissions:?}");
     let mut config = PagesConfig::default();
     config.read.use_blocking_threads = false;

@@ -21,7 +21,7 @@ pub struct SourceOptions {
     /// Id of the cluster that wrote the backup, as `cluster status` shows it [default: the only one with a backup]
     #[arg(long, value_name = "CLUSTER_ID", value_parser = parse_cluster_id)]
     source: Option<ClusterId>,
-    /// Use the last state at or before this time, in RFC 3339 [default: the latest]
+    /// Use the last state without a step that began after this time, in RFC 3339 [default: the latest]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     at: Option<u64>,
     /// Print one JSON document
@@ -79,12 +79,15 @@ impl SourceOptions {
     }
 
     fn check_time(&self, plan: &RestorePlan) -> anyhow::Result<()> {
-        let time_ms = plan.point.cut.time_ms;
-        let Some(at_ms) = self.at.filter(|at_ms| at_ms.saturating_sub(time_ms) > MAX_OMITTED_DURATION_MS) else {
+        let (time_ms, selecting_ms) = (plan.point.cut.time_ms, plan.get_selecting_time_ms());
+        let Some(at_ms) = self.at.filter(|at_ms| *at_ms > selecting_ms.max(time_ms + MAX_OMITTED_DURATION_MS)) else {
             return Ok(());
         };
-        let (at, time) = (format_time(at_ms), format_time(time_ms));
-        bail!("the backup does not cover {at}. Its last state before that is from {time}; pass --at {time} to use it")
+        let [at, time, selecting_time] = [at_ms, time_ms, selecting_ms].map(format_time);
+        bail!(
+            "the backup does not cover {at}. Its last state before that is from {time}; pass --at {selecting_time} to \
+             use it"
+        )
     }
 
     fn print_result(
@@ -99,7 +102,8 @@ impl SourceOptions {
         let summary =
             format!("{verb} {session_count} sessions ({} hot) of cluster {source} as of {at}", ByteSize(size_bytes));
         let result = json!({
-            "source": source, "at": at, "session_count": session_count, "hot_bytes": size_bytes, "problems": problems,
+            "source": source, "at": at, "selected_by": format_time(plan.get_selecting_time_ms()),
+            "session_count": session_count, "hot_bytes": size_bytes, "problems": problems,
         });
         Output { is_json: self.json }.print_message(&result, [&[summary], problems].concat().join("\n"))
     }
@@ -147,7 +151,6 @@ impl RestoreCommand {
             "cannot restore here; if another cluster has this id, create the new one with another --cluster-id",
         )?;
         let progress = start_progress("restoring", Some(plan.get_size_bytes()));
-        let cluster_version = store.watch_map().borrow().cluster_version;
         let report_progress = |size_bytes| progress.inc(size_bytes);
         let report_omissions = |omissions| {
             for line in [plan.describe_omissions(), omissions].concat() {
@@ -158,7 +161,6 @@ impl RestoreCommand {
             .restore_and_report_omissions(
                 &store,
                 settings.cluster_id,
-                cluster_version,
                 &report_progress,
                 &report_omissions,
             )

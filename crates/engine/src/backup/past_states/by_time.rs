@@ -28,7 +28,7 @@ const MAX_CUT_LEAD_MS: u64 = TOLERANCE_MS.unsigned_abs();
 enum Selection {
     Found(PastState),
     Absent,
-    /// The session has a step that the bucket lacks, and that may be from before the time.
+    /// The bucket lacks a step that may be from before the time, or the confirmation of the cut after the time.
     Undecided,
     /// The session was created or deleted at an unknown time in the interval.
     Ambiguous(RangeInclusive<u64>),
@@ -65,7 +65,7 @@ impl Search<'_> {
             }
             selection = self.select_state(time_ms, live, status.generation).await?;
             if matches!(selection, Selection::Undecided) {
-                self.wait_for_events(&status).await?;
+                self.wait_for_events(&fetch_status(&*self.engine.store, self.shard).await?).await?;
                 selection = self.select_state(time_ms, live, status.generation).await?;
             }
         }
@@ -84,7 +84,7 @@ impl Search<'_> {
             Selection::Undecided => Err(Error::new(
                 ErrorCode::BulkUnavailable,
                 format!(
-                    "the backup lacks a step that may be from before {time}; retry, or select the state by its LSN"
+                    "the backup does not have all changes around {time} yet; retry, or select the state by its LSN"
                 ),
             )),
         }
@@ -106,15 +106,16 @@ impl Search<'_> {
         };
         let time = SearchTime { time_ms, late_changes: timeline.find_late_changes(self.read_earliest_ms()) };
         let is_start_distant = time_ms - interval.start_ms > MAX_CUT_DISTANCE_MS;
-        let is_end_distant = interval.end_ms - time_ms > MAX_CUT_DISTANCE_MS;
+        let end_ms = interval.end_ms.unwrap_or_else(|| self.engine.clock.read_checked_ms());
+        let is_end_distant = end_ms.saturating_sub(time_ms) > MAX_CUT_DISTANCE_MS;
         let mut max_uid = None;
         if is_start_distant || is_end_distant {
             // A record with a time after the interval is from a fast clock.
-            max_uid = history.find_deleted_uid(&interval, time_ms + 1..=interval.end_ms + MAX_CUT_DISTANCE_MS).await?;
+            max_uid = history.find_deleted_uid(&interval, time_ms + 1..=end_ms + MAX_CUT_DISTANCE_MS).await?;
         }
         let deleted_states = cursor.list_deleted_states();
         let selection =
-            self.search_journals(history, cursor, max_uid, (&time, interval.end_ms), live, generation).await?;
+            self.search_journals(history, cursor, max_uid, (&time, end_ms), live, generation).await?;
         let Selection::Found(state) = &selection else { return Ok(selection) };
         let uid = state.get_uid();
         if let Some(bounds_ms) = time.late_changes.find_delete_bounds_ms(uid).filter(|ms| *ms.start() <= time_ms) {
@@ -125,15 +126,15 @@ impl Search<'_> {
         let may_be_created_later = is_end_distant
             && Some(uid) > interval.previous_uid
             && self.find_neighbors(state, get_max_imported_lsn(state), &time, None).await?.earlier_lsn.is_none();
-        Ok(if may_be_deleted || may_be_created_later {
-            Selection::Ambiguous(interval.start_ms..=interval.end_ms)
-        } else {
-            selection
+        Ok(match interval.end_ms {
+            _ if !may_be_deleted && !may_be_created_later => selection,
+            None if !may_be_deleted => Selection::Undecided,
+            _ => Selection::Ambiguous(interval.start_ms..=end_ms),
         })
     }
 
-    /// `max_uid` is an incarnation that was deleted after `time`, so that its successors did not exist yet. `cut_ms` is
-    /// the time of the cut at `cursor`.
+    /// `max_uid` is an incarnation that was deleted after `time`, so that its successors did not exist yet. The cut at
+    /// `cursor` was marked by `cut_ms`.
     async fn search_journals(
         &self,
         mut history: SessionHistory<'_>,
@@ -184,7 +185,7 @@ impl Search<'_> {
         Ok(selected.map_or(Selection::Absent, Selection::Found))
     }
 
-    /// Considers only the entries above `after_lsn`. `cut_ms` is the time of a cut that includes `state`. Fails if the
+    /// Considers only the entries above `after_lsn`. A cut that includes `state` was marked by `cut_ms`. Fails if the
     /// clocks disagree on whether the next entry precedes `time`.
     async fn find_neighbors(
         &self,
@@ -209,7 +210,10 @@ impl Search<'_> {
             );
             return Err(self.describe_absence(&format_time(time_ms), &cause).await);
         }
-        neighbors
+        match neighbors {
+            Err(error) => Err(self.explain_expiry(state, error).await),
+            result => result,
+        }
     }
 }
 

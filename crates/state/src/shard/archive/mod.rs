@@ -149,6 +149,7 @@ impl ShardMachine {
                 self.mark_cut(cut)?;
                 self.skip_first_position();
             }
+            ArchiveCommand::ConfirmCut(confirmation) => self.archive.confirm_cut(confirmation),
             ArchiveCommand::Acknowledge { start_position, end_position, marks } => {
                 self.acknowledge_events(start_position..end_position, &marks)?;
             }

@@ -49,6 +49,13 @@ impl Archive {
         }
     }
 
+    /// A forced recovery may have lost the mark.
+    pub(super) fn confirm_cut(&mut self, confirmation: Cut) {
+        if confirmation.number <= self.state.marked.number {
+            self.push_event(&ArchiveEvent::CutConfirmation(confirmation));
+        }
+    }
+
     pub fn record_commit(&mut self, session: &SessionId, record: CommitRecord) -> CommitRecord {
         if record.state.lsn == Lsn(1) {
             self.push_event(&ArchiveEvent::Create { session: session.clone(), uid: record.uid });
@@ -183,7 +190,8 @@ impl ShardMachine {
         let base_position =
             self.archive.state.recording.as_ref().and_then(|recording| recording.complete_base_position);
         let last_sequence = ShardSequence(self.header.last_sequence);
-        self.archive.push_event(&ArchiveEvent::Cut(CutMark { cut, previous_number, base_position, last_sequence }));
+        let create_event = if self.follows_rule(Rule::ConfirmCuts) { ArchiveEvent::UnconfirmedCut } else { ArchiveEvent::Cut };
+        self.archive.push_event(&create_event(CutMark { cut, previous_number, base_position, last_sequence }));
         Ok(())
     }
 
