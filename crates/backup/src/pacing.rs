@@ -4,13 +4,15 @@ use std::time::Duration;
 
 use quirelog_format::ShardId;
 use quirelog_protocol::Store;
-use quirelog_protocol::shard::{MAX_QUEUE_BYTES, Query, Reply};
+use quirelog_protocol::shard::{Query, Reply};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::fetch_status;
 
 /// An upload is due once the free room has shrunk by one part in this.
 const CAPACITY_DIVISOR: u64 = 8;
+/// In a larger room an upload is due as in this one, which keeps the queue in the store nodes' memory.
+const MAX_PACED_ROOM_BYTES: u64 = 128 << 20;
 /// The room is polled as often as this rate would fill it, so at least every 0.5 s.
 const MAX_FILL_BYTES_PER_SECOND: f64 = (256 << 20) as f64;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -25,13 +27,13 @@ pub async fn wait_until_upload_is_due(store: &dyn Store, shard: ShardId, deadlin
 
 /// Returns `None` if the backup is off or the shard does not answer.
 async fn wait_for_less_capacity(store: &dyn Store, shard: ShardId) -> Option<()> {
-    // The room in the budget, and that below the limit of the queue.
+    // The room in the budget, and that below `MAX_PACED_ROOM_BYTES`.
     let mut peaks_bytes = [0; 2];
     loop {
         let status = fetch_status(store, shard).await.ok().filter(|status| status.retention_ms > 0)?;
         let Ok(Reply::Usage(usage)) = store.query(shard, Query::GetUsage).await else { return None };
         let queue_bytes = status.end_position - status.start_position;
-        let limits_bytes = [usage.hot_budget_bytes.saturating_sub(usage.hot_bytes), MAX_QUEUE_BYTES];
+        let limits_bytes = [usage.hot_budget_bytes.saturating_sub(usage.hot_bytes), MAX_PACED_ROOM_BYTES];
         let capacities_bytes = limits_bytes.map(|limit_bytes| limit_bytes.saturating_sub(queue_bytes));
         for (peak_bytes, capacity_bytes) in peaks_bytes.iter_mut().zip(capacities_bytes) {
             *peak_bytes = capacity_bytes.max(*peak_bytes);

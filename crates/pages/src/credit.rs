@@ -16,6 +16,7 @@ use quirelog_random::Backoff;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::upload_pacer::UploadPacer;
 use crate::{Error, Result};
 
 const VALIDITY: Duration = Duration::from_millis(CREDIT_VALIDITY_MS);
@@ -55,6 +56,8 @@ pub(crate) struct Account {
     /// Debited for records that are not submitted yet, which a request that is sent now would overtake.
     unsent_bytes: AtomicU64,
     replied: Notify,
+    /// Shared by the accounts of a shard.
+    pub upload_pacer: Arc<UploadPacer>,
 }
 
 struct Balance {
@@ -119,7 +122,7 @@ impl Drop for Debit<'_> {
 
 impl Credit {
     pub fn new(store: &Arc<dyn Store>, server: ServerId, settings: &ClusterSettings) -> Self {
-        let create_account = |shard, class| {
+        let create_account = |shard, class, upload_pacer| {
             let balance = Mutex::new(Balance {
                 available_bytes: 0,
                 granted_at: Instant::now(),
@@ -144,11 +147,15 @@ impl Credit {
                 },
             });
             let (store, unsent_bytes, replied) = (store.clone(), AtomicU64::new(0), Notify::new());
-            Arc::new(Account { store, server, shard, class, balance, unsent_bytes, replied })
+            Arc::new(Account { store, server, shard, class, balance, unsent_bytes, replied, upload_pacer })
         };
         let classes = [CreditClass::Small, CreditClass::Large];
         let shards = (0..settings.shard_count).map(ShardId);
-        Self { accounts: shards.map(|shard| classes.map(|class| create_account(shard, class))).collect() }
+        let create_accounts = |shard| {
+            let upload_pacer = Arc::new(UploadPacer::new(store.clone(), shard));
+            classes.map(|class| create_account(shard, class, upload_pacer.clone()))
+        };
+        Self { accounts: shards.map(create_accounts).collect() }
     }
 
     pub fn get_account(&self, shard: ShardId, class: CreditClass) -> &Arc<Account> {
@@ -306,6 +313,7 @@ impl Account {
                     (balance.granted_at, balance.replied_at) = (sent_at, Instant::now());
                     balance.grant = grant;
                     balance.update_trend();
+                    self.upload_pacer.set_throttled(grant.is_backup_behind);
                     let is_full = balance.available_bytes + grant.free_bytes < ADMISSION_BYTES;
                     (is_full || grant.granted_bytes < minimum_bytes).then_some(Error::HotTierFull)
                 }

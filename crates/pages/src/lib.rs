@@ -5,7 +5,6 @@
 //! commits. A [`Gate`] tells when the output of a step may leave the process.
 
 mod archived;
-mod backup_backpressure;
 mod btree;
 pub mod bulk;
 mod cache;
@@ -24,6 +23,7 @@ mod pin;
 pub mod read;
 mod session;
 mod task;
+mod upload_pacer;
 mod view;
 
 pub use archived::ImageVerifier;

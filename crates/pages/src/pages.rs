@@ -9,7 +9,6 @@ use quirelog_protocol::Store;
 use quirelog_protocol::control::{ClusterSettings, ServerId};
 use quirelog_protocol::shard::{Command, OpenRequest, Query, Reply, SessionImage};
 
-use crate::backup_backpressure::BackupBackpressure;
 use crate::bulk::BulkStore;
 use crate::credit::Credit;
 use crate::error::expect_reply;
@@ -34,8 +33,6 @@ pub(crate) struct Services {
     pub server: ServerId,
     pub config: PagesConfig,
     pub credit: Credit,
-    /// By shard.
-    pub backup_capacities: Vec<BackupBackpressure>,
     pub memory: MemoryBudget,
     pub memory_pools: MemoryPools,
     pub shared_views: SharedViews,
@@ -59,7 +56,6 @@ impl Pages {
         let open_pacer = Arc::new(OpenPacer::new(config.max_opens_per_s));
         Ok(Self(Arc::new(Services {
             credit: Credit::new(&store, server, &settings),
-            backup_capacities: (0..settings.shard_count).map(|_| BackupBackpressure::default()).collect(),
             memory: MemoryBudget::start(&config, pack_store.clone(), open_pacer.clone()),
             memory_pools: MemoryPools::new(&config),
             shared_views: SharedViews::default(),

@@ -144,6 +144,7 @@ pub const METRIC_DESCRIPTIONS: &[(&str, &str)] = &[
     ("quirelog_store_unloaded_replicas", "Replicas that are on disk but cannot be loaded"),
     ("quirelog_tail_memory_bytes", "Memory used by the tails of open sessions"),
     ("quirelog_tail_stalls_total", "Steps that waited for a checkpoint to shorten the tail"),
+    ("quirelog_backup_throttled_steps_total", "Commits paced because the backup of their shard has used half of its room"),
     ("quirelog_throttled_steps_total", "Steps delayed because the hot tier is nearly full"),
     ("quirelog_token_file_valid", "1 if the last read of the token file succeeded"),
     ("quirelog_transaction_page_misses_total", "Rollbacks of transactions to fetch a page"),

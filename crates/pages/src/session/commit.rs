@@ -126,6 +126,9 @@ impl PageSession {
     ) -> Result<()> {
         let charge_bytes = get_record_charge(&record);
         let account = self.get_account(&record.state);
+        if account.upload_pacer.is_throttled() {
+            Box::pin(account.upload_pacer.pace_record(charge_bytes)).await;
+        }
         let debit = match account.try_debit(charge_bytes) {
             Some(debit) => debit,
             None => {

@@ -6,7 +6,6 @@ use quirelog_format::{DatabaseState, Epoch, Lsn, SessionId, SessionUid, Tier, Wo
 use quirelog_protocol::shard::{Command, ShardSequence};
 
 use super::{Gate, ImportWriter, PageSession, StagedImport, Verification};
-use crate::backup_backpressure::find_delayed_bytes;
 use crate::maintenance::{Lane, request_bulk_residency, request_listed_jobs, run_listed_jobs, run_requested_job};
 use crate::{CommitError, Error, Result, View};
 
@@ -87,15 +86,9 @@ impl OwnedSession {
     /// Appends `write_set`, made on `view`, as the next LSN. The next `get_view` includes it, and the gate opens when
     /// it is durable. The caller serializes commits. An ordinary write set completes without yielding, and is fastest
     /// if no clone of `view` is left. A spilled or oversized one is staged, and dropping the future then may lose the
-    /// session. A large one may first wait for the shard's archiver.
+    /// session. It is delayed while the shard's backup is behind.
     pub async fn commit(&self, view: View, write_set: WriteSet, summary: WorkflowSummary) -> Result<Gate, CommitError> {
-        let (session, base) = (&self.0, view.0.state);
-        let room = &session.services.backup_capacities[usize::from(session.shard().0)];
-        let _reservation = match find_delayed_bytes(session, &base, &write_set) {
-            Some(size_bytes) => Some(Box::pin(room.reserve_capacity(session, &base, size_bytes)).await),
-            None => None,
-        };
-        session.commit(view, write_set, summary).await
+        self.0.commit(view, write_set, summary).await
     }
 
     /// For a reply that commits nothing: the gate opens once `view` is durable and the epoch has been proved current

@@ -1,6 +1,7 @@
 //! Tests of a session's owner, on the production state machines and on bulk storage in memory.
 
 mod backlog;
+mod backup_backpressure;
 mod budget;
 mod caching;
 mod cold_reads;

@@ -142,7 +142,7 @@ impl ObjectStore for MockBulk {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         let Some(GetRange::Bounded(range)) = options.range.clone() else {
-            assert!(options.head, "every GET has a range");
+            assert!(options.head || path.as_ref().contains("/meta/"), "every GET of a pack has a range");
             self.drop_request_in_outage().await;
             return self.objects.get_opts(path, options).await;
         };

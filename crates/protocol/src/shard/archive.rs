@@ -11,6 +11,9 @@ use super::ShardSequence;
 /// Positions of a later generation lie above all that a lost history can have used.
 const POSITION_GENERATION_SHIFT: u32 = 56;
 
+/// The rate to which a shard's commits are slowed while its backup is behind.
+pub const MIN_THROTTLED_BYTES_PER_SECOND: u64 = 8_000_000;
+
 /// The position at which the first recording of `generation` starts.
 pub fn get_first_position(generation: u64) -> u64 {
     (generation << POSITION_GENERATION_SHIFT) + 1
@@ -104,7 +107,7 @@ pub enum ArchiveEvent {
     CutConfirmation(Cut),
 }
 
-/// Part of the stored format of a log entry: only append variants. All reply `Done`, except `Hold`.
+/// Part of the stored format of a log entry: only append variants. All reply `Done`, except `Hold` and `ReserveUpload`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ArchiveCommand {
     /// A retention of 0 turns the backup off and lets all of it expire.
@@ -152,6 +155,11 @@ pub enum ArchiveCommand {
     },
     /// The sender had the reply to the `MarkCut` of this number before it read this time.
     ConfirmCut(Cut),
+    /// While the backup is behind, adds to the shard's count of reserved bytes and replies `UploadReserved`. A copy only
+    /// delays commits.
+    ReserveUpload {
+        size_bytes: u64,
+    },
 }
 
 /// Fills an empty shard from a backup. Applying any of them twice is safe, so an interrupted restore can be repeated.

@@ -15,9 +15,6 @@ use crate::version::{BASE_VERSION, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION};
 
 /// Upper bound on one commit record's deltas, on one hot blob, and on the inline blobs of one edit together.
 pub const MAX_BLOB_BYTES: usize = 2 << 20;
-/// Upper bound on a shard's queue of events for the backup, and so on a replica's memory. It covers about half a minute of a
-/// shard at the fleet's peak.
-pub const MAX_QUEUE_BYTES: u64 = 128 << 20;
 
 /// An owner's claim on a session. It is valid until the next open, close or delete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -181,7 +178,7 @@ impl Command {
             Self::Leader(LeaderCommand::SetProtocolVersion(version)) => (*version).max(4),
             Self::Archive(ArchiveCommand::ExtendRetention(_) | ArchiveCommand::DetachHold(_)) => 4,
             Self::Archive(ArchiveCommand::ForgetLostBackup { .. }) => 4,
-            Self::Archive(ArchiveCommand::ConfirmCut(_)) => 5,
+            Self::Archive(ArchiveCommand::ConfirmCut(_) | ArchiveCommand::ReserveUpload { .. }) => 5,
             Self::Open(_)
             | Self::Close(_)
             | Self::Commit(_)

@@ -39,6 +39,7 @@ pub enum Reply {
     BulkObjects(Vec<BulkObject>),
     DeleteTime { time_ms: u64 },
     Refusals(Vec<u64>),
+    UploadReserved { total_bytes: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -188,6 +189,8 @@ pub struct CreditGrant {
     pub free_bytes: u64,
     /// The credit that this account may hold without a record that needs it.
     pub spare_limit_bytes: u64,
+    /// Whether commits should be paced with `ArchiveCommand::ReserveUpload`.
+    pub is_backup_behind: bool,
     pub usage: ShardUsage,
 }
 

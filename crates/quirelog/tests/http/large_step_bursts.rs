@@ -6,10 +6,10 @@ use std::time::Duration;
 use quirelog::App;
 use quirelog_backup::{fetch_status, submit_command};
 use quirelog_format::ShardId;
+use quirelog_protocol::Store;
 use quirelog_protocol::control::ClusterSettings;
-use quirelog_protocol::shard::{ArchiveCommand, ArchiveQuery, ArchiveStatus, Query, Rejection};
+use quirelog_protocol::shard::{ArchiveCommand, ArchiveQuery, ArchiveStatus, Command, Query, Rejection, Reply};
 use quirelog_state::MemoryStore;
-use tokio::time::sleep;
 
 use crate::harness::{Cluster, build_bulk_insert, wait_until};
 
@@ -31,6 +31,11 @@ async fn fetch_shard_status(cluster: &Cluster) -> ArchiveStatus {
     fetch_status(&*cluster.store, SHARD).await.unwrap()
 }
 
+async fn is_backup_behind(cluster: &Cluster) -> bool {
+    let command = Command::Archive(ArchiveCommand::ReserveUpload { size_bytes: 0 });
+    matches!(cluster.store.submit(SHARD, command).await, Ok(Reply::UploadReserved { .. }))
+}
+
 async fn wait_for_upload(cluster: &Cluster) {
     let end_position = fetch_shard_status(cluster).await.end_position;
     wait_until(async || fetch_shard_status(cluster).await.start_position >= end_position).await;
@@ -48,17 +53,16 @@ async fn start_with_stopped_archiver(row_count: u32) -> Cluster {
     cluster
 }
 
-/// Runs `step_count` rewrites while the archiver is stopped. It resumes once they have ended, or once one has taken a second.
+/// Runs `step_count` rewrites while the archiver is stopped. It resumes once they have ended, or once the shard paces them.
 async fn assert_burst_leaves_no_gap(row_count: u32, step_count: u32) {
     let cluster = start_with_stopped_archiver(row_count).await;
     let api = cluster.api(0);
     let resume_archiver = || cluster.nodes[0].link.reject_query.send_replace(|_| None);
     for _ in 0..step_count {
         let mut step = std::pin::pin!(api.transact("a", &[REWRITE_SQL]));
-        // Only a step that can wait for the archiver resumes it.
         let reply = tokio::select! {
             reply = &mut step => reply,
-            () = sleep(Duration::from_secs(1)), if row_count > 1_000 => {
+            () = wait_until(async || is_backup_behind(&cluster).await) => {
                 resume_archiver();
                 step.await
             }
@@ -77,9 +81,7 @@ async fn large_steps_wait_for_an_archiver_that_is_behind() {
     assert_burst_leaves_no_gap(3_000, 16).await;
 }
 
-/// A known issue: see journal/bug-large-step-burst-causes-backup-gap.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the backup has a gap")]
 async fn small_steps_leave_no_gap_if_the_archiver_is_behind() {
     assert_burst_leaves_no_gap(500, 80).await;
 }

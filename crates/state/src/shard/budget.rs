@@ -179,6 +179,7 @@ impl ShardMachine {
             granted_bytes,
             free_bytes: free_bytes - (granted_bytes - balance_bytes),
             spare_limit_bytes: fair_share_bytes,
+            is_backup_behind: self.is_backup_behind(),
             // The server throttles steps by this use.
             usage: ShardUsage { hot_bytes: charged_bytes, ..self.get_usage() },
         }

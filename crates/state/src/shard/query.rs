@@ -48,7 +48,7 @@ impl ShardMachine {
                 Reply::PackStatuses(ids.iter().map(|id| self.get_pack_status(*id)).collect())
             }
             Query::ListPins(id) => Reply::Pins(self.list_pins(id)),
-            Query::Archive(query) => self.query_archive(query)?,
+            Query::Archive(query) => return self.query_archive(query),
             // A store node answers these before they reach the machine.
             Query::GetHistoryStatus | Query::ReportBucketCheck { .. } => Reply::HistoryStatus(Default::default()),
             Query::ListBulkObjects { after, limit } => {

@@ -1,4 +1,4 @@
-//! Replies that carry tail records or blobs. The machine decides what they contain, and takes along whatever is not
+//! Replies that carry tail records, blobs or events. The machine decides what they contain, and takes along whatever is not
 //! flushed yet; the driver reads the rest from storage on another thread.
 
 use std::ops::Range;
@@ -7,7 +7,7 @@ use bytes::Bytes;
 use quirelog_format::{CommitRecord, Epoch, Lsn, Manifest, PackId, PinId, Tier, WorkflowSummary};
 use quirelog_protocol::shard::{Rejection, Reply, SessionImage};
 
-use super::keys::{BLOB_CHUNK_BYTES, get_chunk_key, get_segment_key};
+use super::keys::{BLOB_CHUNK_BYTES, get_chunk_key, get_event_key, get_segment_key};
 use super::session::SessionRecord;
 use super::tail::{LsnRange, decode_segment};
 use super::{Answer, ShardMachine, ensure_valid};
@@ -39,17 +39,32 @@ struct ImageRead {
 enum Read {
     Blob(BlobSource),
     Image(ImageRead),
+    /// A stored chunk of the backup's queue, from an offset.
+    Events {
+        chunk_position: u64,
+        offset: usize,
+    },
 }
 
 pub struct PendingRead(Read);
 
 impl PendingRead {
+    pub(super) fn from_event_chunk(chunk_position: u64, offset: usize) -> Self {
+        Self(Read::Events { chunk_position, offset })
+    }
+
     /// `storage` must hold every flush taken before this read was returned, and none taken after it: use a snapshot,
     /// or run reads and writes in one queue.
     pub fn resolve(self, storage: &dyn StateStorage) -> Result<Reply, StorageError> {
         match self.0 {
             Read::Blob(source) => source.read_bytes(storage).map(Reply::Blob),
             Read::Image(read) => read.resolve(storage),
+            Read::Events { chunk_position, offset } => {
+                let key = get_event_key(chunk_position);
+                let chunk = decode_payload(&key, get_required(storage, &key)?)?;
+                let events = chunk.get(offset..).ok_or_else(|| report_corruption(&key, "is short"))?;
+                Ok(Reply::Blob(chunk.slice_ref(events)))
+            }
         }
     }
 
@@ -57,6 +72,7 @@ impl PendingRead {
         match &self.0 {
             Read::Blob(source) => source.list_keys(),
             Read::Image(read) => read.segment_lsns.iter().map(|&lsn| get_segment_key(read.image.uid, lsn)).collect(),
+            Read::Events { chunk_position, .. } => vec![get_event_key(*chunk_position)],
         }
     }
 }

@@ -1,8 +1,10 @@
 //! The shard's part in the backup. See journal/backup.md.
 //!
 //! Every change that a restore must repeat becomes an event in a queue, which a serving process copies to the bucket.
-//! The queue takes only room that nothing else uses: when that runs out, the shard drops it, and so records a gap.
+//! The queue takes only room that nothing else uses: at half of it the steps are slowed, and when it runs out, the shard
+//! drops the queue, and so records a gap.
 
+mod backpressure;
 mod erasure;
 mod lost_backup;
 mod queue;
@@ -13,6 +15,7 @@ mod unarchived_deletes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use bytes::Bytes;
 use quirelog_format::{PackId, PinId, SessionId, SessionUid, get_generation};
 use quirelog_protocol::shard::{
     ArchiveCommand, ArchiveQuery, ArchiveStatus, Cut, Purge, Rejection, Reply, RestoreStage, RetentionLease,
@@ -21,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use self::erasure::ErasureState;
 use self::queue::EventQueue;
-use super::{ShardMachine, keys};
+use super::{Answer, ShardMachine, keys};
 use crate::storage::{StateStorage, StateWrite, StorageError, decode_value, encode_value, report_corruption};
 
 /// The `ttl_ms` of a pin that belongs to an `Image` event. No client can renew, list or release it.
@@ -30,6 +33,7 @@ pub const IMAGE_PIN_TTL_MS: u64 = u64::MAX - 1;
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Archive {
     pub state: ArchiveState,
+    pub extension: ArchiveExtension,
     /// Stored with the header.
     pub erasure: ErasureState,
     /// Dead bulk packs that an archived state may name.
@@ -57,6 +61,15 @@ pub struct ArchiveState {
     holds: BTreeMap<PinId, (RetentionLease, u64)>,
     purges: BTreeMap<SessionId, Purge>,
     restore_stage: RestoreStage,
+}
+
+/// The state from protocol version 5 on, which follows `ArchiveState` in its stored value.
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveExtension {
+    /// The sum of all reservations. Only differences have a meaning.
+    reserved_upload_bytes: u64,
+    /// The history before the first base from this position expires as soon as that base is complete.
+    discard_position: u64,
 }
 
 /// An uninterrupted stream of events.
@@ -108,7 +121,7 @@ impl Archive {
     pub fn flush(&mut self) -> impl Iterator<Item = StateWrite> + use<> {
         let mut writes = Vec::new();
         if self.state != ArchiveState::default() {
-            writes.push(encode_value(keys::ARCHIVE.to_vec(), &(&self.state, self.retained_packs.len())));
+            writes.push(encode_value(keys::ARCHIVE.to_vec(), &(&self.state, self.retained_packs.len(), &self.extension)));
         }
         for pack in std::mem::take(&mut self.changed_packs) {
             let key = keys::get_retained_pack_key(pack);
@@ -122,9 +135,14 @@ impl Archive {
 
     /// A directory of version 4 has no such state, so its backup is off.
     pub fn load(storage: &dyn StateStorage) -> Result<Self, StorageError> {
-        let value = storage.get(keys::ARCHIVE)?.map(|value| decode_value(keys::ARCHIVE, value));
-        let (state, pack_count): (_, usize) = value.transpose()?.unwrap_or_default();
-        let mut archive = Self { state, queue: EventQueue::load(storage)?, ..Self::default() };
+        let decode_state = |value: Bytes| {
+            decode_value(keys::ARCHIVE, value.clone()).or_else(|_| {
+                decode_value(keys::ARCHIVE, value).map(|(state, pack_count)| (state, pack_count, Default::default()))
+            })
+        };
+        let (state, pack_count, extension): (_, usize, _) =
+            storage.get(keys::ARCHIVE)?.map(decode_state).transpose()?.unwrap_or_default();
+        let mut archive = Self { state, extension, queue: EventQueue::load(storage)?, ..Self::default() };
         storage.scan_prefix(keys::RETAINED_PACK_PREFIX, &mut |key, value| {
             archive.retained_packs.extend([decode_value::<(PackId, RetainedPack)>(key, value)?]);
             Ok(())
@@ -150,6 +168,7 @@ impl ShardMachine {
                 self.skip_first_position();
             }
             ArchiveCommand::ConfirmCut(confirmation) => self.archive.confirm_cut(confirmation),
+            ArchiveCommand::ReserveUpload { size_bytes } => return Ok(self.reserve_upload(size_bytes)),
             ArchiveCommand::Acknowledge { start_position, end_position, marks } => {
                 self.acknowledge_events(start_position..end_position, &marks)?;
             }
@@ -170,16 +189,16 @@ impl ShardMachine {
         Ok(Reply::Done)
     }
 
-    pub(super) fn query_archive(&self, query: &ArchiveQuery) -> Result<Reply, Rejection> {
+    pub(super) fn query_archive(&self, query: &ArchiveQuery) -> Result<Answer, Rejection> {
         let state = &self.archive.state;
-        Ok(match *query {
+        Ok(Answer::Ready(match *query {
             ArchiveQuery::GetCuts => Reply::Cuts { announced: state.announced, marked: state.marked },
             ArchiveQuery::GetStatus => Reply::ArchiveStatus(Box::new(self.get_archive_status())),
             ArchiveQuery::ReadEvents { position } if position == state.end_position => Reply::Blob(Default::default()),
             ArchiveQuery::ReadEvents { position } => {
                 let is_queued = (state.start_position..state.end_position).contains(&position);
                 let events = is_queued.then(|| self.archive.queue.read_events(position));
-                Reply::Blob(events.flatten().ok_or(Rejection::NotFound)?)
+                return events.flatten().ok_or(Rejection::NotFound);
             }
             ArchiveQuery::GetRetention => Reply::ArchiveRetention(
                 self.archive.get_retention_status(self.list_expired_uids(), self.protocol_version),
@@ -190,7 +209,7 @@ impl ShardMachine {
             ArchiveQuery::GetHold(pin) => {
                 Reply::RetentionLease(state.holds.get(&pin).ok_or(Rejection::PinExpired)?.0.clone())
             }
-        })
+        }))
     }
 
     fn get_archive_status(&self) -> ArchiveStatus {

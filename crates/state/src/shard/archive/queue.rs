@@ -1,16 +1,19 @@
 //! The encoded events that the archiver has yet to acknowledge.
 //!
-//! Memory holds all of them, and a flush stores the new ones. Replicas differ in their chunks, and one may lack a chunk
-//! that was damaged, so no decision depends on this.
+//! A flush stores the new ones, and memory keeps a bounded part of those. Replicas differ in their chunks, and one may
+//! lack a chunk that was damaged, so no decision depends on this.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use quirelog_protocol::shard::Reply;
 
-use crate::shard::keys;
+use crate::shard::{Answer, PendingRead, keys};
 use crate::storage::{StateStorage, StateWrite, StorageError, decode_payload, encode_parts};
 
 const CHUNK_BYTES: usize = 256 << 10;
+/// A stored chunk that would exceed this is read from storage. If it is damaged there, the backup has a gap.
+const MAX_CACHED_BYTES: usize = 128 << 20;
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct EventQueue {
@@ -23,7 +26,9 @@ pub struct EventQueue {
 
 #[derive(Debug, PartialEq, Eq)]
 struct Chunk {
-    events: Bytes,
+    size_bytes: usize,
+    /// `None` only if it is stored.
+    events: Option<Bytes>,
     is_stored: bool,
     needs_write: bool,
 }
@@ -45,27 +50,31 @@ impl EventQueue {
 
     fn close_chunk(&mut self) {
         if !self.open_chunk.is_empty() {
-            let events = Bytes::copy_from_slice(&self.open_chunk);
+            let (size_bytes, events) = (self.open_chunk.len(), Some(Bytes::copy_from_slice(&self.open_chunk)));
             self.open_chunk.clear();
             self.open_chunk.shrink_to(2 * CHUNK_BYTES);
-            self.chunks.insert(self.open_position, Chunk { events, is_stored: false, needs_write: true });
+            self.chunks.insert(self.open_position, Chunk { size_bytes, events, is_stored: false, needs_write: true });
         }
     }
 
     /// Returns the events from `position` to the end of their chunk.
-    pub fn read_events(&self, position: u64) -> Option<Bytes> {
+    pub fn read_events(&self, position: u64) -> Option<Answer> {
         if !self.open_chunk.is_empty() && position >= self.open_position {
-            return self.open_chunk.get((position - self.open_position) as usize..).map(Bytes::copy_from_slice);
+            let events = self.open_chunk.get((position - self.open_position) as usize..)?;
+            return Some(Answer::Ready(Reply::Blob(Bytes::copy_from_slice(events))));
         }
         let (start, chunk) = self.chunks.range(..=position).next_back()?;
         let offset = (position - start) as usize;
-        (offset < chunk.events.len()).then(|| chunk.events.slice(offset..))
+        (offset < chunk.size_bytes).then(|| match &chunk.events {
+            Some(events) => Answer::Ready(Reply::Blob(events.slice(offset..))),
+            None => Answer::Pending(Box::new(PendingRead::from_event_chunk(*start, offset))),
+        })
     }
 
     /// Drops the chunks that end at or before `position`.
     pub fn trim(&mut self, position: u64) {
         self.close_chunk();
-        let is_dead = |start: &u64, chunk: &mut Chunk| start + chunk.events.len() as u64 <= position;
+        let is_dead = |start: &u64, chunk: &mut Chunk| start + chunk.size_bytes as u64 <= position;
         let dead_chunks = self.chunks.extract_if(..position, is_dead);
         self.deleted_positions.extend(dead_chunks.filter(|(_, chunk)| chunk.is_stored).map(|(start, _)| start));
     }
@@ -73,18 +82,26 @@ impl EventQueue {
     /// Makes the next flush rewrite or delete the damaged chunk at `position`.
     pub fn discard_chunk(&mut self, position: u64) {
         match self.chunks.get_mut(&position) {
-            Some(chunk) => chunk.needs_write = true,
-            None if self.deleted_positions.contains(&position) => {}
-            None => self.deleted_positions.push(position),
+            Some(chunk) if chunk.events.is_some() => chunk.needs_write = true,
+            _ if self.deleted_positions.contains(&position) => {}
+            _ => {
+                self.chunks.remove(&position);
+                self.deleted_positions.push(position);
+            }
         }
     }
 
     pub fn flush(&mut self) -> impl Iterator<Item = StateWrite> + use<> {
         self.close_chunk();
-        let mut new_chunks = Vec::new();
-        for (&position, chunk) in self.chunks.iter_mut().filter(|(_, chunk)| chunk.needs_write) {
-            (chunk.is_stored, chunk.needs_write) = (true, false);
-            new_chunks.push((keys::get_event_key(position), chunk.events.clone()));
+        let (mut new_chunks, mut cached_bytes) = (Vec::new(), 0);
+        for (&position, chunk) in &mut self.chunks {
+            let Some(events) = &chunk.events else { continue };
+            if std::mem::take(&mut chunk.needs_write) {
+                chunk.is_stored = true;
+                new_chunks.push((keys::get_event_key(position), events.clone()));
+            }
+            cached_bytes += chunk.size_bytes;
+            chunk.events.take_if(|_| cached_bytes > MAX_CACHED_BYTES);
         }
         let deletions = std::mem::take(&mut self.deleted_positions).into_iter();
         let deletions = deletions.map(|position| (keys::get_event_key(position), None));
@@ -93,12 +110,15 @@ impl EventQueue {
 
     /// Leaves out a damaged chunk, which costs a gap in the backup only if this replica leads.
     pub fn load(storage: &dyn StateStorage) -> Result<Self, StorageError> {
-        let mut queue = Self::default();
+        let (mut queue, mut loaded_bytes) = (Self::default(), 0);
         storage.scan_prefix(keys::EVENT_PREFIX, &mut |key, value| {
             if let Some(keys::Key::Events(position)) = keys::Key::parse(key) {
                 match decode_payload(key, value) {
                     Ok(events) => {
-                        drop(queue.chunks.insert(position, Chunk { events, is_stored: true, needs_write: false }))
+                        let size_bytes = events.len();
+                        loaded_bytes += size_bytes;
+                        let events = (loaded_bytes <= MAX_CACHED_BYTES).then_some(events);
+                        queue.chunks.insert(position, Chunk { size_bytes, events, is_stored: true, needs_write: false });
                     }
                     Err(StorageError::Corrupt(_)) => queue.deleted_positions.push(position),
                     Err(error) => return Err(error),

@@ -4,15 +4,15 @@ use std::ops::Range;
 
 use quirelog_format::{CommitRecord, Lsn, SessionId, SessionUid, get_generation};
 use quirelog_protocol::shard::{
-    ArchiveEvent, Catalog, Cut, CutMark, DeleteRecord, MAX_QUEUE_BYTES, Rejection, ShardSequence, get_first_position,
+    ArchiveEvent, Catalog, Cut, CutMark, DeleteRecord, Rejection, ShardSequence, get_first_position,
 };
 
+use super::backpressure::LEGACY_MAX_QUEUE_BYTES;
 use super::{Archive, Base, IMAGE_PIN_TTL_MS, ImagePin, Recording};
 use crate::shard::budget::take_percent;
 use crate::shard::replay::Rule;
 use crate::shard::{ShardMachine, ensure_valid};
 
-const MAX_IMAGE_PINS_PER_SESSION: usize = 256;
 /// At protocol version 3 the bytes of pins count against steps. So above this use of the share, which is below that at
 /// which steps are refused, a pin that has outlived this many cuts ends the recording.
 const PRESSURE_PERCENT: u64 = 70;
@@ -141,13 +141,6 @@ impl ShardMachine {
         }
     }
 
-    /// Returns `None` if the queue exceeds its limit.
-    fn get_queue_capacity_bytes(&self) -> Option<u64> {
-        let (state, budget) = (&self.archive.state, &self.header.budget);
-        let free_bytes = budget.get_enforced_bytes().saturating_sub(self.index.hot_bytes + budget.credit_bytes);
-        free_bytes.min(MAX_QUEUE_BYTES).checked_sub(state.end_position - state.start_position)
-    }
-
     fn start_base(&mut self, time_ms: u64) {
         let sessions = self.uids_by_id.iter().map(|(id, uid)| (id.clone(), *uid, self.sessions[uid].state.lsn));
         let catalog = Catalog {
@@ -162,7 +155,7 @@ impl ShardMachine {
         recording.base = Base { position: state.end_position, time_ms, segment_count: 0, pending_uids };
         recording.note_completion();
         self.archive.push_event(&ArchiveEvent::Base(catalog));
-        let max_bytes = self.get_queue_capacity_bytes().unwrap_or(0) / DELETED_KEYS_CAPACITY_DIVISOR;
+        let max_bytes = self.get_queue_capacity_bytes().unwrap_or(0).min(LEGACY_MAX_QUEUE_BYTES) / DELETED_KEYS_CAPACITY_DIVISOR;
         for (index, record) in self.deleted_keys.copy_records(max_bytes as usize) {
             self.archive.record_deleted_keys(index, record);
         }
@@ -212,8 +205,12 @@ impl ShardMachine {
         let Some(recording) = &mut self.archive.state.recording else { return };
         let checkpointed_bytes = recording.checkpointed_bytes.entry(uid).or_default();
         *checkpointed_bytes += dropped_bytes;
-        let interval_bytes = IMAGE_FACTOR * self.get_image_bytes(uid);
-        let interval_bytes = interval_bytes.clamp(MIN_IMAGE_INTERVAL_BYTES, MAX_IMAGE_INTERVAL_BYTES);
+        // While the bucket is down, frequent images would use up the session's pins.
+        let has_queued_image = self.sessions[&uid].pins.values().any(|pin| pin.is_image());
+        let interval_bytes = match has_queued_image && self.follows_rule(Rule::QueueUsesFreeBudget) {
+            true => MAX_IMAGE_INTERVAL_BYTES,
+            false => (IMAGE_FACTOR * self.get_image_bytes(uid)).clamp(MIN_IMAGE_INTERVAL_BYTES, MAX_IMAGE_INTERVAL_BYTES),
+        };
         let recording = self.archive.state.recording.as_ref();
         if is_commit || recording.is_some_and(|recording| recording.checkpointed_bytes[&uid] >= interval_bytes) {
             self.capture_image(uid);
@@ -227,7 +224,7 @@ impl ShardMachine {
 
     fn capture_image(&mut self, uid: SessionUid) {
         let session = &self.sessions[&uid];
-        if session.pins.len() - session.iterate_client_pins().count() >= MAX_IMAGE_PINS_PER_SESSION {
+        if session.pins.len() - session.iterate_client_pins().count() >= self.get_max_image_pin_count() {
             return self.stop_recording();
         }
         let session = session.id.clone();
