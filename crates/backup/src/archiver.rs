@@ -11,10 +11,9 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use quirelog_format::{PinId, SessionUid, ShardId};
-use quirelog_protocol::shard::{
-    ArchiveCommand, ArchiveEvent, ArchiveQuery, ArchiveStatus, Query, Rejection, Reply,
-};
+use quirelog_protocol::shard::{ArchiveCommand, ArchiveEvent, ArchiveQuery, ArchiveStatus, Query, Rejection, Reply};
 use quirelog_protocol::{Store, StoreError};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::cutoff::OldestDeletes;
@@ -49,6 +48,7 @@ pub struct Archiver {
     interval: Duration,
     /// When the last call of `archive_events` started.
     polled_at: Mutex<Instant>,
+    upload_count: watch::Sender<usize>,
 }
 
 /// What one process has found done. It only spares requests.
@@ -79,7 +79,19 @@ impl CleanupState {
 
 impl Archiver {
     pub fn new(store: Arc<dyn Store>, archive: ShardArchive, interval: Duration) -> Self {
-        Self { store, shard: archive.layout.shard, archive, interval, polled_at: Mutex::new(Instant::now()) }
+        Self {
+            store,
+            shard: archive.layout.shard,
+            archive,
+            interval,
+            polled_at: Mutex::new(Instant::now()),
+            upload_count: watch::Sender::new(0),
+        }
+    }
+
+    /// The number of segments that this archiver has uploaded.
+    pub fn watch_upload_count(&self) -> watch::Receiver<usize> {
+        self.upload_count.subscribe()
     }
 
     /// Uploads one segment, if there are events. Returns the time from the start of this call to the next.
@@ -108,6 +120,7 @@ impl Archiver {
         self.archive.write_upload_record(SEGMENT_RECORD_NAME, &path).await?;
         quirelog_faults::reach("archive.uploaded");
         metrics::counter!("quirelog_backup_bytes_total").increment(size_bytes);
+        self.upload_count.send_modify(|count| *count += 1);
         self.submit(ArchiveCommand::Acknowledge { start_position: start, end_position: end, marks }).await?;
         // If the segment expired during its upload, the cleanup may have listed the bucket before it arrived.
         let ArchiveStatus { expired_position, retention_ms, .. } = fetch_status(&*self.store, self.shard).await?;
@@ -173,8 +186,8 @@ impl Archiver {
                         let path = self.archive.layout.get_base_path(BaseKey { position, time_ms: catalog.time_ms });
                         self.archive.bucket.put_object(&path, encode_checked(&catalog, position).into()).await?;
                         self.archive.write_upload_record(CATALOG_RECORD_NAME, &path).await?;
-                        let is_first = status.ranges_ms.is_empty()
-                            && !self.fetch_retention().await?.may_have_lost_backup;
+                        let is_first =
+                            status.ranges_ms.is_empty() && !self.fetch_retention().await?.may_have_lost_backup;
                         // The backup starts here, so earlier objects belong to one that was turned off.
                         if is_first {
                             self.archive.write_expiry_record(position).await?;
@@ -246,12 +259,7 @@ impl Archiver {
 
     /// Lets history expire, deletes its objects, and runs the pending purges. A restore needs a cut that all shards have, so
     /// the one at `common_cut_ms` does not expire.
-    pub async fn clean_up(
-        &self,
-        now_ms: u64,
-        common_cut_ms: u64,
-        state: &mut CleanupState,
-    ) -> Result<()> {
+    pub async fn clean_up(&self, now_ms: u64, common_cut_ms: u64, state: &mut CleanupState) -> Result<()> {
         let mut status = fetch_status(&*self.store, self.shard).await?;
         let now_ms = now_ms.min(common_cut_ms.saturating_add(status.retention_ms).saturating_sub(1));
         if status.next_expiry_ms.is_some_and(|expiry_ms| expiry_ms <= now_ms) {
@@ -357,8 +365,8 @@ impl Archiver {
         self.delete_objects(records.into_iter().map(|(path, _)| path).collect()).await
     }
 
-    /// Catalogs go before segments, so that no reader starts from a base whose segments are partly gone. Purge records and
-    /// expiry records go last. With `needs_record`, the expiry record for `position` stays.
+    /// Catalogs go before segments, so that no reader starts from a base whose segments are partly gone. Digests, purge
+    /// records and expiry records go last. With `needs_record`, the expiry record for `position` stays.
     async fn delete_expired_objects(&self, position: u64, needs_record: bool) -> Result<()> {
         let layout = self.archive.layout;
         let bases = self.archive.list_bases().await?.into_iter().filter(|base| base.position < position);
@@ -374,6 +382,8 @@ impl Archiver {
         let mut record_paths: Vec<_> = records.filter(|(_, end)| *end <= position).map(|(path, _)| path).collect();
         let gaps = self.archive.list_gap_records().await?.into_iter().filter(|key| key.start < position);
         record_paths.extend(gaps.map(|key| layout.get_gap_path(key)));
+        let digests = self.archive.list_digests(0..position).await?;
+        record_paths.extend(digests.into_iter().map(|key| layout.get_digest_path(key)));
         let record_result = self.delete_retention_records(position).await;
         let base_result = self.delete_objects(base_paths).await;
         self.delete_objects(segments.map(|(key, _)| layout.get_segment_path(key)).collect()).await.and(base_result)?;

@@ -28,7 +28,7 @@ pub struct ShardArchive {
     pub(crate) bucket: Bucket,
     pub(crate) layout: Layout,
     first_position: u64,
-    last_position: u64,
+    pub(crate) last_position: u64,
 }
 
 /// Entries in log order, each with its segment.
@@ -40,6 +40,18 @@ pub(crate) struct Period {
 }
 
 impl Period {
+    pub fn start(position: u64) -> Self {
+        Self { end_position: position, ..Self::default() }
+    }
+
+    /// `select_entries` drops the entries that the caller does not need.
+    pub fn add_segment(&mut self, key: SegmentKey, entries: Vec<Entry>, select_entries: impl FnOnce(&mut Vec<Entry>)) {
+        let mut entries = entries.into_iter().filter_map(|entry| self.confirmations.absorb_entry(entry)).collect();
+        select_entries(&mut entries);
+        self.entries.extend(entries.into_iter().map(|entry| (key, entry)));
+        self.end_position = key.end;
+    }
+
     pub fn iterate_marks(&self) -> impl Iterator<Item = &CutMark> {
         self.entries.iter().filter_map(|(_, entry)| entry.get_mark())
     }
@@ -161,6 +173,7 @@ impl ShardArchive {
         self.bucket.read_object(&self.layout.get_base_path(base), None, CATALOG_SIZE_HINT_BYTES, decode).await
     }
 
+    /// `object_bytes` is an upper bound of the size of the segment.
     pub(crate) async fn read_index(&self, key: SegmentKey, object_bytes: u64) -> Result<Vec<Entry>> {
         let path = self.layout.get_segment_path(key);
         let read = |size_bytes: u64| {
@@ -193,12 +206,9 @@ impl ShardArchive {
         let read_index =
             |(key, size_bytes)| async move { Ok::<_, Error>((key, self.read_index(key, size_bytes).await?)) };
         let mut indexes = stream::iter(join_segments(start, segments)).map(read_index).buffered(READ_CONCURRENCY);
-        let mut period = Period { end_position: start, ..Period::default() };
+        let mut period = Period::start(start);
         while let Some((key, entries)) = indexes.try_next().await? {
-            let mut entries = entries.into_iter().filter_map(|entry| period.confirmations.absorb_entry(entry)).collect();
-            select_entries(&mut entries);
-            period.entries.extend(entries.into_iter().map(|entry| (key, entry)));
-            period.end_position = key.end;
+            period.add_segment(key, entries, &mut select_entries);
         }
         Ok(period)
     }
@@ -265,7 +275,7 @@ impl ShardArchive {
 
 /// Returns the sequence of `segments` that reaches furthest from `start`. A replaced archiver can leave segments that
 /// overlap others, and those are as true as any.
-fn join_segments(start: u64, mut segments: Vec<(SegmentKey, u64)>) -> Vec<(SegmentKey, u64)> {
+pub(crate) fn join_segments(start: u64, mut segments: Vec<(SegmentKey, u64)>) -> Vec<(SegmentKey, u64)> {
     segments.sort_unstable();
     let mut reached_ends = BTreeMap::new();
     for segment @ (key, _) in segments {

@@ -3,19 +3,19 @@
 //! After a forced recovery the bucket also has the lost history, whose LSNs are used again. The first mark of the new
 //! generation names the last cut that the two have in common, so a history is read only up to that cut.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use quirelog_format::{Lsn, SessionId, SessionUid};
 use quirelog_protocol::shard::{Catalog, SessionImage, ShardSequence, get_first_position, get_position_generation};
 
-use crate::chain::{Chain, Period, READ_CONCURRENCY};
+use crate::chain::{Chain, Period};
+use crate::digest::SessionFilter;
 use crate::layout::{BaseKey, SegmentKey};
 use crate::segment::Entry;
 use crate::{Error, Result, ShardArchive};
 
-const CATALOG_CONCURRENCY: usize = READ_CONCURRENCY / 4;
 const MAX_CACHED_PERIOD_COUNT: usize = 4;
 
 /// A state that the archive holds.
@@ -162,21 +162,31 @@ impl<'a> SessionHistory<'a> {
         Ok(index)
     }
 
-    /// Also reads some catalogs on either side, since a search continues there.
     pub(crate) async fn read_listing(&mut self, index: usize) -> Result<Listing> {
-        let position = self.bases[index].position;
-        if !self.listings.contains_key(&position) {
-            let radius = self.listings.len().min(CATALOG_CONCURRENCY);
-            let neighbors = self.bases.iter().take(index + radius + 1).skip(index.saturating_sub(radius));
-            let bases: Vec<_> = neighbors.filter(|base| !self.listings.contains_key(&base.position)).copied().collect();
-            let (archive, session) = (self.archive, self.session);
-            let read_listing = |base: BaseKey| async move {
-                Ok::<_, Error>((base.position, Listing::find(&archive.read_catalog(base).await?, session)))
-            };
-            let listings = stream::iter(bases).map(read_listing).buffered(CATALOG_CONCURRENCY);
-            self.listings.extend(listings.try_collect::<Vec<_>>().await?);
+        let base = self.bases[index];
+        if !self.listings.contains_key(&base.position) {
+            let listing = Listing::find(&self.archive.read_catalog(base).await?, self.session);
+            self.listings.insert(base.position, listing);
         }
-        Ok(self.listings[&position])
+        Ok(self.listings[&base.position])
+    }
+
+    /// Returns the first of `indexes` whose listing fails `is_before`, which must fail for all later ones too. A search
+    /// thus skips the periods in which the session was idle without reading their catalogs.
+    pub(crate) async fn partition_listings(
+        &mut self,
+        mut indexes: Range<usize>,
+        is_before: impl Fn(Listing) -> bool,
+    ) -> Result<usize> {
+        while !indexes.is_empty() {
+            let middle = indexes.start.midpoint(indexes.end);
+            if is_before(self.read_listing(middle).await?) {
+                indexes.start = middle + 1;
+            } else {
+                indexes.end = middle;
+            }
+        }
+        Ok(indexes.start)
     }
 
     /// Returns the cuts, the extents of delete records and the session's entries.
@@ -185,17 +195,9 @@ impl<'a> SessionHistory<'a> {
         if let Some(period) = self.periods.get(&position) {
             return Ok(period.clone());
         }
-        let mut uids = BTreeSet::from_iter(self.read_listing(index).await?.uid);
-        let mut is_selected = |entry: &Entry| match entry {
-            Entry::Create { session, uid } | Entry::Image { session, uid, .. } | Entry::Delete { session, uid, .. } => {
-                uids.extend((session == self.session).then_some(*uid));
-                session == self.session
-            }
-            Entry::Records { uid, .. } => uids.contains(uid),
-            _ => true,
-        };
-        let select_entries = |entries: &mut Vec<Entry>| entries.retain(&mut is_selected);
-        let mut period = self.archive.read_period(&self.bases, index, select_entries).await?;
+        let filter =
+            SessionFilter { session: self.session, uids: self.read_listing(index).await?.uid.into_iter().collect() };
+        let mut period = self.archive.read_session_period(&self.bases, index, filter).await?;
         if let Some(&fork_number) = self.fork_numbers.get(&position) {
             let is_common =
                 |(_, entry): &(_, Entry)| matches!(entry, Entry::Cut(mark) if mark.cut.number <= fork_number);

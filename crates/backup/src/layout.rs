@@ -1,11 +1,12 @@
 //! The keys of a shard's archive, in fixed-width hexadecimal, so that a listing is in order of position.
 //!
 //! A key's contents follow from the shard's log, so a late or repeated PUT changes nothing, except that it can undo the
-//! rewrite of a segment by a purge. The purge's record covers that case.
+//! rewrite of a segment by a purge. The purge's record covers that case. Two digests with one key may differ, but both are true.
 
 use object_store::path::Path;
 use quirelog_format::{ClusterId, ObjectKey, PinId, SessionId, ShardId};
 use quirelog_protocol::shard::Purge;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Clone, Copy, Debug)]
@@ -22,10 +23,24 @@ pub struct BaseKey {
 }
 
 /// The events from `start` to `end`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SegmentKey {
     pub start: u64,
     pub end: u64,
+}
+
+/// A digest of the segments in `range`. Its children have lower levels, and a segment has level 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DigestKey {
+    pub range: SegmentKey,
+    pub level: u64,
+}
+
+impl DigestKey {
+    /// The seed of the object's hash.
+    pub fn compute_seed(self) -> u64 {
+        xxh3_64([self.range.start, self.range.end, self.level].map(u64::to_le_bytes).as_flattened())
+    }
 }
 
 impl Layout {
@@ -47,6 +62,14 @@ impl Layout {
 
     pub fn get_segment_path(self, key: SegmentKey) -> Path {
         self.get_prefix(&format!("segments/{:016x}-{:016x}", key.start, key.end))
+    }
+
+    pub fn get_digest_prefix(self) -> Path {
+        self.get_prefix("digests")
+    }
+
+    pub fn get_digest_path(self, DigestKey { range, level }: DigestKey) -> Path {
+        self.get_prefix(&format!("digests/{:016x}-{:016x}-{level:02x}", range.start, range.end))
     }
 
     pub fn get_purge_prefix(self) -> Path {
@@ -118,4 +141,9 @@ pub fn parse_base_key(path: &Path) -> Option<BaseKey> {
 
 pub fn parse_segment_key(path: &Path) -> Option<SegmentKey> {
     parse_numbers(path).map(|(start, end)| SegmentKey { start, end }).filter(|key| key.start < key.end)
+}
+
+pub fn parse_digest_key(path: &Path) -> Option<DigestKey> {
+    let (range, level) = path.filename()?.rsplit_once('-')?;
+    Some(DigestKey { range: parse_segment_key(&Path::from(range))?, level: u64::from_str_radix(level, 16).ok()? })
 }

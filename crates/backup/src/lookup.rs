@@ -83,13 +83,12 @@ impl SessionHistory<'_> {
     pub async fn find_lsn(&mut self, lsn: Lsn, live: Listing, cutoff_ms: u64) -> Result<Lookup> {
         let (mut next, mut seen_lsns) = (live, BTreeSet::new());
         let (mut required_uid, mut deleted_uid) = (None, None);
-        for index in (0..self.bases.len()).rev() {
+        let mut end_index = self.bases.len();
+        // The first and last period are read for the range in the error.
+        while let Some(index) = self.find_period_before(end_index, &mut next, lsn).await? {
+            end_index = index;
             let listing = self.read_listing(index).await?;
             let next = std::mem::replace(&mut next, listing);
-            // The first and last period are read for the range in the error.
-            if !listing.may_pass_lsn(next, lsn) && (1..self.bases.len() - 1).contains(&index) {
-                continue;
-            }
             let incarnations = self.list_incarnations(index, lsn, cutoff_ms, &mut seen_lsns).await?;
             if next.uid.is_some_and(|uid| !incarnations.contains_key(&uid)) && lsn <= next.lsn {
                 required_uid = required_uid.or(next.uid);
@@ -129,17 +128,27 @@ impl SessionHistory<'_> {
 
     /// Finds the state of the incarnation `uid` at `lsn`.
     pub async fn find_state(&mut self, uid: SessionUid, lsn: Lsn) -> Result<Option<PastState>> {
-        let mut next_listing = None;
-        for index in (0..self.bases.len()).rev() {
-            let listing = self.read_listing(index).await?;
-            if next_listing.replace(listing).is_none_or(|next| listing.may_pass_lsn(next, lsn)) {
-                let incarnation = self.list_incarnations(index, lsn, 0, &mut BTreeSet::new()).await?.remove(&uid);
-                if let Some(state) = incarnation.and_then(|incarnation| incarnation.state) {
-                    return Ok(Some(state));
-                }
+        let (mut end_index, mut next) = (self.bases.len(), Listing::default());
+        while let Some(index) = self.find_period_before(end_index, &mut next, lsn).await? {
+            let incarnation = self.list_incarnations(index, lsn, 0, &mut BTreeSet::new()).await?.remove(&uid);
+            if let Some(state) = incarnation.and_then(|incarnation| incarnation.state) {
+                return Ok(Some(state));
             }
+            (end_index, next) = (index, self.read_listing(index).await?);
         }
         Ok(None)
+    }
+
+    /// Returns the last period before `end_index` in which the session may have been at `lsn`. The first and the last
+    /// period always count. `next` is the listing at `end_index`, and becomes that at the end of the returned period.
+    async fn find_period_before(&mut self, end_index: usize, next: &mut Listing, lsn: Lsn) -> Result<Option<usize>> {
+        let mut index = end_index;
+        if (2..self.bases.len()).contains(&end_index) {
+            let end_listing = *next;
+            index = self.partition_listings(1..end_index, |listing| listing.may_pass_lsn(end_listing, lsn)).await?;
+            *next = if index < end_index { self.read_listing(index).await? } else { end_listing };
+        }
+        Ok(index.checked_sub(1))
     }
 
     /// Finds the first chain from the base of `hold` that has its state. That base must be the history's first.
@@ -204,14 +213,9 @@ impl SessionHistory<'_> {
             if index == self.bases.len() {
                 return Ok(None);
             }
-            while index + 1 < self.bases.len() {
-                let listing = self.read_listing(index).await?;
-                if listing.uid.map(|uid| (uid, listing.lsn)) > cursor.last
-                    || listing != self.read_listing(index + 1).await?
-                {
-                    break;
-                }
-                index += 1;
+            let listing = self.read_listing(index).await?;
+            if listing.uid.map(|uid| (uid, listing.lsn)) <= cursor.last {
+                index = self.partition_listings(index + 1..self.bases.len(), |other| other == listing).await? - 1;
             }
             (cursor.period_index, cursor.entry_index, cursor.follower) = (index, 0, self.start_follower(index).await?);
         }

@@ -99,7 +99,8 @@ impl RestorePlan {
         if is_for_latest && let Some(evidence) = plan.find_later_history(latest_cut_ms).await? {
             let [time, selecting_time] = [plan.point.cut.time_ms, plan.get_selecting_time_ms()]
                 .map(|time_ms| humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time_ms)));
-            let advice = format!("try again later, or pass --at {selecting_time} to accept the loss of the later steps");
+            let advice =
+                format!("try again later, or pass --at {selecting_time} to accept the loss of the later steps");
             return Err(Error::Refused(format!("the last complete state is from {time}, but {evidence}; {advice}")));
         }
         plan.check_settings(settings).map(|()| plan)
@@ -143,8 +144,7 @@ impl RestorePlan {
         report_progress: &(dyn Fn(u64) + Sync),
         report_omissions: &(dyn Fn(Vec<String>) + Sync),
     ) -> Result<Vec<String>> {
-        let target =
-            Target { store, cluster, copy_permits: Semaphore::new(COPY_CONCURRENCY), report_progress };
+        let target = Target { store, cluster, copy_permits: Semaphore::new(COPY_CONCURRENCY), report_progress };
         let statuses = try_join_all(self.shards.iter().map(|shard| fetch_status(store, shard.get_id()))).await?;
         let get_stage = |shard: &ShardPlan| statuses[usize::from(shard.get_id().0)].restore_stage;
         let unfinished_shards: Vec<_> =
@@ -263,7 +263,8 @@ impl Target<'_> {
         let lost_chains = plan.chains.iter().filter(|chain| omissions.contains_key(&chain.uid));
         let omitted_sessions = lost_chains.map(|chain| (&chain.uid, &chain.session)).chain(&plan.omitted_sessions);
         // They keep messages and steps from creating the omitted sessions again.
-        let tombstones = omitted_sessions.map(|(uid, session)| (session.clone(), ShardSequence::from_omitted_uid(*uid)));
+        let tombstones =
+            omitted_sessions.map(|(uid, session)| (session.clone(), ShardSequence::from_omitted_uid(*uid)));
         self.add_tombstones(plan, tombstones.collect()).await?;
         Ok(omissions)
     }
@@ -286,7 +287,8 @@ impl Target<'_> {
         let Reply::Tombstone(tombstone) = query(Query::GetTombstone(chain.session.clone())).await? else {
             return Err(Error::from_unexpected_reply("GetTombstone"));
         };
-        let is_deleted = tombstone.is_some_and(|tombstone| tombstone.sequence > ShardSequence::from_omitted_uid(chain.uid));
+        let is_deleted =
+            tombstone.is_some_and(|tombstone| tombstone.sequence > ShardSequence::from_omitted_uid(chain.uid));
         let line = format!("session {:?} was left out by an earlier run", chain.session.as_str());
         Ok((!is_deleted).then_some((chain.uid, line)))
     }

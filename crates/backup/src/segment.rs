@@ -121,6 +121,13 @@ impl Entry {
         }
     }
 
+    pub fn get_session(&self) -> Option<&SessionId> {
+        match self {
+            Self::Create { session, .. } | Self::Image { session, .. } | Self::Delete { session, .. } => Some(session),
+            _ => None,
+        }
+    }
+
     pub fn get_extent(&self) -> Option<Extent> {
         match *self {
             Self::Records { extent, .. } | Self::DeletedKeys { extent } => Some(extent),

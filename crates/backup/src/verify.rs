@@ -183,7 +183,8 @@ impl ShardPlan {
             let Some((bytes, entries)) = verification.record_result(None, result)?.flatten() else { continue };
             let base = bases.iter().rfind(|base| base.position <= key.start);
             // A base's copy of the deleted keys precedes even the cut that starts a recording.
-            let entries = entries.iter().filter(|entry| !matches!(entry, Entry::DeletedKeys { .. } | Entry::CutConfirmation(_)));
+            let entries =
+                entries.iter().filter(|entry| !matches!(entry, Entry::DeletedKeys { .. } | Entry::CutConfirmation(_)));
             for (index, entry) in entries.enumerate() {
                 match entry {
                     Entry::Cut(mark) | Entry::UnconfirmedCut(mark) => {

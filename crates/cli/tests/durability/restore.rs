@@ -12,7 +12,6 @@ use quirelog_pages::bulk::BulkOptions;
 use quirelog_protocol::control::{ControlReply, ControlRequest, NodeId};
 use quirelog_protocol::net::{TcpTransport, TlsOptions};
 use quirelog_protocol::shard::{ArchiveCommand, Command, Query, Reply, RestoreCommand};
-use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_protocol::{Store, StoreClient, StoreClientConfig, StoreError, StoreFuture};
 use quirelog_testkit::{DevOptions, TestCluster, wait_until};
 use serde_json::Value;

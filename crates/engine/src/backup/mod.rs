@@ -12,8 +12,8 @@ use futures::future::try_join_all;
 pub use past_states::PastPoint;
 use quirelog_api::backup::BackupStatus;
 use quirelog_backup::{
-    Archiver, Bucket, CleanupState, CutClock, ShardArchive, fetch_status, finish_remaining_shards, get_cutoff_ms,
-    is_restore_incomplete, submit_command, wait_until_upload_is_due,
+    Archiver, Bucket, CleanupState, CutClock, DIGEST_FAN_OUT, DigestWriter, ShardArchive, fetch_status,
+    finish_remaining_shards, get_cutoff_ms, is_restore_incomplete, submit_command, wait_until_upload_is_due,
 };
 use quirelog_format::{SessionId, ShardId, get_generation};
 use quirelog_protocol::shard::{
@@ -22,7 +22,7 @@ use quirelog_protocol::shard::{
 use quirelog_protocol::{Store, StoreError};
 
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::clock::{Clock, format_time, wait_briefly_for_clock_check};
@@ -183,7 +183,10 @@ impl Engine {
         self.spawn_task(runtime, create_cuts);
         self.spawn_task(runtime, record_latest_cuts);
         for shard in self.list_shards() {
-            self.spawn_task(runtime, |engine| archive_shard(engine, shard));
+            let archiver = self.create_archiver(shard);
+            let upload_count = archiver.watch_upload_count();
+            self.spawn_task(runtime, |engine| archive_shard(engine, shard, archiver));
+            self.spawn_task(runtime, |engine| write_digests(engine, shard, upload_count));
             self.spawn_task(runtime, |engine| clean_up_archive(engine, shard));
             self.spawn_task(runtime, |engine| watch_release(engine, shard));
         }
@@ -270,8 +273,8 @@ async fn record_latest_cuts(engine: Arc<Engine>) {
     }
 }
 
-async fn archive_shard(engine: Arc<Engine>, shard: ShardId) {
-    let (archiver, interval) = (engine.create_archiver(shard), engine.config.backup_interval);
+async fn archive_shard(engine: Arc<Engine>, shard: ShardId, archiver: Archiver) {
+    let interval = engine.config.backup_interval;
     // The random start keeps the shards from being read at the same time.
     let first_upload_at = Instant::now() + interval.mul_f64(quirelog_random::draw_value());
     wait_until_upload_is_due(&*engine.store, shard, first_upload_at).await;
@@ -287,6 +290,18 @@ async fn archive_shard(engine: Arc<Engine>, shard: ShardId) {
             sleep_until(started_at + delay).await;
         } else {
             wait_until_upload_is_due(&*engine.store, shard, started_at + delay).await;
+        }
+    }
+}
+
+/// Apart from `archive_shard`, whose uploads must not wait for it.
+async fn write_digests(engine: Arc<Engine>, shard: ShardId, mut upload_count: watch::Receiver<usize>) {
+    let (mut writer, mut last_count) = (DigestWriter::new(engine.store.clone(), engine.get_shard_archive(shard)), 0);
+    while let Ok(count) = upload_count.wait_for(|count| *count >= last_count + DIGEST_FAN_OUT).await.map(|count| *count)
+    {
+        last_count = count;
+        if let Err(error) = writer.write_digests().await {
+            tracing::warn!(%shard, %error, "cannot write the digests of the shard's backup");
         }
     }
 }

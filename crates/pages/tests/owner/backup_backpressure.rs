@@ -38,7 +38,8 @@ impl BackupCluster {
                 cuts.create_cut(&cuts.fetch_statuses().await, read_time_ms().await, read_time_ms).await;
             }
         });
-        let archive = ShardArchive::new(Bucket::new(cluster.bulk.clone()), cluster.store.get_settings().cluster_id, SHARD);
+        let archive =
+            ShardArchive::new(Bucket::new(cluster.bulk.clone()), cluster.store.get_settings().cluster_id, SHARD);
         let archiver = Archiver::new(cluster.store.clone(), archive, INTERVAL);
         tokio::spawn(async move {
             loop {

@@ -13,12 +13,10 @@ mod tombstone;
 
 pub use archive::{
     ArchiveCommand, ArchiveEvent, ArchiveQuery, ArchiveStatus, Catalog, Cut, CutMark, DeleteRecord, IncarnationKeys,
-    Purge, RestoreCommand, RestorePoint, RestoreStage, RetentionLease, RetentionStatus, UnarchivedDelete,
-    MIN_THROTTLED_BYTES_PER_SECOND, get_first_position, get_position_generation, get_retention_cutoff_ms,
+    MIN_THROTTLED_BYTES_PER_SECOND, Purge, RestoreCommand, RestorePoint, RestoreStage, RetentionLease, RetentionStatus,
+    UnarchivedDelete, get_first_position, get_position_generation, get_retention_cutoff_ms,
 };
-pub use command::{
-    Command, Edit, EditKind, LeaderCommand, MAX_BLOB_BYTES, NewPack, OpenRequest, Ownership,
-};
+pub use command::{Command, Edit, EditKind, LeaderCommand, MAX_BLOB_BYTES, NewPack, OpenRequest, Ownership};
 pub use credit::{
     CREDIT_VALIDITY_MS, CreditClass, get_demotion_capacity_bytes, get_max_warm_set_bytes, get_reclaimable_bytes,
     get_record_charge, is_warm_set_oversized,

@@ -13,7 +13,6 @@ use quirelog_engine::clock::format_time;
 use quirelog_format::{ClusterId, SessionId, ShardId};
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{ArchiveQuery, ArchiveStatus, Cut, Query, Rejection};
-use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_state::MemoryStore;
 use serde_json::{Value, json};
 

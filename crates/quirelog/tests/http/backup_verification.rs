@@ -75,44 +75,44 @@ async fn purge_during_a_verification_is_no_damage() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn segments_that_expire_after_the_listing_are_not_missing() {
-        let backup = start_with_old_period().await;
-        let plan = backup.plan_restore(u64::MAX).await.unwrap();
-        // The first poll lists the objects, and stops before it reads one.
-        backup.cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::from_millis(50));
-        let mut verification = pin!(unconstrained(plan.verify(HISTORY_OPTIONS, &|_| {})));
-        assert!(poll!(&mut verification).is_pending());
-        backup.cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::ZERO);
-        delete_first_period(&backup).await;
-        assert_eq!(verification.await.unwrap().problems, [] as [String; 0]);
+    let backup = start_with_old_period().await;
+    let plan = backup.plan_restore(u64::MAX).await.unwrap();
+    // The first poll lists the objects, and stops before it reads one.
+    backup.cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::from_millis(50));
+    let mut verification = pin!(unconstrained(plan.verify(HISTORY_OPTIONS, &|_| {})));
+    assert!(poll!(&mut verification).is_pending());
+    backup.cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::ZERO);
+    delete_first_period(&backup).await;
+    assert_eq!(verification.await.unwrap().problems, [] as [String; 0]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn packs_that_expire_before_their_catalog_are_not_missing() {
-        let backup = start_with_old_period().await;
-        for path in backup.list_all_paths().await {
-            if path.as_ref().parse::<ObjectKey>().is_ok() {
-                backup.cluster.bulk.delete(&path).await.unwrap();
-            }
+    let backup = start_with_old_period().await;
+    for path in backup.list_all_paths().await {
+        if path.as_ref().parse::<ObjectKey>().is_ok() {
+            backup.cluster.bulk.delete(&path).await.unwrap();
         }
-        let plan = backup.plan_restore(u64::MAX).await.unwrap();
-        // The bucket answers at once, so the first poll runs until the verification waits for the catalog.
-        let mut verification = pin!(unconstrained(plan.verify(HISTORY_OPTIONS, &|_| {})));
-        let first_result = poll!(&mut verification);
-        assert!(first_result.is_pending(), "{first_result:?}");
-        delete_first_period(&backup).await;
-        assert_eq!(verification.await.unwrap().problems, [] as [String; 0]);
+    }
+    let plan = backup.plan_restore(u64::MAX).await.unwrap();
+    // The bucket answers at once, so the first poll runs until the verification waits for the catalog.
+    let mut verification = pin!(unconstrained(plan.verify(HISTORY_OPTIONS, &|_| {})));
+    let first_result = poll!(&mut verification);
+    assert!(first_result.is_pending(), "{first_result:?}");
+    delete_first_period(&backup).await;
+    assert_eq!(verification.await.unwrap().problems, [] as [String; 0]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn cut_that_expires_during_its_verification_is_refused() {
-        let backup = BackupCluster::start().await;
-        backup.insert_values(&["1"]).await;
-        backup.wait_for_backup().await;
-        let plan = backup.plan_restore(u64::MAX).await.unwrap();
-        backup.advance_to_next_base(5 * DAY_MS / 2).await;
-        delete_first_period(&backup).await;
-        let error = plan.verify(VerifyOptions::default(), &|_| {}).await.unwrap_err();
-        assert!(error.to_string().contains("expired during the verification"), "{error}");
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.wait_for_backup().await;
+    let plan = backup.plan_restore(u64::MAX).await.unwrap();
+    backup.advance_to_next_base(5 * DAY_MS / 2).await;
+    delete_first_period(&backup).await;
+    let error = plan.verify(VerifyOptions::default(), &|_| {}).await.unwrap_err();
+    assert!(error.to_string().contains("expired during the verification"), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,6 +1,5 @@
 //! A time selects the right state, or none, whatever the clocks read when its steps were committed.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -115,23 +114,23 @@ async fn time_follows_the_clocks_while_all_of_them_are_fast_and_an_lsn_stays_exa
 
 #[tokio::test(flavor = "multi_thread")]
 async fn time_after_a_delete_between_late_cuts_selects_no_deleted_session() {
-        let backup = BackupCluster::start().await;
-        let clock = &backup.cluster.clock;
-        backup.insert_values(&["old"]).await;
-        let earlier_ms = backup.take_time_ms().await;
+    let backup = BackupCluster::start().await;
+    let clock = &backup.cluster.clock;
+    backup.insert_values(&["old"]).await;
+    let earlier_ms = backup.take_time_ms().await;
+    backup.wait_for_backup().await;
+    clock.lacks_majority.store(true, Ordering::Relaxed);
+    clock.lead_ms.store(HOUR_MS, Ordering::Relaxed);
+    backup.wait_for_backup().await;
+    backup.delete_session().await;
+    let later_ms = SystemClock.now_ms();
+    backup.wait_for_backup().await;
+    for lead_ms in [HOUR_MS, 0] {
+        clock.lead_ms.store(lead_ms, Ordering::Relaxed);
         backup.wait_for_backup().await;
-        clock.lacks_majority.store(true, Ordering::Relaxed);
-        clock.lead_ms.store(HOUR_MS, Ordering::Relaxed);
-        backup.wait_for_backup().await;
-        backup.delete_session().await;
-        let later_ms = SystemClock.now_ms();
-        backup.wait_for_backup().await;
-        for lead_ms in [HOUR_MS, 0] {
-            clock.lead_ms.store(lead_ms, Ordering::Relaxed);
-            backup.wait_for_backup().await;
-            assert_eq!(backup.list_values_at_time(later_ms).await, "not_found", "lead_ms is {lead_ms}");
-            assert_eq!(backup.list_values_at_time(earlier_ms).await, "old", "lead_ms is {lead_ms}");
-        }
+        assert_eq!(backup.list_values_at_time(later_ms).await, "not_found", "lead_ms is {lead_ms}");
+        assert_eq!(backup.list_values_at_time(earlier_ms).await, "old", "lead_ms is {lead_ms}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -560,13 +560,13 @@ async fn shorter_retention_purges_no_session_whose_delete_a_recovery_undid() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn purge_erases_a_backup_that_only_a_lost_history_enabled() {
-        let backup = BackupCluster::start().await;
-        backup.recover_from_survivor_without_backup().await;
-        backup.delete_session().await;
-        assert!(!backup.find_secret_objects().await.is_empty());
-        backup.purge_session().await;
-        assert_eq!(backup.find_secret_objects().await.len(), 0);
-        assert!(!backup.list_paths("segments").await.is_empty());
+    let backup = BackupCluster::start().await;
+    backup.recover_from_survivor_without_backup().await;
+    backup.delete_session().await;
+    assert!(!backup.find_secret_objects().await.is_empty());
+    backup.purge_session().await;
+    assert_eq!(backup.find_secret_objects().await.len(), 0);
+    assert!(!backup.list_paths("segments").await.is_empty());
 }
 
 #[tokio::test(flavor = "multi_thread")]

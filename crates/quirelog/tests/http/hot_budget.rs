@@ -11,7 +11,6 @@ use quirelog_backup::{Archiver, Bucket, ShardArchive, fetch_status, submit_comma
 use quirelog_format::SessionId;
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::ArchiveCommand;
-use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_state::MemoryStore;
 use serde_json::json;
 

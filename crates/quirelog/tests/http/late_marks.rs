@@ -12,12 +12,12 @@ use quirelog::server::Clock;
 use quirelog_backup::{Bucket, CutClock, RestorePlan, submit_command};
 use quirelog_engine::clock::format_time;
 use quirelog_format::{ClusterId, SessionId, ShardId};
-use quirelog_protocol::control::{ControlReply, ControlRequest, NodeId};
+use quirelog_protocol::control::{ClusterSettings, ControlReply, ControlRequest, NodeId};
 use quirelog_protocol::shard::{ArchiveCommand, ArchiveQuery, Command, Cut, Query, Reply};
 use quirelog_protocol::{Store, StoreFuture};
 use quirelog_state::MemoryStore;
 use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
@@ -97,7 +97,8 @@ struct DelayingStore(Arc<MemoryStore>, Mutex<StdRng>);
 impl Store for DelayingStore {
     fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply> {
         let (store, mut generator) = (self.0.clone(), self.1.lock());
-        let [command_delay, reply_delay] = [(); 2].map(|()| Duration::from_millis(generator.random_range(0..5u64).pow(3)));
+        let [command_delay, reply_delay] =
+            [(); 2].map(|()| Duration::from_millis(generator.random_range(0..5u64).pow(3)));
         Box::pin(async move {
             sleep(command_delay).await;
             let reply = store.submit(shard, command).await;
@@ -196,7 +197,8 @@ async fn restore_has_no_later_step_whatever_the_delays_of_the_commands() {
         let acknowledged_count = steps_ms.iter().filter(|(_, end_ms)| *end_ms < cut_ms).count();
         assert!(lsn > acknowledged_count, "the cut at {cut_ms} has LSN {lsn}, and lacks a step from before its time");
         restored_lsns.insert(lsn);
-        let row_count = backup.query_past_value(json!({"at": format_time(time_ms)}), "SELECT count(*) FROM items").await;
+        let row_count =
+            backup.query_past_value(json!({"at": format_time(time_ms)}), "SELECT count(*) FROM items").await;
         assert_eq!(row_count, index + 1);
     }
     assert!(restored_lsns.len() > 2, "the delayed cuts were not selected: {restored_lsns:?}");

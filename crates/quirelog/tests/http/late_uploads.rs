@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use futures::poll;
 use quirelog_backup::{Archiver, Bucket, ShardArchive};
-use quirelog_protocol::version::PROTOCOL_VERSION;
 use tokio::task::unconstrained;
 
 use crate::backup_fixture::BackupCluster;

@@ -25,6 +25,7 @@ mod message_delivery;
 mod openapi;
 mod other_cluster;
 mod overload;
+mod past_state_costs;
 mod past_state_faults;
 mod past_states;
 mod recovered_history;

@@ -12,7 +12,6 @@ use quirelog_format::{PackId, SessionId, ShardId, Tier};
 use quirelog_protocol::control::{ControlReply, ControlRequest, NodeId};
 use quirelog_protocol::net::MAX_FRAME_BYTES;
 use quirelog_protocol::shard::{ArchiveQuery, Command, Query, Rejection, Reply};
-use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_protocol::{Store, StoreFuture};
 use serde_json::json;
 

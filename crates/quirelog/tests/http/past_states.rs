@@ -367,7 +367,7 @@ async fn purge_covers_no_live_or_later_incarnation_below_a_restored_tombstone() 
         backup.insert_values(&["1"]).await;
         backup.wait_for_backup().await;
         let session_count = backup.plan_restore(u64::MAX).await.unwrap().count_sessions();
-        assert_eq!(session_count, 1, "cluster_version is {cluster_version}, is_live is {is_live}");
+        assert_eq!(session_count, 1, "is_live is {is_live}");
         assert_eq!(backup.list_values_at_lsn(1).await, "1");
     }
 }

@@ -15,29 +15,29 @@ async fn insert_after_recovery(backup: &BackupCluster, value: &str) -> u64 {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lsn_selects_no_lost_step_after_a_cut_that_the_recovered_shard_did_not_record() {
-        let backup = BackupCluster::start().await;
-        let store = &backup.cluster.store;
-        backup.set_retention(0).await;
-        backup.insert_values(&["1"]).await;
-        let survivor = store.copy_shard(backup.shard);
-        backup.set_retention(8 * DAY_MS).await;
-        backup.wait_for_backup().await;
-        let lost_lsn = backup.insert_values(&["lost"; 3]).await;
-        backup.wait_for_backup().await;
-        let lost_number = backup.fetch_status().await.announced.number;
-        store.recover_shard(backup.shard, survivor);
-        let lsn = insert_after_recovery(&backup, "2").await;
-        assert!(lsn <= lost_lsn);
-        backup.insert_values(&["3"]).await;
-        // A shard marks the cuts of the others although its own backup is off.
-        let cut = Cut { number: lost_number + 1, time_ms: backup.take_time_ms().await };
-        for command in [ArchiveCommand::AnnounceCut(cut), ArchiveCommand::MarkCut(cut)] {
-            submit_command(&**store, backup.shard, command).await.unwrap();
-        }
-        backup.set_retention(8 * DAY_MS).await;
-        backup.wait_for_backup().await;
-        assert_eq!(backup.list_values_at_lsn(lsn).await, "not_found");
-        assert_eq!(backup.list_problems().await, [] as [String; 0]);
+    let backup = BackupCluster::start().await;
+    let store = &backup.cluster.store;
+    backup.set_retention(0).await;
+    backup.insert_values(&["1"]).await;
+    let survivor = store.copy_shard(backup.shard);
+    backup.set_retention(8 * DAY_MS).await;
+    backup.wait_for_backup().await;
+    let lost_lsn = backup.insert_values(&["lost"; 3]).await;
+    backup.wait_for_backup().await;
+    let lost_number = backup.fetch_status().await.announced.number;
+    store.recover_shard(backup.shard, survivor);
+    let lsn = insert_after_recovery(&backup, "2").await;
+    assert!(lsn <= lost_lsn);
+    backup.insert_values(&["3"]).await;
+    // A shard marks the cuts of the others although its own backup is off.
+    let cut = Cut { number: lost_number + 1, time_ms: backup.take_time_ms().await };
+    for command in [ArchiveCommand::AnnounceCut(cut), ArchiveCommand::MarkCut(cut)] {
+        submit_command(&**store, backup.shard, command).await.unwrap();
+    }
+    backup.set_retention(8 * DAY_MS).await;
+    backup.wait_for_backup().await;
+    assert_eq!(backup.list_values_at_lsn(lsn).await, "not_found");
+    assert_eq!(backup.list_problems().await, [] as [String; 0]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

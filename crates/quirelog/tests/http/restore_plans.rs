@@ -15,7 +15,6 @@ use quirelog_format::{ClusterId, ObjectKey, SessionId, ShardId};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{ArchiveCommand, Cut, Query, Reply, RestoreCommand, RestoreStage};
-use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_state::MemoryStore;
 use serde_json::json;
 
@@ -45,7 +44,9 @@ impl CutSource {
 
     async fn archive_cut(&self, shards: &[ShardId], cut: Cut) {
         for &shard in shards {
-            for command in [ArchiveCommand::AnnounceCut, ArchiveCommand::MarkCut, ArchiveCommand::ConfirmCut].map(|create| create(cut)) {
+            for command in [ArchiveCommand::AnnounceCut, ArchiveCommand::MarkCut, ArchiveCommand::ConfirmCut]
+                .map(|create| create(cut))
+            {
                 submit_command(&*self.store, shard, command).await.unwrap();
             }
             let archive = ShardArchive::new(self.bucket.clone(), self.store.get_settings().cluster_id, shard);
@@ -325,8 +326,7 @@ async fn continued_restore_adds_a_session_that_an_earlier_run_left_out() {
     let target = Arc::new(MemoryStore::new(settings));
     let survivor = Mutex::new(None);
     let copy_shard = |_| *survivor.lock().unwrap() = Some(target.copy_shard(backup.shard));
-    let restore =
-        plan.restore_and_report_omissions(&*target, settings.cluster_id, &|_| {}, &copy_shard);
+    let restore = plan.restore_and_report_omissions(&*target, settings.cluster_id, &|_| {}, &copy_shard);
     assert_eq!(restore.await.unwrap().len(), 1);
     target.recover_shard(backup.shard, survivor.into_inner().unwrap().unwrap());
     for (path, bytes) in objects {
@@ -349,12 +349,7 @@ async fn continued_restore_reports_the_omissions_of_a_finished_shard() {
             let status = fetch_status(&target, backup.shard).now_or_never().unwrap().unwrap();
             reports.lock().unwrap().push((omissions.len(), status.restore_stage));
         };
-        let restore = plan.restore_and_report_omissions(
-            &target,
-            settings.cluster_id,
-            &|_| {},
-            &report_omissions,
-        );
+        let restore = plan.restore_and_report_omissions(&target, settings.cluster_id, &|_| {}, &report_omissions);
         let omissions = restore.await.unwrap();
         assert!(matches!(&omissions[..], [line] if line.contains("\"a\" was left out")), "{run_index}: {omissions:?}");
         if run_index == 0 {

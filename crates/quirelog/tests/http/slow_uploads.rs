@@ -10,7 +10,6 @@ use quirelog_backup::{Archiver, Bucket, ShardArchive, submit_command};
 use quirelog_format::ShardId;
 use quirelog_protocol::control::{ControlReply, ControlRequest, NodeId};
 use quirelog_protocol::shard::{ArchiveCommand, ArchiveStatus, Command, Cut, Query, Reply};
-use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_protocol::{Store, StoreFuture};
 use quirelog_state::MemoryStore;
 use tokio::time::Instant;

@@ -55,7 +55,7 @@ impl ShardMachine {
         }
         let hash = xxh3_64(&serialize_value(&(
             base_hash,
-            &archive.erasure,
+            (&archive.erasure, &archive.extension),
             protocol_version,
             last_retention_change,
             &deleted_keys.records,

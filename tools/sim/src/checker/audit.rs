@@ -10,7 +10,6 @@ use quirelog_backup::{Archiver, Bucket, ShardArchive};
 use quirelog_format::{ObjectKey, SessionId, Tier};
 use quirelog_protocol::Store;
 use quirelog_protocol::shard::{Query, Reply, SessionFilter};
-use quirelog_protocol::version::PROTOCOL_VERSION;
 use tokio::time::{Instant, sleep};
 
 use super::check_all_pages;
@@ -83,9 +82,7 @@ async fn check_cleanup(auditor: &Server) -> anyhow::Result<()> {
         if scenario.suite == Suite::Backup {
             let bucket = Bucket::new(Arc::new(BulkClient { bucket: scenario.bucket.clone(), host: Host::Auditor }));
             let archive = ShardArchive::new(bucket, scenario.settings.cluster_id, shard);
-            Archiver::new(auditor.store.clone(), archive, RETRY_DELAY)
-                .clean_up(0, 0, &mut Default::default())
-                .await?;
+            Archiver::new(auditor.store.clone(), archive, RETRY_DELAY).clean_up(0, 0, &mut Default::default()).await?;
         }
     }
     let keys = scenario.bucket.list_keys();

@@ -15,7 +15,6 @@ use quirelog_pages::{Pages, PagesConfig};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::{ClusterSettings, ServerId};
 use quirelog_protocol::shard::{ArchiveCommand, ArchiveStatus};
-use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_state::MemoryStore;
 use serde_json::{Value, json};
 

@@ -157,14 +157,8 @@ impl RestoreCommand {
                 progress.suspend(|| eprintln!("warning: {line}"));
             }
         };
-        let result = plan
-            .restore_and_report_omissions(
-                &store,
-                settings.cluster_id,
-                &report_progress,
-                &report_omissions,
-            )
-            .await;
+        let result =
+            plan.restore_and_report_omissions(&store, settings.cluster_id, &report_progress, &report_omissions).await;
         let omissions = result.context("the restore is incomplete; the same command continues it")?;
         drop(progress);
         let session_count = plan.count_sessions() - omissions.len();

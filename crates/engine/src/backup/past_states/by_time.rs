@@ -114,8 +114,7 @@ impl Search<'_> {
             max_uid = history.find_deleted_uid(&interval, time_ms + 1..=end_ms + MAX_CUT_DISTANCE_MS).await?;
         }
         let deleted_states = cursor.list_deleted_states();
-        let selection =
-            self.search_journals(history, cursor, max_uid, (&time, end_ms), live, generation).await?;
+        let selection = self.search_journals(history, cursor, max_uid, (&time, end_ms), live, generation).await?;
         let Selection::Found(state) = &selection else { return Ok(selection) };
         let uid = state.get_uid();
         if let Some(bounds_ms) = time.late_changes.find_delete_bounds_ms(uid).filter(|ms| *ms.start() <= time_ms) {

@@ -121,7 +121,8 @@ impl Archive {
     pub fn flush(&mut self) -> impl Iterator<Item = StateWrite> + use<> {
         let mut writes = Vec::new();
         if self.state != ArchiveState::default() {
-            writes.push(encode_value(keys::ARCHIVE.to_vec(), &(&self.state, self.retained_packs.len(), &self.extension)));
+            writes
+                .push(encode_value(keys::ARCHIVE.to_vec(), &(&self.state, self.retained_packs.len(), &self.extension)));
         }
         for pack in std::mem::take(&mut self.changed_packs) {
             let key = keys::get_retained_pack_key(pack);

@@ -118,7 +118,9 @@ impl EventQueue {
                         let size_bytes = events.len();
                         loaded_bytes += size_bytes;
                         let events = (loaded_bytes <= MAX_CACHED_BYTES).then_some(events);
-                        queue.chunks.insert(position, Chunk { size_bytes, events, is_stored: true, needs_write: false });
+                        queue
+                            .chunks
+                            .insert(position, Chunk { size_bytes, events, is_stored: true, needs_write: false });
                     }
                     Err(StorageError::Corrupt(_)) => queue.deleted_positions.push(position),
                     Err(error) => return Err(error),

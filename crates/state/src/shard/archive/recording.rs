@@ -155,7 +155,8 @@ impl ShardMachine {
         recording.base = Base { position: state.end_position, time_ms, segment_count: 0, pending_uids };
         recording.note_completion();
         self.archive.push_event(&ArchiveEvent::Base(catalog));
-        let max_bytes = self.get_queue_capacity_bytes().unwrap_or(0).min(LEGACY_MAX_QUEUE_BYTES) / DELETED_KEYS_CAPACITY_DIVISOR;
+        let max_bytes =
+            self.get_queue_capacity_bytes().unwrap_or(0).min(LEGACY_MAX_QUEUE_BYTES) / DELETED_KEYS_CAPACITY_DIVISOR;
         for (index, record) in self.deleted_keys.copy_records(max_bytes as usize) {
             self.archive.record_deleted_keys(index, record);
         }
@@ -183,7 +184,8 @@ impl ShardMachine {
         let base_position =
             self.archive.state.recording.as_ref().and_then(|recording| recording.complete_base_position);
         let last_sequence = ShardSequence(self.header.last_sequence);
-        let create_event = if self.follows_rule(Rule::ConfirmCuts) { ArchiveEvent::UnconfirmedCut } else { ArchiveEvent::Cut };
+        let create_event =
+            if self.follows_rule(Rule::ConfirmCuts) { ArchiveEvent::UnconfirmedCut } else { ArchiveEvent::Cut };
         self.archive.push_event(&create_event(CutMark { cut, previous_number, base_position, last_sequence }));
         Ok(())
     }
@@ -209,7 +211,9 @@ impl ShardMachine {
         let has_queued_image = self.sessions[&uid].pins.values().any(|pin| pin.is_image());
         let interval_bytes = match has_queued_image && self.follows_rule(Rule::QueueUsesFreeBudget) {
             true => MAX_IMAGE_INTERVAL_BYTES,
-            false => (IMAGE_FACTOR * self.get_image_bytes(uid)).clamp(MIN_IMAGE_INTERVAL_BYTES, MAX_IMAGE_INTERVAL_BYTES),
+            false => {
+                (IMAGE_FACTOR * self.get_image_bytes(uid)).clamp(MIN_IMAGE_INTERVAL_BYTES, MAX_IMAGE_INTERVAL_BYTES)
+            }
         };
         let recording = self.archive.state.recording.as_ref();
         if is_commit || recording.is_some_and(|recording| recording.checkpointed_bytes[&uid] >= interval_bytes) {
