@@ -78,6 +78,8 @@ async fn data_of_format_version_5_opens_and_keeps_its_backup() {
 async fn copy_of_a_live_backup_is_intact_at_an_earlier_time() {
     let mut cluster = load_fixture("v5", &STORED_NODES).await;
     resume_cluster(&mut cluster).await;
+    // The first cut is confirmed before the second gets its time.
+    cluster.wait_for_backup().await;
     let time = cluster.wait_for_backup().await;
     cluster.wait_for_backup().await;
     let listed_keys = list_all_keys(&cluster).await;
