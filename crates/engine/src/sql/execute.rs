@@ -8,7 +8,7 @@ use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 
 use super::Statement;
-use super::statement::bind_parameters;
+use super::parameters::bind_parameters;
 use super::text::{is_cacheable, is_row_change, prepare_single_statement};
 use super::value::{get_min_json_size, write_json, write_value};
 use crate::error::{Error, ErrorCode, Result};
@@ -79,7 +79,7 @@ fn execute_statement(
         uncached = prepare_single_statement(connection, &statement.sql)?;
         &mut uncached
     };
-    bind_parameters(statement, prepared)?;
+    bind_parameters(&statement.params, prepared)?;
     let previous_total_changes = connection.total_changes();
 
     // Columns are read after the first step, because that step recompiles a cached statement whose schema changed.

@@ -35,10 +35,41 @@ async fn only_insert_update_and_delete_report_changes() {
         ("WITH v(a) AS (SELECT count(*) FROM search('c')) SELECT a FROM v", 0),
         ("UPDATE search SET memo = 'd'", 4),
         ("DELETE/**/FROM search", 4),
+        ("RELEASE s", 0),
     ];
     let reply = cluster.api(0).transact("a", &cases.map(|(sql, _)| sql)).await.expect_ok();
     for (index, (sql, expected_count)) in cases.into_iter().enumerate() {
         assert_eq!(reply["results"][index]["changes"], expected_count, "{sql}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn array_is_bound_by_number_and_has_no_unused_value() {
+    let cluster = Cluster::start(1).await;
+    let api = cluster.api(0);
+    let run = async |sql: &str| {
+        let body = json!({"statements": [{"sql": sql, "params": [10, 20]}]}).to_string();
+        api.send("POST", "/v1/sessions/a/transactions", None, body).await
+    };
+    for (sql, expected_row) in [
+        ("SELECT $2, $1, $2", json!([20, 10, 20])),
+        ("SELECT :2, :1", json!([20, 10])),
+        ("SELECT ?2, ?1", json!([20, 10])),
+        ("SELECT ?, ?2", json!([10, 20])),
+        ("SELECT :b, :a", json!([10, 20])),
+    ] {
+        assert_eq!(run(sql).await.expect_ok()["results"][0]["rows"][0], expected_row, "{sql}");
+    }
+    for (sql, expected_detail) in [
+        ("SELECT ?2", "no parameter for value 1"),
+        ("SELECT ?2, '?' -- ?1", "no parameter for value 1"),
+        ("SELECT $1, $3", "$3 does not fit"),
+        ("SELECT $0, $1", "$0 does not fit"),
+        ("SELECT $2, ?", "mixes ? with"),
+        ("SELECT :a, $1", "mixes :a with"),
+    ] {
+        let problem = run(sql).await.expect_error(400, "sql_error");
+        assert!(problem["detail"].as_str().unwrap().contains(expected_detail), "{sql}: {problem}");
     }
 }
 
