@@ -116,27 +116,36 @@ def test_values_and_keys_round_trip(session: Any, resolve: Resolve) -> None:
 
 def test_decimals_keep_every_digit(session: Any, resolve: Resolve) -> None:
     amounts = [Decimal("123456789012345678901.234567891"), Decimal("19.90")]
-    rows = resolve(session.transact(("SELECT ?, ?", amounts))).results[0].rows
-    assert rows == [("123456789012345678901.234567891", "19.90")]
     resolve(session.start_workflow("w", "sql_script", {"steps": [{"signal": "go", "statements": []}]}))
     resolve(session.signal_workflow("w", "go", amounts))
     assert resolve(session.get_workflow("w", wait_s=60)).status == "completed"
     assert repr(amounts) in repr(resolve(session.list_workflow_journal("w")))
     for call in (
-        lambda: session.query(("SELECT ?", [Decimal("NaN")])),
+        lambda: session.query(("SELECT ?", [float("nan")])),
         lambda: session.signal_workflow("w", "go", float("inf")),
     ):
         with pytest.raises(ValueError, match="not finite|Out of range"):
             resolve(call())
 
 
+def test_decimal_parameter_is_refused(session: Any, resolve: Resolve) -> None:
+    statement = {"sql": "SELECT 9300 <= ?", "params": [Decimal("5")]}
+    for call in (
+        lambda: session.query((statement["sql"], statement["params"])),
+        lambda: session.transact(("SELECT :amount", {"amount": Decimal("19.90")})),
+        lambda: session.start_workflow("w", "sql_script", {"steps": [{"statements": [statement]}]}),
+    ):
+        with pytest.raises(TypeError, match="pass an int of minor units"):
+            resolve(call())
+
+
 def test_script_binds_parameters_as_a_transaction_does(session: Any, resolve: Resolve) -> None:
-    parameters = [Decimal("12345678901234567890.10"), Decimal("19.90"), b"\x00\xff", 0.5]
+    parameters = [2**63 - 1, "19.90", b"\x00\xff", 0.5]
     statement = {"sql": "CREATE TABLE bound AS SELECT ? AS a, ? AS b, ? AS c, ? AS d", "params": parameters}
     resolve(session.start_workflow("w", "sql_script", {"steps": [{"statements": [statement]}]}))
     assert resolve(session.get_workflow("w", wait_s=60)).status == "completed"
     rows = resolve(session.query("SELECT * FROM bound")).results[0].rows
-    assert rows == [("12345678901234567890.10", "19.90", b"\x00\xff", 0.5)]
+    assert rows == [(2**63 - 1, "19.90", b"\x00\xff", 0.5)]
 
 
 def test_listing_continues_over_its_pages(client: Any, resolve: Resolve, servers: Servers) -> None:

@@ -12,9 +12,7 @@ import simplejson
 from .messages import Response
 
 SqlValue: TypeAlias = None | int | float | str | bytes
-Parameter: TypeAlias = SqlValue | Decimal
-"""SQLite has no decimal type, so a `Decimal` is bound as text."""
-Statement: TypeAlias = str | tuple[str, Sequence[Parameter] | Mapping[str, Parameter]]
+Statement: TypeAlias = str | tuple[str, Sequence[SqlValue] | Mapping[str, SqlValue]]
 """SQL text, alone or with its positional or named parameters."""
 
 
@@ -61,11 +59,13 @@ def encode_parameter(value: object) -> Any:
     """The JSON encoder calls it only for the types that it lacks, so other values cost no call."""
     if isinstance(value, bytes):
         return {"$base64": base64.b64encode(value).decode()}
-    if not isinstance(value, Decimal):
-        raise TypeError(f"a parameter cannot be of type {type(value).__name__}")
-    if not value.is_finite():
-        raise ValueError(f"parameter {value!r} is not finite")
-    return str(value)
+    if isinstance(value, Decimal):
+        # As text it would exceed every number in a comparison, and as a number it would lose digits.
+        raise TypeError(
+            f"parameter {value!r} is a Decimal, which SQLite lacks; pass an int of minor units such as cents, "
+            "str(value) for a TEXT column, or float(value) if rounding is acceptable"
+        )
+    raise TypeError(f"a parameter cannot be of type {type(value).__name__}")
 
 
 _statement_encoder = json.JSONEncoder(
