@@ -175,6 +175,7 @@ impl PooledConnection {
             && self.retained_bytes <= MAX_RETAINED_BYTES
             && !context.sandbox.has_compiled_ddl.get()
             && !context.sandbox.has_set_pragma.get()
+            && !context.sandbox.savepoint_names.is_full()
             && !handle.have_settings_changed();
         result
     }

@@ -5,6 +5,7 @@
 
 mod blob_handles;
 mod replaced_rows;
+mod savepoints;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -12,7 +13,7 @@ use std::ffi::c_int;
 use std::sync::LazyLock;
 
 pub(crate) use replaced_rows::{ReplacedRows, check_indexes, create_replace_error};
-use rusqlite::{Connection, Row, ffi};
+use rusqlite::{Connection, ErrorCode, Row, ffi};
 
 use crate::error::create_sql_error;
 use crate::schema::is_statistics_table;
@@ -94,6 +95,7 @@ pub(crate) struct Sandbox {
     /// The first forbidden operation of this step that SQLite could not be made to deny. It fails the step.
     pub violation: RefCell<Option<rusqlite::Error>>,
     pub blob_handles: blob_handles::BlobHandles,
+    pub savepoint_names: savepoints::SavepointNames,
     pub observer: StepObserver,
 }
 
@@ -119,6 +121,8 @@ impl Sandbox {
         let is_allowed = reason.is_none();
         if !is_allowed {
             self.denial_reason.set(reason);
+        } else if is_restricted && (action, first) == (ffi::SQLITE_SAVEPOINT, "BEGIN") {
+            self.savepoint_names.add_name(second.unwrap_or_default());
         }
         is_allowed
     }
@@ -180,7 +184,8 @@ fn find_denial_reason(action: c_int, first: &str, second: Option<&str>) -> Optio
         ffi::SQLITE_FUNCTION => check_function(second_name),
         ffi::SQLITE_PRAGMA => check_pragma(&first.to_ascii_lowercase(), second),
         ffi::SQLITE_TRANSACTION => Some(format!(
-            "{first} is not allowed: a step is one transaction; remove BEGIN and COMMIT, or use savepoints"
+            "{first} is not allowed: a step is one transaction; remove BEGIN and COMMIT, and put the statements that must \
+             commit together in one request or closure"
         )),
         ffi::SQLITE_ATTACH | ffi::SQLITE_DETACH => Some("ATTACH, DETACH and VACUUM are not allowed".to_owned()),
         _ if is_ddl_action(action) => check_name(first).or_else(|| check_name(second_name)),
@@ -249,7 +254,25 @@ pub(crate) fn check_user_schema(connection: &Connection, expected_reserved_count
         let message = format!("cannot rename a table to a name that starts with {RESERVED_PREFIX}");
         return Err(create_sql_error(ffi::SQLITE_AUTH, message));
     }
-    check_engine_table_dependents(connection)
+    check_engine_table_dependents(connection)?;
+    check_schema_loads(connection)
+}
+
+/// Fails if the next connection could not read the schema. That happens if a virtual table precedes a trigger on a table
+/// that has the name of one of its shadow tables.
+fn check_schema_loads(connection: &Connection) -> rusqlite::Result<()> {
+    let sql = "SELECT 1 FROM main.sqlite_schema WHERE lower(type) = 'table' AND sql NOT LIKE 'CREATE TABLE%'";
+    if !connection.prepare(sql)?.exists([])? {
+        return Ok(());
+    }
+    connection.execute_batch("PRAGMA writable_schema = RESET")?;
+    connection.prepare(sql).map(drop).map_err(|error| match error.sqlite_error_code() {
+        Some(ErrorCode::DatabaseCorrupt) => {
+            let remedy = "give the table a name that does not start with the name of a virtual table";
+            create_sql_error(ffi::SQLITE_ERROR, format!("SQLite could not read the step's schema: {error}; {remedy}"))
+        }
+        _ => error,
+    })
 }
 
 /// Fails if an engine write could fire a user's trigger or be blocked by a user's foreign key.

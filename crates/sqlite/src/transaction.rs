@@ -117,7 +117,7 @@ impl<'a> Transaction<'a> {
     ) -> Result<T, E> {
         let reserved_object_count = self.require_success(self.enter_sandbox())?;
         let result = body(self.handle.get_application_connection())
-            .and_then(|value| Ok(self.flush_virtual_tables().map(|()| value)?));
+            .and_then(|value| Ok(self.finish_user_sql().map(|()| value)?));
         let has_missed_index_entry = result.is_err() && self.handle.has_missed_index_entry();
         self.handle.context().sandbox.is_active.set(false);
         self.handle.set_max_value_size(u32::MAX);
@@ -147,10 +147,11 @@ impl<'a> Transaction<'a> {
         sandbox.violation.take().map_or(Ok(()), Err).inspect_err(|_| self.handle.context().is_rolled_back.set(true))
     }
 
-    /// FTS tables buffer their writes until the next savepoint or the commit, and writing them can fire triggers.
-    fn flush_virtual_tables(&self) -> rusqlite::Result<()> {
+    fn finish_user_sql(&self) -> rusqlite::Result<()> {
+        self.check_alive()?;
+        self.handle.context().sandbox.savepoint_names.check_released(self.get_engine_connection())?;
+        // FTS tables buffer their writes until the next savepoint or the commit, and writing them can fire triggers.
         if self.properties.may_have_virtual_table(self.handle.context()) && self.handle.has_written() {
-            self.check_alive()?;
             execute_cached(self.handle, "SAVEPOINT flush")?;
             execute_cached(self.handle, "RELEASE flush")?;
         }
@@ -176,6 +177,9 @@ impl<'a> Transaction<'a> {
         handle.set_max_value_size(context.limits.get().max_value_size_bytes);
         context.sandbox.denial_reason.take();
         if !context.is_read_only.get() {
+            if self.properties.may_have_virtual_table(context) {
+                handle.unmark_external_content_tables();
+            }
             handle.install_trace_callback();
         }
         context.sandbox.is_active.set(true);

@@ -97,7 +97,7 @@ async fn run_script(
     if script.is_empty() {
         return connection.output.print_message(&json!({"results": []}), "ok, no statements".to_owned());
     }
-    let statements: Vec<_> = script.iter().map(|statement| Statement::new(statement.sql)).collect();
+    let statements: Vec<_> = script.iter().map(|statement| Statement::new(&*statement.sql)).collect();
     let (snapshot_id, query) = (target.snapshot.as_deref(), if target.no_migrate { "?migrate=false" } else { "" });
     let send = async |path: &str, key: &str| {
         let request = session

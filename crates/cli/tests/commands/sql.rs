@@ -154,3 +154,23 @@ async fn a_script_whose_outermost_savepoint_is_not_released_is_refused() {
     }
     assert_eq!(cli.expect_text(&["sql", "books", "SELECT count(*) AS n FROM item"]), "n\n4");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_migration_may_leave_the_transaction_of_its_runner() {
+    let (_cluster, cli) = start_cluster(1).await;
+    let migration = "PRAGMA foreign_keys = OFF; BEGIN; CREATE TABLE item(value); COMMIT; PRAGMA foreign_keys = ON;";
+    for (script, expected_message) in [
+        (format!("COMMIT; {migration}"), "COMMIT has no BEGIN"),
+        (format!("{migration} BEGIN;"), "BEGIN has no COMMIT"),
+        ("COMMIT; BEGIN; CREATE TABLE item(value);".to_owned(), "COMMIT has no BEGIN"),
+        ("COMMIT; BEGIN; CREATE TABLE item(value); BEGIN;".to_owned(), "BEGIN has no COMMIT"),
+    ] {
+        cli.expect_error(&["sql", "books", &script], expected_message);
+    }
+    cli.expect_text(&[
+        "sql",
+        "books",
+        &format!("COMMIT TRANSACTION; {migration} BEGIN TRANSACTION; -- for the runner\n"),
+    ]);
+    assert_eq!(cli.expect_text(&["sql", "books", "SELECT count(*) AS n FROM item"]), "n\n0");
+}

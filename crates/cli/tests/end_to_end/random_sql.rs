@@ -62,8 +62,9 @@ pub fn generate_statements(random: &mut ChaCha8Rng) -> Vec<String> {
             "CREATE TRIGGER g{divisor} AFTER DELETE ON {table} BEGIN UPDATE t0 SET a = {id} WHERE id = old.id + 1; END"
         ),
         _ => {
-            let end = ["ROLLBACK TO s", "ROLLBACK TO s", "RELEASE s"].choose(random).unwrap().to_string();
-            return [vec!["SAVEPOINT s".into()], generate_statements(random), vec![end]].concat();
+            let rollback = [Some("ROLLBACK TO s"), Some("ROLLBACK TO s"), None].choose(random).unwrap();
+            let end = rollback.iter().chain(&["RELEASE s"]).map(|sql| sql.to_string()).collect();
+            return [vec!["SAVEPOINT s".into()], generate_statements(random), end].concat();
         }
     };
     vec![sql]

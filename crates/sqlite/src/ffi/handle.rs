@@ -13,7 +13,7 @@ use rusqlite::{Connection, OpenFlags, ffi};
 use super::check_result_code;
 use super::counters::install_counters;
 use super::excerpt_functions::install_excerpt_functions;
-use super::hooks::{install_hooks, install_trace_callback};
+use super::hooks::{install_hooks, install_trace_callback, remove_trace_callback};
 use super::random_blob::install_random_blob;
 use super::text_functions::{install_pattern_functions, install_text_functions};
 use super::vfs::Vfs;
@@ -24,6 +24,11 @@ const STATEMENT_CACHE_CAPACITY: usize = 128;
 /// With the other value, SQL could write a shadow table, or would see an empty database and overwrite it.
 const REQUIRED_OPTIONS: [(DbConfig, bool); 2] =
     [(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true), (DbConfig::SQLITE_DBCONFIG_RESET_DATABASE, false)];
+
+unsafe extern "C" {
+    /// Defined in `sqlite.c`.
+    fn quirelog_unmark_external_content_tables(database: *mut ffi::sqlite3);
+}
 
 pub(crate) struct Handle {
     // Fields drop in this order, and cached statements must be finalized before the owner closes the connection.
@@ -135,6 +140,13 @@ impl Handle {
         unsafe { install_pattern_functions(self.owner.raw, self.owner.context) }
     }
 
+    /// Makes a user's table writable that is named like a shadow table which its FTS table does not have. It lasts until
+    /// SQLite reads the schema again.
+    pub fn unmark_external_content_tables(&self) {
+        // SAFETY: the connection is open.
+        unsafe { quirelog_unmark_external_content_tables(self.owner.raw) };
+    }
+
     pub fn has_written(&self) -> bool {
         // SAFETY: the connection is open, and a null name selects all schemas.
         unsafe { ffi::sqlite3_txn_state(self.owner.raw, ptr::null()) == ffi::SQLITE_TXN_WRITE }
@@ -199,7 +211,7 @@ impl Handle {
     /// Removes the sandbox's callback, or one that unsafe user code has installed in its place.
     pub fn remove_trace_callbacks(&self) {
         // SAFETY: the connection is open.
-        unsafe { ffi::sqlite3_trace_v2(self.owner.raw, 0, None, ptr::null_mut()) };
+        unsafe { remove_trace_callback(self.owner.raw) };
     }
 }
 

@@ -2,6 +2,7 @@
 //! because installing an authorizer expires every prepared statement; the context tells them who is running. The trace
 //! callback is installed for each step, because user code can replace it.
 
+use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 
 use rusqlite::ffi;
@@ -19,16 +20,21 @@ use crate::step_check::StatementRun;
 /// Virtual machine instructions between two reads of the clock: roughly 20 us.
 const PROGRESS_INTERVAL: c_int = 1000;
 
+const AUTHORIZER_DATA_NAME: &CStr = c"quirelog_authorizer";
+
 /// The user data of the authorizer.
 struct Authorizer {
     database: *mut ffi::sqlite3,
     context: *const Context,
+    /// The user data of the trace callback, while it is installed.
+    traced_handle: Cell<*const Handle>,
 }
 
 /// # Safety
 /// `database` must be open, and `context` must outlive it.
 pub(super) unsafe fn install_hooks(database: *mut ffi::sqlite3, context: *const Context) -> rusqlite::Result<()> {
-    let authorizer = Box::into_raw(Box::new(Authorizer { database, context })).cast::<c_void>();
+    let authorizer =
+        Box::into_raw(Box::new(Authorizer { database, context, traced_handle: Cell::default() })).cast::<c_void>();
     let context = context.cast_mut().cast::<c_void>();
     // SAFETY: guaranteed by the caller.
     unsafe {
@@ -36,7 +42,7 @@ pub(super) unsafe fn install_hooks(database: *mut ffi::sqlite3, context: *const 
         ffi::sqlite3_commit_hook(database, Some(veto_commit), context);
         ffi::sqlite3_rollback_hook(database, Some(record_rollback), context);
         ffi::sqlite3_preupdate_hook(database, Some(observe_row_change), context);
-        let name = c"quirelog_authorizer".as_ptr();
+        let name = AUTHORIZER_DATA_NAME.as_ptr();
         check_result_code(ffi::sqlite3_set_clientdata(database, name, authorizer, Some(free_authorizer)))?;
         check_result_code(ffi::sqlite3_set_authorizer(database, Some(authorize_action), authorizer))
     }
@@ -45,9 +51,31 @@ pub(super) unsafe fn install_hooks(database: *mut ffi::sqlite3, context: *const 
 /// # Safety
 /// `database` must be the open connection of `handle`, which must be valid whenever a statement runs under this callback.
 pub(super) unsafe fn install_trace_callback(database: *mut ffi::sqlite3, handle: *const Handle) {
-    let events = ffi::SQLITE_TRACE_STMT | ffi::SQLITE_TRACE_ROW;
     // SAFETY: guaranteed by the caller.
-    unsafe { ffi::sqlite3_trace_v2(database, events, Some(observe_trace_event), handle.cast_mut().cast()) };
+    unsafe {
+        get_authorizer(database).traced_handle.set(handle);
+        // Tracing the ends of statements reads the clock, and is needed only after DDL.
+        let end_event = if (*handle).context().sandbox.has_compiled_ddl.get() { ffi::SQLITE_TRACE_PROFILE } else { 0 };
+        let events = ffi::SQLITE_TRACE_STMT | ffi::SQLITE_TRACE_ROW | end_event;
+        ffi::sqlite3_trace_v2(database, events, Some(observe_trace_event), handle.cast_mut().cast());
+    }
+}
+
+/// # Safety
+/// `database` must be open.
+pub(super) unsafe fn remove_trace_callback(database: *mut ffi::sqlite3) {
+    // SAFETY: guaranteed by the caller.
+    unsafe {
+        get_authorizer(database).traced_handle.take();
+        ffi::sqlite3_trace_v2(database, 0, None, std::ptr::null_mut());
+    }
+}
+
+/// # Safety
+/// `database` must be open for as long as the result is used.
+unsafe fn get_authorizer<'a>(database: *mut ffi::sqlite3) -> &'a Authorizer {
+    // SAFETY: `install_hooks` registered it, and it lives until the connection closes.
+    unsafe { &*ffi::sqlite3_get_clientdata(database, AUTHORIZER_DATA_NAME.as_ptr()).cast() }
 }
 
 unsafe extern "C" fn observe_trace_event(
@@ -60,6 +88,11 @@ unsafe extern "C" fn observe_trace_event(
     let handle = unsafe { &*handle.cast::<Handle>() };
     let sandbox = &handle.context().sandbox;
     if !sandbox.is_active.get() {
+        return 0;
+    }
+    if event == ffi::SQLITE_TRACE_PROFILE {
+        // The statement may have made SQLite read the schema again.
+        handle.unmark_external_content_tables();
         return 0;
     }
     let (statement, text) = (statement.cast::<ffi::sqlite3_stmt>(), text.cast_const().cast::<c_char>());
@@ -166,9 +199,9 @@ unsafe extern "C" fn authorize_action(
     trigger_name: *const c_char,
 ) -> c_int {
     // SAFETY: `install_hooks` registered a live authorizer and context.
-    let (database, context) = unsafe {
+    let (database, context, traced_handle) = unsafe {
         let authorizer = &*authorizer.cast::<Authorizer>();
-        (authorizer.database, &*authorizer.context)
+        (authorizer.database, &*authorizer.context, authorizer.traced_handle.get())
     };
     // SAFETY: each argument is null or a C string that is valid during this call.
     let [first, second, third] =
@@ -192,6 +225,13 @@ unsafe extern "C" fn authorize_action(
     }
     if !sandbox.authorize(action, first, second, is_restricted) {
         return ffi::SQLITE_DENY;
+    }
+    // After these, SQLite reads the schema of a virtual table again.
+    if matches!(action, ffi::SQLITE_CREATE_VTABLE | ffi::SQLITE_ALTER_TABLE | ffi::SQLITE_SAVEPOINT)
+        && !traced_handle.is_null()
+    {
+        // SAFETY: the connection is open, and `remove_trace_callback` clears the handle before it can move.
+        unsafe { install_trace_callback(database, traced_handle) };
     }
     if failure_mode == FailureMode::Skip
         && matches!(action, ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_READ)

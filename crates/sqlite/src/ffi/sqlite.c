@@ -1,4 +1,4 @@
-/* Unmodified SQLite with Quirelog's compile options. See build.rs. */
+/* Unmodified SQLite with Quirelog's compile options, and two added functions. See build.rs. */
 
 /* The options of libsqlite3-sys. Sessions depend on them: an index or a trigger may use any of these features. */
 #define SQLITE_DEFAULT_FOREIGN_KEYS 1
@@ -39,4 +39,43 @@ int sqlite3_unlock_notify(sqlite3 *database, void (*notify)(void **, int), void 
         notify(&argument, 1);
     }
     return SQLITE_OK;
+}
+
+/* Whether the FTS table `table` has the option `content=NAME`, and so no shadow table for its content. */
+static int has_external_content(const Table *table) {
+    char **arguments = table->u.vtab.azArg;
+    if (sqlite3_stricmp(arguments[0], "fts5") != 0 && sqlite3_stricmp(arguments[0], "fts4") != 0) {
+        return 0;
+    }
+    /* The module's arguments follow its name, the schema and the table. */
+    for (int index = 3; index < table->u.vtab.nArg; index++) {
+        const char *text = arguments[index];
+        if (sqlite3_strnicmp(text, "content", 7) == 0) {
+            text += 7 + strspn(text + 7, " ");
+            if (*text++ == '=') {
+                text += strspn(text, " ");
+                return strlen(text) > (sqlite3Isquote(*text) ? 2 : 0);
+            }
+        }
+    }
+    return 0;
+}
+
+/* SQLite takes `X_content` for a shadow table of the FTS table `X` by its name alone, whenever it reads the schema. In
+ * defensive mode that makes it read-only, and no public function can undo it. */
+void quirelog_unmark_external_content_tables(sqlite3 *database) {
+    /* This reads the schema if a rollback has discarded it. */
+    sqlite3_table_column_metadata(database, "main", "sqlite_schema", 0, 0, 0, 0, 0, 0);
+    Hash *tables = &database->aDb[0].pSchema->tblHash;
+    for (HashElem *entry = sqliteHashFirst(tables); entry; entry = sqliteHashNext(entry)) {
+        const Table *table = sqliteHashData(entry);
+        if (IsVirtual(table) && has_external_content(table)) {
+            char *name = sqlite3_mprintf("%s_content", table->zName);
+            Table *content_table = name ? sqlite3HashFind(tables, name) : 0;
+            if (content_table) {
+                content_table->tabFlags &= ~TF_Shadow;
+            }
+            sqlite3_free(name);
+        }
+    }
 }

@@ -29,7 +29,9 @@ fn one_row_update_writes_one_page() {
 #[test]
 fn transaction_without_net_change_has_no_write_set() {
     let database = TestDatabase::create(&create_pool(), "CREATE TABLE t (a); INSERT INTO t VALUES (5)");
-    for sql in ["SELECT 1", "UPDATE t SET a = 6; UPDATE t SET a = 5", "SAVEPOINT s; DELETE FROM t; ROLLBACK TO s"] {
+    for sql in
+        ["SELECT 1", "UPDATE t SET a = 6; UPDATE t SET a = 5", "SAVEPOINT s; DELETE FROM t; ROLLBACK TO s; RELEASE s"]
+    {
         assert!(capture(&database, sql).is_none(), "{sql}");
     }
 }
@@ -89,7 +91,9 @@ fn large_sort_and_index_build_run_within_a_small_memory_limit() {
     database.limits.max_memory_bytes = 8 << 20;
     database.execute(&format!("INSERT INTO t SELECT randomblob(500) FROM {}", select_integers(40_000))).unwrap();
     assert_eq!(database.query::<i64>("SELECT count(*) FROM (SELECT a FROM t GROUP BY a)"), 40_000);
-    database.execute("SAVEPOINT s; UPDATE t SET a = 0; ROLLBACK TO s; CREATE UNIQUE INDEX i ON t (a)").unwrap();
+    database
+        .execute("SAVEPOINT s; UPDATE t SET a = 0; ROLLBACK TO s; RELEASE s; CREATE UNIQUE INDEX i ON t (a)")
+        .unwrap();
     assert_eq!(database.query::<String>("PRAGMA integrity_check"), "ok");
     assert_eq!(std::fs::read_dir(&directory).unwrap().count(), 0);
 }
@@ -172,8 +176,9 @@ fn rolled_back_rows_leave_no_bytes_in_free_pages() {
             let mut database = TestDatabase::open(&pool, snapshot.clone());
             let result = database.write(|transaction| {
                 match rollback {
-                    "savepoint" => transaction
-                        .run_application_sql(|db| db.execute_batch(&format!("SAVEPOINT s; {INSERT}; ROLLBACK TO s")))?,
+                    "savepoint" => transaction.run_application_sql(|db| {
+                        db.execute_batch(&format!("SAVEPOINT s; {INSERT}; ROLLBACK TO s; RELEASE s"))
+                    })?,
                     "statement" => transaction
                         .run_application_sql(|db| Ok::<_, Error>(db.execute_batch(&failing_insert).is_err()))
                         .map(drop)?,

@@ -60,7 +60,7 @@ fn ignored_failure_without_a_savepoint_commits_nothing() {
             Ok(())
         });
         assert!(matches!(result, Err(Error::RolledBack)), "{failing_sql}: {result:?}");
-        let insert_row = |db: &Connection| db.execute_batch("SAVEPOINT unreleased; INSERT INTO t VALUES (4)");
+        let insert_row = |db: &Connection| db.execute_batch("SAVEPOINT s; INSERT INTO t VALUES (4); RELEASE s");
         database.write(|transaction| transaction.user_or_abort(insert_row)).unwrap();
         assert_eq!(database.query::<String>("SELECT group_concat(a) FROM t"), "1,4");
     }

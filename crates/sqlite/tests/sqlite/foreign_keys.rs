@@ -138,7 +138,7 @@ fn step_that_leaves_a_new_violation_fails() {
         format!("{DEFER}=ON; {ORPHAN} {DEFER}=OFF"),
         format!("{ORPHAN} {DEFER}=OFF"),
         format!("{ORPHAN} {OFF}"),
-        format!("{ORPHAN} SAVEPOINT s; DELETE FROM line WHERE id = 4; {OFF} ROLLBACK TO s"),
+        format!("{ORPHAN} SAVEPOINT s; DELETE FROM line WHERE id = 4; {OFF} ROLLBACK TO s; RELEASE s"),
         format!("CREATE TABLE scratch (a); DROP TABLE scratch; {ORPHAN}"),
         // Adding the parent of row 4 cancels the violation in `tax` in SQLite's count.
         format!("{OFF} {ORPHAN} {ON} INSERT INTO tax VALUES (8); INSERT INTO invoice VALUES (9, 'c')"),

@@ -105,7 +105,7 @@ fn temp_objects_and_rolled_back_ddl_end_with_the_step() {
         ("CREATE TEMP TABLE u (a); INSERT INTO u VALUES (1)", true),
         ("CREATE TABLE temp.u AS SELECT 1", true),
         ("CREATE VIEW temp.u AS SELECT 1", true),
-        ("SAVEPOINT s; CREATE TABLE u (a); ROLLBACK TO s", true),
+        ("SAVEPOINT s; CREATE TABLE u (a); ROLLBACK TO s; RELEASE s", true),
         ("CREATE TABLE u (a); SELECT missing", false),
     ] {
         assert_eq!(first.execute(sql).is_ok(), is_committed, "{sql}");

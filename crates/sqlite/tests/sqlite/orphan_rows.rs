@@ -271,7 +271,7 @@ fn violation_that_a_savepoint_restores_without_enforcement_is_checked() {
         "CREATE TABLE account (id INTEGER PRIMARY KEY); CREATE TABLE line (account REFERENCES account {DEFERRED});
          CREATE TABLE batch (id INTEGER PRIMARY KEY); CREATE TABLE entry (batch REFERENCES batch {DEFERRED})"
     ));
-    let script = "INSERT INTO line VALUES (9); SAVEPOINT s; DELETE FROM line; PRAGMA foreign_keys = OFF; ROLLBACK TO s;
+    let script = "INSERT INTO line VALUES (9); SAVEPOINT s; DELETE FROM line; PRAGMA foreign_keys = OFF; ROLLBACK TO s; RELEASE s;
          INSERT INTO entry VALUES (5); PRAGMA foreign_keys = ON; INSERT INTO batch VALUES (5);";
     expect_sql_error(database.execute(script), "line(account) = (9)");
     database.execute(&format!("{script} INSERT INTO account VALUES (9)")).unwrap();

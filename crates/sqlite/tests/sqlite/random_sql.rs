@@ -103,6 +103,9 @@ fn run_on_database(database: &mut TestDatabase, step: &Step, random: &mut ChaCha
             let mut observations = Vec::new();
             let result = transaction.run_application_sql(|db| {
                 observations = run_statements(db, step);
+                for name in ["s0", "s1"] {
+                    while !db.is_autocommit() && db.execute_batch(&format!("RELEASE {name}")).is_ok() {}
+                }
                 if step.is_aborted { Err(rusqlite::Error::InvalidQuery) } else { Ok(()) }
             });
             transaction

@@ -91,7 +91,7 @@ fn user_code_cannot_reuse_a_cached_engine_statement() {
 #[test]
 fn user_savepoint_cannot_undo_engine_writes() {
     let result = TestDatabase::create(&create_pool(), SCHEMA).write(|transaction| {
-        transaction.run_application_sql(|db| db.execute_batch("SAVEPOINT s"))?;
+        transaction.run_application_sql(|db| db.execute_batch("SAVEPOINT s")).unwrap_err();
         transaction.get_engine_connection().execute_batch("INSERT INTO _quirelog_journal VALUES (2, 'y')")?;
         transaction.run_application_sql(|db| db.execute_batch("ROLLBACK TO s"))
     });
@@ -390,5 +390,73 @@ fn unfinished_statement_does_not_hide_a_blob_handle() {
             db.blob_open("main", "memo_data", "block", 10, false)?.write_at(b"new", 0)
         });
         expect_sql_error(result, "a writable blob handle is not allowed on table memo_data");
+    }
+}
+
+#[test]
+fn step_that_leaves_a_savepoint_open_fails() {
+    let mut database = TestDatabase::create(&create_pool(), "CREATE TABLE t (a)");
+    let run_cached = |db: &quirelog_sqlite::rusqlite::Connection, script: &str| {
+        script.split(';').try_for_each(|sql| query_rows(db, sql).map(drop))
+    };
+    for script in [
+        "SAVEPOINT Edit",
+        "SAVEPOINT edit;INSERT INTO t VALUES (1);ROLLBACK TO edit",
+        "SAVEPOINT edit;SAVEPOINT edit;INSERT INTO t VALUES (1);RELEASE edit",
+    ] {
+        // The second run finds its statements in the cache.
+        for _ in 0..2 {
+            expect_sql_error(database.run_step(|db| run_cached(db, script)), "savepoint edit is still open");
+        }
+    }
+    expect_sql_error(database.read(|db| run_cached(db, "SAVEPOINT edit")), "savepoint edit is still open");
+    database.execute("SAVEPOINT a; SAVEPOINT edit; INSERT INTO t VALUES (2); RELEASE A").unwrap();
+    assert_eq!(database.query::<i64>("SELECT sum(a) FROM t"), 2);
+}
+
+#[test]
+fn external_content_table_with_the_name_of_a_shadow_table_stays_writable() {
+    const WRITES: &str = "DELETE FROM receipt_content; INSERT INTO receipt_content VALUES (1, 'rent');
+        UPDATE receipt_content SET body = 'fee';";
+    for definition in ["fts5 (body, content = receipt_content)", "fts4 (body, content='receipt_content')"] {
+        let mut database =
+            TestDatabase::create(&create_pool(), "CREATE TABLE receipt_content (id INTEGER PRIMARY KEY, body)");
+        for script in [
+            format!("CREATE VIRTUAL TABLE receipt USING {definition};"),
+            String::new(),
+            "CREATE TABLE other (a); ALTER TABLE other RENAME a TO b;".to_owned(),
+            "SAVEPOINT s; DROP TABLE other; ROLLBACK TO s;".to_owned(),
+        ] {
+            let release = if script.contains("SAVEPOINT") { "RELEASE s" } else { "" };
+            let result = database.execute(&format!("{script} {WRITES} {release}"));
+            result.unwrap_or_else(|error| panic!("{definition}: {script}: {error}"));
+        }
+    }
+    for options in ["", ", content = '', contentless_unindexed = 1", ", contents"] {
+        let schema = format!("CREATE VIRTUAL TABLE receipt USING fts5 (body UNINDEXED, memo{options})");
+        let result = TestDatabase::create(&create_pool(), &schema).execute("DELETE FROM receipt_content");
+        expect_sql_error(result, "may not be modified");
+    }
+}
+
+#[test]
+fn step_whose_schema_sqlite_could_not_read_again_fails() {
+    const TRIGGER: &str = "CREATE TRIGGER t AFTER INSERT ON receipt_content BEGIN SELECT 1; END;";
+    let create_search =
+        |name: &str| format!("CREATE VIRTUAL TABLE {name} USING fts5 (body, content = receipt_content);");
+    for script in [
+        format!("{} {TRIGGER}", create_search("receipt")),
+        format!("{} {TRIGGER} ALTER TABLE search RENAME TO receipt", create_search("search")),
+    ] {
+        let mut database = TestDatabase::create(&create_pool(), "CREATE TABLE receipt_content (body)");
+        let result = database.write(|transaction| {
+            let error = transaction.run_application_sql(|db| db.execute_batch(&script)).unwrap_err();
+            transaction.get_engine_connection().execute_batch("CREATE TABLE _quirelog_journal (lsn)")?;
+            Ok(error.to_string())
+        });
+        assert!(result.as_ref().unwrap().contains("could not read the step's schema"), "{result:?}");
+        database.execute(&format!("{TRIGGER} {}", create_search("receipt"))).unwrap();
+        database.vacuum();
+        database.execute("INSERT INTO receipt_content VALUES ('rent')").unwrap();
     }
 }

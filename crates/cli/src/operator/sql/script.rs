@@ -1,10 +1,13 @@
 //! Turns a script, as people and migration tools write it, into the statements of one step.
 
+use std::borrow::Cow;
+
 use anyhow::{Context, bail, ensure};
 
 use super::tokens::{Token, Tokens};
 
 pub const IMPORT_REMEDY: &str = "load the script into a file with `sqlite3`, and run `quirelog session import`";
+const MISSING_BEGIN: &str = "COMMIT has no BEGIN before it in the same input; nothing was run";
 const MISSING_COMMIT: &str = "BEGIN has no COMMIT in the same input, which may be truncated; nothing was run";
 const MISSING_RELEASE: &str = "SAVEPOINT has no RELEASE in the same input, which may be truncated; nothing was run";
 /// Only SQLite itself may create `sqlite_sequence`.
@@ -14,7 +17,7 @@ const CREATE_SEQUENCE_TABLE: [&str; 2] = [
 ];
 
 pub struct ScriptStatement<'a> {
-    pub sql: &'a str,
+    pub sql: Cow<'a, str>,
     /// Of its first token in the script.
     pub offset: usize,
     pub is_query: bool,
@@ -30,16 +33,26 @@ pub fn parse_script(script: &str) -> anyhow::Result<Vec<ScriptStatement<'_>>> {
     let (mut statements, mut is_in_transaction) = (Vec::<ScriptStatement<'_>>::new(), false);
     let (mut lacks_sequence_table, mut savepoint_names) = (None, Vec::new());
     let mut script_tokens = Tokens::new(script);
-    while let Some(tokens) = read_statement(&mut script_tokens) {
+    let mut token_lists = std::iter::from_fn(|| read_statement(&mut script_tokens)).peekable();
+    // Diesel and sqlx run a migration in a transaction, which it can leave with a first COMMIT and must begin again last.
+    let mut needs_final_begin =
+        token_lists.next_if(|tokens| is_transaction_control(tokens, &["COMMIT", "END"])).is_some();
+    while let Some(tokens) = token_lists.next() {
         let (offset, last) = (tokens[0].offset, tokens[tokens.len() - 1]);
-        if is_transaction_control(&tokens, &["BEGIN"]) {
+        if needs_final_begin && token_lists.peek().is_none() && is_transaction_control(&tokens, &["BEGIN"]) {
+            needs_final_begin = false;
+        } else if is_transaction_control(&tokens, &["BEGIN"]) {
             ensure!(!is_in_transaction, MISSING_COMMIT);
             ensure!(savepoint_names.is_empty(), MISSING_RELEASE);
             is_in_transaction = true;
         } else if is_transaction_control(&tokens, &["COMMIT", "END"]) {
-            ensure!(is_in_transaction, "COMMIT has no BEGIN before it in the same input; nothing was run");
+            ensure!(is_in_transaction, MISSING_BEGIN);
             is_in_transaction = false;
-            savepoint_names.clear();
+            // COMMIT releases the open savepoints.
+            statements.extend(savepoint_names.drain(..).rev().map(|name: String| {
+                let sql = format!("RELEASE \"{}\"", name.replace('"', "\"\""));
+                ScriptStatement { sql: sql.into(), offset, is_query: false }
+            }));
         } else if ["sqlite_schema", "sqlite_master"].iter().any(|name| has_prefix(&tokens, &["INSERT", "INTO", name])) {
             let line = get_line_number(script, offset);
             bail!("line {line} writes the schema table, as the dump of a virtual table does; {IMPORT_REMEDY}");
@@ -51,12 +64,17 @@ pub fn parse_script(script: &str) -> anyhow::Result<Vec<ScriptStatement<'_>>> {
             let lacks_sequence_table = lacks_sequence_table.get_or_insert_with(is_dump);
             *lacks_sequence_table &= !tokens.iter().any(|token| token.matches("AUTOINCREMENT"));
             if *lacks_sequence_table && has_prefix(&tokens, &["DELETE", "FROM", "sqlite_sequence"]) {
-                statements.extend(CREATE_SEQUENCE_TABLE.map(|sql| ScriptStatement { sql, offset, is_query: false }));
+                statements.extend(CREATE_SEQUENCE_TABLE.map(|sql| ScriptStatement {
+                    sql: sql.into(),
+                    offset,
+                    is_query: false,
+                }));
             }
             let sql = &script[offset..last.offset + last.text.len()];
-            statements.push(ScriptStatement { sql, offset, is_query: is_query(&tokens) });
+            statements.push(ScriptStatement { sql: sql.into(), offset, is_query: is_query(&tokens) });
         }
     }
+    ensure!(!needs_final_begin, MISSING_BEGIN);
     // SQLite would roll such a script back.
     ensure!(!is_in_transaction, MISSING_COMMIT);
     ensure!(savepoint_names.is_empty(), MISSING_RELEASE);
