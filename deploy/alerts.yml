@@ -58,6 +58,11 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "No replica has a copy of {{ $value }} damaged values of {{ $labels.instance }}" }
+      - alert: WorkflowsHeld
+        expr: max(quirelog_store_held_sessions) > 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations: { summary: "Imported or restored sessions run no workflow and no timer until they are released" }
       - alert: HotTierFilling
         expr: max(quirelog_store_max_hot_budget_ratio) > 0.6
         for: 10m

@@ -1,4 +1,6 @@
-# Messages that are no repeats are held again and again after a move from 0.2.0 (open)
+**Status.** Ended by [holding an imported session](held-imports.md).
+
+# Messages that are no repeats are held again and again after a move from 0.2.0
 
 **Found by** an independent model reviewer of the import fixes.
 

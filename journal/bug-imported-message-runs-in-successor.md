@@ -1,4 +1,6 @@
-# An imported message ran in a successor that the old cluster created (partly open)
+**Status.** Ended by [holding an imported session](held-imports.md).
+
+# An imported message ran in a successor that the old cluster created
 
 **Found by** an independent model reviewer of the import fixes.
 

@@ -1,4 +1,6 @@
-# A resumed import repeats a message that 0.2.0 sent (partly open)
+**Status.** Ended by [holding an imported session](held-imports.md).
+
+# A resumed import repeats a message that 0.2.0 sent
 
 **Found by** an independent model reviewer of the import fixes.
 

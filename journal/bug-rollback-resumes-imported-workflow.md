@@ -1,3 +1,5 @@
+**Status.** Ended by [holding an imported session](held-imports.md).
+
 # A rollback resumed an imported workflow that had paused
 
 **Found by** an independent model tester who reviewed the pause of restored workflows.

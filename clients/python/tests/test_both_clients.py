@@ -212,7 +212,12 @@ def test_export_is_imported_again_after_a_delete(session: Any, resolve: Resolve,
     assert get_error(resolve, lambda: session.import_database(path, "keep")) == ("already_exists", "not_committed")
     for source in (path, path.read_bytes()):
         resolve(session.delete())
-        resolve(session.import_database(source, "keep"))
+        resolve(session.import_database(source, "keep", accept_repeats=True))
+        assert resolve(session.get_held_work()) == {"is_held": True, "workflow_count": 0, "targets": []}
+        release = partial(session.release_workflows, abandon=["other"])
+        assert get_error(resolve, release) == ("invalid_request", "not_committed")
+        resolve(session.release_workflows())
+        assert not resolve(session.get_status())["is_held"]
         assert resolve(session.query(query)).results[0].rows == expected_rows
         assert resolve(create()).lsn == 1
     for call in (session.import_database, session.export_database):

@@ -6,6 +6,7 @@
 pub mod backup;
 pub mod cluster;
 pub mod error;
+pub mod hold;
 pub mod session;
 pub mod snapshot;
 pub mod sql;

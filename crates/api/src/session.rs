@@ -27,6 +27,9 @@ pub struct SessionStatus {
     pub wake_at: Option<String>,
     pub paused_workflow_count: u64,
     pub failed_workflow_count: u64,
+    /// Whether its workflows wait for a release after an import.
+    #[serde(default)]
+    pub is_held: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
@@ -38,7 +41,7 @@ pub struct SessionListOptions {
     #[serde(default)]
     pub cursor: String,
     pub limit: Option<u32>,
-    /// Selects the sessions that have a workflow with this status.
+    /// Selects the sessions that have a paused or a failed workflow, or that are held.
     pub workflows: Option<StoppedStatus>,
 }
 
@@ -48,6 +51,7 @@ pub struct SessionListOptions {
 pub enum StoppedStatus {
     Paused,
     Failed,
+    Held,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -102,7 +106,7 @@ pub struct MoveOptions {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum EngineState {
-    /// Restores the journal, the idempotency keys and the workflows, which resume.
+    /// Restores the journal, the idempotency keys and the workflows, which are held until the session is released.
     Keep,
     /// Imports only the user's tables.
     Drop,
@@ -113,6 +117,16 @@ pub enum EngineState {
 pub struct ImportOptions {
     /// Required if the file is an export that holds idempotency keys, workflows or receipts of messages.
     pub engine_state: Option<EngineState>,
+    /// Required with `keep` if the export has unfinished workflows or messages but records no session id. A message that its
+    /// source sent after the export then runs again.
+    #[serde(default)]
+    pub accept_repeats: bool,
+}
+
+impl From<EngineState> for ImportOptions {
+    fn from(engine_state: EngineState) -> Self {
+        Self { engine_state: Some(engine_state), accept_repeats: false }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]

@@ -71,6 +71,8 @@ pub enum WaitKind {
     Migration,
     /// A workflow that the same session started earlier with `send` or `call`.
     Predecessor,
+    /// The release of its session, which is held after an import.
+    Release,
 }
 
 /// The state of one workflow.

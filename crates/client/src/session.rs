@@ -13,8 +13,8 @@ use tokio_util::io::ReaderStream;
 
 use crate::parameter::build_statements_body;
 use crate::{
-    Client, EngineState, Error, Outcome, PastPoint, Request, SessionStatus, Snapshot, SnapshotList, Statement,
-    StepReply, Verification, Workflow,
+    Client, EngineState, Error, HeldWork, ImportOptions, Outcome, PastPoint, ReleaseChoices, Request, SessionStatus,
+    Snapshot, SnapshotList, Statement, StepReply, Verification, Workflow,
 };
 
 const RESERVED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
@@ -144,13 +144,32 @@ impl Session {
         self.upload_database("/database", database.into()).await
     }
 
-    /// As `import`, for the export of a session.
-    pub async fn import_with(&self, database: impl Into<Body>, engine_state: EngineState) -> Result<u64, Error> {
-        let path = match engine_state {
-            EngineState::Keep => "/database?engine_state=keep",
-            EngineState::Drop => "/database?engine_state=drop",
-        };
-        self.upload_database(path, database.into()).await
+    /// As `import`, for the export of a session. `options` can be an `EngineState`. After `Keep`, call `release_workflows`.
+    pub async fn import_with(
+        &self,
+        database: impl Into<Body>,
+        options: impl Into<ImportOptions>,
+    ) -> Result<u64, Error> {
+        let ImportOptions { engine_state, accept_repeats } = options.into();
+        let engine_state = engine_state.map(|engine_state| match engine_state {
+            EngineState::Keep => "engine_state=keep",
+            EngineState::Drop => "engine_state=drop",
+        });
+        let parameters: Vec<_> =
+            engine_state.into_iter().chain(accept_repeats.then_some("accept_repeats=true")).collect();
+        self.upload_database(&format!("/database?{}", parameters.join("&")), database.into()).await
+    }
+
+    /// Returns what `release_workflows` would let run.
+    pub async fn get_held_work(&self) -> Result<HeldWork, Error> {
+        self.client.call(self.build_request(Method::GET, "/held_work")?).await
+    }
+
+    /// Lets the workflows and messages of an imported session run. It is refused unless `choices` decides on each target
+    /// that is missing or replaced.
+    pub async fn release_workflows(&self, choices: &ReleaseChoices) -> Result<(), Error> {
+        let request = self.build_request(Method::POST, "/release_workflows")?.with_json(choices);
+        self.client.call_without_result(request).await
     }
 
     /// The response's body is a SQLite file. Reading it fails unless it is complete.

@@ -30,6 +30,20 @@ pub struct WorkflowSummary {
     pub failed_count: u32,
 }
 
+impl WorkflowSummary {
+    /// The `wake_at_ms` of a session whose workflows wait for a release. Deadlines are stored as `i64`, so none has this value.
+    pub const HELD_WAKE_AT_MS: u64 = u64::MAX;
+
+    pub fn is_held(&self) -> bool {
+        self.wake_at_ms == Some(Self::HELD_WAKE_AT_MS)
+    }
+
+    /// `wake_at_ms`, unless the session is held.
+    pub fn get_deadline_ms(&self) -> Option<u64> {
+        self.wake_at_ms.filter(|_| !self.is_held())
+    }
+}
+
 /// One transaction. `(uid, epoch, state.lsn)` is its identity: an owner never builds two records with the same one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitRecord {

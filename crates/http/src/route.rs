@@ -66,6 +66,8 @@ declare_routes! {
     ExportDatabase: GET "/v1/sessions/{session}/database";
     CloneSession: POST "/v1/sessions/{session}/clone";
     CopyDatabase: PUT "/v1/sessions/{session}/_copy";
+    GetHeldWork: GET "/v1/sessions/{session}/held_work";
+    ReleaseSessionWorkflows: POST "/v1/sessions/{session}/release_workflows";
     MigrateSession: POST "/v1/sessions/{session}/migrate";
     VacuumSession: POST "/v1/sessions/{session}/vacuum";
     VerifySession: POST "/v1/sessions/{session}/verify";

@@ -146,6 +146,12 @@ fn dispatch_boxed<'a>(
         }
         Route::CloneSession => encode_reply(async move { service.clone_session(context, &parse_json(body)?).await }),
         Route::CopyDatabase => encode_reply(async move { service.copy_database(context, &parse_json(body)?).await }),
+        Route::GetHeldWork => encode_reply(service.get_held_work(context)),
+        Route::ReleaseSessionWorkflows => {
+            encode_reply(
+                async move { service.release_session_workflows(context, &request.parse_optional_body()?).await },
+            )
+        }
         Route::MigrateSession => encode_reply(async move {
             request.check_no_fields()?;
             service.migrate_session(context).await
@@ -222,9 +228,14 @@ pub fn encode_request(session: &SessionId, request: OwnerRequest<'_>) -> Result<
         DeliverMessages(batch) => (String::new(), encode_body(batch)),
         CopyDatabase(source) => (String::new(), encode_body(source)),
         ImportDatabase { upload, options } => (encode_query(options), convert_to_body(upload.take_upload()?)),
-        ResumeWorkflow { .. } | MigrateSession | RunMaintenance(_) | VerifySession | GetSession | DeleteSession => {
-            (String::new(), Body::empty())
-        }
+        ReleaseSessionWorkflows(choices) => (String::new(), encode_body(choices)),
+        ResumeWorkflow { .. }
+        | GetHeldWork
+        | MigrateSession
+        | RunMaintenance(_)
+        | VerifySession
+        | GetSession
+        | DeleteSession => (String::new(), Body::empty()),
     };
     Ok((route, if query.is_empty() { path } else { format!("{path}?{query}") }, body))
 }

@@ -115,6 +115,7 @@ pub const METRIC_DESCRIPTIONS: &[(&str, &str)] = &[
     ("quirelog_store_ensemble_changes_total", "Changes of the replicas to which owners send commit records"),
     ("quirelog_store_fenced_messages_total", "Messages rejected from a superseded or duplicate node"),
     ("quirelog_store_founding_option_conflicts_total", "Checks that found a peer with other init-store options"),
+    ("quirelog_store_held_sessions", "Sessions whose workflows wait for a release after an import or a restore"),
     ("quirelog_store_garbage_objects", "Dead bulk objects that await deletion"),
     ("quirelog_store_hot_budget_bytes", "Hot tier budget of this node's replicas"),
     ("quirelog_store_hot_bytes", "Hot tier bytes of this node's replicas"),

@@ -56,7 +56,7 @@ impl SessionService {
             context.grant.check_unrestricted("engine_state=keep")?;
         }
         let (engine, session, upload) = (&self.engine, &context.session, &UploadSlot::new(upload));
-        let serve = || import_on_owner(engine, context, upload, options.engine_state);
+        let serve = || import_on_owner(engine, context, upload, *options);
         let import = self.router.route_to_owner(context, OwnerRequest::ImportDatabase { upload, options }, serve);
         if context.is_forwarded() {
             return import.await;
@@ -112,7 +112,7 @@ async fn import_on_owner(
     engine: &Arc<Engine>,
     context: &RequestContext,
     slot: &UploadSlot,
-    engine_state: Option<EngineState>,
+    options: ImportOptions,
 ) -> Result<Reply<LsnReply>> {
     // A session that exists is refused before the upload, and again when the import commits.
     let open = async {
@@ -127,7 +127,7 @@ async fn import_on_owner(
     let upload = slot.take_upload()?;
     let pool = &engine.resources.admission.request_memory;
     let mut permit = pool.create_permit(session.get_key());
-    let margin_bytes = if engine_state == Some(EngineState::Keep) { RESTORE_SIZE_MARGIN_BYTES } else { 0 };
+    let margin_bytes = if options.engine_state == Some(EngineState::Keep) { RESTORE_SIZE_MARGIN_BYTES } else { 0 };
     let max_size_bytes = engine.config.limits.sqlite.max_database_size_bytes.saturating_add(margin_bytes);
     check_body_size(upload.size_bytes.unwrap_or(0), max_size_bytes)?;
     let timer = TransferTimer::new(pool, engine.config.limits.transfer_timeout);
@@ -141,7 +141,7 @@ async fn import_on_owner(
     };
     let import = session.stage_import(chunks.map(charge_chunk), max_size_bytes).await?;
     let commit = async move {
-        session.commit_import(import, move |session, step| import_engine_state(session, step, engine_state)).await
+        session.commit_import(import, move |session, step| import_engine_state(session, step, options)).await
     };
     let Lsn(lsn) = run_to_completion(commit).await??;
     Ok(Reply::Value(LsnReply { lsn }))

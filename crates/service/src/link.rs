@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use quirelog_api::PageOptions;
+use quirelog_api::hold::ReleaseChoices;
 use quirelog_api::session::ImportOptions;
 use quirelog_api::workflow::{CancelOptions, NewWorkflow, WaitOptions, WorkflowListOptions};
 use quirelog_engine::PastPoint;
@@ -56,6 +57,8 @@ pub enum OwnerRequest<'a> {
     DeliverMessages(&'a MessageBatch),
     ImportDatabase { upload: &'a UploadSlot, options: &'a ImportOptions },
     CopyDatabase(&'a CopySource),
+    GetHeldWork,
+    ReleaseSessionWorkflows(&'a ReleaseChoices),
     MigrateSession,
     RunMaintenance(Maintenance),
     VerifySession,
@@ -105,6 +108,8 @@ impl OwnerRequest<'_> {
             Self::DeliverMessages(_) => Operation::DeliverMessages,
             Self::ImportDatabase { .. } => Operation::ImportDatabase,
             Self::CopyDatabase(_) => Operation::CopyDatabase,
+            Self::GetHeldWork => Operation::GetHeldWork,
+            Self::ReleaseSessionWorkflows(_) => Operation::ReleaseSessionWorkflows,
             Self::MigrateSession => Operation::MigrateSession,
             Self::RunMaintenance(Maintenance::Checkpoint) => Operation::CheckpointSession,
             Self::RunMaintenance(Maintenance::Promote) => Operation::PromoteSession,

@@ -51,6 +51,9 @@ declare_operations! {
     CloneSession: Session(Write), Writes, Receiver;
     // The part of a clone that runs on the owner of its target.
     CopyDatabase: Peer, Writes, Owner;
+    // They show other sessions, and send messages to them.
+    GetHeldWork: Cluster(Read), Reads, Owner;
+    ReleaseSessionWorkflows: Cluster(Write), Writes, Owner;
     MigrateSession: Session(Write), Writes, Owner;
     VacuumSession: Session(Admin), Writes, Owner;
     VerifySession: Session(Admin), Writes, Owner;

@@ -64,6 +64,7 @@ impl SessionService {
             None => SessionFilter::All,
             Some(StoppedStatus::Paused) => SessionFilter::HasPausedWorkflows,
             Some(StoppedStatus::Failed) => SessionFilter::HasFailedWorkflows,
+            Some(StoppedStatus::Held) => SessionFilter::HasHeldWorkflows,
         };
         let prefix = grant.restrict_listing(&options.prefix)?;
         let mut statuses = fetch_statuses(&self.engine, prefix, after, filter, limit + 1).await?;
@@ -188,7 +189,8 @@ fn describe_session(engine: &Engine, status: &shard::SessionStatus) -> SessionSt
         bulk_pack_count: count_packs(Tier::Bulk),
         slot: status.session.slot().0,
         shard: status.uid.shard().0,
-        wake_at: status.summary.wake_at_ms.map(format_time),
+        wake_at: status.summary.get_deadline_ms().map(format_time),
+        is_held: status.summary.is_held(),
         paused_workflow_count: status.summary.paused_count.into(),
         failed_workflow_count: status.summary.failed_count.into(),
     }

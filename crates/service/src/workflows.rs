@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use quirelog_api::PageOptions;
+use quirelog_api::hold::{HeldWork, ReleaseChoices};
 use quirelog_api::workflow::{
     CancelOptions, JournalPage, NewWorkflow, WaitOptions, WorkflowInfo, WorkflowListOptions, WorkflowPage,
 };
+use quirelog_api::{EmptyReply, PageOptions};
 use quirelog_engine::BoundSession;
 use quirelog_engine::error::{Error, Result};
 use quirelog_format::SessionId;
@@ -129,6 +130,24 @@ impl SessionService {
             self.select_for_read(context).get_journal(id, range).await.map(Reply::Value)
         };
         self.router.route_to_owner(context, OwnerRequest::ListWorkflowJournal { id, options }, serve).await
+    }
+
+    pub async fn get_held_work(&self, context: &RequestContext) -> Result<Reply<HeldWork>> {
+        let serve = || async { self.workflows.get_held_work(context.get_read_target()).await.map(Reply::Value) };
+        self.router.route_to_owner(context, OwnerRequest::GetHeldWork, serve).await
+    }
+
+    /// Ends the hold that follows an import with the engine state.
+    pub async fn release_session_workflows(
+        &self,
+        context: &RequestContext,
+        choices: &ReleaseChoices,
+    ) -> Result<Reply<EmptyReply>> {
+        let serve = || async {
+            self.workflows.release_workflows(context.get_write_target(), choices).await?;
+            Ok(Reply::Value(EmptyReply {}))
+        };
+        self.router.route_to_owner(context, OwnerRequest::ReleaseSessionWorkflows(choices), serve).await
     }
 
     pub async fn deliver_messages(&self, context: &RequestContext, batch: &MessageBatch) -> Result<Reply<()>> {

@@ -196,14 +196,7 @@ impl Context {
         }
         let workflow_id = self.shared.message_seed.derive_callee_id(&self.shared.session_id, &step, &target, &input);
         let outcome = Ok(format!("\"{workflow_id}\""));
-        let message = Message::Start {
-            workflow_id,
-            name: name.into(),
-            input,
-            caller,
-            binding: Binding::Unresolved,
-            import: None,
-        };
+        let message = Message::Start { workflow_id, name: name.into(), input, caller, binding: Binding::Unresolved };
         self.register(kind, name, Request::Record(outcome, Some(OutgoingMessage { target, message }))).wait().await
     }
 

@@ -2,25 +2,25 @@
 
 use std::collections::BTreeSet;
 
-pub use quirelog_api::session::EngineState;
+pub use quirelog_api::session::{EngineState, ImportOptions};
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_engine::journal::{self, drop_engine_tables};
 use quirelog_engine::session::{Session, Step};
 use quirelog_format::Lsn;
 use rusqlite::Connection;
 
-use crate::tables::restore;
+use crate::tables::{self, holds, restore};
 
 /// Leaves room for any number of later steps below 2^53, the largest integer that every JSON client reads exactly.
 const MAX_RESTORED_LSN: i64 = 1 << 52;
 
 /// Runs on the imported file, and returns the LSN of the session's first commit.
-pub fn import_engine_state(session: &Session, step: &mut Step<'_>, choice: Option<EngineState>) -> Result<Lsn> {
-    match choice {
-        Some(EngineState::Keep) => restore_engine_state(session, step).map_err(|error| {
-            let detail = format!("engine_state=keep needs an unmodified export: {}", error.detail);
-            Error::new(ErrorCode::InvalidDatabase, detail)
-        }),
+pub fn import_engine_state(session: &Session, step: &mut Step<'_>, options: ImportOptions) -> Result<Lsn> {
+    if options.accept_repeats && options.engine_state != Some(EngineState::Keep) {
+        return Err(Error::invalid_request("accept_repeats=true needs engine_state=keep"));
+    }
+    match options.engine_state {
+        Some(EngineState::Keep) => restore_engine_state(session, step, options.accept_repeats),
         None if let Some(description) = find_live_state(step.get_engine_connection()) => {
             Err(Error::invalid_request(format!(
                 "the file holds {description}; pass engine_state=keep to restore its journal, keys and workflows, or \
@@ -60,29 +60,49 @@ fn is_plain_table(db: &Connection, table: &str) -> rusqlite::Result<bool> {
     Ok(is_plain)
 }
 
-fn restore_engine_state(session: &Session, step: &mut Step<'_>) -> Result<Lsn> {
-    let objects = list_engine_objects(step.get_engine_connection())?;
+fn restore_engine_state(session: &Session, step: &mut Step<'_>, accepts_repeats: bool) -> Result<Lsn> {
+    // The records of the import must not make it fail for a file at the size limit.
+    step.remove_size_limit();
+    let db = step.get_engine_connection();
+    let last_lsn = check_export(db).map_err(|error| {
+        let detail = format!("engine_state=keep needs an unmodified export: {}", error.detail);
+        Error::new(ErrorCode::InvalidDatabase, detail)
+    })?;
+    if !tables::has_tables(db)? {
+        tables::ensure_tables(db, session.id())?;
+    } else if !accepts_repeats && restore::may_repeat_messages(db, session.id())? {
+        return Err(Error::invalid_request(
+            "the export has unfinished workflows or messages but records no session id, as release 0.2.0 writes it, so a \
+             message that its source sent after the export would run a second time; pass accept_repeats=true if the source \
+             has taken no step since, or if you will check for repeats yourself",
+        ));
+    } else {
+        restore::restore_workflows(session, step)?;
+    }
+    if last_lsn > Lsn(0) && session.pages().last_delete().is_some() {
+        journal::mark_restored(db)?;
+    }
+    holds::hold_workflows(step)?;
+    // LSNs continue after the journal's, so a retried key still gets its first reply.
+    Ok(last_lsn.next())
+}
+
+/// Returns the last LSN of the file's journal, or 0 if it has none.
+fn check_export(db: &Connection) -> Result<Lsn> {
+    let objects = list_engine_objects(db)?;
     let has_table = |table: &str| objects.iter().any(|(name, ..)| name == table);
     let find_definition = |table: &str| objects.iter().find(|(name, ..)| name == table)?.2.as_deref();
     let (journal_schemas, workflow_schemas) =
         (journal::list_schemas(has_table), restore::list_schemas(find_definition));
-    check_schema(step.get_engine_connection(), &objects, journal_schemas.iter().chain(&workflow_schemas))?;
-    // The records of the import must not make it fail for a file at the size limit.
-    step.remove_size_limit();
+    check_schema(db, &objects, journal_schemas.iter().chain(&workflow_schemas))?;
     if !workflow_schemas.is_empty() {
-        restore::restore_workflows(session, step)?;
-    } else {
-        restore::create_tables(session, step)?;
+        restore::check_tables(db)?;
     }
     if journal_schemas.is_empty() {
-        return Ok(Lsn(1));
+        return Ok(Lsn(0));
     }
-    journal::check_key_filters(step.get_engine_connection())?;
-    if session.pages().last_delete().is_some() {
-        journal::mark_restored(step.get_engine_connection())?;
-    }
-    // LSNs continue after the journal's, so a retried key still gets its first reply.
-    Ok(find_last_lsn(step.get_engine_connection())?.next())
+    journal::check_key_filters(db)?;
+    find_last_lsn(db)
 }
 
 /// The name, the type in lower case, and the SQL of a schema row.

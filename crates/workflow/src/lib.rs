@@ -16,6 +16,7 @@ mod operations;
 mod peeks;
 mod poll_links;
 mod registry;
+mod release;
 mod request_hash;
 mod requests;
 mod run;
@@ -42,7 +43,6 @@ pub use runtime::{Peer, Runtime};
 pub use schedule::Schedule;
 pub use status::{JournalEntry, Status, Wait, WaitKind, WorkflowInfo};
 pub use status::{JournalPage, WorkflowPage};
-pub use tables::holds::HOLD_REASON_PREFIX;
 
 const MAX_NAME_BYTES: usize = 256;
 

@@ -23,9 +23,9 @@ pub struct Caller {
     pub is_tracked: bool,
 }
 
-/// The incarnation of its target that a message is meant for. It is durable before the message first leaves, and never
-/// changes afterwards, so every copy of the message gets the same decision.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The incarnation of its target that a message is meant for. It is durable before the message first leaves, and changes
+/// only at the release of an imported sender, so every copy of the message gets the same decision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Binding {
     /// The target's shard has not answered yet. Only earlier releases store a message in this state.
@@ -58,31 +58,6 @@ impl Binding {
     pub fn is_current(self, current: Self) -> bool {
         matches!((self, current), (Self::After(bound), Self::After(last_delete)) if last_delete <= bound)
     }
-
-    /// As `is_current`, for an imported binding. It may count the deletes of another cluster, so a sequence that is not
-    /// the last delete here matches only a session that was never deleted.
-    pub fn is_current_after_import(self, current: Self) -> bool {
-        self.is_current(current) && (self == current || current == Self::default())
-    }
-}
-
-/// The end of a sender's outbox in an export that release 0.2.0 may have written. That release draws callee ids at random,
-/// so the id does not identify a message that the source sent after the export.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SourcePosition {
-    pub origin: String,
-    pub last_sequence: i64,
-    /// That of the sending workflow.
-    pub workflow_created_at_ms: u64,
-}
-
-/// What the receiver of a `Start` must know about an import that precedes it.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default)]
-pub struct ImportContext {
-    /// Until this time, the started workflow pauses before a message to an absent session. See `copies`.
-    pub check_deadline_ms: Option<u64>,
-    pub source_position: Option<SourcePosition>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,8 +70,6 @@ pub enum Message {
         caller: Option<Caller>,
         #[serde(default)]
         binding: Binding,
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        import: Option<Box<ImportContext>>,
     },
     Reply {
         workflow_key: i64,
@@ -140,15 +113,6 @@ impl Message {
         }
     }
 
-    /// A message that no import affects is stored as it was before `ImportContext` existed.
-    pub fn set_import_context(&mut self, context: ImportContext) {
-        if let Self::Start { import, .. } = self
-            && (context.check_deadline_ms.is_some() || context.source_position.is_some())
-        {
-            *import = Some(Box::new(context));
-        }
-    }
-
     pub fn get_payload_size_bytes(&self) -> usize {
         match self {
             Self::Start { input, .. } => input.len(),
@@ -168,17 +132,11 @@ pub struct OutgoingMessage {
 pub struct MessageBatch {
     /// Identifies the sender's outbox. It is random, so a re-created or cloned session is a new sender.
     pub origin: String,
-    /// Whether the messages were in the outbox of an imported export, whose source may have delivered them.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_restored: bool,
     /// The origin that the sender had before its imports, under which its earlier workflows are queued in the receiver.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_origin: Option<String>,
     /// Each message with its sequence number in that outbox.
     pub messages: Vec<(i64, Message)>,
-    /// When each of `messages` was enqueued. Empty unless `is_restored` holds and the target is another session.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub enqueue_times_ms: Vec<i64>,
 }
 
 /// What identifies one run of a workflow, also in a restored export.

@@ -19,7 +19,7 @@ use super::request_hash::hash_request;
 use super::runtime::{Runtime, Task, WakeGuard, WorkflowSession};
 use super::status::{JournalPage, WorkflowPage};
 use super::tables::lifecycle::{self, Cancellation, NewWorkflow, WorkflowRow};
-use super::tables::{self, copies, inbox, listing};
+use super::tables::{self, import_marks, inbox, listing};
 use super::{Status, WorkflowInfo, check_name, events};
 
 const MAX_WAIT: Duration = Duration::from_secs(600);
@@ -203,7 +203,7 @@ impl SessionWorkflows<'_> {
         let session = self.open_session().await?;
         let read = session.read(|step| {
             let key = find_workflow(step.get_engine_connection(), id)?.key;
-            Ok::<_, Error>((key, listing::read_workflow(step.get_engine_connection(), key)?))
+            Ok::<_, Error>((key, listing::read_workflow(step, key)?))
         });
         let workflow = read.await?.wait().await??;
         self.wait_for_workflow(&session, workflow, wait_timeout).await
@@ -223,10 +223,7 @@ impl SessionWorkflows<'_> {
         let mut watcher = session.workflows().watch(key);
         loop {
             let read = session.read(|step| {
-                listing::read_workflow(
-                    step.get_engine_connection(),
-                    find_workflow(step.get_engine_connection(), &workflow.id)?.key,
-                )
+                listing::read_workflow(step, find_workflow(step.get_engine_connection(), &workflow.id)?.key)
             });
             let (result, gate) = read.await?.split();
             if !result.as_ref().is_ok_and(|workflow| workflow.status.is_active())
@@ -253,7 +250,7 @@ impl SessionWorkflows<'_> {
         let (after_key, limit) = range.parse()?;
         let session = self.open_session().await?;
         let read = session.read(|step| match tables::has_tables(step.get_engine_connection())? {
-            true => listing::list_workflows(step.get_engine_connection(), status, name, after_key, limit),
+            true => listing::list_workflows(step, status, name, after_key, limit),
             false => Ok(WorkflowPage { workflows: Vec::new(), next_cursor: None }),
         });
         read.await?.wait().await?
@@ -369,7 +366,7 @@ impl SessionWorkflows<'_> {
                 )));
             }
             if row.status == Status::Paused || row.deferred_at_ms.is_some() {
-                copies::release_paused_copy(step.get_engine_connection(), row.key)?;
+                import_marks::delete_marks_after_pause(step.get_engine_connection(), row.key)?;
                 row.mark_running(step.get_engine_connection(), step.now_ms())?;
                 tasks.push(Task::Execute(row.key));
             }
@@ -468,7 +465,7 @@ impl SessionWorkflows<'_> {
             };
             tables::update_summary(step)?;
             wake_guard.tasks = tasks;
-            Ok::<_, Error>(Ok((key, listing::read_workflow(step.get_engine_connection(), key)?)))
+            Ok::<_, Error>(Ok((key, listing::read_workflow(step, key)?)))
         });
         let (result, gate) = write.await?.split();
         let result = result.flatten().inspect(|_| wake_guard.wake_tasks(self.runtime));

@@ -5,6 +5,7 @@ import os
 import secrets
 import time
 import uuid
+from collections.abc import Sequence
 from datetime import datetime
 from pathlib import Path
 from typing import Any, Literal
@@ -97,18 +98,39 @@ class SessionRoutes:
 
     @declare_operation
     def import_database(
-        self, source: str | os.PathLike[str] | bytes, engine_state: Literal["keep", "drop"] | None = None
+        self,
+        source: str | os.PathLike[str] | bytes,
+        engine_state: Literal["keep", "drop"] | None = None,
+        *,
+        accept_repeats: bool = False,
     ) -> Operation[int]:
         """Creates the session from a SQLite file or its contents, and returns its LSN.
 
         An export that holds idempotency keys, workflows or receipts of messages needs `engine_state`: "keep" restores
-        them, and "drop" imports only the application's tables. Not retried after an unknown outcome.
+        them and holds the workflows until `release_workflows`, and "drop" imports only the application's tables. "keep"
+        needs `accept_repeats` if the export has unfinished work but records no session id. Not retried after an unknown
+        outcome.
         """
-        path = f"{self._path}/database?{urlencode({'engine_state': engine_state} if engine_state else {})}"
+        query = {"engine_state": engine_state, "accept_repeats": "true" if accept_repeats else None}
+        path = f"{self._path}/database?{urlencode({name: value for name, value in query.items() if value})}"
         upload = source if isinstance(source, bytes) else Path(source)
         return Operation(
             "PUT", path, decode_lsn, upload=upload, is_long_running=True, is_idempotent=False, reads_sequence=True
         )
+
+    @declare_operation
+    def get_held_work(self) -> Operation[dict[str, Any]]:
+        """What `release_workflows` would let run: `is_held`, `workflow_count` and the `targets` of messages and calls."""
+        return Operation("GET", f"{self._path}/held_work", Response.parse_json)
+
+    @declare_operation
+    def release_workflows(self, *, deliver_to: Sequence[str] = (), abandon: Sequence[str] = ()) -> Operation[None]:
+        """Lets the workflows and messages of an imported session run.
+
+        It is refused unless each missing target is in `abandon`, and each replaced one in `deliver_to` or `abandon`.
+        """
+        body = encode_json({"deliver_to": deliver_to, "abandon": abandon})
+        return Operation("POST", f"{self._path}/release_workflows", ignore_reply, body=body, reads_sequence=True)
 
     @declare_operation
     def export_database(self, target: str | os.PathLike[str]) -> Operation[int]:

@@ -11,7 +11,9 @@ use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use futures::{StreamExt, TryStreamExt, stream};
 use import_source::ImportSource;
-use quirelog_client::{Body, EngineState, Method, Request, Session, encode_path_segment};
+use quirelog_client::{
+    Body, EngineState, HeldWork, ImportOptions, Method, ReleaseChoices, Request, Session, encode_path_segment,
+};
 use serde_json::{Value, json};
 use tokio_util::io::ReaderStream;
 
@@ -33,6 +35,7 @@ const STATUS_FIELDS: &[&str] = &[
     "wake_at",
     "paused_workflow_count",
     "failed_workflow_count",
+    "is_held",
 ];
 
 #[derive(clap::Subcommand)]
@@ -43,7 +46,7 @@ pub enum SessionCommand {
         #[arg(long)]
         prefix: Option<String>,
         /// Only sessions that have such workflows
-        #[arg(long, value_parser = ["paused", "failed"])]
+        #[arg(long, value_parser = ["paused", "failed", "held"])]
         workflows: Option<String>,
         #[command(flatten)]
         limit: ListLimit,
@@ -54,9 +57,29 @@ pub enum SessionCommand {
     Import {
         session: String,
         file: PathBuf,
-        /// For an export: restore its journal, idempotency keys and workflows, or import only your tables
+        /// For an export: restore its journal, idempotency keys and workflows and hold them until a release, or import only your tables
         #[arg(long, value_parser = PossibleValuesParser::new(["keep", "drop"]).map(parse_engine_state))]
         engine_state: Option<EngineState>,
+        /// Keep the unfinished work of an export that records no session id, although its messages may run twice
+        #[arg(long)]
+        accept_repeats: bool,
+    },
+    /// Show the workflows, messages and calls that the release of an imported session would let run
+    HeldWork { session: String },
+    /// Let the workflows and messages of an imported session run
+    ReleaseWorkflows {
+        session: String,
+        /// Deliver the messages for this target, although it was deleted and created again; may be repeated
+        #[arg(long, value_name = "SESSION")]
+        deliver_to: Vec<String>,
+        /// Drop the messages for this target; may be repeated
+        #[arg(long, value_name = "SESSION")]
+        abandon: Vec<String>,
+    },
+    /// Release every held session at a limited rate, and list those that need a decision
+    ReleaseAll {
+        #[command(flatten)]
+        options: fleet::FleetOptions,
     },
     /// Write one committed state of a session to a new SQLite file
     Export { session: String, file: PathBuf },
@@ -116,10 +139,25 @@ pub async fn run_command(command: SessionCommand, connection: &Connection) -> an
                 format!("{}\n\n{}", format_object(&status, STATUS_FIELDS), format_tiers(&status)),
             )
         }
-        SessionCommand::Import { session, file, engine_state } => {
-            let lsn = import_file(&client.session(&session), &file, engine_state).await?;
+        SessionCommand::Import { session, file, engine_state, accept_repeats } => {
+            let options = ImportOptions { engine_state, accept_repeats };
+            let lsn = import_file(&client.session(&session), &file, options).await?;
+            if engine_state == Some(EngineState::Keep) && !output.is_json {
+                eprintln!("note: its workflows are held until you run `quirelog session release-workflows`");
+            }
             print_lsn(format!("created {session}"), lsn)
         }
+        SessionCommand::HeldWork { session } => {
+            let work = client.session(&session).get_held_work().await?;
+            output.print_message(&json!(work), format_held_work(&session, &work))
+        }
+        SessionCommand::ReleaseWorkflows { session, deliver_to, abandon } => {
+            let choices =
+                ReleaseChoices { deliver_to: deliver_to.into_iter().collect(), abandon: abandon.into_iter().collect() };
+            client.session(&session).release_workflows(&choices).await?;
+            output.print_message(&json!({}), format!("released the workflows of {session}"))
+        }
+        SessionCommand::ReleaseAll { options } => fleet::release_sessions(connection, options).await,
         SessionCommand::Export { session, file } => {
             let lsn = export_file(&client.session(&session), &file).await?;
             print_lsn(format!("exported {session} to {}", file.display()), lsn)
@@ -168,11 +206,24 @@ fn format_tiers(status: &Value) -> String {
     format_items(&tiers, &["tier", "packs", "bytes", "tail_bytes"])
 }
 
+fn format_held_work(session: &str, work: &HeldWork) -> String {
+    if !work.is_held {
+        return format!("{session} is not held");
+    }
+    let text =
+        format!("{session} holds {} workflows, and has work for {} targets", work.workflow_count, work.targets.len());
+    if work.targets.is_empty() {
+        return text;
+    }
+    let targets: Vec<_> = work.targets.iter().map(|target| json!(target)).collect();
+    format!("{text}\n{}", format_items(&targets, &["session", "state", "message_count", "call_count"]))
+}
+
 fn parse_engine_state(name: String) -> EngineState {
     if name == "keep" { EngineState::Keep } else { EngineState::Drop }
 }
 
-async fn import_file(session: &Session, path: &Path, engine_state: Option<EngineState>) -> anyhow::Result<u64> {
+async fn import_file(session: &Session, path: &Path, options: ImportOptions) -> anyhow::Result<u64> {
     let describe_failure = || format!("cannot read {}", path.display());
     let file = tokio::fs::File::open(path).await.with_context(describe_failure)?;
     let metadata = file.metadata().await.with_context(describe_failure)?;
@@ -185,10 +236,7 @@ async fn import_file(session: &Session, path: &Path, engine_state: Option<Engine
     // An error at the end aborts the upload, so no session is created.
     let final_check = stream::once(async move { source.check_unchanged().map(|()| None) });
     let chunks = chunks.err_into().chain(final_check.try_filter_map(|chunk| async { Ok(chunk) }));
-    let result = match engine_state {
-        Some(engine_state) => session.import_with(Body::wrap_stream(chunks), engine_state).await,
-        None => session.import(Body::wrap_stream(chunks)).await,
-    };
+    let result = session.import_with(Body::wrap_stream(chunks), options).await;
     progress.finish_and_clear();
     Ok(result?)
 }

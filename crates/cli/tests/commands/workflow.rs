@@ -77,7 +77,7 @@ async fn metrics_count_each_start_and_end_of_a_workflow_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn resume_all_leaves_out_a_workflow_that_is_held_after_an_import() {
+async fn imported_sessions_are_held_until_their_release() {
     let (cluster, cli) = start_cluster(1).await;
     cli.expect_text(&["workflow", "start", "sender", "w", "sql_script", r#"{"steps": []}"#, "--wait", "1m"]);
     cli.expect_text(&["sql", "target", "CREATE TABLE item(value)"]);
@@ -85,7 +85,6 @@ async fn resume_all_leaves_out_a_workflow_that_is_held_after_an_import() {
         cli.expect_text(&["session", "export", session, &format!("{session}.db")]);
         cli.expect_text(&["session", "delete", session, "--yes"]);
     }
-    // The message is older than its target.
     let input = json!({"steps": [{"statements": [{"sql": "INSERT INTO item VALUES (1)"}]}]}).to_string();
     let message = json!({"start": {"workflow_id": "held", "name": "sql_script", "input": input}}).to_string();
     let db = rusqlite::Connection::open(cluster.directory().join("sender.db")).unwrap();
@@ -95,12 +94,16 @@ async fn resume_all_leaves_out_a_workflow_that_is_held_after_an_import() {
     for session in ["sender", "target"] {
         cli.expect_text(&["session", "import", session, &format!("{session}.db"), "--engine-state", "keep"]);
     }
-    let is_paused = || cli.expect_json(&["workflow", "search", "--status", "paused"]) != json!([]);
-    quirelog_testkit::wait_until("the workflow pauses", async || is_paused().then_some(())).await;
+    assert_eq!(cli.expect_json(&["session", "list", "--workflows", "held"]).as_array().unwrap().len(), 2);
+    let held_work = cli.expect_text(&["session", "held-work", "sender"]);
+    assert!(held_work.contains("target") && held_work.contains("replaced"), "{held_work}");
 
-    cli.expect_error(&["workflow", "resume-all"], "failed for 1 workflows");
-    assert_eq!(cli.expect_json(&["workflow", "status", "target", "held"])["status"], "paused");
-    cli.expect_text(&["workflow", "resume", "target", "held"]);
+    cli.expect_error(&["session", "release-all"], "1 sessions were not released");
+    assert_eq!(cli.expect_json(&["session", "status", "target"])["is_held"], false);
+    cli.expect_error(&["session", "release-workflows", "sender"], "deliver_to");
+    cli.expect_text(&["session", "release-workflows", "sender", "--deliver-to", "target"]);
+    let is_delivered = || cli.expect_json(&["workflow", "list", "target"]) != json!([]);
+    quirelog_testkit::wait_until("the message arrives", async || is_delivered().then_some(())).await;
     assert_eq!(cli.expect_json(&["workflow", "status", "target", "held", "--wait", "1m"])["status"], "completed");
     assert_eq!(cli.expect_text(&["sql", "target", "SELECT count(*) FROM item"]), "count(*)\n1");
 }

@@ -5,6 +5,7 @@ use quirelog_api::cluster::{
     ClusterDescription, ClusterStatus, ClusterVersion, HealthReply, HotBudget, NewStore, SequenceReply, SlotMap,
     SlotMapOptions, StoreStatus,
 };
+use quirelog_api::hold::{HeldWork, ReleaseChoices};
 use quirelog_api::session::{
     CloneOptions, ImportOptions, LsnReply, MigrationReply, MoveOptions, SessionListOptions, SessionPage, SessionStatus,
     StepPage, Verification,
@@ -92,6 +93,9 @@ pub fn get_operation(route: Route) -> Option<Operation> {
             body: Some(Body::Database),
             ..define_operation::<LsnReply>("Create the session from a SQLite file").with_query::<ImportOptions>()
         },
+        Route::GetHeldWork => define_operation::<HeldWork>("Show what the release of an imported session would let run"),
+        Route::ReleaseSessionWorkflows => define_operation::<EmptyReply>("Let the workflows and messages of an imported session run")
+            .with_optional_body(SchemaGenerator::subschema_for::<ReleaseChoices>),
         Route::ExportDatabase => define_raw_operation("Download one committed state", Body::Database),
         Route::CloneSession => define_operation::<LsnReply>("Create a copy of the current state, or of a past one").with_body::<CloneOptions>(),
         Route::VacuumSession => define_operation::<LsnReply>("Rebuild the database without free pages"),

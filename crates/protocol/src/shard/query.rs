@@ -133,4 +133,5 @@ pub enum SessionFilter {
     All,
     HasPausedWorkflows,
     HasFailedWorkflows,
+    HasHeldWorkflows,
 }

@@ -197,6 +197,8 @@ pub struct CreditGrant {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardUsage {
     pub session_count: u64,
+    /// The sessions whose workflows wait for a release, after their own import or the restore of the cluster.
+    pub held_session_count: u64,
     pub hot_bytes: u64,
     /// The limit in force, which `hot_bytes` never exceeds.
     pub hot_budget_bytes: u64,

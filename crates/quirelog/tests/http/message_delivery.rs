@@ -9,11 +9,9 @@ use quirelog_protocol::shard::{ArchiveQuery, Query, Rejection};
 use serde_json::{Value, json};
 
 use crate::harness::{Api, Cluster, wait_until};
-use crate::restore::{export_session, import_session};
+use crate::restore::{KEEP, export_session, import_session, release_session, restore_session};
 
-const KEEP: &str = "?engine_state=keep";
 const OUTBOX_COUNT_SQL: &str = "SELECT count(*) FROM _quirelog_workflow_outbox";
-const ITEM_COUNT_SQL: &str = "SELECT count(*) FROM items";
 /// Lets a defect take effect. A correct server passes with any value.
 const RACE_DELAY: Duration = Duration::from_millis(500);
 
@@ -59,6 +57,7 @@ async fn message_reaches_a_recreated_session_whose_owner_awaits_the_reply_to_the
     };
     let (reply, callee_id) = tokio::join!(import_session(&api, "target", KEEP, file), send_message);
     reply.expect_ok();
+    release_session(&api, "target").await;
     wait_until(async || api.query_value("a", OUTBOX_COUNT_SQL).await == 0).await;
     let path = format!("/v1/sessions/target/workflows/{}?wait_ms=50000", callee_id.as_str().unwrap());
     assert_eq!(api.get(&path).await.expect_ok()["status"], "completed");
@@ -76,59 +75,14 @@ async fn export_waiting_call() -> (Bytes, Bytes) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn imported_message_waits_for_the_import_of_its_target() {
-    let source = Cluster::start_app(2, create_app, |_| {}).await;
-    let (api, target_link) = (source.api(0), &source.nodes[1].link);
-    source.create_ledger("a", 0).await;
-    source.create_ledger("target", 1).await;
-    target_link.are_replies_held.send_replace(true);
-    start_workflow(&api, "call").await;
-    wait_until(async || api.get_status("target").await["lsn"] != 1).await;
-    let sender_file = export_session(&api, "a").await;
-    target_link.are_replies_held.send_replace(false);
-    assert_eq!(wait_for_output(&api).await, json!({"Ok": 1}));
-    let target_file = export_session(&api, "target").await;
-
-    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
-    let api = cluster.api(0);
-    import_session(&api, "a", KEEP, sender_file).await.expect_ok();
-    // The check of the call enqueues its second message just before the first delivery.
-    wait_until(async || api.query_value("a", "SELECT last_sequence > 1 FROM _quirelog_workflow_state").await == 1)
-        .await;
-    tokio::time::sleep(RACE_DELAY).await;
-    import_session(&api, "target", KEEP, target_file).await.expect_ok();
-    assert_eq!(wait_for_output(&api).await, json!({"Ok": 1}));
-    wait_until(async || api.query_value("a", OUTBOX_COUNT_SQL).await == 0).await;
-    assert_eq!(api.query_value("target", ITEM_COUNT_SQL).await, 1);
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn imported_call_ends_once_its_target_is_imported_without_workflows() {
     let (sender_file, target_file) = export_waiting_call().await;
     let cluster = Cluster::start_app(1, create_app, |_| {}).await;
     let api = cluster.api(0);
     import_session(&api, "a", KEEP, sender_file).await.expect_ok();
-    let is_checked_sql = format!("SELECT last_sequence > 1 AND ({OUTBOX_COUNT_SQL}) = 0 FROM _quirelog_workflow_state");
-    wait_until(async || api.query_value("a", &is_checked_sql).await == 1).await;
-    assert_eq!(api.get("/v1/sessions/a/workflows/w").await.expect_ok()["status"], "waiting");
-
+    api.post("/v1/sessions/a/release_workflows", json!({})).await.expect_error(400, "invalid_request");
     import_session(&api, "target", "?engine_state=drop", target_file).await.expect_ok();
-    cluster.clock.offset_ms.store(3_600_000, Ordering::Relaxed);
-    assert_eq!(wait_for_output(&api).await, json!({"Err": true}));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn old_imported_call_gets_its_reply_soon_after_the_import_of_its_target() {
-    let (sender_file, target_file) = export_waiting_call().await;
-    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
-    let api = cluster.api(0);
-    cluster.clock.offset_ms.store(3_600_000, Ordering::Relaxed);
-    import_session(&api, "a", KEEP, sender_file).await.expect_ok();
-    let is_checked_sql = format!("SELECT last_sequence > 1 AND ({OUTBOX_COUNT_SQL}) = 0 FROM _quirelog_workflow_state");
-    wait_until(async || api.query_value("a", &is_checked_sql).await == 1).await;
-
-    import_session(&api, "target", "?engine_state=drop", target_file).await.expect_ok();
-    cluster.clock.offset_ms.fetch_add(10_000, Ordering::Relaxed);
+    release_session(&api, "a").await;
     assert_eq!(wait_for_output(&api).await, json!({"Err": true}));
 }
 
@@ -144,43 +98,34 @@ async fn imported_call_ends_if_the_shard_has_lost_the_import_of_its_target() {
     let (sender_file, target_file) = export_waiting_call().await;
     let cluster = Cluster::start_app(1, create_app, |_| {}).await;
     let api = cluster.api(0);
-    import_session(&api, "target", KEEP, target_file).await.expect_ok();
-    import_session(&api, "a", KEEP, sender_file).await.expect_ok();
+    restore_session(&api, "target", target_file).await;
+    restore_session(&api, "a", sender_file).await;
     let is_checked_sql = format!("SELECT last_sequence > 1 AND ({OUTBOX_COUNT_SQL}) = 0 FROM _quirelog_workflow_state");
     wait_until(async || api.query_value("a", &is_checked_sql).await == 1).await;
-    let checked_sender_file = export_session(&api, "a").await;
     hide_target(&cluster);
     cluster.clock.offset_ms.store(3_600_000, Ordering::Relaxed);
     assert_eq!(wait_for_output(&api).await, json!({"Err": true}));
-
-    // In a further cluster, the target has not existed yet.
-    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
-    let api = cluster.api(0);
-    import_session(&api, "a", KEEP, checked_sender_file).await.expect_ok();
-    let is_checked_sql = is_checked_sql.replace("> 1", "> 2");
-    wait_until(async || api.query_value("a", &is_checked_sql).await == 1).await;
-    assert_eq!(api.get("/v1/sessions/a/workflows/w").await.expect_ok()["status"], "waiting");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn imported_call_records_its_target_only_after_ordering_the_cuts() {
+async fn release_commits_only_after_ordering_the_cuts_of_its_targets() {
     static REJECTION_COUNT: AtomicU32 = AtomicU32::new(0);
-    let record_count_sql = "SELECT count(*) FROM _quirelog_workflow_senders WHERE origin = 'target:target'";
     let (sender_file, target_file) = export_waiting_call().await;
     let cluster = Cluster::start_app(1, create_app, |_| {}).await;
     let (api, link) = (cluster.api(0), &cluster.nodes[0].link);
-    import_session(&api, "target", KEEP, target_file).await.expect_ok();
+    restore_session(&api, "target", target_file).await;
+    import_session(&api, "a", KEEP, sender_file).await.expect_ok();
     link.reject_query.send_replace(|query| {
         matches!(query, Query::Archive(ArchiveQuery::GetCuts)).then(|| {
             REJECTION_COUNT.fetch_add(1, Ordering::Relaxed);
             Rejection::EpochEnding
         })
     });
-    import_session(&api, "a", KEEP, sender_file).await.expect_ok();
-    wait_until(async || REJECTION_COUNT.load(Ordering::Relaxed) >= 2).await;
-    assert_eq!(api.query_value("a", record_count_sql).await, 0);
+    let reply = api.post("/v1/sessions/a/release_workflows", json!({})).await;
+    assert!(reply.status == 503 && REJECTION_COUNT.load(Ordering::Relaxed) > 0, "{reply:?}");
+    assert_eq!(api.get_status("a").await["is_held"], true);
     link.reject_query.send_replace(|_| None);
-    wait_until(async || api.query_value("a", record_count_sql).await == 1).await;
+    release_session(&api, "a").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

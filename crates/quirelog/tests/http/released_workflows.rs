@@ -10,11 +10,10 @@ use futures::{StreamExt, stream};
 use quirelog::jiff::Timestamp;
 use quirelog::workflow::{Attempt, RetryPolicy, join, join_all, race};
 use quirelog::{App, Context, Error, Result};
-use quirelog_protocol::version::BASE_VERSION;
 use serde_json::{Value, json};
 
 use crate::harness::{Api, Cluster, wait_until};
-use crate::restore::{edit_file, export_session, import_session};
+use crate::restore::{edit_file, export_session, restore_session};
 
 const SESSION: &str = "acme";
 const BACKOFF: Duration = Duration::from_secs(3_600);
@@ -171,7 +170,7 @@ async fn list_recorded_receipts(api: &Api, id: &str) -> BTreeSet<String> {
 async fn released_workflows_finish_with_their_recorded_keys() {
     let cluster = start_cluster(create_app).await;
     let (api, file) = (cluster.api(0), std::fs::read(get_fixture_path()).unwrap());
-    import_session(&api, SESSION, "?engine_state=keep", file.into()).await.expect_ok();
+    restore_session(&api, SESSION, file.into()).await;
     api.transact(SESSION, &["DROP TRIGGER locked"]).await.expect_ok();
     // Of its two failures, only the second is at the end of the journal.
     api.post(&format_path("/failed/retry"), Value::Null).await.expect_ok();
@@ -181,15 +180,8 @@ async fn released_workflows_finish_with_their_recorded_keys() {
     let written_at: Timestamp = workflows[0]["created_at"].as_str().unwrap().parse().unwrap();
     let offset_ms = (written_at + 2 * BACKOFF).as_millisecond() - Timestamp::now().as_millisecond();
     cluster.clock.offset_ms.store(offset_ms.max(0) as u64, Ordering::Relaxed);
-    // The export does not name its session, so its workflows pause as copies do.
     wait_until(async || {
         let workflows = list_workflows(&api).await;
-        let is_paused_copy = |workflow: &&Value| {
-            workflow["error"].as_str().is_some_and(|error| error.contains("imported from an export"))
-        };
-        for id in workflows.iter().filter(is_paused_copy).map(|workflow| workflow["id"].as_str().unwrap()) {
-            api.post(&format_path(&format!("/{id}/resume")), Value::Null).await.expect_ok();
-        }
         workflows.iter().all(|workflow| workflow["status"] == get_final_status(workflow["id"].as_str().unwrap()))
     })
     .await;
@@ -238,7 +230,7 @@ async fn released_workflow_whose_keys_depend_on_an_unrecorded_marker_pauses_unti
     let create_app = || App::new().workflow("pay_concurrently", pay_after_added_marker);
     let cluster = start_cluster(create_app).await;
     let (api, file) = (cluster.api(0), std::fs::read(get_fixture_path()).unwrap());
-    import_session(&api, SESSION, "?engine_state=keep", file.into()).await.expect_ok();
+    restore_session(&api, SESSION, file.into()).await;
     let written_at: Timestamp = list_workflows(&api).await[0]["created_at"].as_str().unwrap().parse().unwrap();
     let offset_ms = (written_at + 2 * BACKOFF).as_millisecond() - Timestamp::now().as_millisecond();
     cluster.clock.offset_ms.store(offset_ms.max(0) as u64, Ordering::Relaxed);
@@ -279,17 +271,11 @@ async fn pay_after_marker_and_lock(context: Context, _: u32) -> Result<Vec<Strin
 async fn continue_narrow_workflow(create_app: fn() -> App) -> Value {
     let cluster = start_cluster(create_app).await;
     let (api, file) = (cluster.api(0), std::fs::read(get_fixture_path()).unwrap());
-    import_session(&api, SESSION, "?engine_state=keep", file.into()).await.expect_ok();
+    restore_session(&api, SESSION, file.into()).await;
     let written_at: Timestamp = list_workflows(&api).await[0]["created_at"].as_str().unwrap().parse().unwrap();
     let offset_ms = (written_at + 2 * BACKOFF).as_millisecond() - Timestamp::now().as_millisecond();
     cluster.clock.offset_ms.store(offset_ms.max(0) as u64, Ordering::Relaxed);
-    loop {
-        let workflow = api.get(&format_path("/narrow?wait_ms=50000")).await.expect_ok();
-        if !workflow["error"].as_str().is_some_and(|error| error.contains("imported from an export")) {
-            return workflow;
-        }
-        api.post(&format_path("/narrow/resume"), Value::Null).await.expect_ok();
-    }
+    api.get(&format_path("/narrow?wait_ms=50000")).await.expect_ok()
 }
 
 /// A known issue: see journal/bug-upgrade-swaps-keys-behind-marker.md.
@@ -326,24 +312,6 @@ async fn released_workflow_finishes_if_its_branches_end_at_an_unrecorded_marker(
     assert_eq!(workflow["status"], "completed", "{workflow}");
 }
 
-/// A known issue: see journal/bug-rollback-resumes-imported-workflow.md. Of what an import stores, 0.2.0 reads only the status.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "0.2.0 would run the imported workflow")]
-async fn imported_workflow_is_paused_for_an_earlier_release_before_set_version() {
-    async fn pay_after_approval(context: Context, (): ()) -> Result<String> {
-        context.wait_for_signal::<()>("approval").await?;
-        pay(&context, 0).await
-    }
-    let create_app = || App::new().workflow("main", pay_after_approval);
-    let cluster = Cluster::start_at_version(BASE_VERSION, 1, create_app, |_| {}).await;
-    let api = cluster.api(0);
-    api.send("PUT", &format_path("/w"), None, json!({"name": "main"}).to_string()).await.expect_ok();
-    wait_until(async || list_workflows(&api).await[0]["status"] == "waiting").await;
-    import_session(&api, "copy", "?engine_state=keep", export_session(&api, SESSION).await).await.expect_ok();
-    let workflow = api.get("/v1/sessions/copy/workflows/w").await.expect_ok();
-    assert_eq!(workflow["status"], "paused", "0.2.0 would run the imported workflow");
-}
-
 /// A known issue: see journal/bug-released-stream-replays-in-another-order.md. The inserted entries are in the order of 0.2.0,
 /// which completed the payments 1 and 2 during the first posting. Its stream then returned 2 before 1.
 #[tokio::test(flavor = "multi_thread")]
@@ -375,7 +343,7 @@ async fn released_stream_with_a_consumer_posts_each_item_once_or_pauses() {
         CREATE TABLE postings(item_index);
         INSERT INTO postings VALUES (0), (2)"#;
     let file = edit_file(&export_session(&api, SESSION).await, sql);
-    import_session(&api, "upgraded", "?engine_state=keep", file).await.expect_ok();
+    restore_session(&api, "upgraded", file).await;
     let path = "/v1/sessions/upgraded/workflows/w";
     for _ in 0..2 {
         api.post(&format!("{path}/signals/approval"), Value::Null).await.expect_ok();

@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{Api, Cluster, HttpReply, wait_until};
 
+pub const KEEP: &str = "?engine_state=keep";
 const INSERT: &str = "INSERT INTO items VALUES ('posted') RETURNING rowid";
 const HOUR_MS: u64 = 3_600_000;
 
@@ -23,6 +24,16 @@ pub async fn export_session(api: &Api, session: &str) -> Bytes {
 
 pub async fn import_session(api: &Api, session: &str, query: &str, file: Bytes) -> HttpReply {
     api.send("PUT", &format!("/v1/sessions/{session}/database{query}"), None, file).await
+}
+
+pub async fn release_session(api: &Api, session: &str) {
+    api.post(&format!("/v1/sessions/{session}/release_workflows"), json!({})).await.expect_ok();
+}
+
+/// Imports the export of any release with its engine state, and releases its workflows.
+pub async fn restore_session(api: &Api, session: &str, file: Bytes) {
+    import_session(api, session, "?engine_state=keep&accept_repeats=true", file).await.expect_ok();
+    release_session(api, session).await;
 }
 
 pub fn edit_file(file: &Bytes, sql: &str) -> Bytes {
@@ -64,10 +75,11 @@ async fn restored_keys_commit_once_and_restored_timers_fire_without_a_request() 
         assert_eq!(api.transact("a", &["SELECT 1"]).await.expect_ok()["lsn"], lsn + offset);
     }
 
+    release_session(&api, "a").await;
     cluster.crash_node(0);
     cluster.clock.offset_ms.store(HOUR_MS as _, Ordering::Relaxed);
     // The status route does not open the session.
-    wait_until(async || api.get("/v1/sessions/a").await.json()["lsn"] == lsn + 5).await;
+    wait_until(async || api.get("/v1/sessions/a").await.json()["lsn"] == lsn + 6).await;
     assert_eq!(api.query_value("a", "SELECT count(*) FROM items").await, 3);
     assert_eq!(api.run_maintenance("a", "verify").await["ok"], true);
 }
@@ -145,7 +157,7 @@ async fn error_in_the_sql_of_the_engine_is_not_the_result_of_a_step() {
     let mut file = export_session(&api, "a").await.to_vec();
     // One free page, whose number is past the end of the file.
     file[FREELIST_HEADER_RANGE].copy_from_slice([1_000_u32, 1].map(u32::to_be_bytes).as_flattened());
-    import_session(&api, "b", "?engine_state=keep", file.into()).await.expect_ok();
+    restore_session(&api, "b", file.into()).await;
 
     api.post("/v1/sessions/b/workflows/w/signals/go", Value::Null).await.expect_ok();
     let workflow = api.get("/v1/sessions/b/workflows/w?wait_ms=30000").await.expect_ok();
@@ -177,7 +189,7 @@ async fn restored_outbox_is_delivered_once_and_later_messages_of_every_copy_arri
     let file = edit_file(&export_session(&api, "a").await, &sql);
 
     for session in ["b", "c"] {
-        import_session(&api, session, "?engine_state=keep", file.clone()).await.expect_ok();
+        restore_session(&api, session, file.clone()).await;
         run_workflow(&api, session, "second", "send", json!(session), "completed").await;
     }
     let sql = "SELECT group_concat(value ORDER BY value) FROM items";
@@ -202,7 +214,7 @@ async fn call_within_the_session_survives_its_deletion_and_restore() {
     wait_until(async || api.query_value("a", waiting_sql).await == 2).await;
     let file = export_session(&api, "a").await;
     api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
-    import_session(&api, "a", "?engine_state=keep", file).await.expect_ok();
+    restore_session(&api, "a", file).await;
 
     // A check of the call either postpones the next one or ends the call.
     cluster.clock.offset_ms.store((HOUR_MS / 2) as _, Ordering::Relaxed);
@@ -247,7 +259,7 @@ async fn restored_call_ends_although_its_reply_arrived_after_the_export() {
     api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
 
     for session in ["a", "copy"] {
-        import_session(&api, session, "?engine_state=keep", file.clone()).await.expect_ok();
+        restore_session(&api, session, file.clone()).await;
         assert_eq!(get_output(session, "completed").await, json!({"Ok": 7}));
         assert_eq!(get_output(session, "failed").await, json!({"Err": [true, true]}));
     }
@@ -290,7 +302,7 @@ async fn check_undelivered_call(downgrade: &str) {
     let api = cluster.api(0);
     cluster.create_ledger("target", 0).await;
 
-    import_session(&api, "a", "?engine_state=keep", file).await.expect_ok();
+    restore_session(&api, "a", file).await;
     let workflow = api.get("/v1/sessions/a/workflows/w?wait_ms=30000").await.expect_ok();
     assert_eq!(workflow["status"], "completed");
     assert_eq!(api.query_value("target", "SELECT count(*) FROM items").await, 1);
@@ -308,53 +320,23 @@ async fn restored_workflow_does_not_repeat_the_messages_that_it_sent_after_the_e
     let cluster = Cluster::start_app(1, || create_messaging_app().workflow("transfer", transfer), |_| {}).await;
     let api = cluster.api(0);
     cluster.create_ledger("target", 0).await;
-    let approve = async |text: &str, is_restored: bool| {
+    let approve = async |text: &str| {
         api.post("/v1/sessions/a/workflows/w/signals/approval", json!(text)).await.expect_ok();
-        if is_restored {
-            assert_eq!(api.get("/v1/sessions/a/workflows/w?wait_ms=30000").await.expect_ok()["status"], "paused");
-            api.post("/v1/sessions/a/workflows/w/resume", Value::Null).await.expect_ok();
-        }
         assert_eq!(api.get("/v1/sessions/a/workflows/w?wait_ms=30000").await.expect_ok()["output"], 1);
         api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
     };
     run_workflow(&api, "a", "w", "transfer", Value::Null, "waiting").await;
     let mut file = export_session(&api, "a").await;
-    approve("first", false).await;
+    approve("first").await;
     // The second round restores the export of a restored session. A message with another input is another message.
     for (text, expected_items) in [("first", "fee,fee,first,credit"), ("second", "fee,fee,first,credit,second")] {
-        import_session(&api, "a", "?engine_state=keep", file).await.expect_ok();
+        restore_session(&api, "a", file).await;
         file = export_session(&api, "a").await;
-        approve(text, true).await;
+        approve(text).await;
         let sql = "SELECT group_concat(value ORDER BY rowid) FROM items";
         let is_idle = "SELECT count(*) = 0 FROM _quirelog_workflows WHERE status != 'completed'";
         wait_until(async || api.query_value("target", is_idle).await == 1).await;
         assert_eq!(api.query_value("target", sql).await, expected_items);
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn copy_of_a_workflow_in_another_session_pauses_before_its_message() {
-    async fn transfer(context: Context, (): ()) -> quirelog::Result<usize> {
-        context.wait_for_signal::<()>("approval").await?;
-        context.call("target", "record", &context.session_id()).await
-    }
-    let cluster = Cluster::start_app(1, || create_messaging_app().workflow("transfer", transfer), |_| {}).await;
-    let api = cluster.api(0);
-    cluster.create_ledger("target", 0).await;
-    run_workflow(&api, "a", "w", "transfer", Value::Null, "waiting").await;
-    import_session(&api, "b", "?engine_state=keep", export_session(&api, "a").await).await.expect_ok();
-    for (session, action, expected_status, expected_items) in [
-        ("a", "signals/approval", "completed", "a"),
-        ("b", "signals/approval", "paused", "a"),
-        ("b", "resume", "completed", "a,b"),
-    ] {
-        let path = format!("/v1/sessions/{session}/workflows/w");
-        api.post(&format!("{path}/{action}"), Value::Null).await.expect_ok();
-        assert_eq!(api.get(&format!("{path}?wait_ms=30000")).await.expect_ok()["status"], expected_status);
-        assert_eq!(
-            api.query_value("target", "SELECT group_concat(value ORDER BY rowid) FROM items").await,
-            expected_items
-        );
     }
 }
 
@@ -370,36 +352,12 @@ async fn paused_workflow_resumes_by_itself_after_each_import_under_one_id() {
     let api = cluster.api(0);
     cluster.create_ledger("other", 1).await;
     for owner_index in 0..2 {
-        import_session(&api, "a", "?engine_state=keep", file.clone()).await.expect_ok();
+        restore_session(&api, "a", file.clone()).await;
         // A change of the slot map starts a scan for paused workflows.
         cluster.move_session("other", owner_index).await;
         wait_until(async || api.get("/v1/sessions/a/workflows/w").await.json()["status"] == "completed").await;
         api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn restored_workflow_does_not_repeat_a_message_whose_input_has_changed() {
-    async fn transfer(context: Context, (): ()) -> quirelog::Result<usize> {
-        context.wait_for_signal::<()>("approval").await?;
-        context.call("target", "record", &context.random_uuid().await).await
-    }
-    let cluster = Cluster::start_app(1, || create_messaging_app().workflow("transfer", transfer), |_| {}).await;
-    let api = cluster.api(0);
-    cluster.create_ledger("target", 0).await;
-    run_workflow(&api, "a", "w", "transfer", Value::Null, "waiting").await;
-    let file = export_session(&api, "a").await;
-    for _ in 0..2 {
-        api.post("/v1/sessions/a/workflows/w/signals/approval", Value::Null).await.expect_ok();
-        api.get("/v1/sessions/a/workflows/w?wait_ms=50000").await.expect_ok();
-        api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
-        import_session(&api, "a", "?engine_state=keep", file.clone()).await.expect_ok();
-    }
-    assert_eq!(
-        api.query_value("target", "SELECT count(*) FROM items").await,
-        1,
-        "the restored workflow repeated its call"
-    );
 }
 
 async fn send_after_approval(context: Context, (): ()) -> quirelog::Result<usize> {
@@ -415,15 +373,14 @@ async fn continue_workflow(api: &Api, session: &str, id: &str, action: &str) -> 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn resumed_copy_sends_its_own_message_although_the_input_equals_that_of_its_source() {
+async fn released_copy_sends_its_own_message_although_the_input_equals_that_of_its_source() {
     let cluster = Cluster::start_app(1, || create_messaging_app().workflow("main", send_after_approval), |_| {}).await;
     let api = cluster.api(0);
     cluster.create_ledger("target", 0).await;
     run_workflow(&api, "a", "w", "main", Value::Null, "waiting").await;
-    import_session(&api, "b", "?engine_state=keep", export_session(&api, "a").await).await.expect_ok();
+    restore_session(&api, "b", export_session(&api, "a").await).await;
     assert_eq!(continue_workflow(&api, "a", "w", "signals/approval").await, "completed");
-    assert_eq!(continue_workflow(&api, "b", "w", "signals/approval").await, "paused");
-    assert_eq!(continue_workflow(&api, "b", "w", "resume").await, "completed");
+    assert_eq!(continue_workflow(&api, "b", "w", "signals/approval").await, "completed");
     assert_eq!(api.query_value("target", "SELECT count(*) FROM items").await, 2);
 }
 
@@ -441,59 +398,12 @@ async fn copy_of_a_called_workflow_does_not_answer_the_caller_of_its_source() {
     let list_callees = async || api.get("/v1/sessions/payee/workflows").await.expect_ok()["workflows"].take();
     wait_until(async || list_callees().await[0]["status"] == "waiting").await;
     let id = api.query_value("payee", "SELECT id FROM _quirelog_workflows").await.as_str().unwrap().to_owned();
-    import_session(&api, "copy", "?engine_state=keep", export_session(&api, "payee").await).await.expect_ok();
+    restore_session(&api, "copy", export_session(&api, "payee").await).await;
 
-    assert_eq!(continue_workflow(&api, "copy", &id, "cancel").await, "paused");
-    assert_eq!(continue_workflow(&api, "copy", &id, "cancel?force=true").await, "cancelled");
+    assert_eq!(continue_workflow(&api, "copy", &id, "cancel").await, "cancelled");
     wait_until(async || api.query_value("copy", "SELECT count(*) FROM _quirelog_workflow_outbox").await == 0).await;
     assert_eq!(continue_workflow(&api, "payee", &id, "signals/approval").await, "completed");
     assert_eq!(api.get("/v1/sessions/payer/workflows/w?wait_ms=30000").await.expect_ok()["status"], "completed");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn restored_workflow_pauses_before_an_external_call_unless_its_source_cannot_have_made_it() {
-    async fn pay(context: Context, (hour_count, accepts_signal): (u64, bool)) -> quirelog::Result<()> {
-        let delay = Duration::from_millis(hour_count * HOUR_MS);
-        _ = match accepts_signal {
-            true => context.wait_for_signal_with_timeout::<()>("approval", delay).await.map(drop),
-            false => context.sleep("term", delay).await,
-        };
-        context.run("pay", async |_| Ok(())).await
-    }
-    let cluster = Cluster::start_app(1, || App::new().workflow("pay", pay), |_| {}).await;
-    let api = cluster.api(0);
-    let cases = [
-        ("due", (1, false), "paused"),
-        ("signalled", (3, true), "paused"),
-        ("cancelled", (3, false), "paused"),
-        ("sleeping", (3, false), "completed"),
-    ];
-    for (id, input, _) in cases {
-        run_workflow(&api, "a", id, "pay", json!(input), "waiting").await;
-    }
-    let file = export_session(&api, "a").await;
-    api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
-    cluster.clock.offset_ms.store(2 * HOUR_MS, Ordering::Relaxed);
-    import_session(&api, "a", "?engine_state=keep", file).await.expect_ok();
-    continue_workflow(&api, "a", "cancelled", "cancel").await;
-    cluster.clock.offset_ms.store(4 * HOUR_MS, Ordering::Relaxed);
-    for (id, _, expected_status) in cases {
-        let workflow = api.get(&format!("/v1/sessions/a/workflows/{id}?wait_ms=50000")).await.expect_ok();
-        assert_eq!(workflow["status"], expected_status, "{id}");
-        assert_eq!(continue_workflow(&api, "a", id, "resume").await, "completed", "{id}");
-    }
-}
-
-/// The tables of earlier releases do not name their session.
-#[tokio::test(flavor = "multi_thread")]
-async fn copy_of_a_workflow_from_an_earlier_release_pauses_before_its_message() {
-    let cluster = Cluster::start_app(1, || create_messaging_app().workflow("main", send_after_approval), |_| {}).await;
-    let api = cluster.api(0);
-    cluster.create_ledger("target", 0).await;
-    run_workflow(&api, "a", "w", "main", Value::Null, "waiting").await;
-    let file = edit_file(&export_session(&api, "a").await, "DELETE FROM _quirelog_workflow_inputs WHERE key = 0");
-    import_session(&api, "b", "?engine_state=keep", file).await.expect_ok();
-    assert_eq!(continue_workflow(&api, "b", "w", "signals/approval").await, "paused", "the copy ran on");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -508,7 +418,7 @@ async fn retry_of_a_copy_does_not_continue_the_callee_of_its_source() {
     let cluster = Cluster::start_app(1, create_app, |_| {}).await;
     let api = cluster.api(0);
     run_workflow(&api, "payer", "w", "caller", Value::Null, "failed").await;
-    import_session(&api, "copy", "?engine_state=keep", export_session(&api, "payer").await).await.expect_ok();
+    restore_session(&api, "copy", export_session(&api, "payer").await).await;
     let create_table = json!({"statements": [{"sql": "CREATE TABLE credits(cents)"}]});
     api.post("/v1/sessions/payee/transactions", create_table).await.expect_ok();
 
@@ -579,7 +489,7 @@ async fn replay_without_poll_counts(combinator: &str, stripped_signal: &str) -> 
             file = edit_file(&file, "DELETE FROM _quirelog_workflow_inputs WHERE key < -(1 << 48)");
         }
         source = signal;
-        import_session(&api, source, "?engine_state=keep", file).await.expect_ok();
+        restore_session(&api, source, file).await;
         api.post(&format!("/v1/sessions/{source}/workflows/w/signals/{signal}"), Value::Null).await.expect_ok();
     }
     let workflow = api.get(&format!("/v1/sessions/{source}/workflows/w?wait_ms=30000")).await.expect_ok();
@@ -642,40 +552,4 @@ async fn other_joins_of_a_shared_step_that_ran_before_version_4_replay_without_a
     for combinator in ["join_all", "futures_unordered"] {
         check_replay_without_poll_counts(combinator, "finish", "completed").await;
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn workflow_that_a_restored_message_starts_in_its_own_session_pauses_before_an_external_call() {
-    let create_app = || {
-        let pay = |context: Context, (): ()| async move { context.run("pay", async |_| Ok(())).await };
-        let call = |context: Context, (): ()| async move { context.call::<()>("a", "pay", &()).await };
-        App::new().workflow("pay", pay).workflow("call", call)
-    };
-    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
-    let api = cluster.api(0);
-    run_workflow(&api, "a", "first", "pay", Value::Null, "completed").await;
-    let start = json!({"start": {"workflow_id": "undelivered", "name": "pay", "input": "null"}});
-    let sql = format!(
-        "INSERT INTO _quirelog_workflow_outbox VALUES (1, 'a', 0, '{start}'); \
-        UPDATE _quirelog_workflow_state SET last_sequence = 1"
-    );
-    let file = edit_file(&export_session(&api, "a").await, &sql);
-    api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
-    import_session(&api, "a", "?engine_state=keep", file).await.expect_ok();
-
-    // This message follows the restored one, and is new.
-    run_workflow(&api, "a", "second", "call", Value::Null, "completed").await;
-    assert_eq!(api.get("/v1/sessions/a/workflows/undelivered?wait_ms=30000").await.expect_ok()["status"], "paused");
-    assert_eq!(continue_workflow(&api, "a", "undelivered", "resume").await, "completed");
-}
-
-/// A pause that names a release is ended by any other. Version 0.2.0 would then take the step, since it ignores the marks.
-#[tokio::test(flavor = "multi_thread")]
-async fn pause_of_an_imported_workflow_names_no_release() {
-    let cluster = Cluster::start_app(1, || create_messaging_app().workflow("main", send_after_approval), |_| {}).await;
-    let api = cluster.api(0);
-    run_workflow(&api, "a", "w", "main", Value::Null, "waiting").await;
-    import_session(&api, "b", "?engine_state=keep", export_session(&api, "a").await).await.expect_ok();
-    assert_eq!(continue_workflow(&api, "b", "w", "signals/approval").await, "paused");
-    assert_eq!(api.query_value("b", "SELECT output FROM _quirelog_workflows").await, Value::Null);
 }

@@ -14,7 +14,7 @@ use quirelog::{App, Context, Error, Result};
 use serde_json::{Value, json};
 
 use crate::harness::{Api, Cluster, wait_until};
-use crate::restore::{export_session, import_session};
+use crate::restore::{export_session, import_session, release_session};
 
 const SESSION: &str = "acme";
 const SUPPLIER: &str = "supplier";
@@ -248,6 +248,9 @@ async fn stored_workflows_finish_with_their_recorded_keys() {
         import_session(&api, session, "?engine_state=keep", file.into()).await.expect_ok();
         api.transact(session, &["DROP TRIGGER locked"]).await.expect_ok();
     }
+    for session in [SUPPLIER, SESSION] {
+        release_session(&api, session).await;
+    }
     for id in ["failed", "failed-twice", "failed-call"] {
         post_request(&api, SESSION, id, "retry").await;
     }
@@ -264,17 +267,8 @@ async fn stored_workflows_finish_with_their_recorded_keys() {
     wait_until(async || list_workflows(&api, SESSION).await.iter().all(|workflow| workflow["status"] != "running"))
         .await;
     advance_clock(last_write + LONG_DELAY);
-    wait_until(async || {
-        for session in [SUPPLIER, SESSION] {
-            for workflow in list_workflows(&api, session).await {
-                if workflow["error"].as_str().is_some_and(|error| error.contains("imported from an export")) {
-                    post_request(&api, session, workflow["id"].as_str().unwrap(), "resume").await;
-                }
-            }
-        }
-        list_workflows(&api, SESSION).await.iter().all(|workflow| workflow["status"] == "completed")
-    })
-    .await;
+    wait_until(async || list_workflows(&api, SESSION).await.iter().all(|workflow| workflow["status"] == "completed"))
+        .await;
 
     for (id, payment_count, _) in PROGRAMS {
         let mut workflow = api.get(&format_path(SESSION, &format!("/{id}"))).await.expect_ok();

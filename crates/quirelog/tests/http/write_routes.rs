@@ -110,6 +110,13 @@ async fn prepare_write(api: &Api, route: &WriteRoute) -> (String, Bytes) {
             api.send("DELETE", SESSION_PATH, None, "").await.expect_ok();
             return (format!("{path}?engine_state=drop"), file);
         }
+        "release_session_workflows" => {
+            put(api, WORKFLOW_PATH, build_start(json!({"signal": "approval"}))).await;
+            let file = api.get("/v1/sessions/a/database").await.body;
+            api.send("DELETE", SESSION_PATH, None, "").await.expect_ok();
+            api.send("PUT", "/v1/sessions/a/database?engine_state=keep", None, file).await.expect_ok();
+            Value::Null
+        }
         "clone_session" => {
             api.post("/v1/sessions/a/clone", json!({"target": "source"})).await.expect_ok();
             api.send("DELETE", SESSION_PATH, None, "").await.expect_ok();

@@ -82,6 +82,10 @@ impl ShardMachine {
             .sum();
         ShardUsage {
             session_count: self.index.session_count,
+            held_session_count: match self.are_workflows_paused() {
+                true => self.index.session_count,
+                false => self.index.held.len() as u64,
+            },
             hot_bytes: self.index.hot_bytes,
             hot_budget_bytes: budget.get_enforced_bytes(),
             share_bytes: budget.get_share_bytes(),
@@ -117,6 +121,7 @@ impl ShardMachine {
             SessionFilter::All => &mut self.uids_by_id.range(range).map(|(id, _)| id),
             SessionFilter::HasPausedWorkflows => &mut self.index.paused.range(range),
             SessionFilter::HasFailedWorkflows => &mut self.index.failed.range(range),
+            SessionFilter::HasHeldWorkflows => &mut self.index.held.range(range),
         };
         ids.take_while(|id| id.as_str().starts_with(prefix))
             .filter_map(|id| self.find_visible_session(id).ok())

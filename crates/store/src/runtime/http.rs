@@ -86,6 +86,7 @@ async fn render_metrics(State(driver): State<Arc<Driver>>) -> String {
         ("quirelog_store_hot_bytes", sum_usages(|usage| usage.hot_bytes)),
         ("quirelog_store_hot_budget_bytes", sum_usages(|usage| usage.hot_budget_bytes)),
         ("quirelog_store_promotion_backlog_bytes", sum_usages(|usage| usage.promotion_backlog_bytes)),
+        ("quirelog_store_held_sessions", sum_usages(|usage| usage.held_session_count)),
         ("quirelog_store_garbage_objects", sum_usages(|usage| usage.garbage_object_count)),
     ] {
         gauge!(name).set(value as f64);

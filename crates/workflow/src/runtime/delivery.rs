@@ -4,9 +4,6 @@
 //! every batch that any owner, current or fenced, can send continues a prefix of one sequence, and the receiver needs
 //! only the highest sequence number of each outbox to drop duplicates. A delete of the receiver loses that number,
 //! so each message also has a `Binding`, which keeps it from any later incarnation.
-//!
-//! A binding cannot name the import of its target, which follows another delete or is in another cluster. So an imported
-//! receiver decides on an imported message by the start of its own history. See `holds`.
 
 use std::sync::Arc;
 
@@ -21,37 +18,31 @@ use super::{Runtime, Task, WakeGuard, WorkflowSession, wake_task};
 use crate::entry::Outcome;
 use crate::message::{Binding, Message, MessageBatch, format_reply_inbox_name};
 use crate::tables::calls::{self, Call};
-use crate::tables::holds::{self, Hold};
 use crate::tables::lifecycle::{self, MESSAGE_START_HASH, NewWorkflow};
-use crate::tables::{self, copies, inbox, outbox};
+use crate::tables::{self, holds, inbox, outbox};
 use crate::{Status, events};
 
 pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, target: &SessionId) -> Result<()> {
     loop {
         let read = session.read(|step| {
-            let due_calls = calls::list_due_calls(step.get_engine_connection(), target, step.now_ms())?;
-            Ok::<_, Error>((outbox::read_batch(step.get_engine_connection(), session.id(), target)?, due_calls))
+            let db = step.get_engine_connection();
+            if step.summary().is_held() || holds::has_unreleased_messages(db)? {
+                return Ok::<_, Error>(None);
+            }
+            let due_calls = calls::list_due_calls(db, target, step.now_ms())?;
+            Ok(Some((outbox::read_batch(db, target)?, due_calls)))
         });
         let (work, gate) = session.run_workflow_transaction(read).await?.split();
-        let (batch, due_calls) = work?;
+        let Some((batch, due_calls)) = work? else { return Box::pin(hold_unreleased_messages(session)).await };
         if !due_calls.is_empty() {
             check_calls(runtime, session, target, &due_calls, &batch).await?;
         } else if batch.messages.iter().any(|(_, message)| message.is_unresolved()) {
-            check_restored_target(runtime, target, &batch).await?;
             resolve_bindings(runtime, session, target, batch).await?;
         } else if let Some(&(last_sequence, _)) = batch.messages.last() {
             gate.wait().await?;
-            check_restored_target(runtime, target, &batch).await?;
             send_batch(runtime, session.id(), target, &batch).await?;
-            let has_call =
-                batch.messages.iter().any(|(_, message)| matches!(message, Message::Start { caller: Some(_), .. }));
-            let acknowledge = write_tables(session, |step| {
-                if has_call {
-                    calls::mark_target_found(step.get_engine_connection(), target)?;
-                }
-                outbox::delete_messages(step.get_engine_connection(), target, last_sequence)
-            });
-            acknowledge.await?;
+            write_tables(session, |step| outbox::delete_messages(step.get_engine_connection(), target, last_sequence))
+                .await?;
             metrics::counter!("quirelog_workflow_messages_total").increment(batch.messages.len() as u64);
         } else {
             return Ok(());
@@ -59,22 +50,14 @@ pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, ta
     }
 }
 
-/// Whether `batch` is from an export and would create its target, or be dropped, if that were absent. The source may have
-/// delivered it or not, and only an export of the target, which may be imported later, has the receipts.
-fn needs_existing_target(batch: &MessageBatch) -> bool {
-    let may_run = |message: &Message| message.get_binding().is_some_and(|binding| binding != Binding::Deleted);
-    batch.is_restored && batch.messages.iter().any(|(_, message)| may_run(message))
-}
-
-fn build_absent_target_error(target: &SessionId) -> Error {
-    Error::unavailable(format!("imported messages wait until session {:?} is imported or created", target.as_str()))
-}
-
-async fn check_restored_target(runtime: &Runtime, target: &SessionId, batch: &MessageBatch) -> Result<()> {
-    if needs_existing_target(batch) && !runtime.engine.fetch_existence(target).await? {
-        return Err(build_absent_target_error(target));
-    }
-    Ok(())
+/// Holds a session that an earlier release imported, if messages of its export have not been delivered yet.
+async fn hold_unreleased_messages(session: &Session) -> Result<()> {
+    let write = session.write(|step| {
+        step.remove_size_limit();
+        let needs_hold = !step.summary().is_held() && holds::has_unreleased_messages(step.get_engine_connection())?;
+        if needs_hold { holds::hold_workflows(step) } else { Ok(()) }
+    });
+    session.run_workflow_transaction(write).await?.into_ungated()
 }
 
 /// A restore that has the receipt must have the message, and one that has the acknowledgement must have the receipt.
@@ -119,26 +102,18 @@ async fn check_calls(
     batch: &MessageBatch,
 ) -> Result<()> {
     let is_delivered = batch.messages.is_empty();
-    // A start creates `target` or waits for its import, so the messages behind it find a session.
+    // A start creates `target`, so the messages behind it find a session.
     let has_start = batch.messages.iter().any(|(_, message)| message.get_binding().is_some());
     // A forced recovery that loses the creation of `target` leaves no tombstone.
     let checks_existence = !has_start && calls.iter().any(|call| call.needs_existence_check);
     let is_absent = checks_existence && !runtime.engine.fetch_existence(target).await?;
-    if checks_existence && !is_absent {
-        // A restore that has the record of `mark_target_found` must have the creation of `target`.
-        runtime.engine.order_commits(target, session.id()).await?;
-    }
     let current = fetch_binding(&runtime.engine, session, target).await?;
     let check = write_tables(session, |step| {
         let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
-        if checks_existence && !is_absent {
-            calls::mark_target_found(db, target)?;
-        }
         let mut tasks = Vec::new();
         for call in calls {
             let is_deleted = match call.may_precede_import {
-                // The call's start may be among the imported messages, which wait for the import of the target.
-                true => current == Binding::Deleted && !batch.is_restored,
+                true => current == Binding::Deleted,
                 false => !call.binding.is_current(current),
             };
             let error = match call.binding {
@@ -147,11 +122,11 @@ async fn check_calls(
                 Binding::After(_) if is_deleted => {
                     crate::Error::outcome_unknown(format!("session {:?} was deleted", target.as_str()))
                 }
-                _ if is_absent && is_delivered && call.needs_existence_check && !call.is_imported => {
+                _ if is_absent && is_delivered && call.needs_existence_check => {
                     crate::Error::outcome_unknown(format!("session {:?} no longer exists", target.as_str()))
                 }
                 _ => {
-                    calls::postpone_check(step, call, session.id(), target, is_absent && call.is_imported)?;
+                    calls::postpone_check(step, call, session.id(), target)?;
                     continue;
                 }
             };
@@ -173,21 +148,8 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
         // The sender's binding may reflect a creation whose reply has not arrived here. A view waits for that reply.
         session.confirm().await?.into_ungated();
     }
-    let history_start_ms = match needs_existing_target(batch) {
-        true if !session.exists() => return Err(build_absent_target_error(target)),
-        true => read_history_start_ms(&session).await?,
-        false => None,
-    };
     let current = get_own_binding(&session);
-    let is_for_session = |binding: Binding| match (batch.enqueue_times_ms.is_empty(), history_start_ms) {
-        (true, _) => binding.is_current(current),
-        (false, None) => binding.is_current_after_import(current),
-        (false, Some(_)) => binding != Binding::Deleted,
-    };
-    let uncertain_sequences: Vec<_> = (batch.messages.iter().zip(&batch.enqueue_times_ms))
-        .filter(|(_, enqueued_at_ms)| history_start_ms.is_some_and(|start_ms| **enqueued_at_ms < start_ms))
-        .map(|((sequence, _), _)| *sequence)
-        .collect();
+    let is_for_session = |binding: Binding| binding.is_current(current);
     let (messages, dropped_messages): (Vec<_>, Vec<_>) =
         batch.messages.iter().partition(|(_, message)| message.get_binding().is_none_or(is_for_session));
     if !dropped_messages.is_empty() {
@@ -213,8 +175,7 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
             tables::ensure_tables(db, target)?;
             for (sequence, message) in &messages {
                 if outbox::accept_sequence(db, &batch.origin, *sequence)? {
-                    let hold = uncertain_sequences.contains(sequence).then_some(Hold::UnknownIncarnation);
-                    tasks.extend(apply_message(step, batch, message, hold, &plans)?);
+                    tasks.extend(apply_message(step, batch, message, &plans)?);
                     accepted_messages.push(message);
                 }
             }
@@ -234,49 +195,20 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
     gate.wait().await
 }
 
-async fn read_history_start_ms(session: &Session) -> Result<Option<i64>> {
-    let read = session.read_ungated(|step| match tables::has_tables(step.get_engine_connection())? {
-        true => holds::find_history_start_ms(step.get_engine_connection()),
-        false => Ok(None),
-    });
-    read.await
-}
-
-/// `hold` applies to a workflow that `message` starts.
-fn apply_message(
-    step: &Step<'_>,
-    batch: &MessageBatch,
-    message: &Message,
-    mut hold: Option<Hold>,
-    plans: &CalleePlans,
-) -> Result<Vec<Task>> {
+fn apply_message(step: &Step<'_>, batch: &MessageBatch, message: &Message, plans: &CalleePlans) -> Result<Vec<Task>> {
     let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
     let task = match message {
-        Message::Start { workflow_id: id, name, input, caller, import, .. } => {
+        Message::Start { workflow_id: id, name, input, caller, .. } => {
             if lifecycle::find_by_id(db, id)?.is_some() {
                 // A sender that was restored from an export has repeated its step.
                 tracing::info!(workflow_id = id, "a message starts a workflow that exists");
                 let task = caller.as_ref().map(|caller| lifecycle::resend_reply(step, id, caller, None)).transpose()?;
                 return Ok(Vec::from_iter(task.flatten()));
             }
-            if let Some(position) = import.as_ref().and_then(|import| import.source_position.as_ref())
-                && holds::may_repeat_workflow(db, position, name, input)?
-            {
-                hold = Some(Hold::PossibleRepeat);
-            }
             let (sender, caller) =
                 (Some(batch.first_origin.as_ref().unwrap_or(&batch.origin).as_str()), caller.as_ref());
             let workflow = NewWorkflow { id, name, input, start_hash: MESSAGE_START_HASH, sender, caller };
             let task = lifecycle::insert_workflow(db, &workflow, now_ms)?;
-            if batch.is_restored {
-                copies::mark_restored(db, id)?;
-            }
-            if let Some(hold) = hold {
-                holds::insert_hold(db, id, hold)?;
-            }
-            if let Some(deadline_ms) = import.as_ref().and_then(|import| import.check_deadline_ms) {
-                copies::insert_check_deadline(db, id, deadline_ms)?;
-            }
             Ok(task)
         }
         Message::Reply { workflow_key, callee_id, outcome, is_tracked, call_created_at_ms } => {

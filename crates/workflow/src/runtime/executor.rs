@@ -8,22 +8,21 @@ use std::sync::{Arc, LazyLock};
 use quirelog_engine::clock::wait_for_clock_check;
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::{Session, StepError};
-use quirelog_format::SessionId;
 use tokio::sync::Notify;
 
 use super::inbox_index::InboxIndex;
 use super::loader::load_workflow;
 use super::writer::{Transaction, Writer};
-use super::{RETRY_BACKOFF, Runtime, Task, WorkflowSession, take_notification, wait_for_retry};
+use super::{Runtime, Task, WorkflowSession, take_notification};
 use crate::context::convert_to_ms;
 use crate::entry::{Defect, Entry, StepId};
 use crate::instance::Instance;
 use crate::markers::AMBIGUOUS_ORDER_REASON;
-use crate::message::{Caller, ImportContext, Message, OutgoingMessage, format_reply_inbox_name};
+use crate::message::{Caller, Message, OutgoingMessage, format_reply_inbox_name};
 use crate::operations::{Exit, OperationId, Operations, Queue, Request};
 use crate::sharing::UNKNOWN_POLL_COUNT_REASON;
 use crate::tables::calls::{self, CalleeRetry};
-use crate::tables::{copies, inbox, journal, ordering};
+use crate::tables::{inbox, journal, ordering};
 use crate::{EntryKind, events};
 
 /// A waiting workflow stays in memory this long for each journal entry. Replaying an entry takes about a thousandth
@@ -41,12 +40,6 @@ struct Executor<'a> {
     notify: &'a Notify,
     instance: Box<dyn Instance>,
     writer: Writer<'a>,
-    /// Whether the workflow must pause before a message to an absent session. See `copies`.
-    is_imported: bool,
-    /// Whether the workflow must pause before a new message or external call. See `copies`.
-    is_copy: bool,
-    /// For the workflow's messages.
-    import_context: ImportContext,
     /// Whether the tables may hold a signal, reply or cancellation that the executor has not looked at.
     has_unread_events: bool,
     /// As `has_unread_events`, but without cancellations, which wait until all messages are recorded.
@@ -125,16 +118,10 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
         inbox_index: InboxIndex::default(),
         last_reply_name: None,
         unsent_retries: loaded.unsent_retries,
-        is_imported: loaded.is_imported,
-        is_copy: loaded.is_copy,
-        import_context: loaded.import_context,
         has_late_events: false,
         is_near_size_limit: false,
         is_synchronized: false,
     };
-    if let Some(reason) = loaded.hold_reason {
-        return Box::pin(executor.exit(&Exit::Paused(Defect(reason)))).await.map(drop);
-    }
     loop {
         // The workflow reads the clock for its timers outside a step.
         wait_for_clock_check(&*runtime.engine.clock).await;
@@ -311,22 +298,7 @@ impl Executor<'_> {
             self.is_synchronized = false;
             return Ok(CONTINUE);
         }
-        let Some((entry, mut outgoing)) = self.instance.lock_operations().take_record(id) else { return Ok(CONTINUE) };
-        if self.is_copy && matches!(entry.step.kind, EntryKind::Send | EntryKind::Call | EntryKind::RunKey) {
-            return self.exit(&Exit::Paused(Defect(copies::PAUSE_REASON.into()))).await;
-        }
-        if let Some(OutgoingMessage { target, message }) = &mut outgoing {
-            self.import_context
-                .check_deadline_ms
-                .take_if(|deadline_ms| *deadline_ms <= self.runtime.engine.clock.now_ms());
-            if (self.is_imported || self.import_context.check_deadline_ms.is_some())
-                && !Box::pin(fetch_existence(self.runtime, self.session, target)).await
-            {
-                let reason = copies::format_absent_target_reason(target, self.is_imported);
-                return self.exit(&Exit::Paused(Defect(reason))).await;
-            }
-            message.set_import_context(self.import_context.clone());
-        }
+        let Some((entry, outgoing)) = self.instance.lock_operations().take_record(id) else { return Ok(CONTINUE) };
         if let Some(OutgoingMessage { message: Message::Start { workflow_id, .. }, .. }) = &outgoing {
             self.last_reply_name = Some(format_reply_inbox_name(workflow_id));
         }
@@ -487,14 +459,8 @@ impl Executor<'_> {
     async fn exit(&mut self, exit: &Exit) -> Result<Progress> {
         let retention_ms = convert_to_ms(self.runtime.engine.config.limits.retention);
         let release = &self.runtime.registry.release;
-        let pause = (self.is_copy && matches!(exit, Exit::Returned(_)))
-            .then(|| Exit::Paused(Defect(copies::PAUSE_REASON.into())));
         let write = self.writer.write(|transaction| {
             let (db, row) = (transaction.step.get_engine_connection(), &transaction.row);
-            let exit = match &pause {
-                Some(pause) if copies::is_copy_of_callee(db, row.key)? => pause,
-                _ => exit,
-            };
             match exit {
                 Exit::Returned(outcome) => {
                     transaction.tasks.extend(row.finish(transaction.step, outcome, retention_ms)?)
@@ -506,8 +472,8 @@ impl Executor<'_> {
                     })?;
                     row.mark_paused(db, reason, None)?
                 }
-                // A deployment decides none of these, so it must not resume the workflow.
-                Exit::Paused(Defect(reason)) if reason == AMBIGUOUS_ORDER_REASON || copies::is_pause_reason(reason) => {
+                // A deployment does not decide this, so it must not resume the workflow.
+                Exit::Paused(Defect(reason)) if reason == AMBIGUOUS_ORDER_REASON => {
                     row.mark_paused(db, reason, None)?
                 }
                 Exit::Paused(Defect(reason)) => row.mark_paused(db, reason, Some(release))?,
@@ -521,9 +487,9 @@ impl Executor<'_> {
             if !matches!(exit, Exit::ContinuedAsNew { .. }) {
                 transaction.release_successor()?;
             }
-            Ok(exit)
+            Ok(())
         });
-        if let Some(exit) = write.await.0? {
+        if write.await.0?.is_some() {
             let (session, id) = (self.session.id(), self.instance.get_workflow_id());
             match exit {
                 Exit::Returned(outcome) => events::report_finish(session, id, outcome.as_ref().err()),
@@ -533,17 +499,6 @@ impl Executor<'_> {
         }
         self.session.workflows().notify_watchers(self.key);
         Ok(STOP)
-    }
-}
-
-/// Whether `target` exists. It retries infrastructure errors, which would discard the buffered entries of `session`.
-async fn fetch_existence(runtime: &Runtime, session: &Session, target: &SessionId) -> bool {
-    let mut backoff = RETRY_BACKOFF;
-    loop {
-        match runtime.engine.fetch_existence(target).await {
-            Ok(exists) => return exists,
-            Err(error) => wait_for_retry(&mut backoff, session, &error).await,
-        }
     }
 }
 

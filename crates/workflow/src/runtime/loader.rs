@@ -6,12 +6,12 @@ use quirelog_admission::Permit;
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_engine::session::Session;
 
+use super::import_pause::pause_marked_workflow;
 use super::{HangGuard, Runtime, WorkflowSession};
 use crate::context::SharedContext;
 use crate::entry::Defect;
 use crate::instance::Instance;
 use crate::markers::{AMBIGUOUS_ORDER_REASON, MarkerMode};
-use crate::message::ImportContext;
 use crate::operations::Exit;
 use crate::registry::Definition;
 use crate::sharing::UNKNOWN_POLL_COUNT_REASON;
@@ -31,10 +31,6 @@ pub struct LoadedWorkflow {
     pub entry_count: u32,
     pub is_cancel_requested: bool,
     pub unsent_retries: Vec<CalleeRetry>,
-    pub is_imported: bool,
-    pub is_copy: bool,
-    pub import_context: ImportContext,
-    pub hold_reason: Option<String>,
     is_mismatch: bool,
     is_marker_order_confirmed: bool,
     marker_mode: MarkerMode,
@@ -172,6 +168,9 @@ async fn replay_workflow(
     else {
         return Ok(Ok(None));
     };
+    if source.has_import_mark {
+        return Box::pin(pause_marked_workflow(runtime, session, key, &source.id)).await.map(|()| Ok(None));
+    }
     let Some(definition) = runtime.registry.get_definition(&source.name) else {
         let reason = runtime.describe_missing_code(&source.name);
         return defer_workflow(session, key, &reason, Wait { kind: WaitKind::Code, name: source.name })
@@ -183,9 +182,7 @@ async fn replay_workflow(
         return defer_workflow(session, key, &error.detail, Wait { kind, name: source.name }).await.map(|()| Ok(None));
     }
 
-    let (input_bytes, mut entry_bytes, is_copy) = (source.input.len(), 0, source.is_copy);
-    let (is_imported, import_context, hold_reason) =
-        (source.is_imported, source.import_context.clone(), source.hold_reason.clone());
+    let (input_bytes, mut entry_bytes) = (source.input.len(), 0);
     let mut instance = start_instance(runtime, session, key, definition, source, marker_mode);
     let (mut next_index, mut is_mismatch, mut probe_results) = (0, false, Vec::new());
     let mut first_exact_index = if is_exact { 0 } else { entry_count };
@@ -239,10 +236,6 @@ async fn replay_workflow(
         entry_count,
         is_cancel_requested: row.cancellation == Cancellation::Requested,
         unsent_retries,
-        is_imported,
-        is_copy,
-        import_context,
-        hold_reason,
         is_mismatch,
         is_marker_order_confirmed,
         marker_mode,

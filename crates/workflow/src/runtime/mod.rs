@@ -11,6 +11,7 @@ mod dispatcher;
 mod dry_run;
 mod executor;
 mod hang;
+mod import_pause;
 mod inbox_index;
 mod loader;
 mod resumption;
@@ -23,6 +24,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+pub use binding::fetch_binding;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 pub use hang::HangGuard;
@@ -210,7 +212,7 @@ pub fn wake_session(runtime: &Arc<Runtime>, session: &Arc<Session>) {
 
 /// Starts `task`, or makes it read the tables again if it is running. Call it after the write that gave it work.
 pub fn wake_task(runtime: &Arc<Runtime>, session: &Arc<Session>, task: Task) {
-    if !runtime.engine.may_run_workflows(session) {
+    if session.summary().is_held() || !runtime.engine.may_run_workflows(session) {
         return;
     }
     let mut tasks = session.workflows().tasks.lock();

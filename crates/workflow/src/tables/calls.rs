@@ -19,8 +19,6 @@ const MIN_CHECK_DELAY_MS: u64 = 2_000;
 const MAX_CHECK_DELAY_MS: u64 = 86_400_000;
 /// Younger calls cost their target nothing.
 const MIN_RESEND_AGE_MS: u64 = 60_000;
-/// An absent target drops the request for a reply, and its import notifies no caller.
-const ABSENT_TARGET_CHECK_DELAY_MS: u64 = 10_000;
 const MAX_CHECKED_CALL_COUNT: u32 = 256;
 
 pub struct Call {
@@ -29,8 +27,6 @@ pub struct Call {
     pub binding: Binding,
     /// False for a young call.
     pub needs_existence_check: bool,
-    /// Whether the workflow was imported, and its target has not been found since. That may be imported later.
-    pub is_imported: bool,
     /// Whether the call may be from an export, so that `binding` may count the deletes of another cluster or precede the import
     /// of its target. Each check of such a call asks for the reply, which ends it if the target lacks the called workflow.
     pub may_precede_import: bool,
@@ -128,15 +124,8 @@ pub fn delete_all(db: &Connection, workflow_key: i64) -> Result<()> {
     Ok(())
 }
 
-/// Schedules the next check of a call from `session` to `target` that still waits. `awaits_import` is whether
-/// `target` will drop the request for the reply.
-pub fn postpone_check(
-    step: &Step<'_>,
-    call: &Call,
-    session: &SessionId,
-    target: &SessionId,
-    awaits_import: bool,
-) -> Result<()> {
+/// Schedules the next check of a call from `session` to `target` that still waits.
+pub fn postpone_check(step: &Step<'_>, call: &Call, session: &SessionId, target: &SessionId) -> Result<()> {
     let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
     let age_ms = now_ms.saturating_sub(call.created_at_ms);
     if age_ms >= MIN_RESEND_AGE_MS && target != session {
@@ -148,18 +137,9 @@ pub fn postpone_check(
         };
         outbox::enqueue_message(step, &OutgoingMessage { target: target.clone(), message })?;
     }
-    let max_delay_ms = if awaits_import { ABSENT_TARGET_CHECK_DELAY_MS } else { MAX_CHECK_DELAY_MS };
-    let delay_ms = age_ms.clamp(MIN_CHECK_DELAY_MS, max_delay_ms);
+    let delay_ms = age_ms.clamp(MIN_CHECK_DELAY_MS, MAX_CHECK_DELAY_MS);
     let sql = "UPDATE _quirelog_workflow_calls SET check_at_ms = ?3 WHERE key = ?1 AND callee_id = ?2";
     execute(db, sql, (call.workflow_key, &call.callee_id, Millis(now_ms + delay_ms))).map(drop)
-}
-
-/// Records in an imported session that `target` has existed in this cluster, so that its absence means a loss. The row is
-/// among the senders, and the next import deletes it.
-pub fn mark_target_found(db: &Connection, target: &SessionId) -> Result<()> {
-    let sql = "INSERT OR IGNORE INTO _quirelog_workflow_senders SELECT 'target:' || ?1, 0 \
-        WHERE EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin GLOB 'keys:*')";
-    execute(db, sql, [target.as_str()]).map(drop)
 }
 
 /// Makes every call due, and old enough to ask for its reply again. The table must exist.
@@ -187,30 +167,14 @@ pub fn list_due_calls(db: &Connection, target: &SessionId, now_ms: u64) -> Resul
         return Ok(Vec::new());
     }
     let sql = "SELECT key, callee_id, binding, created_at_ms, \
-        EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin GLOB 'keys:*' AND sequence >= key), \
-        EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin = 'target:' || ?2) \
+        EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin GLOB 'keys:*' AND sequence >= key) \
         FROM _quirelog_workflow_calls WHERE check_at_ms <= ?1 AND target = ?2 LIMIT ?3";
     query_page(db, sql, (Millis(now_ms), target.as_str(), MAX_CHECKED_CALL_COUNT), |row| {
-        let (workflow_key, callee_id, Json(binding), Millis(created_at_ms), has_imported_workflow, is_target_found): (
-            _,
-            _,
-            _,
-            _,
-            bool,
-            bool,
-        ) = row.try_into()?;
+        let (workflow_key, callee_id, Json(binding), Millis(created_at_ms), has_imported_workflow): (_, _, _, _, bool) =
+            row.try_into()?;
         let needs_existence_check = now_ms.saturating_sub(created_at_ms) >= MIN_RESEND_AGE_MS;
-        let is_imported = has_imported_workflow && !is_target_found;
         // `request_replies` has made every call of the export old.
         let may_precede_import = has_imported_workflow && needs_existence_check;
-        Ok(Call {
-            workflow_key,
-            callee_id,
-            binding,
-            needs_existence_check,
-            is_imported,
-            may_precede_import,
-            created_at_ms,
-        })
+        Ok(Call { workflow_key, callee_id, binding, needs_existence_check, may_precede_import, created_at_ms })
     })
 }

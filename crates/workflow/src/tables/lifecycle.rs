@@ -5,11 +5,11 @@ use quirelog_engine::session::Step;
 use rusqlite::{Connection, OptionalExtension, Params};
 
 use super::{
-    Json, Millis, build_corruption_error, calls, copies, execute, holds, inbox, journal, outbox, progress, query_page,
+    Json, Millis, build_corruption_error, calls, execute, import_marks, inbox, journal, outbox, progress, query_page,
     query_value,
 };
 use crate::entry::Outcome;
-use crate::message::{Caller, ImportContext, MAX_PAYLOAD_BYTES, Message, MessageSeed, OutgoingMessage};
+use crate::message::{Caller, MAX_PAYLOAD_BYTES, Message, MessageSeed, OutgoingMessage};
 use crate::runtime::Task;
 use crate::{Error, Release, Status, Wait};
 
@@ -54,10 +54,7 @@ pub struct Source {
     pub name: String,
     pub input: String,
     pub message_seed: MessageSeed,
-    pub is_imported: bool,
-    pub is_copy: bool,
-    pub import_context: ImportContext,
-    pub hold_reason: Option<String>,
+    pub has_import_mark: bool,
 }
 
 pub struct PausedWorkflow {
@@ -114,17 +111,11 @@ pub fn read_source(db: &Connection, key: i64) -> Result<Source> {
     let (id, name, input, journal_key, Millis(created_at_ms), start_hash): (String, _, _, _, _, i64) =
         db.prepare_cached(sql)?.query_row([key], |row| row.try_into())?;
     let origin = outbox::find_key_origin(db, journal_key)?;
-    let is_imported = copies::has_mark(db, key)?;
-    let import_context = ImportContext {
-        check_deadline_ms: copies::find_check_deadline_ms(db, key)?,
-        source_position: outbox::find_source_position(db, &origin, created_at_ms)?,
-    };
     let message_seed = match start_hash == MESSAGE_START_HASH && journal_key == key {
         true => MessageSeed::from_workflow_id(&id),
         false => MessageSeed { origin, journal_key, created_at_ms },
     };
-    let (is_copy, hold_reason) = (is_imported && copies::needs_pause(db, key)?, holds::find_hold_reason(db, key)?);
-    Ok(Source { id, name, input, message_seed, is_imported, is_copy, import_context, hold_reason })
+    Ok(Source { id, name, input, message_seed, has_import_mark: import_marks::has_mark(db, key)? })
 }
 
 pub fn find_caller(db: &Connection, key: i64) -> Result<Option<Caller>> {
@@ -317,7 +308,7 @@ impl WorkflowRow {
         }
 
         match caller {
-            Some(Json(caller)) if !copies::is_copy_of_callee(db, self.key)? => {
+            Some(Json(caller)) if !import_marks::is_copy(db, self.key)? => {
                 enqueue_reply(step, caller, callee_id, reply, None).map(Some)
             }
             _ => Ok(None),
@@ -411,8 +402,7 @@ pub fn prune_workflows(db: &Connection, keys: &[i64], mut row_budget: u32) -> Re
         row_budget -= 1;
         execute(db, "DELETE FROM _quirelog_workflows WHERE key = ?1", [key])?;
         execute(db, "DELETE FROM _quirelog_workflow_inputs WHERE key IN (?1, -?1)", [key])?;
-        copies::delete_mark(db, key)?;
-        holds::delete_hold(db, key)?;
+        import_marks::delete_marks(db, key)?;
         if row.status == Status::Failed {
             calls::delete_all(db, key)?;
             execute(db, "UPDATE _quirelog_workflow_state SET failed_count = failed_count - 1", [])?;

@@ -1,6 +1,7 @@
 //! Reads of the workflow tables for clients.
 
 use quirelog_engine::error::Result;
+use quirelog_engine::session::Step;
 use rusqlite::{Connection, Row};
 use serde_json::value::RawValue;
 
@@ -22,10 +23,11 @@ macro_rules! select_info {
     };
 }
 
-fn convert_row(row: &Row<'_>) -> rusqlite::Result<WorkflowInfo> {
-    let status = row.get(2)?;
+fn convert_row(row: &Row<'_>, is_held: bool) -> rusqlite::Result<WorkflowInfo> {
+    let status: Status = row.get(2)?;
     let (wake_at, deferred_at): (Option<Millis>, Option<Millis>) = (row.get(6)?, row.get(10)?);
     let waiting_for = match status {
+        _ if is_held && status.is_active() => vec![Wait { kind: WaitKind::Release, name: row.get(1)? }],
         Status::Running if wake_at.is_none() => vec![Wait { kind: WaitKind::Predecessor, name: row.get(1)? }],
         // The column is only informative, so a value that does not decode must not fail the request.
         _ if let Ok(Json(waits)) = row.get(9) => waits,
@@ -46,15 +48,16 @@ fn convert_row(row: &Row<'_>) -> rusqlite::Result<WorkflowInfo> {
     })
 }
 
-pub fn read_workflow(db: &Connection, key: i64) -> Result<WorkflowInfo> {
-    Ok(db
+pub fn read_workflow(step: &Step<'_>, key: i64) -> Result<WorkflowInfo> {
+    Ok(step
+        .get_engine_connection()
         .prepare_cached(select_info!("CASE status WHEN 'completed' THEN output END", "key = ?1"))?
-        .query_row([key], convert_row)?)
+        .query_row([key], |row| convert_row(row, step.summary().is_held()))?)
 }
 
 /// Lists workflows in the order in which they were started. An empty `name` matches all.
 pub fn list_workflows(
-    db: &Connection,
+    step: &Step<'_>,
     status: Option<Status>,
     name: &str,
     after_key: i64,
@@ -77,8 +80,10 @@ pub fn list_workflows(
             "?1 IS NULL AND key > ?2 AND +id IS NOT NULL AND ?4 IN ('', name) ORDER BY key LIMIT ?3"
         ),
     };
-    let list_after =
-        |key: i64, limit| query_page(db, sql, (status, key, limit, name), |row| Ok((row.get(7)?, convert_row(row)?)));
+    let (db, is_held) = (step.get_engine_connection(), step.summary().is_held());
+    let list_after = |key: i64, limit| {
+        query_page(db, sql, (status, key, limit, name), |row| Ok((row.get(7)?, convert_row(row, is_held)?)))
+    };
     let rows: Vec<(i64, WorkflowInfo)> = list_after(after_key, limit)?;
     let next_cursor = match rows.last() {
         Some(&(last_key, _)) if !list_after(last_key, 1)?.is_empty() => Some(last_key.to_string()),

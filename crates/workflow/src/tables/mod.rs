@@ -7,6 +7,7 @@
 pub mod calls;
 pub mod copies;
 pub mod holds;
+pub mod import_marks;
 pub mod inbox;
 pub mod journal;
 pub mod lifecycle;
@@ -59,6 +60,7 @@ pub fn update_summary(step: &mut Step<'_>) -> Result<()> {
     let has_calls_table = schema::SchemaVersion::decode(version)?.has_calls_table;
     let call_check = if has_calls_table { calls::find_next_check(step.get_engine_connection())? } else { None };
     let wake_at_ms = [workflow_wake, expiry, outbox_wake, call_check].into_iter().flatten().map(|time| time.0).min();
+    let wake_at_ms = if step.summary().is_held() { step.summary().wake_at_ms } else { wake_at_ms };
     step.set_summary(WorkflowSummary { wake_at_ms, paused_count, failed_count });
     Ok(())
 }

@@ -6,7 +6,7 @@ use quirelog_format::{Epoch, SessionId, get_generation, get_generation_start};
 use rusqlite::{Connection, OptionalExtension};
 
 use super::{Json, Millis, build_corruption_error, calls, execute, query_page, query_value};
-use crate::message::{Message, MessageBatch, OutgoingMessage, SourcePosition};
+use crate::message::{Message, MessageBatch, OutgoingMessage};
 
 const MAX_BATCH_MESSAGE_COUNT: u32 = 128;
 /// Exceeds the number of messages in a lost history. It is far below the size of a generation, so that the sequence
@@ -54,12 +54,11 @@ pub fn list_targets(db: &Connection, now_ms: u64, limit: u32) -> Result<Vec<Sess
     targets.iter().map(|target| SessionId::new(target).map_err(build_corruption_error)).collect()
 }
 
-pub fn read_batch(db: &Connection, sender: &SessionId, target: &SessionId) -> Result<MessageBatch> {
+pub fn read_batch(db: &Connection, target: &SessionId) -> Result<MessageBatch> {
     let sql = "SELECT sequence, message FROM _quirelog_workflow_outbox WHERE target = ?1 ORDER BY sequence LIMIT ?2";
     let parameters = (target.as_str(), MAX_BATCH_MESSAGE_COUNT);
     let mut messages = query_page(db, sql, parameters, |row| Ok((row.get(0)?, row.get::<_, Json<_>>(1)?.0)))?;
     let former_origin = find_former_origin(db, messages.first().map_or(i64::MAX, |(sequence, _)| *sequence))?;
-    let is_restored = former_origin.is_some();
     let origin = match former_origin {
         Some((origin, last_sequence)) => {
             messages.retain(|(sequence, _)| *sequence <= last_sequence);
@@ -69,45 +68,19 @@ pub fn read_batch(db: &Connection, sender: &SessionId, target: &SessionId) -> Re
     };
     let sql = "SELECT (SELECT substr(origin, 7) FROM _quirelog_workflow_senders WHERE origin GLOB 'first:*')";
     let first_origin = query_value(db, sql, [])?;
-    let sql = "SELECT created_at_ms FROM _quirelog_workflow_outbox WHERE sequence = ?1";
-    // An import binds the messages that the session has for itself.
-    let imported_messages = messages.iter().filter(|_| is_restored && target != sender);
-    let enqueue_times_ms =
-        imported_messages.map(|(sequence, _)| query_value(db, sql, [sequence])).collect::<Result<_>>()?;
-    Ok(MessageBatch { origin, is_restored, first_origin, messages, enqueue_times_ms })
+    Ok(MessageBatch { origin, first_origin, messages })
 }
 
-/// Call it before `replace_origin`, with the result of `compare_session`. The origin that orders the session's messages is
-/// stored among the senders with the prefix `first:`, and a `SourcePosition` with the prefix `source:`.
-pub(super) fn record_source(db: &Connection, is_same_session: Option<bool>) -> Result<()> {
-    let sql = match is_same_session {
-        Some(false) => "DELETE FROM _quirelog_workflow_senders WHERE origin GLOB 'first:*'",
-        _ => {
-            "INSERT INTO _quirelog_workflow_senders SELECT 'first:' || origin, 0 FROM _quirelog_workflow_state \
-            WHERE NOT EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin GLOB 'first:*')"
-        }
+/// Call it before `replace_origin`. The origin that orders the session's messages is stored among the senders with the prefix
+/// `first:`. A copy under another id has an order of its own.
+pub(super) fn record_first_origin(db: &Connection, is_copy: bool) -> Result<()> {
+    let sql = if is_copy {
+        "DELETE FROM _quirelog_workflow_senders WHERE origin GLOB 'first:*'"
+    } else {
+        "INSERT INTO _quirelog_workflow_senders SELECT 'first:' || origin, 0 FROM _quirelog_workflow_state \
+        WHERE NOT EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin GLOB 'first:*')"
     };
-    execute(db, sql, [])?;
-    if is_same_session.is_none() {
-        let sql = "REPLACE INTO _quirelog_workflow_senders SELECT 'source:' || origin, last_sequence FROM _quirelog_workflow_state";
-        execute(db, sql, [])?;
-    }
-    Ok(())
-}
-
-/// `origin` is the result of `find_key_origin` for the workflow.
-pub(super) fn find_source_position(
-    db: &Connection,
-    origin: &str,
-    workflow_created_at_ms: u64,
-) -> Result<Option<SourcePosition>> {
-    let sql = "SELECT (SELECT sequence FROM _quirelog_workflow_senders WHERE origin = 'source:' || ?1)";
-    let last_sequence: Option<i64> = query_value(db, sql, [origin])?;
-    Ok(last_sequence.map(|last_sequence| SourcePosition {
-        origin: origin.to_owned(),
-        last_sequence,
-        workflow_created_at_ms,
-    }))
+    execute(db, sql, []).map(drop)
 }
 
 /// Makes a restored session a new sender, because its source may have used the next sequence numbers. The messages in
@@ -124,8 +97,8 @@ pub(super) fn replace_origin(db: &Connection) -> Result<()> {
     let sql = "INSERT INTO _quirelog_workflow_senders SELECT 'keys:' || origin, last_key FROM _quirelog_workflow_state \
         WHERE NOT EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin GLOB 'keys:*' AND sequence >= last_key)";
     execute(db, sql, [])?;
-    // The source's shard has other generations, and its cluster may have had other sessions.
-    execute(db, "DELETE FROM _quirelog_workflow_senders WHERE origin = 'generation:' OR origin GLOB 'target:*'", [])?;
+    // The source's shard has other generations.
+    execute(db, "DELETE FROM _quirelog_workflow_senders WHERE origin = 'generation:'", [])?;
     execute(db, "UPDATE _quirelog_workflow_state SET origin = ?1", [generate_origin()]).map(drop)
 }
 

@@ -8,7 +8,7 @@ use rusqlite::{Connection, Row};
 use serde::de::IgnoredAny;
 
 use super::schema::{self, SchemaVersion};
-use super::{Json, Millis, calls, copies, ensure_tables, holds, outbox, query_value, update_summary};
+use super::{Json, Millis, calls, copies, holds, outbox, query_value};
 use crate::message::{Binding, Caller, Message};
 use crate::{EntryKind, Status};
 
@@ -66,51 +66,35 @@ pub fn list_schemas<'a>(find_definition: impl Fn(&str) -> Option<&'a str>) -> Ve
 }
 
 /// The tables must match `list_schemas`.
-pub fn restore_workflows(session: &Session, step: &mut Step<'_>) -> Result<()> {
-    let db = step.get_engine_connection();
+pub fn check_tables(db: &Connection) -> Result<()> {
     check_columns(db)?;
     for (rule, sql) in INVARIANTS {
         if db.query_row(sql, [], |row| row.get(0)).ok() != Some(true) {
             return Err(Error::invalid_request(format!("the workflow tables break the rule that {rule}")));
         }
     }
-    let is_same_session = copies::compare_session(db, session.id())?;
-    record_history_start(session, step, is_same_session)?;
-    outbox::record_source(db, is_same_session)?;
+    Ok(())
+}
+
+/// The tables must have passed `check_tables`.
+pub fn restore_workflows(session: &Session, step: &Step<'_>) -> Result<()> {
+    let db = step.get_engine_connection();
+    let is_copy = copies::compare_session(db, session.id())? == Some(false);
+    outbox::record_first_origin(db, is_copy)?;
     outbox::replace_origin(db)?;
-    copies::mark_copies(db, session.id(), is_same_session == Some(true), step.now_ms())?;
-    rebind_own_messages(session, db)?;
+    copies::adopt_tables(db, session.id(), is_copy)?;
+    // Both ends of a message or call within the session were restored together, so it continues in the new incarnation.
+    holds::rebind_pending_work(db, session.id(), Binding::After(session.pages().last_delete().unwrap_or_default()))?;
     if has_calls_table(db)? {
         calls::request_replies(db, step.now_ms())?;
     }
-    update_summary(step)
-}
-
-/// Records the import of a file that has no workflow tables, since an imported message may be for it.
-pub fn create_tables(session: &Session, step: &mut Step<'_>) -> Result<()> {
-    ensure_tables(step.get_engine_connection(), session.id())?;
-    record_history_start(session, step, None)
-}
-
-/// An export that names no session counts as that of `session` only if it is the first incarnation of that id.
-fn record_history_start(session: &Session, step: &Step<'_>, is_same_session: Option<bool>) -> Result<()> {
-    let is_own = is_same_session.unwrap_or(session.pages().last_delete().is_none());
-    holds::record_history_start(step.get_engine_connection(), is_own, step.now_ms())
-}
-
-/// Both ends of a message or call within the session were restored together, so it continues in the new incarnation.
-fn rebind_own_messages(session: &Session, db: &Connection) -> Result<()> {
-    let binding = Binding::After(session.pages().last_delete().unwrap_or_default());
-    let parameters = (session.id().as_str(), Json(binding));
-    let sql = "UPDATE _quirelog_workflow_outbox SET message = json_set(message, ?3 || '.binding', json(?2)) \
-        WHERE target = ?1 AND message -> ?3 IS NOT NULL";
-    for path in ["$.start", "$.retry"] {
-        db.execute(sql, (parameters.0, &parameters.1, path))?;
-    }
-    if has_calls_table(db)? {
-        db.execute("UPDATE _quirelog_workflow_calls SET binding = ?2 WHERE target = ?1", parameters)?;
-    }
     Ok(())
+}
+
+/// Whether the tables have unfinished work but name no session. Release 0.2.0 wrote those, and drew the ids of messages at
+/// random, so no receiver recognizes a message that the source sent after the export.
+pub fn may_repeat_messages(db: &Connection, session: &SessionId) -> Result<bool> {
+    Ok(copies::compare_session(db, session)?.is_none() && db.prepare(UNFINISHED_WORK_SQL)?.exists([])?)
 }
 
 fn has_calls_table(db: &Connection) -> rusqlite::Result<bool> {

@@ -167,7 +167,7 @@ impl RestoreCommand {
         if let Some(changes) = plan.get_omitted_changes().describe() {
             eprintln!("note: the restore omits what only some shards had uploaded: {changes}");
         }
-        eprintln!("note: workflows stay paused until you run `quirelog backup release-workflows`");
+        eprintln!("note: workflows are held until you run `quirelog backup release-workflows`");
         ensure!(problems.is_empty(), "{} sessions could not be restored", problems.len());
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! Commands that visit many sessions at a limited rate: `migrate-all` and `query-all`.
+//! Commands that visit many sessions at a limited rate: `migrate-all`, `query-all` and `release-all`.
 
 use std::collections::{BTreeSet, HashSet};
 use std::fs::File;
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use quirelog_client::{Client, Method, Request, Statement, encode_path_segment};
+use quirelog_client::{Client, Method, ReleaseChoices, Request, Statement, encode_path_segment};
 use quirelog_format::get_generation;
 use serde::Deserialize;
 use serde_json::json;
@@ -51,11 +51,16 @@ struct SessionPage {
 }
 
 impl FleetOptions {
-    fn list_sessions<'a>(&'a self, client: &'a Client) -> impl Stream<Item = anyhow::Result<ListedSession>> + 'a {
-        let pages = stream::try_unfold(Some(String::new()), async |cursor| {
+    /// `filter` is empty, or a further query parameter with its leading `&`.
+    fn list_sessions<'a>(
+        &'a self,
+        client: &'a Client,
+        filter: &'a str,
+    ) -> impl Stream<Item = anyhow::Result<ListedSession>> + 'a {
+        let pages = stream::try_unfold(Some(String::new()), move |cursor| async move {
             let Some(cursor) = cursor else { return anyhow::Ok(None) };
             let (prefix, cursor) = (encode_path_segment(&self.prefix), encode_path_segment(&cursor));
-            let request = Request::new(Method::GET, format!("/v1/sessions?prefix={prefix}&cursor={cursor}"));
+            let request = Request::new(Method::GET, format!("/v1/sessions?prefix={prefix}&cursor={cursor}{filter}"));
             let page: SessionPage = client.call(request).await.context("cannot list the sessions")?;
             Ok(Some((stream::iter(page.sessions).map(Ok), page.next_cursor)))
         });
@@ -155,7 +160,7 @@ pub async fn migrate_sessions(
     let (mut migrated_count, mut skipped_count, mut errors) = (0_u64, 0_u64, Vec::new());
     let visit = async |id: &str| client.session(id).migrate().await;
     let run = async {
-        let sessions = options.list_sessions(client).try_filter(|session| {
+        let sessions = options.list_sessions(client, "").try_filter(|session| {
             let is_done = progress_file.as_ref().is_some_and(|file| file.lines.contains(&format_line(session)));
             skipped_count += u64::from(is_done);
             std::future::ready(!is_done)
@@ -193,6 +198,28 @@ pub async fn migrate_sessions(
     Ok(())
 }
 
+/// Releases each held session that needs no decision, and fails at the end if another remains.
+pub async fn release_sessions(Connection { client, output }: &Connection, options: FleetOptions) -> anyhow::Result<()> {
+    let visit = async |id: &str| client.session(id).release_workflows(&ReleaseChoices::default()).await;
+    let mut results = pin!(options.visit_sessions(client, options.list_sessions(client, "&workflows=held"), &visit));
+    let (progress, mut released_count, mut errors) = (start_progress("listing", None), 0_u64, Vec::new());
+    while let Some((session, result)) = results.try_next().await? {
+        match result {
+            Ok(()) => released_count += 1,
+            Err(error) => errors.push(json!({"session": session.id, "error": error.to_string()})),
+        }
+        progress.set_message(format!("{released_count} released, {} errors", errors.len()));
+    }
+    drop(progress);
+    let mut text = format!("released {released_count} sessions");
+    if !errors.is_empty() {
+        text = format!("{text}\n{}", format_items(&errors, &["session", "error"]));
+    }
+    output.print_message(&json!({"released_count": released_count, "errors": errors}), text)?;
+    ensure!(errors.is_empty(), "{} sessions were not released", errors.len());
+    Ok(())
+}
+
 /// Values stay text, because parsing would round their numbers.
 #[derive(Deserialize)]
 struct QueryReply {
@@ -224,7 +251,7 @@ pub async fn query_sessions(
         let request = request.with_body(json!({"statements": [Statement::new(sql)]}));
         client.call::<QueryReply>(request.without_timeout()).await
     };
-    let mut results = pin!(options.visit_sessions(client, options.list_sessions(client), &visit));
+    let mut results = pin!(options.visit_sessions(client, options.list_sessions(client, ""), &visit));
     let (mut printed_columns, mut error_count) = (None, 0_u64);
     while let Some((session, result)) = results.try_next().await? {
         let QueryResult { columns, rows } = match result {

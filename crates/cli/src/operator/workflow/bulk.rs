@@ -1,9 +1,7 @@
 //! Retries, resumes or cancels every workflow that matches a search.
 
-use anyhow::bail;
 use futures::{StreamExt, stream};
 use quirelog_client::{Client, FoundWorkflow, Method, WorkflowFilter};
-use quirelog_workflow::HOLD_REASON_PREFIX;
 use serde_json::json;
 
 use crate::operator::connection::Connection;
@@ -76,9 +74,7 @@ pub async fn apply_action(connection: &Connection, action: Action, status: &str,
 }
 
 async fn send_action(client: &Client, action: Action, found: &FoundWorkflow) -> anyhow::Result<()> {
-    let reason = found.workflow.error.as_str().unwrap_or_default();
     let path = match action {
-        Action::Resume if reason.starts_with(HOLD_REASON_PREFIX) => bail!("not resumed: {reason}"),
         Action::Retry => "/retry".into(),
         Action::Resume => "/resume".into(),
         Action::Cancel { force } => format!("/cancel?force={force}&wait_ms=0"),

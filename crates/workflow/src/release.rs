@@ -1,0 +1,138 @@
+//! Shows the work of a held session, and releases it. See journal/held-imports.md.
+//!
+//! A binding cannot name the import of its target, which follows a delete or is in another cluster. So the release binds each
+//! message again. Where the target is missing or may be a successor, the request must say what happens to its messages.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use quirelog_api::hold::{HeldTarget, HeldWork, ReleaseChoices, TargetState};
+use quirelog_engine::BoundSession;
+use quirelog_engine::error::{Error, Result};
+use quirelog_engine::session::Session;
+use quirelog_format::SessionId;
+
+use crate::message::Binding;
+use crate::runtime::{Runtime, fetch_binding, wake_session};
+use crate::tables::holds::{self, PendingWork};
+use crate::tables::outbox;
+
+const LOOKUP_CONCURRENCY: usize = 16;
+/// How many targets a refusal names.
+const MAX_NAMED_TARGET_COUNT: usize = 10;
+
+struct Target {
+    id: SessionId,
+    work: PendingWork,
+    /// The binding of a message that is sent now. `None` if the session does not exist.
+    current_binding: Option<Binding>,
+}
+
+impl Target {
+    fn get_state(&self) -> TargetState {
+        let Some(current) = self.current_binding else { return TargetState::Missing };
+        // An id that was never deleted in this cluster has only one incarnation.
+        let is_only_candidate =
+            current == Binding::default() || self.work.bindings.iter().all(|&bound| bound == current);
+        if is_only_candidate { TargetState::Present } else { TargetState::Replaced }
+    }
+}
+
+impl Runtime {
+    pub async fn get_held_work(&self, target: BoundSession<'_>) -> Result<HeldWork> {
+        let session = self.engine.open_bound_session(target, false).await?;
+        let Some((workflow_count, targets)) = self.fetch_held_work(&session).await? else {
+            return Ok(HeldWork { is_held: false, workflow_count: 0, targets: Vec::new() });
+        };
+        let describe_target = |target: &Target| HeldTarget {
+            session: target.id.as_str().to_owned(),
+            state: target.get_state(),
+            message_count: target.work.message_count,
+            call_count: target.work.call_count,
+        };
+        Ok(HeldWork { is_held: true, workflow_count, targets: targets.iter().map(describe_target).collect() })
+    }
+
+    /// Succeeds without a change if the session is not held.
+    pub async fn release_workflows(self: &Arc<Self>, target: BoundSession<'_>, choices: &ReleaseChoices) -> Result<()> {
+        let session = self.engine.open_bound_session(target, false).await?;
+        let held_work = self.fetch_held_work(&session).await.map_err(Error::mark_not_committed)?;
+        let Some((_, targets)) = held_work else { return Ok(()) };
+        check_choices(session.id(), &targets, choices)?;
+        let write = session.write(|step| {
+            if !step.summary().is_held() {
+                return Ok(());
+            }
+            step.remove_size_limit();
+            let db = step.get_engine_connection();
+            for Target { id, current_binding, .. } in &targets {
+                match current_binding.filter(|_| !choices.abandon.contains(id.as_str())) {
+                    Some(binding) => holds::rebind_pending_work(db, id, binding)?,
+                    // The source may have delivered them, so the next check of a call reports an unknown outcome.
+                    None => outbox::delete_messages(db, id, i64::MAX)?,
+                }
+            }
+            holds::release_workflows(step)
+        });
+        write.await?.wait().await??;
+        tracing::info!(session = %session.id(), ?choices, "released the session's workflows");
+        wake_session(self, &session);
+        Ok(())
+    }
+
+    /// Returns the number of active workflows and the targets, or `None` if `session` is not held.
+    async fn fetch_held_work(&self, session: &Session) -> Result<Option<(u64, Vec<Target>)>> {
+        let read = session.read(|step| {
+            let db = step.get_engine_connection();
+            let read_work = || Ok::<_, Error>((holds::count_active_workflows(db)?, holds::list_pending_work(db)?));
+            step.summary().is_held().then(read_work).transpose()
+        });
+        let Some((workflow_count, work_by_target)) = read.await?.wait().await?? else { return Ok(None) };
+        let lookups = stream::iter(work_by_target).map(|(id, work)| self.fetch_target(session, id, work));
+        Ok(Some((workflow_count, lookups.buffered(LOOKUP_CONCURRENCY).try_collect().await?)))
+    }
+
+    async fn fetch_target(&self, sender: &Session, id: SessionId, work: PendingWork) -> Result<Target> {
+        let mut current_binding = None;
+        if self.engine.fetch_existence(&id).await? {
+            // A restore that has the release must have the creation of the target.
+            self.engine.order_commits(&id, sender.id()).await?;
+            let binding = fetch_binding(&self.engine, sender, &id).await?;
+            current_binding = Some(binding).filter(|&binding| binding != Binding::Deleted);
+        }
+        Ok(Target { id, work, current_binding })
+    }
+}
+
+fn check_choices(session: &SessionId, targets: &[Target], choices: &ReleaseChoices) -> Result<()> {
+    if let Some(id) = choices.deliver_to.intersection(&choices.abandon).next() {
+        return Err(Error::invalid_request(format!("session {id:?} is in both deliver_to and abandon")));
+    }
+    let target_ids: BTreeSet<_> = targets.iter().map(|target| target.id.as_str()).collect();
+    if let Some(id) = choices.deliver_to.union(&choices.abandon).find(|id| !target_ids.contains(id.as_str())) {
+        return Err(Error::invalid_request(format!(
+            "session {:?} has no message or call for {id:?}",
+            session.as_str()
+        )));
+    }
+    let describe_problem = |target: &Target| match (target.id.as_str(), target.get_state()) {
+        (id, _) if choices.abandon.contains(id) => None,
+        (id, TargetState::Missing) => Some(format!("{id:?} does not exist, so import it or list it in abandon")),
+        (id, TargetState::Replaced) if !choices.deliver_to.contains(id) => Some(format!(
+            "{id:?} was deleted and created again, so list it in deliver_to if it is the session that the messages are for, \
+             and otherwise in abandon"
+        )),
+        _ => None,
+    };
+    let problems: Vec<_> = targets.iter().filter_map(describe_problem).collect();
+    if problems.is_empty() {
+        return Ok(());
+    }
+    Err(Error::invalid_request(format!(
+        "session {:?} stays held, because {} of the targets of its messages and calls need a decision: {}",
+        session.as_str(),
+        problems.len(),
+        problems[..problems.len().min(MAX_NAMED_TARGET_COUNT)].join("; ")
+    )))
+}
