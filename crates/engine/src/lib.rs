@@ -7,6 +7,7 @@ mod bucket_verification;
 pub mod cancellation;
 pub mod clock;
 mod cluster_metadata;
+pub mod crash_monitor;
 mod engine;
 pub mod error;
 mod forced_recovery;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use quirelog_format::{ClusterId, ClusterIdentity, SlotId};
 use serde::{Deserialize, Serialize};
 
+use crate::crash::{CodeId, CrashCommand, CrashState};
 pub use crate::map_update::MapUpdate;
 use crate::shard::Receipt;
 
@@ -42,6 +43,8 @@ pub enum ControlRequest {
     GetLocation,
     /// Replies `Done`. The leader keeps the last report of each process in memory.
     ReportBucketAccess { server: ServerId, access: BucketAccess },
+    /// Replies `CrashStates`, from the leader's applied state.
+    ListCrashStates,
 }
 
 /// A serving process's latest checks of the bucket that all had the same result. An age counts from the check's start.
@@ -126,6 +129,8 @@ pub enum ControlCommand {
         location: RecordedLocation,
         map_version: Option<u64>,
     },
+    /// From a serving process. Replies `Done`.
+    Crash(CrashCommand),
 }
 
 /// The one copy of the cluster's objects that serving processes may use.
@@ -174,6 +179,7 @@ pub enum ControlReply {
         location: Option<RecordedLocation>,
         map_version: u64,
     },
+    CrashStates(Vec<(CodeId, CrashState)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

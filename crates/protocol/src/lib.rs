@@ -3,6 +3,7 @@
 mod client;
 pub mod codec;
 pub mod control;
+pub mod crash;
 pub mod envelope;
 mod map_update;
 pub mod net;

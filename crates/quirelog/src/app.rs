@@ -119,7 +119,7 @@ impl App {
     }
 
     /// Serves on the caller's multi-threaded tokio runtime until `shutdown_signal` resolves, and then hands the sessions
-    /// over. It reads no argument, handles no signal, installs no logger and ignores the options for threads.
+    /// over. It reads no argument, handles only [fatal signals](crate::workflow#code-that-ends-its-process), installs no logger and ignores the options for threads.
     ///
     /// Dropping the future stops the process's part in the cluster as a crash would.
     pub async fn run(mut self, options: ServeOptions, shutdown_signal: impl Future<Output = ()>) -> anyhow::Result<()> {
@@ -137,6 +137,7 @@ impl App {
         let mut config = options.build_config(listener.local_addr()?)?;
         let bulk = options.bulk.build_store().context("invalid bulk storage options")?;
         config.bulk_location = Some(options.bulk.get_location()?);
+        config.build_id = Some(self.registry.release.build_id.clone().unwrap_or_default());
         let transport = Arc::new(TcpTransport::new(&options.tls)?);
 
         let mut server = Server::listen(listener, &config.limits, security)?;

@@ -146,7 +146,7 @@ async fn commit_statements(
     // The next request reuses this memory while it is still in the CPU's cache.
     drop(decoded);
     if matches!(migration, MigrationStatus::Skipped) {
-        Box::pin(session.reset_migration_state()).await;
+        Box::pin(session.reset_migrations_after_repair()).await;
     }
     gated.wait().await?
 }

@@ -181,6 +181,7 @@ impl Store for MemoryStore {
                 Ok(ControlReply::Done)
             }
             ControlRequest::Change(command) => self.apply_control(&mut control, command).map_err(StoreError::from),
+            ControlRequest::ListCrashStates => Ok(control.machine.list_crash_states()),
             ControlRequest::GetLocation => Ok(control.machine.get_location()),
             ControlRequest::WatchMap { known_version } => {
                 let mut receiver = self.map.subscribe();

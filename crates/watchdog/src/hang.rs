@@ -8,11 +8,18 @@ use std::time::Duration;
 
 use rustix::process::Pid;
 
+use crate::SectionCrashListener;
+
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+/// Far more than a step needs, and less than the free memory of a healthy process.
+const MEMORY_GROWTH_BYTES: u64 = 64 << 20;
 
 pub trait HangListener: Send + Sync {
     /// Called on the watchdog's thread, so it must not block. The code keeps running, and may still return.
     fn report_hang(self: Arc<Self>, timeout: Duration);
+
+    /// Returns what to tell if the code ends the process.
+    fn create_crash_listener(&self) -> Option<Arc<dyn SectionCrashListener>>;
 }
 
 pub struct HangTimer {
@@ -21,11 +28,15 @@ pub struct HangTimer {
     time_since_sample: Duration,
     used_time: Duration,
     previous_cpu_time: Option<Duration>,
+    first_resident_bytes: Option<u64>,
+    memory_growth_guard: Option<Box<dyn Send>>,
 }
 
 struct ThreadSample {
     is_sleeping: bool,
     cpu_time: Duration,
+    /// Of the whole process.
+    resident_bytes: u64,
 }
 
 impl HangTimer {
@@ -36,6 +47,8 @@ impl HangTimer {
             time_since_sample: Duration::ZERO,
             used_time: Duration::ZERO,
             previous_cpu_time: None,
+            first_resident_bytes: None,
+            memory_growth_guard: None,
         }
     }
 
@@ -45,11 +58,25 @@ impl HangTimer {
         if self.time_since_sample >= SAMPLE_INTERVAL {
             self.time_since_sample -= SAMPLE_INTERVAL;
             // Without /proc, all time counts.
-            let sample =
-                sample_thread(thread_id).unwrap_or(ThreadSample { is_sleeping: true, cpu_time: Duration::ZERO });
+            let sample = sample_thread(thread_id).unwrap_or(ThreadSample {
+                is_sleeping: true,
+                cpu_time: Duration::ZERO,
+                resident_bytes: 0,
+            });
+            if !is_excluded {
+                self.check_memory_growth(sample.resident_bytes);
+            }
             self.add_sample(ThreadSample { is_sleeping: sample.is_sleeping && !is_paused, ..sample }, is_excluded);
         }
         self.used_time > self.timeout
+    }
+
+    fn check_memory_growth(&mut self, resident_bytes: u64) {
+        let growth_bytes = resident_bytes.saturating_sub(*self.first_resident_bytes.get_or_insert(resident_bytes));
+        if growth_bytes >= MEMORY_GROWTH_BYTES && self.memory_growth_guard.is_none() {
+            self.memory_growth_guard =
+                self.listener.create_crash_listener().map(|listener| listener.report_memory_growth());
+        }
     }
 
     fn add_sample(&mut self, sample: ThreadSample, is_excluded: bool) {
@@ -62,12 +89,14 @@ impl HangTimer {
     }
 }
 
-/// Reads the fields `state`, `utime` and `stime` of proc_pid_stat(5).
+/// Reads the fields `state`, `utime`, `stime` and `rss` of proc_pid_stat(5).
 fn sample_thread(thread_id: Pid) -> Option<ThreadSample> {
     let text = std::fs::read_to_string(format!("/proc/self/task/{}/stat", thread_id.as_raw_pid())).ok()?;
     let mut fields = text.rsplit_once(") ")?.1.split(' ');
     let is_sleeping = fields.next()? == "S";
-    let clock_tick_count: u64 = fields.skip(10).take(2).map(|field| field.parse::<u64>().ok()).sum::<Option<_>>()?;
+    let clock_tick_count: u64 =
+        fields.by_ref().skip(10).take(2).map(|field| field.parse::<u64>().ok()).sum::<Option<_>>()?;
     let cpu_time = Duration::from_millis(clock_tick_count * 1_000 / rustix::param::clock_ticks_per_second());
-    Some(ThreadSample { is_sleeping, cpu_time })
+    let resident_bytes = fields.nth(8)?.parse::<u64>().ok()? * rustix::param::page_size() as u64;
+    Some(ThreadSample { is_sleeping, cpu_time, resident_bytes })
 }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
 
+use crate::SectionCrashListener;
 use crate::hang::HangTimer;
 use crate::pacing::Pacing;
 use crate::standby::Standby;
@@ -150,6 +151,13 @@ impl WatchedThread {
     }
 }
 
+/// Returns the crash listener of the code that the thread with the kernel's `thread_id` is running.
+pub fn find_listener(thread_id: i32) -> Option<Arc<dyn SectionCrashListener>> {
+    let threads = THREADS.lock();
+    let thread = threads.iter().rfind(|thread| thread.control.id.as_raw_pid() == thread_id)?;
+    thread.state.lock().hang_timer.as_ref()?.listener.create_crash_listener()
+}
+
 fn watch_threads() {
     // On saturated CPUs each late tick would lengthen the slices of all sections.
     request_short_time_slices();
@@ -158,7 +166,8 @@ fn watch_threads() {
         let is_idle = idle_time >= IDLE_DELAY;
         IS_IDLE.store(is_idle, Ordering::Relaxed);
         let mut threads = THREADS.lock();
-        threads.retain(|thread| Arc::strong_count(thread) > 1);
+        // A call of `exit` drops the thread's reference inside its section.
+        threads.retain(|thread| Arc::strong_count(thread) > 1 || thread.state.lock().section.is_some());
         let activity = threads.iter().map(|thread| thread.count_tick(tick)).max().unwrap_or(Activity::Idle);
         drop(threads);
         idle_time = if activity == Activity::Idle { idle_time + tick } else { Duration::ZERO };

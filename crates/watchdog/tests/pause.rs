@@ -10,6 +10,10 @@ use quirelog_watchdog::{HangListener, run_with_hang_timeout};
 struct HasHung(AtomicBool);
 
 impl HangListener for HasHung {
+    fn create_crash_listener(&self) -> Option<Arc<dyn quirelog_watchdog::SectionCrashListener>> {
+        None
+    }
+
     fn report_hang(self: Arc<Self>, _: Duration) {
         self.0.store(true, Ordering::Relaxed);
     }

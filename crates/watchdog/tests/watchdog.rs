@@ -17,6 +17,10 @@ const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 struct Hang(OnceLock<Duration>);
 
 impl HangListener for Hang {
+    fn create_crash_listener(&self) -> Option<Arc<dyn quirelog_watchdog::SectionCrashListener>> {
+        None
+    }
+
     fn report_hang(self: Arc<Self>, timeout: Duration) {
         self.0.set(timeout).unwrap();
     }

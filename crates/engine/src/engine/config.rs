@@ -32,6 +32,8 @@ pub struct EngineConfig {
     pub bulk_location: Option<BulkLocation>,
     /// Where the process's receipts outlast its crash.
     pub receipt_directory: Option<PathBuf>,
+    /// Identifies the program. With it, the engine handles the process's fatal signals, and finds the code that caused them.
+    pub build_id: Option<String>,
     /// A runtime and a store client that SQL cannot starve. Without them, heartbeats share the engine's.
     pub heartbeat_channel: Option<(Handle, Arc<dyn Store>)>,
 }
@@ -53,6 +55,7 @@ impl Default for EngineConfig {
             backup_interval: Duration::from_secs(3),
             bulk_location: None,
             receipt_directory: None,
+            build_id: None,
             heartbeat_channel: None,
         }
     }

@@ -37,6 +37,7 @@ use crate::backup::Backup;
 use crate::bucket_verification::BucketVerifier;
 use crate::clock::Clock;
 use crate::cluster_metadata::ClusterMetadata;
+use crate::crash_monitor::CrashMonitor;
 use crate::error::{Error, ErrorCode, Result};
 use crate::rollback_detection::RollbackDetector;
 use crate::session::{Session, TransactionResources};
@@ -121,6 +122,9 @@ impl Engine {
     /// long steps block the thread. The tasks run until `stop` or `abort`.
     pub async fn start(self: &Arc<Self>, waker: Weak<dyn SessionWaker>) {
         assert!(self.waker.set(waker).is_ok(), "an engine starts once");
+        if let Some(build_id) = self.config.build_id.clone() {
+            self.resources.crash_monitor.get_or_init(|| CrashMonitor::start(self, build_id));
+        }
         self.spawn_tasks();
         self.membership.wait_until_registered().await;
     }

@@ -5,8 +5,8 @@
 //! The watchdog replaces a worker that an inline run holds for longer, as a closure or one SQL function can.
 
 use std::convert::identity;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -27,6 +27,7 @@ use super::write_lock::ReleasableLock;
 use super::{StartPrefetch, Step};
 use crate::cancellation::prepare_cancellation;
 use crate::clock::Clock;
+use crate::crash_monitor::CrashMonitor;
 use crate::engine::{Limits, Routes};
 use crate::error::{Error, Result};
 use crate::journal::Journal;
@@ -52,6 +53,7 @@ pub struct TransactionResources {
     pub(super) routes: Arc<ArcSwap<Routes>>,
     pub(super) pool: ConnectionPool,
     pub(super) hung_migrations: HungMigrations,
+    pub(crate) crash_monitor: OnceLock<Arc<CrashMonitor>>,
     /// False on a current-thread runtime.
     can_block: bool,
     miss_counter: Counter,
@@ -68,6 +70,7 @@ impl TransactionResources {
             step_counts: (0..SLOT_COUNT).map(|_| AtomicU32::new(0)).collect(),
             pool,
             hung_migrations: HungMigrations::default(),
+            crash_monitor: OnceLock::new(),
             admission: Admission::new(&AdmissionLimits {
                 request_memory_bytes: limits.request_memory_bytes,
                 work_memory_bytes: limits.work_memory_bytes,

@@ -142,9 +142,9 @@ impl Session {
         }
         let Some(migration) = migrations.get(schema.version as usize) else { return Ok(Ok(true)) };
         let version = schema.version + 1;
-        let result = match self.has_hung_migration() {
-            true => Err(Rollback::Migration("it hung: its code computed or blocked past the timeout".into())),
-            false => self.write(|step| apply_migration(self, step, version, migration)).await?.into_ungated(),
+        let result = match self.admit_migration(version).await {
+            Err(reason) => Err(Rollback::Migration(reason)),
+            Ok(_guard) => self.write(|step| apply_migration(self, step, version, migration)).await?.into_ungated(),
         };
         match result {
             Ok(is_applied) => {
@@ -175,7 +175,8 @@ fn apply_migration(
     let min_version = if migration.is_breaking { version } else { previous.min_version };
     step.set_execution_timeout(session.executor.resources.limits.migration_timeout);
     let result = step.run_application_sql(|connection| {
-        let result = session.run_migration_code(|| catch_unwind(AssertUnwindSafe(|| (migration.body)(connection))));
+        let result =
+            session.run_migration_code(version, || catch_unwind(AssertUnwindSafe(|| (migration.body)(connection))));
         result.unwrap_or_else(|payload| Err(describe_panic(payload))).map_err(Rollback::Migration)?;
         Ok(connection.execute_batch(&format!(
             "DROP VIEW IF EXISTS {VERSION_VIEW};

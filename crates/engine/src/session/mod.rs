@@ -44,6 +44,7 @@ use tokio_util::sync::CancellationToken;
 use write_lock::ReleasableLock;
 
 use crate::clock::{require_reliable_time, wait_briefly_for_clock_check};
+use crate::crash_monitor::CrashMonitor;
 use crate::error::{Error, ErrorCode, Result};
 use crate::task::run_to_completion;
 
@@ -51,6 +52,8 @@ use crate::task::run_to_completion;
 pub struct Session {
     /// The version of the slot's assignment under which the epoch was opened.
     pub assignment_version: u64,
+    /// The wake time that the previous epoch left.
+    pub initial_wake_at_ms: Option<u64>,
     /// The session table's tick at the last lookup.
     pub last_used_tick: AtomicU64,
     owned: OwnedSession,
@@ -72,6 +75,7 @@ impl Session {
         let executor = SessionExecutor::new(resources, owned.id().into(), owned.epoch());
         Arc::new_cyclic(|session| Self {
             assignment_version,
+            initial_wake_at_ms: owned.get_summary().wake_at_ms,
             last_used_tick: AtomicU64::new(0),
             executor: SessionExecutor { journal_tasks: JournalTaskQueue::new(session.clone()), ..executor },
             owned,
@@ -94,6 +98,11 @@ impl Session {
 
     pub fn get_admission(&self) -> &Admission {
         &self.executor.resources.admission
+    }
+
+    /// `None` without `EngineConfig::build_id`.
+    pub fn get_crash_monitor(&self) -> Option<&Arc<CrashMonitor>> {
+        self.executor.resources.crash_monitor.get()
     }
 
     /// The state that the layer above keeps for this epoch. It is created on first use, and has one type per process.

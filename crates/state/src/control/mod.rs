@@ -5,6 +5,7 @@
 //! only makes a session change its owner.
 
 mod alignment;
+mod crash_table;
 mod health;
 mod load;
 mod placement;
@@ -26,6 +27,7 @@ use quirelog_protocol::shard::Rejection;
 use quirelog_protocol::version::{BASE_VERSION, VersionRange};
 use serde::{Deserialize, Serialize};
 
+use self::crash_table::CrashTable;
 use self::placement::{REPLICA_COUNT, place_replicas};
 use self::sequenced::{LastChanges, Refusals};
 use self::slots::{assign_slot, is_accepting_slots, plan_count_moves, reassign_orphaned_slots};
@@ -41,6 +43,7 @@ const LOCATION_KEY: &[u8] = b"l";
 const CLUSTER_VERSION_KEY: &[u8] = b"p";
 const LAST_CHANGES_KEY: &[u8] = b"o";
 const REFUSALS_KEY: &[u8] = b"n";
+const CRASH_TABLE_KEY: &[u8] = b"x";
 const MIN_SHARD_BUDGET_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +68,9 @@ pub struct ControlMachine {
     /// The same.
     #[serde(skip)]
     location: Option<RecordedLocation>,
+    /// The same.
+    #[serde(skip)]
+    crash_table: CrashTable,
     #[serde(skip)]
     is_dirty: bool,
 }
@@ -101,6 +107,7 @@ impl ControlMachine {
             last_changes: LastChanges::new(),
             refusals: Refusals::new(),
             location: None,
+            crash_table: CrashTable::default(),
             is_dirty: true,
         }
     }
@@ -118,6 +125,9 @@ impl ControlMachine {
         }
         if let Some(value) = storage.get(REFUSALS_KEY)? {
             machine.refusals = decode_value(REFUSALS_KEY, value)?;
+        }
+        if let Some(value) = storage.get(CRASH_TABLE_KEY)? {
+            machine.crash_table = decode_value(CRASH_TABLE_KEY, value)?;
         }
         Ok(Some(machine))
     }
@@ -145,6 +155,7 @@ impl ControlMachine {
                 .chain(last_changes)
                 .chain(refusals)
                 .chain(location)
+                .chain([encode_value(CRASH_TABLE_KEY.to_vec(), &machine.crash_table)])
         }))
     }
 
@@ -169,10 +180,19 @@ impl ControlMachine {
         ControlReply::Location { location: self.location.clone(), map_version: self.map.version }
     }
 
-    /// Replies `Map` with the result, except to `RecordIdentity` and `RecordLocation`.
+    pub fn list_crash_states(&self) -> ControlReply {
+        ControlReply::CrashStates(self.crash_table.list_states())
+    }
+
+    /// Replies `Map` with the result, except to `Crash`, `RecordIdentity` and `RecordLocation`.
     pub fn apply(&mut self, command: ControlCommand) -> Result<ControlReply, Rejection> {
         if let ControlCommand::Sequenced { subject, sequence, command } = command {
             return self.apply_in_sequence(subject, sequence, *command);
+        }
+        if let ControlCommand::Crash(command) = command {
+            self.crash_table.apply(&self.map, command);
+            self.is_dirty = true;
+            return Ok(ControlReply::Done);
         }
         let mut map = ClusterMap { version: self.map.version + 1, ..ClusterMap::clone(&self.map) };
         // An operator's move needs a version of its own even if the slot stays, because that identifies its pin.
@@ -194,6 +214,7 @@ impl ControlMachine {
         let next_version = std::mem::replace(&mut map.version, self.map.version);
         if needs_version || map != *self.map {
             map.version = next_version;
+            self.crash_table.record_removals(&self.map, &map);
             self.map = Arc::new(map);
         }
         Ok(ControlReply::Map(self.map.clone()))
@@ -208,6 +229,7 @@ impl ControlMachine {
         map.slots.fill(SlotAssignment { server: None, version: map.version });
         map.servers.clear();
         self.pinned_slots.clear();
+        self.crash_table = CrashTable::default();
         self.is_starting = true;
         map.stores.values_mut().for_each(|info| info.address.clear());
         map.stores.retain(|node, _| !lost_nodes.contains(node));
@@ -262,7 +284,7 @@ impl ControlMachine {
                 );
                 map.cluster_version = version;
             }
-            ControlCommand::AllocateSequence | ControlCommand::Sequenced { .. } => {}
+            ControlCommand::AllocateSequence | ControlCommand::Sequenced { .. } | ControlCommand::Crash(_) => {}
             ControlCommand::FinishStartup => self.is_starting = map.servers.values().all(|info| info.is_draining),
             ControlCommand::SetHotBudget { hot_budget_bytes } => {
                 let minimum_bytes = MIN_SHARD_BUDGET_BYTES * u64::from(map.settings.shard_count);

@@ -1,4 +1,5 @@
 mod budget;
+mod control_crashes;
 mod control_health;
 mod control_placement;
 mod control_slots;

@@ -3,6 +3,7 @@
 
 use quirelog_format::{Compression, Tier};
 use quirelog_protocol::control::{ChangeSubject, ControlCommand};
+use quirelog_protocol::crash::{CodeEvent, CodeUnit, CrashCommand};
 use quirelog_protocol::shard::{
     ArchiveCommand, BulkCommand, Command, CreditClass, EditKind, EnsembleCommand, LeaderCommand, NewPack, Precondition,
     RestoreCommand,
@@ -18,7 +19,7 @@ const SCHEMA_HISTORY: &[(u32, u32, u64)] = &[
     (2, 4, 4497585855658510440),
     (3, 5, 6399220459056394128),
     (4, 5, 14192248773952161919),
-    (5, 6, 16045875517283854084),
+    (5, 6, 2968929583719734684),
 ];
 
 /// For each released row of `SCHEMA_HISTORY`, the number of variants of each logged enum that has grown since, or may.
@@ -56,6 +57,9 @@ fn trace_command_schema() -> serde_reflection::Result<Registry> {
     tracer.trace_simple_type::<Precondition>()?;
     tracer.trace_simple_type::<ChangeSubject>()?;
     tracer.trace_simple_type::<Command>()?;
+    tracer.trace_simple_type::<CodeUnit>()?;
+    tracer.trace_simple_type::<CodeEvent>()?;
+    tracer.trace_simple_type::<CrashCommand>()?;
     tracer.trace_simple_type::<ControlCommand>()?;
     tracer.registry()
 }

@@ -7,14 +7,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use quirelog_engine::crash_monitor::{CodeId, CodeUnit};
 use quirelog_engine::error::Result;
 use quirelog_engine::session::Session;
 use quirelog_format::SessionId;
-use quirelog_watchdog::{HangListener, run_with_hang_timeout};
+use quirelog_watchdog::{HangListener, SectionCrashListener, run_with_hang_timeout};
 use rustc_hash::FxHashSet;
 use tokio::runtime::Handle;
 
 use super::{RETRY_BACKOFF, Runtime, WorkflowSession};
+use crate::Status;
 use crate::tables::{self, lifecycle};
 
 /// The hang timeout exceeds the step timeout by half, and by at least this, so that slow SQL fails only its step.
@@ -69,28 +71,41 @@ impl HangGuard {
 
     async fn write_pause(&self, reason: &str) -> Result<()> {
         let session = self.runtime.engine.open_session(self.session.id(), false).await?;
-        let write = session.write(|step| {
-            step.remove_size_limit();
-            let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
-            // The session may have been deleted and created again.
-            let row = if tables::has_tables(db)? { lifecycle::find_by_id(db, &self.workflow_id)? } else { None };
-            let Some(row) = row.filter(|row| row.key == self.key && row.status.is_active()) else { return Ok(()) };
-            row.mark_paused(db, reason, None)?;
-            row.release_successor(db, now_ms)?;
-            tables::update_summary(step)
-        });
-        write.await?.wait().await??;
-        crate::events::report_pause(session.id(), &self.workflow_id, reason);
-        session.workflows().notify_watchers(self.key);
-        Ok(())
+        pause_until_resumed(&session, self.key, &self.workflow_id, reason).await
     }
 }
 
 impl HangListener for HangGuard {
+    fn create_crash_listener(&self) -> Option<Arc<dyn SectionCrashListener>> {
+        let unit = CodeUnit::Workflow { id: self.workflow_id.clone() };
+        Some(self.session.get_crash_monitor()?.create_listener(CodeId { session: self.session.id().clone(), unit }))
+    }
+
     fn report_hang(self: Arc<Self>, timeout: Duration) {
         self.runtime.hung_workflows.0.lock().insert((self.session.id().clone(), self.key));
         self.session.abandon();
         let reason = format!("the code hung: it computed or blocked for more than {timeout:?} without awaiting");
         self.tokio_runtime.clone().spawn(self.pause_workflow(reason));
     }
+}
+
+/// Returns once the pause is durable. No deployment ends it, because a replay could hang or crash in the same way.
+pub(super) async fn pause_until_resumed(session: &Session, key: i64, workflow_id: &str, reason: &str) -> Result<()> {
+    let write = session.write(|step| {
+        step.remove_size_limit();
+        let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
+        // The session may have been deleted and created again.
+        let row = if tables::has_tables(db)? { lifecycle::find_by_id(db, workflow_id)? } else { None };
+        let Some(row) = row.filter(|row| row.key == key && (row.status.is_active() || row.status == Status::Paused))
+        else {
+            return Ok(());
+        };
+        row.mark_paused(db, reason, None)?;
+        row.release_successor(db, now_ms)?;
+        tables::update_summary(step)
+    });
+    write.await?.wait().await??;
+    crate::events::report_pause(session.id(), workflow_id, reason);
+    session.workflows().notify_watchers(key);
+    Ok(())
 }

@@ -6,6 +6,7 @@
 //! wake-up costs one poll of the shard, which lists the session for as long as any row is due.
 
 mod binding;
+mod crashes;
 mod delivery;
 mod dispatcher;
 mod dry_run;
@@ -290,7 +291,10 @@ async fn supervise_task(runtime: Arc<Runtime>, session: Arc<Session>, task: Task
 async fn run_task(runtime: &Arc<Runtime>, session: &Arc<Session>, task: &Task, notify: &Notify) -> Result<()> {
     match task {
         Task::Dispatch => dispatcher::dispatch_due_work(runtime, session).await,
-        Task::Execute(key) => executor::execute_workflow(runtime, session, *key, notify).await,
+        Task::Execute(key) => {
+            let execution = || executor::execute_workflow(runtime, session, *key, notify);
+            crashes::run_monitored(runtime, session, *key, execution).await.map(drop)
+        }
         Task::Deliver(target) => delivery::deliver_messages(runtime, session, target).await,
     }
 }

@@ -15,6 +15,7 @@ use quirelog_protocol::shard::{Query, Reply, SessionFilter};
 use rustc_hash::FxHashMap;
 use tokio::time::{sleep, timeout};
 
+use super::crashes::run_monitored;
 use super::dry_run::replay_journal;
 use super::{Runtime, Task, wake_task};
 use crate::Status;
@@ -101,7 +102,8 @@ async fn resume_if_matching(runtime: &Arc<Runtime>, session: &Arc<Session>, key:
     else {
         return Ok(());
     };
-    if matches!(replay_journal(runtime, session, &row, None).await?.exit, Some(Exit::Paused(_))) {
+    let replay = || async { Ok(replay_journal(runtime, session, &row, None).await?.exit) };
+    if matches!(run_monitored(runtime, session, key, replay).await?, Err(_) | Ok(Some(Exit::Paused(_)))) {
         return Ok(());
     }
     let write = session.write(|step| {

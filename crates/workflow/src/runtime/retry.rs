@@ -12,6 +12,7 @@ use quirelog_engine::session::{Session, Step};
 use rustc_hash::FxHashMap;
 
 use super::binding::fetch_binding;
+use super::crashes::run_monitored;
 use super::dry_run::replay_journal;
 use super::{Runtime, Task};
 use crate::Status;
@@ -39,6 +40,13 @@ pub type CalleePlans = FxHashMap<String, Result<RetryPlan>>;
 impl Runtime {
     /// Fails with `invalid_request` if a retry cannot make progress.
     pub(crate) async fn plan_retry(self: &Arc<Self>, session: &Arc<Session>, row: &WorkflowRow) -> Result<RetryPlan> {
+        let plan = run_monitored(self, session, row.key, || self.replay_for_retry(session, row)).await?;
+        plan.map_err(|blamed| {
+            Error::invalid_request(format!("the workflow cannot be replayed, since {}", blamed.reason))
+        })
+    }
+
+    async fn replay_for_retry(self: &Arc<Self>, session: &Arc<Session>, row: &WorkflowRow) -> Result<RetryPlan> {
         let mut dry_run = replay_journal(self, session, row, None).await?;
         let mut exit = dry_run.exit.take();
         let failures = dry_run.into_final_failures();

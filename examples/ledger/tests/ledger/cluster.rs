@@ -1,9 +1,9 @@
 //! The application on a cluster of real processes. It needs the `quirelog` binary of the same build.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use quirelog_client::{Session, Statement, Workflow};
 use quirelog_testkit::{DevOptions, Role, TestCluster, wait_until};
 use serde_json::{Value, json};
@@ -24,6 +24,12 @@ pub async fn start_cluster() -> Result<(TestCluster, Vec<Session>)> {
 pub fn configure_application(options: &mut DevOptions) {
     options.server_binary = Some(LEDGER_BINARY.into());
     options.wrapper = WRAPPER.map(String::from).into();
+}
+
+pub fn find_example(name: &str) -> Result<PathBuf> {
+    let path = Path::new(LEDGER_BINARY).with_file_name("examples").join(name);
+    ensure!(path.is_file(), "{} is absent; run `cargo build -p ledger --examples`", path.display());
+    Ok(path)
 }
 
 pub fn list_ledgers(cluster: &TestCluster) -> Vec<Session> {

@@ -1,9 +1,8 @@
 //! Invoices sleep while the serving processes are replaced by the programs in `examples/`.
 
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use quirelog_client::{Method, Request, Session};
 use quirelog_testkit::{Role, TestCluster, wait_until};
 use serde_json::{Value, json};
@@ -12,16 +11,10 @@ use crate::cluster::*;
 
 const PAYMENT_TERM: Duration = Duration::from_secs(35 * 86_400);
 
-fn find_release(name: &str) -> Result<PathBuf> {
-    let path = Path::new(LEDGER_BINARY).with_file_name("examples").join(name);
-    ensure!(path.is_file(), "{} is absent; run `cargo build -p ledger --examples`", path.display());
-    Ok(path)
-}
-
 /// Replaces one serving process at a time.
 async fn deploy_release(cluster: &mut TestCluster, name: &str, clock_offset: Duration) -> Result<()> {
     for server in cluster.list_nodes(Role::Server) {
-        replace_server(cluster, &server.name, &find_release(name)?, clock_offset)?;
+        replace_server(cluster, &server.name, &find_example(name)?, clock_offset)?;
         cluster.wait_until_ready().await?;
     }
     Ok(())
@@ -54,7 +47,7 @@ async fn invoice_that_sleeps_through_a_deployment_with_a_marker_finishes_on_the_
     deploy_release(&mut cluster, "tax_with_marker", Duration::ZERO).await?;
     start_invoice(ledger, "new", PAYMENT_TERM).await?;
 
-    restart_cluster(&mut cluster, find_release("tax_with_marker")?, PAYMENT_TERM).await?;
+    restart_cluster(&mut cluster, find_example("tax_with_marker")?, PAYMENT_TERM).await?;
     for (id, expected_steps) in [("old", "issue record_payment"), ("new", "post_tax issue record_payment")] {
         wait_for_mail(&cluster, id).await;
         assert_eq!(pay_invoice(ledger, id).await?, json!({ "paid": { "reminder_count": 1 } }));
@@ -71,7 +64,7 @@ async fn invoice_that_sleeps_through_a_deployment_without_a_marker_pauses_until_
     deploy_release(&mut cluster, "tax_without_marker", Duration::ZERO).await?;
     assert!(list_paused_sessions(&cluster).await?.is_empty());
 
-    restart_cluster(&mut cluster, find_release("tax_without_marker")?, PAYMENT_TERM).await?;
+    restart_cluster(&mut cluster, find_example("tax_without_marker")?, PAYMENT_TERM).await?;
     let is_listed = async || list_paused_sessions(&cluster).await.ok().filter(|ids| ids == &[ledger.id()]);
     wait_until("the ledger is listed as having a paused workflow", is_listed).await;
     let mismatch = r#"replay mismatch at journal index 0: the journal has transact "issue", but the code expects transact "post_tax""#;
@@ -121,7 +114,7 @@ async fn recorded_values_and_concurrent_steps_replay_after_a_restart_of_everythi
     let posted =
         wait_until("the payment is posted", async || read_description().await.filter(|row| row[0].is_string()));
     let description = posted.await[0].take();
-    restart_cluster(&mut cluster, find_release("card_payments")?, DAY).await?;
+    restart_cluster(&mut cluster, find_example("card_payments")?, DAY).await?;
     ledger.signal_workflow("card", "capture", Value::Null).await?;
     assert_eq!(ledger.wait_for_workflow("card", TIMEOUT).await?.output, description);
     assert_eq!(query_row(ledger, "SELECT count(*) FROM entries").await?, json!([2]));

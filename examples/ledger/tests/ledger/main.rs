@@ -1,6 +1,7 @@
 //! Tests of the ledger application.
 
 mod cluster;
+mod crashes;
 mod deployments;
 mod long_sleeps;
 mod operations;

@@ -69,6 +69,7 @@ impl Replica {
                 });
             }
             ControlRequest::WatchMap { .. } => {}
+            ControlRequest::ListCrashStates => responder(ResponseBody::Control(Ok(machine.list_crash_states()))),
             ControlRequest::GetLocation => responder(ResponseBody::Control(Ok(machine.get_location()))),
             ControlRequest::Heartbeat { protocol_version, .. }
                 if protocol_version < machine.get_map().cluster_version =>
