@@ -114,6 +114,13 @@ def test_values_and_keys_round_trip(session: Any, resolve: Resolve) -> None:
         resolve(session.transact("SELECT 1", key="a\r\nb: c"))
 
 
+def test_start_says_whether_it_started_the_workflow(session: Any, resolve: Resolve) -> None:
+    script = {"steps": [{"signal": "go"}]}
+    assert resolve(session.start_workflow("w", "sql_script", script)).is_started is True
+    assert resolve(session.cancel_workflow("w")).is_started is None
+    assert resolve(session.start_workflow("w", "sql_script", script)).is_started is False
+
+
 def test_decimals_keep_every_digit(session: Any, resolve: Resolve) -> None:
     amounts = [Decimal("123456789012345678901.234567891"), Decimal("19.90")]
     resolve(session.start_workflow("w", "sql_script", {"steps": [{"signal": "go", "statements": []}]}))

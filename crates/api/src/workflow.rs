@@ -98,6 +98,10 @@ pub struct WorkflowInfo {
     /// The next deadline of a waiting workflow.
     #[schemars(with = "Option<String>", extend("format" = "date-time"))]
     pub wake_at: Option<Timestamp>,
+    /// Only in the reply to a start: whether this request, or an earlier one with its idempotency key, started the workflow.
+    /// If false, the id was in use and nothing was started.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_started: Option<bool>,
 }
 
 /// What a journal entry records.

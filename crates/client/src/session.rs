@@ -203,7 +203,8 @@ impl Session {
         self.client.call_without_result(request).await
     }
 
-    /// Starts workflow `name` at most once per `workflow_id`.
+    /// Starts workflow `name` at most once per `workflow_id`. If that id is in use, also by a workflow that has ended,
+    /// it returns that workflow with `is_started` false.
     pub async fn start_workflow(&self, workflow_id: &str, name: &str, input: Value) -> Result<Workflow, Error> {
         let request = self.build_workflow_request(Method::PUT, workflow_id, "")?;
         let input = to_raw_value(&input).expect("a `Value` serializes to JSON");

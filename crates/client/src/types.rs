@@ -44,6 +44,9 @@ pub struct Workflow {
     pub output_json: String,
     pub error: Value,
     pub waiting_for: Vec<Wait>,
+    /// Only from `start_workflow`: whether that call started it. If false, the id was in use and nothing was started.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub is_started: Option<bool>,
 }
 
 /// An event that a workflow cannot continue without.
@@ -64,12 +67,13 @@ struct WorkflowReply {
     error: Value,
     #[serde(default)]
     waiting_for: Vec<Wait>,
+    is_started: Option<bool>,
 }
 
 impl From<WorkflowReply> for Workflow {
-    fn from(WorkflowReply { id, name, status, output, error, waiting_for }: WorkflowReply) -> Self {
+    fn from(WorkflowReply { id, name, status, output, error, waiting_for, is_started }: WorkflowReply) -> Self {
         let output_json = output.as_deref().map_or("null", RawValue::get).to_owned();
-        Self { id, name, status, output: parse_output(&output_json, 0), output_json, error, waiting_for }
+        Self { id, name, status, output: parse_output(&output_json, 0), output_json, error, waiting_for, is_started }
     }
 }
 

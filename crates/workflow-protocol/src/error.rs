@@ -65,9 +65,14 @@ impl Error {
     }
 
     #[doc(hidden)]
-    pub fn not_run(target: &str) -> Self {
-        let message = format!("the call was not run, because session {target:?} had been deleted");
-        Self::with_kind(ErrorKind::NotRun, message)
+    pub fn not_run(reason: impl fmt::Display) -> Self {
+        Self::with_kind(ErrorKind::NotRun, format!("the call was not run, because {reason}"))
+    }
+
+    /// For a call that is not sent.
+    #[doc(hidden)]
+    pub fn deadline_passed() -> Self {
+        Self::not_run("its deadline had passed")
     }
 
     #[doc(hidden)]
@@ -101,13 +106,14 @@ impl Error {
         self.kind == ErrorKind::Cancelled
     }
 
-    /// Whether a `call` failed because its target had been deleted before it. The called workflow never starts.
+    /// Whether a `call` or a `send` has had no effect and never will: its target did not exist, or its deadline passed before
+    /// the called workflow had an effect. It is safe to compensate.
     pub fn is_not_run(&self) -> bool {
         self.kind == ErrorKind::NotRun
     }
 
     /// Whether a `call` ended without the called workflow's own result, for example because its session was deleted or
-    /// it was cancelled by force. That workflow may have taken any or all of its steps, so do not compensate. It also
+    /// it was cancelled by force or at its deadline. That workflow may have taken any or all of its steps, so do not compensate. It also
     /// holds if the called workflow returned such an error, and if a `run` step succeeded with a result over 16 MiB.
     pub fn is_outcome_unknown(&self) -> bool {
         self.kind == ErrorKind::OutcomeUnknown

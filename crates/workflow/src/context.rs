@@ -16,7 +16,7 @@ use super::concurrency::{Winner, race};
 use super::entry::{Defect, EntryKind, check_plain_json, encode_plain_value, encode_result, encode_value};
 use super::message::{self, Binding, Caller, MAX_PAYLOAD_BYTES, Message, MessageSeed, OutgoingMessage};
 use super::null_markers::is_plain_json_sufficient;
-use super::operations::{Exit, Operations, Request};
+use super::operations::{Exit, FailedCall, Operations, Request};
 use super::step::{CancellationDeferral, PendingStep, exit_workflow};
 use super::{Error, Result, Runtime, Schedule};
 
@@ -156,18 +156,40 @@ impl Context {
         workflow_name: &str,
         input: &impl Serialize,
     ) -> Result<T> {
-        let caller = Caller {
-            session: self.shared.session_id.clone(),
-            workflow_key: self.shared.workflow_key,
-            is_tracked: true,
-        };
+        self.call_workflow(session, workflow_name, input, None).await
+    }
+
+    /// Like [`Context::call`], but cancels the called workflow at `deadline`. It returns only that workflow's answer, so the
+    /// result tells whether to compensate, which the result of a `race` with a timer cannot.
+    ///
+    /// [`Error::is_not_run`] holds if the workflow had no effect by the time of its cancellation, or if `deadline` has already
+    /// passed. [`Error::is_outcome_unknown`] holds if it ended as cancelled after it had taken steps.
+    pub async fn call_with_deadline<T: DeserializeOwned>(
+        &self,
+        session: &str,
+        workflow_name: &str,
+        input: &impl Serialize,
+        deadline: Timestamp,
+    ) -> Result<T> {
+        self.call_workflow(session, workflow_name, input, Some(convert_deadline_to_ms(deadline))).await
+    }
+
+    async fn call_workflow<T: DeserializeOwned>(
+        &self,
+        session: &str,
+        workflow_name: &str,
+        input: &impl Serialize,
+        deadline_ms: Option<u64>,
+    ) -> Result<T> {
+        let caller = Caller::new(self.shared.session_id.clone(), self.shared.workflow_key, deadline_ms);
         let callee_id = self.start_workflow(EntryKind::Call, session, workflow_name, input, Some(caller)).await?;
         let inbox_name = message::format_reply_inbox_name(&callee_id).into();
         let step = self.register(EntryKind::Reply, workflow_name, Request::Receive { inbox_name });
         let step_id = step.get_step_id();
         let result = step.wait().await;
         if result.as_ref().is_err_and(Error::is_callee_failure) {
-            self.shared.operations.lock().failed_calls.insert(step_id, (SessionId::new(session)?, callee_id));
+            let call = FailedCall { target: SessionId::new(session)?, callee_id, deadline_ms };
+            self.shared.operations.lock().failed_calls.insert(step_id, call);
         }
         result
     }

@@ -21,6 +21,15 @@ pub struct Caller {
     /// Whether the caller has a row in its table of calls. Calls from before that table existed have none.
     #[serde(default)]
     pub is_tracked: bool,
+    /// When the caller's session sends a `Message::Cancel`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deadline_ms: Option<u64>,
+}
+
+impl Caller {
+    pub fn new(session: SessionId, workflow_key: i64, deadline_ms: Option<u64>) -> Self {
+        Self { session, workflow_key, is_tracked: true, deadline_ms }
+    }
 }
 
 /// The incarnation of its target that a message is meant for. It is durable before the message first leaves, and changes
@@ -92,6 +101,8 @@ pub enum Message {
     },
     /// Continues a called workflow that has failed. The caller was retried, and waits for another reply.
     Retry { callee_id: String, caller: Caller, binding: Binding },
+    /// The deadline of a call has passed. It follows the call's `Start` or `Retry` in the same outbox.
+    Cancel { callee_id: String },
 }
 
 impl Message {
@@ -99,8 +110,13 @@ impl Message {
     pub fn get_binding(&self) -> Option<Binding> {
         match self {
             Self::Start { binding, .. } | Self::Retry { binding, .. } => Some(*binding),
-            Self::Reply { .. } | Self::ResendReply { .. } => None,
+            Self::Reply { .. } | Self::ResendReply { .. } | Self::Cancel { .. } => None,
         }
+    }
+
+    /// Whether this is a call whose deadline has passed at `now_ms`, which must not be sent.
+    pub fn is_expired_call(&self, now_ms: u64) -> bool {
+        matches!(self, Self::Start { caller: Some(Caller { deadline_ms: Some(deadline_ms), .. }), .. } if *deadline_ms <= now_ms)
     }
 
     pub fn is_unresolved(&self) -> bool {
@@ -117,7 +133,7 @@ impl Message {
         match self {
             Self::Start { input, .. } => input.len(),
             Self::Reply { outcome, .. } => outcome.as_ref().map_or(0, String::len),
-            Self::ResendReply { .. } | Self::Retry { .. } => 0,
+            Self::ResendReply { .. } | Self::Retry { .. } | Self::Cancel { .. } => 0,
         }
     }
 }

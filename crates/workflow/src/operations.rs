@@ -26,8 +26,13 @@ const MAX_LISTED_WAIT_COUNT: usize = 4;
 /// Bounds the polls that a replay repeats for one attempt. It is a multiple of every rotation of up to 12 branches.
 const REPEAT_COUNT_MODULUS: u16 = 27_720;
 
-/// The replies that say that a called workflow failed, each with that workflow's session and id.
-pub type FailedCalls = FxHashMap<StepId, (quirelog_format::SessionId, String)>;
+/// A call whose reply says that the called workflow failed.
+#[derive(Clone)]
+pub struct FailedCall {
+    pub target: quirelog_format::SessionId,
+    pub callee_id: String,
+    pub deadline_ms: Option<u64>,
+}
 
 pub type OperationId = u64;
 
@@ -123,7 +128,7 @@ pub struct Operations {
     pub min_time_ms: u64,
     /// The signals whose payload did not decode.
     pub rejected_signals: FxHashSet<StepId>,
-    pub failed_calls: FailedCalls,
+    pub failed_calls: FxHashMap<StepId, FailedCall>,
     pub exit: Option<Exit>,
     /// The steps that `wake` has woken since the last completion, in the order of their first wake-ups.
     trial_polls: Vec<TrialPoll>,

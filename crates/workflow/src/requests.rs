@@ -10,7 +10,7 @@ use quirelog_engine::idempotency_key::canonicalize_key;
 use quirelog_engine::journal::{attach_key, has_attached_key};
 use quirelog_engine::session::{Session, Step};
 use rusqlite::Connection;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::context::convert_to_ms;
 use super::entry::MAX_VALUE_BYTES;
@@ -18,7 +18,7 @@ use super::message::{MAX_PAYLOAD_BYTES, format_signal_inbox_name};
 use super::request_hash::hash_request;
 use super::runtime::{Runtime, Task, WakeGuard, WorkflowSession};
 use super::status::{JournalPage, WorkflowPage};
-use super::tables::lifecycle::{self, Cancellation, NewWorkflow, WorkflowRow};
+use super::tables::lifecycle::{self, NewWorkflow, WorkflowRow};
 use super::tables::{self, import_marks, inbox, listing};
 use super::{Status, WorkflowInfo, check_name, events};
 
@@ -145,7 +145,8 @@ impl SessionWorkflows<'_> {
     }
 
     /// `input` must be valid JSON. A repeated request succeeds whatever `validation` says about `name` and `input`.
-    /// `id` identifies a repeat. `idempotency_key` only identifies a retry from before a delete of the session.
+    /// `id` identifies a repeat. `idempotency_key` tells the retry of the request that started the workflow from another
+    /// request, and identifies a retry from before a delete of the session.
     pub async fn start_workflow(
         &self,
         id: &str,
@@ -158,12 +159,13 @@ impl SessionWorkflows<'_> {
         check_name("workflow id", id)?;
         check_size("input", input, MAX_VALUE_BYTES)?;
         let start_hash = hash_request(&[name], input)? as i64;
+        let start_key_hash = xxh3_64(canonicalize_key(idempotency_key).as_bytes()) as i64;
         let session = self.runtime.engine.open_or_create_session(self.target).await?;
         if self.has_unbound_key && validation.is_ok() {
             validation = Box::pin(self.runtime.engine.check_deleted_start_key(&session, idempotency_key)).await;
         }
         let records_key = self.runtime.engine.supports_deleted_keys();
-        let is_started = AtomicBool::new(false);
+        let (is_inserted, is_started) = (AtomicBool::new(false), AtomicBool::new(true));
         let write = self.write(&session, |step, tasks| {
             let db = step.get_engine_connection();
             tables::ensure_tables(db, session.id())?;
@@ -178,25 +180,38 @@ impl SessionWorkflows<'_> {
                     step.append_journal("workflow_repeated_start", id)?;
                     attach_key(step.get_engine_connection(), idempotency_key)?;
                 }
+                is_started.store(
+                    lifecycle::is_started_by(step.get_engine_connection(), row.key, start_key_hash)?,
+                    Ordering::Relaxed,
+                );
                 return Ok(Ok(row.key));
             }
             validation.clone()?;
-            let workflow = NewWorkflow { id, name, input, start_hash, sender: None, caller: None };
+            let workflow = NewWorkflow {
+                id,
+                name,
+                input,
+                start_hash,
+                start_key_hash: Some(start_key_hash),
+                sender: None,
+                caller: None,
+            };
             tasks.extend(lifecycle::insert_workflow(db, &workflow, step.now_ms())?);
             let key = find_workflow(db, id)?.key;
             step.append_journal("workflow_start", id)?;
             if records_key {
                 attach_key(step.get_engine_connection(), idempotency_key)?;
             }
-            is_started.store(true, Ordering::Relaxed);
+            is_inserted.store(true, Ordering::Relaxed);
             Ok(Ok(key))
         });
         let workflow = write.await?;
-        if is_started.into_inner() {
+        if is_inserted.into_inner() {
             events::report_start(session.id(), id, name);
         }
         let workflow = self.wait_for_workflow(&session, workflow, wait_timeout).await;
-        workflow.map_err(|error| error.with_outcome(Outcome::Unknown))
+        let workflow = workflow.map_err(|error| error.with_outcome(Outcome::Unknown))?;
+        Ok(WorkflowInfo { is_started: Some(is_started.into_inner()), ..workflow })
     }
 
     pub async fn get_workflow(&self, id: &str, wait_timeout: Duration) -> Result<WorkflowInfo> {
@@ -322,14 +337,7 @@ impl SessionWorkflows<'_> {
                 return Err(build_ended_error(id, row.status));
             }
             let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
-            match row.cancellation {
-                Cancellation::None => {
-                    row.set_cancellation(db, Cancellation::Requested)?;
-                    tasks.extend(row.wake(db, now_ms)?);
-                }
-                Cancellation::Delivered => row.set_cancellation(db, Cancellation::RequestedAgain)?,
-                Cancellation::Requested | Cancellation::RequestedAgain => {}
-            }
+            tasks.extend(row.request_cancellation(db, now_ms)?);
             if force {
                 tasks.extend(row.cancel_by_force(step, retention_ms)?);
                 tasks.extend(row.release_successor(db, now_ms)?);

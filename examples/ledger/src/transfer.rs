@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use quirelog::jiff::Timestamp;
 use quirelog::rusqlite::Connection;
 use quirelog::{Context, Error, Result};
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,9 @@ pub const APPROVAL_TIMEOUT: Duration = Duration::from_secs(7 * 86_400);
 pub struct Transfer {
     pub target_ledger: String,
     pub amount_cents: i64,
+    /// If the deposit has not been posted by then, it is cancelled and the cash is refunded.
+    #[serde(default)]
+    pub deadline: Option<Timestamp>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,7 +52,12 @@ async fn move_cash(context: &Context, transfer: &Transfer) -> Result<i64> {
     let description = format!("transfer {}/{}", context.session_id(), context.workflow_id());
     let incoming = IncomingTransfer { description, amount_cents: transfer.amount_cents };
     context.transact("withdraw", |db| withdraw_cash(db, &incoming)).await?;
-    let result = context.call(&transfer.target_ledger, "receive_transfer", &incoming).await;
+    let target = &transfer.target_ledger;
+    // A race with a timer would not do: the deposit could still be posted after the refund.
+    let result = match transfer.deadline {
+        Some(deadline) => context.call_with_deadline(target, "receive_transfer", &incoming, deadline).await,
+        None => context.call(target, "receive_transfer", &incoming).await,
+    };
     // If the target was deleted meanwhile, it may have had the deposit, and a refund would create money. The amount
     // stays in `intercompany` for an accountant to settle.
     if result.as_ref().is_err_and(|error| !error.is_outcome_unknown()) {

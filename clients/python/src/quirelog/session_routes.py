@@ -189,7 +189,10 @@ class SessionRoutes:
 
     @declare_operation
     def start_workflow(self, workflow_id: str, name: str, workflow_input: Any = None) -> Operation[Workflow]:
-        """Starts workflow `name` at most once per `workflow_id`."""
+        """Starts workflow `name` at most once per `workflow_id`.
+
+        If that id is in use, also by a workflow that has ended, it returns that workflow with `is_started` false.
+        """
         body = encode_workflow_start(name, workflow_input)
         return Operation("PUT", self._build_workflow_path(workflow_id), self._decode_workflow, body, generate_key())
 

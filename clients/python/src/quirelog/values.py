@@ -37,6 +37,8 @@ class Workflow:
     output: Any
     error: Any
     waiting_for: list[dict[str, str]] = field(default_factory=list)
+    is_started: bool | None = None
+    """Only from `start_workflow`: whether that call started it."""
 
 
 def parse_real(text: str) -> float | Decimal:
@@ -115,5 +117,12 @@ def decode_reply(response: Response) -> Reply:
 
 
 def decode_workflow(body: dict[str, Any]) -> Workflow:
-    waiting_for = body.get("waiting_for", [])
-    return Workflow(body["id"], body["name"], body["status"], body.get("output"), body.get("error"), waiting_for)
+    return Workflow(
+        body["id"],
+        body["name"],
+        body["status"],
+        body.get("output"),
+        body.get("error"),
+        body.get("waiting_for", []),
+        body.get("is_started"),
+    )

@@ -173,10 +173,12 @@ pub async fn run_command(command: WorkflowCommand, connection: &Connection) -> a
             wait.apply_to(workflow.build_request(client, Method::POST, "/retry")?)
         }
     };
-    output.print_object(
-        &run_with_spinner("waiting for the workflow", client.call::<RawObject>(request)).await?,
-        STATUS_FIELDS,
-    )
+    let workflow = run_with_spinner("waiting for the workflow", client.call::<RawObject>(request)).await?;
+    output.print_object(&workflow, STATUS_FIELDS)?;
+    if workflow.get("is_started").is_some_and(|is_started| is_started.get() == "false") {
+        eprintln!("nothing was started, because the workflow above has this id; to run it again, choose another id");
+    }
+    Ok(())
 }
 
 impl WorkflowReference {

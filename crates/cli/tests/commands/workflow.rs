@@ -26,6 +26,12 @@ async fn workflows_are_started_signalled_and_cancelled() {
     assert_eq!(cli.expect_json(&["workflow", "cancel", "books", "second", "--force"])["status"], "cancelled");
     let list = cli.expect_text(&["workflow", "list", "books", "--status", "cancelled"]);
     assert!(list.contains("\nsecond sql_script cancelled") && !list.contains("first"), "{list}");
+
+    for (id, is_started) in [("second", false), ("third", true)] {
+        let output = cli.run(&["workflow", "start", "books", id, "sql_script", "@input.json"]);
+        assert!(output.status.success());
+        assert_eq!(String::from_utf8_lossy(&output.stderr).contains("nothing was started"), !is_started, "{id}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

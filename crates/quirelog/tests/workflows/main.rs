@@ -1,5 +1,6 @@
 //! Workflow behaviour, through `quirelog::testing`.
 
+mod call_deadlines;
 mod cancellation;
 mod concurrency;
 mod deployments;

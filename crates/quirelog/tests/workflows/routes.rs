@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use quirelog::testing::{ErrorCode, TestEngine, TestRequest};
-use quirelog::workflow::Status;
+use quirelog::workflow::{Status, WorkflowInfo};
 use quirelog::{App, Context};
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
@@ -19,6 +19,27 @@ async fn call_with_query(
     engine
         .send_request(SESSION, TestRequest { method, segments, query, idempotency_key: None, body: body.into() })
         .await
+}
+
+#[tokio::test]
+async fn start_says_whether_its_request_started_the_workflow() {
+    async fn start_with_key(engine: &mut TestEngine, key: &str) -> Result<(Status, Option<bool>)> {
+        let body = json!({"name": "sql_script", "input": {"steps": [{"signal": "go"}]}}).to_string();
+        let (segments, idempotency_key) = (&["workflows", ID], Some(key));
+        let request = TestRequest { method: "PUT", segments, idempotency_key, body, ..TestRequest::default() };
+        let workflow: WorkflowInfo = engine.send_request(SESSION, request).await?;
+        Ok((workflow.status, workflow.is_started))
+    }
+    let scenario = async |engine: &mut TestEngine| {
+        assert_eq!(start_with_key(engine, "first").await?.1, Some(true));
+        engine.cancel_workflow(SESSION, ID).await?;
+        assert_eq!(engine.get_workflow(SESSION, ID).await?.is_started, None);
+        assert_eq!(start_with_key(engine, "second").await?, (Status::Cancelled, Some(false)));
+        // A client repeats its request after a lost reply.
+        assert_eq!(start_with_key(engine, "first").await?, (Status::Cancelled, Some(true)));
+        Ok(())
+    };
+    check_with_crashes(App::new, scenario).await;
 }
 
 #[tokio::test]
@@ -66,12 +87,13 @@ async fn start_is_idempotent_on_the_parsed_body_and_can_wait() -> Result<()> {
     let mut engine = TestEngine::start(App::new()).await?;
     let mut put =
         async |body: &str| call_with_query(&mut engine, "PUT", &["workflows", ID], "wait_ms=60000", body).await;
-    let first =
+    let mut first =
         put(r#"{"name":"sql_script","input":{"steps":[{"name":"a","statements":[{"sql":"SELECT random()"}]}]}}"#)
             .await?;
     assert_eq!(first["status"], "completed");
     let reordered =
         r#"{"input": {"steps": [{"statements": [{"sql": "SELECT random()"}], "name": "a"}]}, "name": "sql_script"}"#;
+    first["is_started"] = false.into();
     assert_eq!(put(reordered).await?, first);
     assert_eq!(
         get_error_code(put(r#"{"name":"sql_script","input":{"steps":[]}}"#).await),

@@ -12,14 +12,15 @@ use quirelog_engine::session::{Session, Step};
 use quirelog_format::SessionId;
 use rusqlite::Connection;
 
-use super::binding::{fetch_binding, get_own_binding};
+use super::binding::{build_deleted_target_error, fetch_binding, get_own_binding};
 use super::retry::{CalleePlans, retry_callee};
 use super::{Runtime, Task, WakeGuard, WorkflowSession, wake_task};
+use crate::context::convert_to_ms;
 use crate::entry::Outcome;
 use crate::message::{Binding, Message, MessageBatch, format_reply_inbox_name};
 use crate::tables::calls::{self, Call};
 use crate::tables::lifecycle::{self, MESSAGE_START_HASH, NewWorkflow};
-use crate::tables::{self, holds, inbox, outbox};
+use crate::tables::{self, deadlines, holds, inbox, outbox};
 use crate::{Status, events};
 
 pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, target: &SessionId) -> Result<()> {
@@ -117,7 +118,7 @@ async fn check_calls(
                 false => !call.binding.is_current(current),
             };
             let error = match call.binding {
-                Binding::Deleted => crate::Error::not_run(target.as_str()),
+                Binding::Deleted => build_deleted_target_error(target),
                 // The record of whether it ran was deleted with the target.
                 Binding::After(_) if is_deleted => {
                     crate::Error::outcome_unknown(format!("session {:?} was deleted", target.as_str()))
@@ -165,37 +166,50 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
         .collect();
     let retry_guard = if retried_ids.is_empty() { None } else { Some(session.workflows().retry_lock.lock().await) };
     let plans = runtime.plan_callee_retries(&session, retried_ids).await?;
+    let retention_ms = convert_to_ms(runtime.engine.config.limits.retention);
     let mut wake_guard = WakeGuard::new(&session);
     let write = session.write(|step| {
         // Every message is work that the cluster has accepted, and a refused one would block the replies behind it.
         step.remove_size_limit();
         let db = step.get_engine_connection();
-        let (mut tasks, mut accepted_messages) = (Vec::new(), Vec::new());
+        let (mut tasks, mut accepted_messages, mut ended_callees) = (Vec::new(), Vec::new(), Vec::new());
         if has_start || must_reply || tables::has_tables(db)? {
             tables::ensure_tables(db, target)?;
             for (sequence, message) in &messages {
                 if outbox::accept_sequence(db, &batch.origin, *sequence)? {
-                    tasks.extend(apply_message(step, batch, message, &plans)?);
+                    tasks.extend(apply_message(step, batch, message, &plans, retention_ms, &mut ended_callees)?);
                     accepted_messages.push(message);
                 }
             }
             tables::update_summary(step)?;
         }
         wake_guard.tasks = tasks;
-        Ok::<_, Error>(accepted_messages)
+        Ok::<_, Error>((accepted_messages, ended_callees))
     });
     let (result, gate) = write.await?.split();
     drop(retry_guard);
-    for message in result? {
+    let (accepted_messages, ended_callees) = result?;
+    for message in accepted_messages {
         if let Message::Start { workflow_id, name, .. } = message {
             events::report_start(target, workflow_id, name);
         }
+    }
+    for (key, id) in ended_callees {
+        events::report_finish(target, &id, Some(&crate::Error::cancelled()));
+        session.workflows().notify_watchers(key);
     }
     wake_guard.wake_tasks(runtime);
     gate.wait().await
 }
 
-fn apply_message(step: &Step<'_>, batch: &MessageBatch, message: &Message, plans: &CalleePlans) -> Result<Vec<Task>> {
+fn apply_message(
+    step: &Step<'_>,
+    batch: &MessageBatch,
+    message: &Message,
+    plans: &CalleePlans,
+    retention_ms: u64,
+    ended_callees: &mut Vec<(i64, String)>,
+) -> Result<Vec<Task>> {
     let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
     let task = match message {
         Message::Start { workflow_id: id, name, input, caller, .. } => {
@@ -207,7 +221,8 @@ fn apply_message(step: &Step<'_>, batch: &MessageBatch, message: &Message, plans
             }
             let (sender, caller) =
                 (Some(batch.first_origin.as_ref().unwrap_or(&batch.origin).as_str()), caller.as_ref());
-            let workflow = NewWorkflow { id, name, input, start_hash: MESSAGE_START_HASH, sender, caller };
+            let workflow =
+                NewWorkflow { id, name, input, start_hash: MESSAGE_START_HASH, start_key_hash: None, sender, caller };
             let task = lifecycle::insert_workflow(db, &workflow, now_ms)?;
             Ok(task)
         }
@@ -219,6 +234,7 @@ fn apply_message(step: &Step<'_>, batch: &MessageBatch, message: &Message, plans
             lifecycle::resend_reply(step, callee_id, caller, *call_created_at_ms)
         }
         Message::Retry { callee_id, caller, .. } => return retry_callee(step, callee_id, caller, plans),
+        Message::Cancel { callee_id } => return deadlines::cancel_callee(step, callee_id, retention_ms, ended_callees),
     };
     task.map(Vec::from_iter)
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::Session;
-use quirelog_format::SessionId;
 
 use super::loader::{PAGE_ENTRY_COUNT, announce_markers, start_instance};
 use super::{Runtime, WorkflowSession};
@@ -13,7 +12,7 @@ use crate::EntryKind;
 use crate::entry::{Entry, StepId};
 use crate::instance::Instance;
 use crate::markers::MarkerMode;
-use crate::operations::Exit;
+use crate::operations::{Exit, FailedCall};
 use crate::tables::journal::{self, StoredEntry};
 use crate::tables::lifecycle::{self, WorkflowRow};
 use crate::tables::progress;
@@ -33,8 +32,7 @@ pub struct DryRun {
 /// The entry of a step that returned an error to the code.
 pub struct Failure {
     pub index: u32,
-    /// For a call, the session and the id of the workflow that failed.
-    pub callee: Option<(SessionId, String)>,
+    pub callee: Option<FailedCall>,
 }
 
 /// Replays the journal as the loader does. With `end_index`, it replays only the entries before that index.

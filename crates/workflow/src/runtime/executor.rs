@@ -18,7 +18,7 @@ use crate::context::convert_to_ms;
 use crate::entry::{Defect, Entry, StepId};
 use crate::instance::Instance;
 use crate::markers::AMBIGUOUS_ORDER_REASON;
-use crate::message::{Caller, Message, OutgoingMessage, format_reply_inbox_name};
+use crate::message::{Message, OutgoingMessage, format_reply_inbox_name};
 use crate::operations::{Exit, OperationId, Operations, Queue, Request};
 use crate::sharing::UNKNOWN_POLL_COUNT_REASON;
 use crate::tables::calls::{self, CalleeRetry};
@@ -247,11 +247,10 @@ impl Executor<'_> {
             id.is_some_and(|id| instance.check_completable(id))
         };
         let retries = Vec::from_iter(self.unsent_retries.extract_if(.., is_awaited));
-        let caller = Caller { session: self.session.id().clone(), workflow_key: self.key, is_tracked: true };
         self.is_synchronized = false;
         let write = self.writer.write(|transaction| {
             for retry in &retries {
-                calls::send_retry(transaction.step, caller.clone(), retry)?;
+                calls::send_retry(transaction.step, self.session.id(), self.key, retry)?;
                 transaction.tasks.push(Task::Deliver(retry.target.clone()));
             }
             transaction.is_summary_stale = true;
@@ -298,7 +297,13 @@ impl Executor<'_> {
             self.is_synchronized = false;
             return Ok(CONTINUE);
         }
-        let Some((entry, outgoing)) = self.instance.lock_operations().take_record(id) else { return Ok(CONTINUE) };
+        let Some((mut entry, mut outgoing)) = self.instance.lock_operations().take_record(id) else {
+            return Ok(CONTINUE);
+        };
+        let time_ms = self.runtime.engine.clock.now_ms().max(self.writer.min_time_ms);
+        if outgoing.take_if(|outgoing| outgoing.message.is_expired_call(time_ms)).is_some() {
+            entry.outcome = Err(crate::Error::deadline_passed());
+        }
         if let Some(OutgoingMessage { message: Message::Start { workflow_id, .. }, .. }) = &outgoing {
             self.last_reply_name = Some(format_reply_inbox_name(workflow_id));
         }

@@ -18,7 +18,7 @@ use super::{Runtime, Task};
 use crate::Status;
 use crate::entry::Defect;
 use crate::message::{Binding, Caller};
-use crate::operations::Exit;
+use crate::operations::{Exit, FailedCall};
 use crate::tables::calls::{self, CalleeRetry};
 use crate::tables::lifecycle::{self, WorkflowRow};
 use crate::tables::{self, journal, progress};
@@ -70,14 +70,14 @@ impl Runtime {
             _ => {}
         }
         let mut callee_retries = Vec::new();
-        for (target, callee_id) in failures.into_iter().filter_map(|failure| failure.callee) {
+        for FailedCall { target, callee_id, deadline_ms } in failures.into_iter().filter_map(|failure| failure.callee) {
             let binding = fetch_binding(&self.engine, session, &target).await?;
             if binding == Binding::Deleted {
                 let detail =
                     format!("the failed call cannot continue, because session {:?} was deleted", target.as_str());
                 return Err(Error::invalid_request(detail));
             }
-            callee_retries.push(CalleeRetry { target, callee_id, binding });
+            callee_retries.push(CalleeRetry { target, callee_id, binding, deadline_ms });
         }
         Ok(RetryPlan { key: row.key, first_removed_index, callee_retries })
     }

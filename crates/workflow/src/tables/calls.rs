@@ -2,6 +2,8 @@
 //! the run that made it. A deleted session cannot tell its callers, so each call is checked from time to time.
 //! A check of an old call also asks for its reply again, which a restore or a forced recovery of the caller may have lost.
 //!
+//! The check at a call's `deadline_ms` sends its cancellation, and clears that column.
+//!
 //! A row without `check_at_ms` is a failed call of a retried workflow, which has not sent its `Message::Retry` yet.
 //!
 //! The session's first call creates the table, so a session without calls has none.
@@ -11,6 +13,7 @@ use quirelog_engine::session::Step;
 use quirelog_format::SessionId;
 use rusqlite::Connection;
 
+use super::schema::SchemaVersion;
 use super::{Json, Millis, execute, outbox, query_page, query_value, schema};
 use crate::message::{Binding, Caller, Message, OutgoingMessage};
 
@@ -31,6 +34,7 @@ pub struct Call {
     /// of its target. Each check of such a call asks for the reply, which ends it if the target lacks the called workflow.
     pub may_precede_import: bool,
     created_at_ms: u64,
+    deadline_ms: Option<u64>,
 }
 
 /// The failed workflow that a retry of its caller continues.
@@ -39,14 +43,16 @@ pub struct CalleeRetry {
     pub target: SessionId,
     pub callee_id: String,
     pub binding: Binding,
+    pub deadline_ms: Option<u64>,
 }
 
 fn has_table(db: &Connection) -> Result<bool> {
     Ok(schema::read_version(db)?.has_calls_table)
 }
 
-fn compute_first_check_time(binding: Binding, now_ms: u64) -> Millis {
-    Millis(if binding == Binding::Deleted { now_ms } else { now_ms + MIN_CHECK_DELAY_MS })
+fn compute_first_check_time(binding: Binding, deadline_ms: Option<u64>, now_ms: u64) -> Millis {
+    let check_at_ms = if binding == Binding::Deleted { now_ms } else { now_ms + MIN_CHECK_DELAY_MS };
+    Millis(check_at_ms.min(deadline_ms.unwrap_or(u64::MAX)))
 }
 
 /// Adds a row if `message` is a call or the retry of one.
@@ -56,13 +62,13 @@ pub fn track_call(step: &Step<'_>, target: &SessionId, message: &Message) -> Res
     else {
         return Ok(());
     };
-    let check_at = compute_first_check_time(*binding, step.now_ms());
-    insert_call(step, caller.workflow_key, workflow_id, target, *binding, Some(check_at))
+    let check_at = compute_first_check_time(*binding, caller.deadline_ms, step.now_ms());
+    insert_call(step, caller.workflow_key, workflow_id, target, *binding, caller.deadline_ms, Some(check_at))
 }
 
 /// Records that the workflow continues its failed callee once it waits for the reply again.
 pub fn insert_unsent_retry(step: &Step<'_>, workflow_key: i64, retry: &CalleeRetry) -> Result<()> {
-    insert_call(step, workflow_key, &retry.callee_id, &retry.target, retry.binding, None)
+    insert_call(step, workflow_key, &retry.callee_id, &retry.target, retry.binding, retry.deadline_ms, None)
 }
 
 fn insert_call(
@@ -71,31 +77,42 @@ fn insert_call(
     callee_id: &str,
     target: &SessionId,
     binding: Binding,
+    deadline_ms: Option<u64>,
     check_at: Option<Millis>,
 ) -> Result<()> {
     let db = step.get_engine_connection();
     schema::ensure_calls_table(db)?;
-    let row = (workflow_key, callee_id, target.as_str(), Json(binding), Millis(step.now_ms()), check_at);
-    execute(db, "INSERT INTO _quirelog_workflow_calls VALUES (?1, ?2, ?3, ?4, ?5, ?6, NULL)", row).map(drop)
+    let row = (
+        workflow_key,
+        callee_id,
+        target.as_str(),
+        Json(binding),
+        Millis(step.now_ms()),
+        check_at,
+        deadline_ms.map(Millis),
+    );
+    execute(db, "INSERT INTO _quirelog_workflow_calls VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)", row).map(drop)
 }
 
 pub fn list_unsent_retries(db: &Connection, workflow_key: i64) -> Result<Vec<CalleeRetry>> {
-    if !has_table(db)? {
+    // No earlier release has such rows.
+    if schema::read_version(db)? != (SchemaVersion { has_calls_table: true, has_added_columns: true }) {
         return Ok(Vec::new());
     }
-    let sql = "SELECT json_quote(target), callee_id, binding FROM _quirelog_workflow_calls \
+    let sql = "SELECT json_quote(target), callee_id, binding, deadline_ms FROM _quirelog_workflow_calls \
         WHERE key = ?1 AND +check_at_ms IS NULL";
     let mut statement = db.prepare_cached(sql)?;
     let retries = statement.query_map([workflow_key], |row| {
-        let (Json(target), callee_id, Json(binding)) = row.try_into()?;
-        Ok(CalleeRetry { target, callee_id, binding })
+        let (Json(target), callee_id, Json(binding), deadline): (_, _, _, Option<Millis>) = row.try_into()?;
+        Ok(CalleeRetry { target, callee_id, binding, deadline_ms: deadline.map(|time| time.0) })
     });
     Ok(retries?.collect::<rusqlite::Result<_>>()?)
 }
 
 /// Moves a row of `list_unsent_retries` to the outbox.
-pub fn send_retry(step: &Step<'_>, caller: Caller, retry: &CalleeRetry) -> Result<()> {
-    let CalleeRetry { target, callee_id, binding } = retry.clone();
+pub fn send_retry(step: &Step<'_>, session: &SessionId, workflow_key: i64, retry: &CalleeRetry) -> Result<()> {
+    let CalleeRetry { target, callee_id, binding, deadline_ms } = retry.clone();
+    let caller = Caller::new(session.clone(), workflow_key, deadline_ms);
     if delete_call(step.get_engine_connection(), caller.workflow_key, &callee_id, None)? {
         let message = Message::Retry { callee_id, caller, binding };
         outbox::enqueue_message(step, &OutgoingMessage { target, message })?;
@@ -106,7 +123,7 @@ pub fn send_retry(step: &Step<'_>, caller: Caller, retry: &CalleeRetry) -> Resul
 pub fn update_binding(step: &Step<'_>, message: &Message) -> Result<()> {
     let Message::Start { workflow_id, caller: Some(caller), binding, .. } = message else { return Ok(()) };
     let sql = "UPDATE _quirelog_workflow_calls SET binding = ?3, check_at_ms = ?4 WHERE key = ?1 AND callee_id = ?2";
-    let check_at = compute_first_check_time(*binding, step.now_ms());
+    let check_at = compute_first_check_time(*binding, caller.deadline_ms, step.now_ms());
     execute(step.get_engine_connection(), sql, (caller.workflow_key, workflow_id, Json(binding), check_at)).map(drop)
 }
 
@@ -128,8 +145,16 @@ pub fn delete_all(db: &Connection, workflow_key: i64) -> Result<()> {
 pub fn postpone_check(step: &Step<'_>, call: &Call, session: &SessionId, target: &SessionId) -> Result<()> {
     let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
     let age_ms = now_ms.saturating_sub(call.created_at_ms);
+    let mut deadline_ms = call.deadline_ms;
+    if deadline_ms.take_if(|deadline_ms| *deadline_ms <= now_ms).is_some() {
+        let sql = "UPDATE _quirelog_workflow_calls SET deadline_ms = NULL WHERE key = ?1 AND callee_id = ?2 AND check_at_ms NOT NULL";
+        if execute(db, sql, (call.workflow_key, &call.callee_id))? > 0 {
+            let message = Message::Cancel { callee_id: call.callee_id.clone() };
+            outbox::enqueue_message(step, &OutgoingMessage { target: target.clone(), message })?;
+        }
+    }
     if age_ms >= MIN_RESEND_AGE_MS && target != session {
-        let caller = Caller { session: session.clone(), workflow_key: call.workflow_key, is_tracked: true };
+        let caller = Caller::new(session.clone(), call.workflow_key, None);
         let message = Message::ResendReply {
             callee_id: call.callee_id.clone(),
             caller,
@@ -138,8 +163,9 @@ pub fn postpone_check(step: &Step<'_>, call: &Call, session: &SessionId, target:
         outbox::enqueue_message(step, &OutgoingMessage { target: target.clone(), message })?;
     }
     let delay_ms = age_ms.clamp(MIN_CHECK_DELAY_MS, MAX_CHECK_DELAY_MS);
-    let sql = "UPDATE _quirelog_workflow_calls SET check_at_ms = ?3 WHERE key = ?1 AND callee_id = ?2";
-    execute(db, sql, (call.workflow_key, &call.callee_id, Millis(now_ms + delay_ms))).map(drop)
+    let sql = "UPDATE _quirelog_workflow_calls SET check_at_ms = ?3 WHERE key = ?1 AND callee_id = ?2 AND check_at_ms NOT NULL";
+    let check_at = Millis((now_ms + delay_ms).min(deadline_ms.unwrap_or(u64::MAX)));
+    execute(db, sql, (call.workflow_key, &call.callee_id, check_at)).map(drop)
 }
 
 /// Makes every call due, and old enough to ask for its reply again. The table must exist.
@@ -169,12 +195,28 @@ pub fn list_due_calls(db: &Connection, target: &SessionId, now_ms: u64) -> Resul
     let sql = "SELECT key, callee_id, binding, created_at_ms, \
         EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin GLOB 'keys:*' AND sequence >= key) \
         FROM _quirelog_workflow_calls WHERE check_at_ms <= ?1 AND target = ?2 LIMIT ?3";
-    query_page(db, sql, (Millis(now_ms), target.as_str(), MAX_CHECKED_CALL_COUNT), |row| {
+    let mut calls = query_page(db, sql, (Millis(now_ms), target.as_str(), MAX_CHECKED_CALL_COUNT), |row| {
         let (workflow_key, callee_id, Json(binding), Millis(created_at_ms), has_imported_workflow): (_, _, _, _, bool) =
             row.try_into()?;
         let needs_existence_check = now_ms.saturating_sub(created_at_ms) >= MIN_RESEND_AGE_MS;
         // `request_replies` has made every call of the export old.
         let may_precede_import = has_imported_workflow && needs_existence_check;
-        Ok(Call { workflow_key, callee_id, binding, needs_existence_check, may_precede_import, created_at_ms })
-    })
+        Ok(Call {
+            workflow_key,
+            callee_id,
+            binding,
+            needs_existence_check,
+            may_precede_import,
+            created_at_ms,
+            deadline_ms: None,
+        })
+    })?;
+    if schema::read_version(db)?.has_added_columns {
+        let sql = "SELECT deadline_ms FROM _quirelog_workflow_calls WHERE key = ?1 AND callee_id = ?2";
+        for call in &mut calls {
+            call.deadline_ms =
+                query_value::<Option<Millis>>(db, sql, (call.workflow_key, &call.callee_id))?.map(|time| time.0);
+        }
+    }
+    Ok(calls)
 }

@@ -5,8 +5,8 @@ use quirelog_engine::session::Step;
 use rusqlite::{Connection, OptionalExtension, Params};
 
 use super::{
-    Json, Millis, build_corruption_error, calls, execute, import_marks, inbox, journal, outbox, progress, query_page,
-    query_value,
+    Json, Millis, build_corruption_error, calls, deadlines, execute, import_marks, inbox, journal, outbox, progress,
+    query_page, query_value, schema,
 };
 use crate::entry::Outcome;
 use crate::message::{Caller, MAX_PAYLOAD_BYTES, Message, MessageSeed, OutgoingMessage};
@@ -45,6 +45,8 @@ pub struct NewWorkflow<'a> {
     pub name: &'a str,
     pub input: &'a str,
     pub start_hash: i64,
+    /// The hash of the idempotency key, if a request starts the workflow.
+    pub start_key_hash: Option<i64>,
     pub sender: Option<&'a str>,
     pub caller: Option<&'a Caller>,
 }
@@ -156,16 +158,24 @@ pub fn allocate_key(db: &Connection) -> Result<i64> {
 
 /// Returns the task that runs the workflow, unless an earlier workflow from the same sender holds it back.
 pub fn insert_workflow(db: &Connection, workflow: &NewWorkflow<'_>, now_ms: u64) -> Result<Option<Task>> {
-    let NewWorkflow { id, name, input, start_hash, sender, caller } = *workflow;
+    let NewWorkflow { id, name, input, start_hash, start_key_hash, sender, caller } = *workflow;
+    schema::ensure_added_columns(db)?;
     let key = allocate_key(db)?;
     let is_runnable = sender.map_or(Ok(None), |sender| find_first_from_sender(db, sender))?.is_none();
     let wake_at = is_runnable.then_some(Millis(now_ms));
     let sql = "INSERT INTO _quirelog_workflows \
-        (key, id, name, status, wake_at_ms, cancellation, sender, journal_key, created_at_ms, start_hash, caller) \
-        VALUES (?1, ?2, ?3, 'running', ?4, 0, ?5, ?1, ?6, ?7, ?8)";
-    execute(db, sql, (key, id, name, wake_at, sender, Millis(now_ms), start_hash, caller.map(Json)))?;
+        (key, id, name, status, wake_at_ms, cancellation, sender, journal_key, created_at_ms, start_hash, caller, \
+        start_key_hash) \
+        VALUES (?1, ?2, ?3, 'running', ?4, 0, ?5, ?1, ?6, ?7, ?8, ?9)";
+    execute(db, sql, (key, id, name, wake_at, sender, Millis(now_ms), start_hash, caller.map(Json), start_key_hash))?;
     execute(db, "INSERT INTO _quirelog_workflow_inputs VALUES (?1, ?2)", (key, input))?;
     Ok(is_runnable.then_some(Task::Execute(key)))
+}
+
+/// Whether a request with `start_key_hash` started workflow `key`.
+pub fn is_started_by(db: &Connection, key: i64, start_key_hash: i64) -> Result<bool> {
+    let sql = "SELECT 1 FROM _quirelog_workflows WHERE key = ?1 AND start_key_hash = ?2";
+    Ok(schema::read_version(db)?.has_added_columns && db.prepare_cached(sql)?.exists([key, start_key_hash])?)
 }
 
 fn find_first_from_sender(db: &Connection, sender: &str) -> Result<Option<i64>> {
@@ -260,6 +270,19 @@ impl WorkflowRow {
         execute(db, sql, (self.key, cancellation as i64)).map(drop)
     }
 
+    /// Returns the task that must see the request.
+    pub fn request_cancellation(&self, db: &Connection, now_ms: u64) -> Result<Option<Task>> {
+        match self.cancellation {
+            Cancellation::None => {
+                self.set_cancellation(db, Cancellation::Requested)?;
+                return self.wake(db, now_ms);
+            }
+            Cancellation::Delivered => self.set_cancellation(db, Cancellation::RequestedAgain)?,
+            Cancellation::Requested | Cancellation::RequestedAgain => {}
+        }
+        Ok(None)
+    }
+
     /// Lets the next workflow from the same sender begin, and returns its task.
     pub fn release_successor(&self, db: &Connection, now_ms: u64) -> Result<Option<Task>> {
         let Some(sender) = &self.sender else { return Ok(None) };
@@ -309,10 +332,24 @@ impl WorkflowRow {
 
         match caller {
             Some(Json(caller)) if !import_marks::is_copy(db, self.key)? => {
-                enqueue_reply(step, caller, callee_id, reply, None).map(Some)
+                let reply = self.convert_reply(db, &caller, reply)?;
+                enqueue_reply(step, caller, callee_id, &reply, None).map(Some)
             }
             _ => Ok(None),
         }
+    }
+
+    /// Replaces the errors that would mean something else to `caller`.
+    fn convert_reply(&self, db: &Connection, caller: &Caller, outcome: &Outcome) -> Result<Outcome> {
+        Ok(match outcome {
+            Err(error) if error.is_cancelled() && caller.deadline_ms.is_some() => {
+                Err(deadlines::build_cancellation_reply(db, self)?)
+            }
+            Err(error) if error.is_cancelled() => Err(Error::callee_cancelled()),
+            // This workflow did run: it is a call of its own that did not.
+            Err(error) if error.is_not_run() => Err(Error::new(error.message())),
+            outcome => outcome.clone(),
+        })
     }
 
     /// Gives the workflow a new input and an empty journal, and runs it from `start_ms`. The old journal is left to
@@ -348,9 +385,6 @@ pub fn enqueue_reply(
             "the called workflow completed, but its output has {} bytes, over the limit of {MAX_PAYLOAD_BYTES}",
             output.len()
         ))),
-        Err(error) if error.is_cancelled() => Err(Error::callee_cancelled()),
-        // This workflow did run: it is a call of its own that did not.
-        Err(error) if error.is_not_run() => Err(Error::new(error.message())),
         outcome => outcome.clone(),
     };
     let message = Message::Reply {

@@ -45,6 +45,7 @@ fn convert_row(row: &Row<'_>, is_held: bool) -> rusqlite::Result<WorkflowInfo> {
         is_cancel_requested: row.get(4)?,
         created_at: convert_to_timestamp(row.get::<_, Millis>(5)?.0),
         wake_at: wake_at.map(|time| convert_to_timestamp(time.0)),
+        is_started: None,
     })
 }
 

@@ -6,6 +6,7 @@
 
 pub mod calls;
 pub mod copies;
+pub mod deadlines;
 pub mod holds;
 pub mod import_marks;
 pub mod inbox;

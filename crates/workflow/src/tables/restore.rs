@@ -149,7 +149,7 @@ fn check_columns(db: &Connection) -> Result<()> {
     }
     if has_added_columns {
         check!("version, last_version_1_key FROM _quirelog_workflow_state", i64, i64);
-        check!("key, run_number FROM _quirelog_workflows", i64, Option<u32>);
+        check!("start_key_hash, run_number FROM _quirelog_workflows", Option<i64>, Option<u32>);
         check!("branch, argument_hash FROM _quirelog_workflow_journal", Option<String>, Option<u32>);
     }
     if has_added_columns && has_calls {

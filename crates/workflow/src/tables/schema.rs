@@ -1,6 +1,6 @@
 //! The definitions of the workflow tables, and the columns that a session of an earlier release gains.
 //!
-//! That happens with its first run of journal version 2, or its next call. Until then it can be read without a write, so only
+//! That happens with its next workflow, run or call. Until then it can be read without a write, so only
 //! queries that concern such a run or call may name the added columns.
 
 use quirelog_engine::error::{Error, Result};
@@ -77,14 +77,19 @@ const RELEASED_TABLES: &str = format_tables!("", "", "");
 const RELEASED_CALLS_TABLE: &str = format_calls_table!("");
 
 /// A run has journal version 1 unless its `journal_key` exceeds `last_version_1_key`. `run_number` counts the workflow's
-/// `continue_as_new` calls since the column exists. It is NULL for none, as is `branch` for the root.
-const TABLES: &str =
-    format_tables!(", last_version_1_key INTEGER", ", run_number INTEGER", ", branch TEXT, argument_hash INTEGER");
+/// `continue_as_new` calls since the column exists. It is NULL for none, as is `branch` for the root. `start_key_hash`
+/// identifies the request that started the workflow.
+const TABLES: &str = format_tables!(
+    ", last_version_1_key INTEGER",
+    ", run_number INTEGER, start_key_hash INTEGER",
+    ", branch TEXT, argument_hash INTEGER"
+);
 const CALLS_TABLE: &str = format_calls_table!(", deadline_ms INTEGER");
 
 const ADD_COLUMNS: &str = "
     ALTER TABLE _quirelog_workflow_state ADD COLUMN last_version_1_key INTEGER;
     ALTER TABLE _quirelog_workflows ADD COLUMN run_number INTEGER;
+    ALTER TABLE _quirelog_workflows ADD COLUMN start_key_hash INTEGER;
     ALTER TABLE _quirelog_workflow_journal ADD COLUMN branch TEXT;
     ALTER TABLE _quirelog_workflow_journal ADD COLUMN argument_hash INTEGER;
     UPDATE _quirelog_workflow_state SET last_version_1_key = last_key";

@@ -108,6 +108,22 @@ async fn reconciliation_retries_the_bank_and_posts_each_line_once() -> Result<()
 }
 
 #[tokio::test]
+async fn transfer_that_is_approved_after_its_deadline_is_refunded() -> Result<()> {
+    let (mut engine, _) = open_ledgers().await?;
+    for (id, deadline) in [("late", engine.now() + DAY), ("timely", engine.now() + 3 * DAY)] {
+        let transfer = json!({ "target_ledger": "holding", "amount_cents": 1_500_000, "deadline": deadline });
+        engine.start_workflow("acme", id, "transfer", &transfer).await?;
+    }
+    engine.advance_clock(2 * DAY).await?;
+    for (id, expected_status) in [("late", Status::Failed), ("timely", Status::Completed)] {
+        engine.send_signal("acme", id, "approval", &json!({ "approver": "Grace", "is_approved": true })).await?;
+        assert_eq!(engine.get_workflow("acme", id).await?.status, expected_status);
+    }
+    assert_balances(&mut engine, "acme", &[("cash", CAPITAL_CENTS - 1_500_000), ("intercompany", 1_500_000)]).await?;
+    assert_balances(&mut engine, "holding", &[("cash", CAPITAL_CENTS + 1_500_000), ("intercompany", -1_500_000)]).await
+}
+
+#[tokio::test]
 async fn large_transfer_moves_cash_only_if_approved() -> Result<()> {
     let (mut engine, _) = open_ledgers().await?;
     for id in ["approved", "rejected", "ignored"] {
