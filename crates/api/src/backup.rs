@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 pub struct BackupSettings {
     /// 0 turns the backup off and deletes it.
     pub retention_ms: u64,
+    /// Also writes a new base at once, and deletes all earlier history when that is complete.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub discard_history: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -20,6 +20,12 @@ pub struct SnapshotOptions {
 pub struct Snapshot {
     pub snapshot_id: String,
     pub lsn: u64,
+    /// If `at` selected the state: the time of its last journal entry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub committed_at: Option<String>,
+    /// If `at` selected the state: the time of the first journal entry that it omits, unless the backup has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_committed_at: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -264,11 +264,20 @@ impl Archiver {
         let now_ms = now_ms.min(common_cut_ms.saturating_add(status.retention_ms).saturating_sub(1));
         if status.next_expiry_ms.is_some_and(|expiry_ms| expiry_ms <= now_ms) {
             state.recorded_positions.clear();
-            self.prepare_expiry(now_ms, status.expired_position).await?;
+            let bases = self.fetch_retention().await?.retained_bases;
+            if let Some(&(position, _)) = bases.iter().find(|(_, expiry_ms)| *expiry_ms > now_ms) {
+                self.prepare_expiry(position, status.expired_position).await?;
+            }
             self.submit(ArchiveCommand::Expire { now_ms }).await?;
             status = fetch_status(&*self.store, self.shard).await?;
         }
         let mut retention = self.fetch_retention().await?;
+        if let Some((base_position, _)) = retention.replacing_base.filter(|(_, first_ms)| *first_ms <= common_cut_ms) {
+            state.recorded_positions.clear();
+            self.prepare_expiry(base_position, status.expired_position).await?;
+            self.submit(ArchiveCommand::DiscardBefore { base_position }).await?;
+            (status, retention) = (fetch_status(&*self.store, self.shard).await?, self.fetch_retention().await?);
+        }
         if retention.may_have_lost_backup
             && status.retention_ms == 0
             && state.lost_backup_generation != Some(status.generation)
@@ -346,11 +355,9 @@ impl Archiver {
         self.sweep_discarded_history(&status).await
     }
 
-    /// Deletes the retention records of the bases that expire at `now_ms`, before the shard releases their packs. It fails
+    /// Deletes the retention records of the bases before `position`, before the shard releases their packs. It fails
     /// only if the bucket takes neither a DELETE nor a PUT.
-    async fn prepare_expiry(&self, now_ms: u64, expired_position: u64) -> Result<()> {
-        let bases = self.fetch_retention().await?.retained_bases;
-        let Some(&(position, _)) = bases.iter().find(|(_, expiry_ms)| *expiry_ms > now_ms) else { return Ok(()) };
+    async fn prepare_expiry(&self, position: u64, expired_position: u64) -> Result<()> {
         if let Err(error) = self.delete_retention_records(position).await {
             tracing::warn!(shard = %self.shard, %error, "cannot delete a retention record");
             // An undeletable record must not stop the expiry, provided that an expiry record can override it.

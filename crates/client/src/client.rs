@@ -201,7 +201,17 @@ impl Client {
 
     /// Returns the backup's status. A retention of 0 turns the backup off and deletes it.
     pub async fn set_backup_retention(&self, retention: Duration) -> Result<Value, Error> {
-        let body = BackupSettings { retention_ms: u64::try_from(retention.as_millis()).unwrap_or(u64::MAX) };
+        self.configure_backup(retention, false).await
+    }
+
+    /// As `set_backup_retention`. The backup also gets a new base, and loses all earlier history once that is complete.
+    pub async fn discard_backup_history(&self, retention: Duration) -> Result<Value, Error> {
+        self.configure_backup(retention, true).await
+    }
+
+    async fn configure_backup(&self, retention: Duration, discard_history: bool) -> Result<Value, Error> {
+        let body =
+            BackupSettings { retention_ms: u64::try_from(retention.as_millis()).unwrap_or(u64::MAX), discard_history };
         self.call(Request::new(Method::PUT, "/v1/cluster/backup").with_json(&body)).await
     }
 

@@ -18,7 +18,7 @@ pub mod session;
 pub mod sql;
 pub mod task;
 
-pub use backup::PastPoint;
+pub use backup::{NeighborTimes, PastPoint};
 pub use engine::{BoundSession, Engine, EngineConfig, Limits, SessionWaker};
 pub use forced_recovery::RecoveryBucket;
 pub use rollback_detection::{claim_bucket, complete_startup_verification};

@@ -44,13 +44,13 @@ impl SessionService {
         &self,
         grant: &Grant,
         sequence: Option<u64>,
-        BackupSettings { retention_ms }: BackupSettings,
+        settings @ BackupSettings { retention_ms, .. }: BackupSettings,
     ) -> Result<BackupStatus> {
         self.prepare_change(grant, Operation::ConfigureBackup).await?;
         let sequence = resolve_sequence(&self.engine, sequence).await?;
         let precondition =
             sequence.map(|sequence| Precondition::NoLaterRetentionChange(RetentionChange { sequence, retention_ms }));
-        self.engine.configure_backup(retention_ms, precondition).await?;
+        self.engine.configure_backup(settings, precondition).await?;
         Ok(self.engine.fetch_backup_status().await)
     }
 

@@ -6,10 +6,10 @@ use std::time::Duration;
 use quirelog_api::EmptyReply;
 use quirelog_api::snapshot::{Snapshot, SnapshotList, SnapshotOptions, SnapshotStatus};
 use quirelog_api::sql::StepReply;
-use quirelog_engine::clock::parse_time;
+use quirelog_engine::clock::{format_time, parse_time};
 use quirelog_engine::error::{Error, ErrorCode, Outcome, Result};
 use quirelog_engine::session::{SessionExecutor, Step};
-use quirelog_engine::{Engine, PastPoint};
+use quirelog_engine::{Engine, NeighborTimes, PastPoint};
 use quirelog_format::{Epoch, Lsn, PageSource, PinId, SessionId, WorkflowSummary};
 use quirelog_pages::View;
 use quirelog_protocol::shard::{self, PinList, PinStatus, Query};
@@ -48,24 +48,34 @@ impl SessionService {
             check_last_delete(engine, context).await?;
         }
         let (request_id, sequence) = (context.get_request_id_text().unwrap_or_default(), context.fixed_sequence);
-        let build_reply = |(pin, Lsn(lsn))| Snapshot { snapshot_id: format_snapshot_id(pin, point.is_some()), lsn };
+        let build_reply = |(pin, Lsn(lsn)), times: NeighborTimes| Snapshot {
+            snapshot_id: format_snapshot_id(pin, point.is_some()),
+            lsn,
+            committed_at: times.last_ms.map(format_time),
+            next_committed_at: times.next_ms.map(format_time),
+        };
         if point.is_none() {
             let result =
                 engine.create_claimed_snapshot(&context.session, request_id, fingerprint, sequence, ttl_ms).await;
             if let Some(snapshot) = result.map_err(|error| convert_creation_error(error, &context.session))? {
-                return Ok(build_reply(snapshot));
+                return Ok(build_reply(snapshot, NeighborTimes::default()));
             }
         }
+        let mut times = NeighborTimes::default();
         let snapshot = match point {
             Some(point) => {
-                let (pin, view) = engine.create_past_snapshot(&context.session, point, ttl_ms).await?;
+                let (pin, view);
+                (pin, view, times) = engine.create_past_snapshot(&context.session, point, ttl_ms).await?;
                 (pin, view.state().lsn)
             }
             None => (engine.pages.create_snapshot(context.session.clone(), Duration::from_millis(ttl_ms)).await)
                 .map_err(|error| convert_creation_error(error, &context.session))?,
         };
         let claim = engine.claim_snapshot(&context.session, request_id, fingerprint, sequence, snapshot).await;
-        claim.map(build_reply).map_err(|error| match error.code {
+        // An earlier copy of the request can have selected another state.
+        let claim =
+            claim.map(|claimed| build_reply(claimed, if claimed.1 == snapshot.1 { times } else { Default::default() }));
+        claim.map_err(|error| match error.code {
             ErrorCode::Superseded => error,
             _ => error.with_outcome(Outcome::Unknown),
         })
@@ -197,7 +207,7 @@ impl TemporaryPin {
 
     pub async fn create_past(engine: &Arc<Engine>, session: &SessionId, point: PastPoint) -> Result<Self> {
         wait_for_current_history(engine, session).await?;
-        let (pin, view) = engine.create_past_snapshot(session, point, DEFAULT_TTL_MS).await?;
+        let (pin, view, _) = engine.create_past_snapshot(session, point, DEFAULT_TTL_MS).await?;
         Ok(Self { view, pin, engine: engine.clone() })
     }
 

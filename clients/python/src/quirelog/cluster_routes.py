@@ -63,9 +63,12 @@ class ClusterRoutes(Generic[TransportT]):
         return Operation("GET", "/v1/cluster", lambda response: response.parse_json()["backup"])
 
     @declare_operation
-    def set_backup_retention(self, retention_s: float) -> Operation[dict[str, Any]]:
-        """Returns the backup's status. A retention of 0 turns the backup off and deletes it."""
-        body = encode_json({"retention_ms": round(retention_s * 1000)})
+    def set_backup_retention(self, retention_s: float, *, discard_history: bool = False) -> Operation[dict[str, Any]]:
+        """Returns the backup's status. A retention of 0 turns the backup off and deletes it.
+
+        With `discard_history`, the backup gets a new base and loses all earlier history once that is complete.
+        """
+        body = encode_json({"retention_ms": round(retention_s * 1000), "discard_history": discard_history})
         return Operation("PUT", "/v1/cluster/backup", Response.parse_json, body, is_cluster_change=True)
 
     @declare_operation

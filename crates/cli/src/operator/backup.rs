@@ -31,6 +31,9 @@ pub enum BackupCommand {
     Retention {
         #[arg(value_parser = parse_duration)]
         duration: Duration,
+        /// Also write a new base now, and delete all earlier history once it is complete, even within the retention
+        #[arg(long)]
+        discard_history: bool,
         #[command(flatten)]
         connection: ConnectionOptions,
     },
@@ -60,9 +63,12 @@ pub async fn run_command(command: BackupCommand) -> anyhow::Result<()> {
             let status = connection.client.get_cluster().await?["backup"].take();
             connection.output.print_message(&status, format_status(&status))
         }
-        BackupCommand::Retention { duration, connection } => {
+        BackupCommand::Retention { duration, discard_history, connection } => {
             let connection = connection.connect()?;
-            let status = connection.client.set_backup_retention(duration).await?;
+            let status = match discard_history {
+                true => connection.client.discard_backup_history(duration).await?,
+                false => connection.client.set_backup_retention(duration).await?,
+            };
             connection.output.print_message(&status, format_status(&status))
         }
         BackupCommand::ReleaseWorkflows(connection) => {

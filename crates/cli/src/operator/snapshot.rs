@@ -53,7 +53,8 @@ pub async fn run_command(command: SnapshotCommand, connection: &Connection) -> a
                 Some(point) => client.session(session).create_past_snapshot(&point, ttl).await?,
                 None => client.session(session).create_snapshot(ttl).await?,
             };
-            output.print_object(&snapshot, &["snapshot_id", "lsn"])
+            let fields = ["snapshot_id", "lsn", "committed_at", "next_committed_at"];
+            output.print_object(&snapshot, &fields[..if snapshot.committed_at.is_some() { 4 } else { 2 }])
         }
         SnapshotCommand::List { session } => {
             let list = client.session(session).list_snapshots().await?;

@@ -9,7 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::try_join_all;
-pub use past_states::PastPoint;
+pub use past_states::{NeighborTimes, PastPoint};
+use quirelog_api::backup::BackupSettings;
 use quirelog_api::backup::BackupStatus;
 use quirelog_backup::{
     Archiver, Bucket, CleanupState, CutClock, DIGEST_FAN_OUT, DigestWriter, ShardArchive, fetch_status,
@@ -114,9 +115,15 @@ impl Engine {
     }
 
     /// A retention of 0 turns the backup off and deletes it.
-    pub async fn configure_backup(&self, retention_ms: u64, precondition: Option<Precondition>) -> Result<()> {
+    pub async fn configure_backup(&self, settings: BackupSettings, precondition: Option<Precondition>) -> Result<()> {
         let time_ms = read_cut_time_ms(self.clock.clone()).await;
-        self.submit_to_all_shards(ArchiveCommand::Configure { retention_ms, time_ms }, precondition).await
+        let command = match settings {
+            BackupSettings { retention_ms, discard_history: false } => {
+                ArchiveCommand::Configure { retention_ms, time_ms }
+            }
+            BackupSettings { retention_ms, .. } => ArchiveCommand::ConfigureAndDiscard { retention_ms, time_ms },
+        };
+        self.submit_to_all_shards(command, precondition).await
     }
 
     /// A released shard forgets its restore, so none is released before all have finished.

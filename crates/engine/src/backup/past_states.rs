@@ -36,6 +36,15 @@ pub enum PastPoint {
     Time(u64),
 }
 
+/// The `committed_at_ms` of the journal entries on either side of the time that selected a state.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NeighborTimes {
+    /// `None` if the state's journal is empty.
+    pub last_ms: Option<u64>,
+    /// `None` if the backup has no later entry of that incarnation.
+    pub next_ms: Option<u64>,
+}
+
 /// The images of recently read snapshots, least recently used first.
 pub struct ImageCache {
     entries: Mutex<Vec<(PinId, SessionImage, Instant)>>,
@@ -123,7 +132,7 @@ impl Engine {
         session: &SessionId,
         point: PastPoint,
         ttl_ms: u64,
-    ) -> Result<(PinId, View)> {
+    ) -> Result<(PinId, View, NeighborTimes)> {
         let _permit = self.backup.images.search_permits.acquire().await;
         let shard = self.find_shard(session);
         let status = fetch_status(&*self.store, shard).await?;
@@ -135,7 +144,7 @@ impl Engine {
             return Err(Error::invalid_request(format!("no history is retained, because the backup is off; {advice}")));
         }
         match point {
-            PastPoint::Lsn(lsn) => search.hold_lsn(lsn).await,
+            PastPoint::Lsn(lsn) => search.hold_lsn(lsn).await.map(|(pin, view)| (pin, view, NeighborTimes::default())),
             PastPoint::Time(time_ms) => search.hold_time(time_ms).await,
         }
     }

@@ -122,7 +122,14 @@ pub(super) fn is_request_repeatable(request: &RequestBody) -> bool {
 }
 
 fn is_command_repeatable(command: &Command) -> bool {
-    !matches!(command, Command::Archive(ArchiveCommand::Configure { .. } | ArchiveCommand::RequestPurge(_)))
+    !matches!(
+        command,
+        Command::Archive(
+            ArchiveCommand::Configure { .. }
+                | ArchiveCommand::ConfigureAndDiscard { .. }
+                | ArchiveCommand::RequestPurge(_)
+        )
+    )
 }
 
 pub(super) fn create_mismatch_error() -> StoreError {

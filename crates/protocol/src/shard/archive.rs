@@ -160,6 +160,15 @@ pub enum ArchiveCommand {
     ReserveUpload {
         size_bytes: u64,
     },
+    /// As `Configure`. A base also starts as soon as it can, and becomes `RetentionStatus::replacing_base`.
+    ConfigureAndDiscard {
+        retention_ms: u64,
+        time_ms: u64,
+    },
+    /// Gives up the history before `RetentionStatus::replacing_base`, if that is at this position.
+    DiscardBefore {
+        base_position: u64,
+    },
 }
 
 /// Fills an empty shard from a backup. Applying any of them twice is safe, so an interrupted restore can be repeated.
@@ -301,6 +310,9 @@ pub struct RetentionStatus {
     /// Whether the shard retains a backup that only a history that a forced recovery lost can have started. Any base of it
     /// is at or after `needed_position`, and is not in `retained_bases`.
     pub may_have_lost_backup: bool,
+    /// The first complete base after a `ConfigureAndDiscard`, while earlier history is retained: its position, and the
+    /// time of its first cut in milliseconds.
+    pub replacing_base: Option<(u64, u64)>,
 }
 
 /// The incarnations of an id that had a predecessor and were deleted in a gap.

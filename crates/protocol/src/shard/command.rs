@@ -179,6 +179,7 @@ impl Command {
             Self::Archive(ArchiveCommand::ExtendRetention(_) | ArchiveCommand::DetachHold(_)) => 4,
             Self::Archive(ArchiveCommand::ForgetLostBackup { .. }) => 4,
             Self::Archive(ArchiveCommand::ConfirmCut(_) | ArchiveCommand::ReserveUpload { .. }) => 5,
+            Self::Archive(ArchiveCommand::ConfigureAndDiscard { .. } | ArchiveCommand::DiscardBefore { .. }) => 5,
             Self::Open(_)
             | Self::Close(_)
             | Self::Commit(_)

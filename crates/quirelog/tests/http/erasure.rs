@@ -9,7 +9,7 @@ use quirelog::App;
 use quirelog_backup::{fetch_retention, submit_command};
 use quirelog_engine::RecoveryBucket;
 use quirelog_engine::clock::format_time;
-use quirelog_format::{ClusterId, SessionId};
+use quirelog_format::{ClusterId, SessionId, ShardId};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{ArchiveCommand, Purge, Query, Rejection, Reply};
@@ -319,27 +319,6 @@ async fn shorter_retention_ends_older_history_within_a_base() {
     assert_eq!(backup.plan_restore(late_time_ms).await.unwrap().count_sessions(), 1);
     assert!(backup.plan_restore(early_time_ms).await.is_err_and(|error| error.to_string().contains("has expired")));
     assert_eq!(backup.query_on_new_node(&snapshot, LIST_SQL).await, "held");
-}
-
-/// A known issue: objects expire a base at a time, and only deleted sessions are purged sooner.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the overwritten row is in the bucket")]
-async fn shorter_retention_erases_overwritten_rows_at_once() {
-    let backup = BackupCluster::start().await;
-    backup.insert_values(&["first session"]).await;
-    backup.delete_session().await;
-    backup.insert_values(&[SECRET]).await;
-    backup.api.transact("a", &["DELETE FROM items"]).await.expect_ok();
-    backup.api.run_maintenance("a", "vacuum").await;
-    backup.wait_for_backup().await;
-    backup.cluster.clock.offset_ms.store(DAY_MS, std::sync::atomic::Ordering::Relaxed);
-    backup.wait_for_backup().await;
-    backup.set_retention(DAY_MS / 24).await;
-    backup.wait_for_backup().await;
-    // This purge of the first session completes in a cleanup that knows the new retention.
-    backup.api.post("/v1/sessions/a/purge", json!({})).await.expect_ok();
-    wait_until(async || backup.fetch_status().await.purges.is_empty()).await;
-    assert!(backup.find_secret_objects().await.is_empty(), "the overwritten row is in the bucket");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -655,4 +634,62 @@ async fn recovery_of_a_shard_without_any_backup_retains_no_pack() {
     backup.delete_session_with_lost_pack().await;
     wait_until(async || backup.fetch_status().await.retained_bytes == 0).await;
     assert!(!fetch_retention(&*backup.cluster.store, backup.shard).await.unwrap().may_have_lost_backup);
+}
+
+/// A row of `a` is overwritten a day before the retention falls to an hour.
+async fn shorten_retention_after_overwrite(discard_history: bool) -> BackupCluster {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&[SECRET, "kept"]).await;
+    backup.api.run_maintenance("a", "checkpoint").await;
+    backup.api.transact("a", &["DELETE FROM items WHERE value != 'kept'"]).await.expect_ok();
+    // The session's own free pages, tail and packs have the row too.
+    for action in ["vacuum", "promote", "compact"] {
+        backup.api.run_maintenance("a", action).await;
+    }
+    backup.wait_for_backup().await;
+    backup.cluster.clock.offset_ms.store(DAY_MS, std::sync::atomic::Ordering::Relaxed);
+    backup.wait_for_backup().await;
+    assert!(!backup.find_secret_objects().await.is_empty());
+    let body = json!({"retention_ms": DAY_MS / 24, "discard_history": discard_history}).to_string();
+    backup.api.send("PUT", "/v1/cluster/backup", None, body).await.expect_ok();
+    backup
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shorter_retention_erases_overwritten_rows_at_once_if_it_may_discard_the_history() {
+    let backup = shorten_retention_after_overwrite(true).await;
+    wait_until(async || backup.find_secret_objects().await.is_empty()).await;
+    assert_eq!(backup.list_problems().await, [] as [String; 0]);
+    let target = backup.restore_into_new_cluster(u64::MAX).await;
+    assert_eq!(target.api.query_value("a", LIST_SQL).await, "kept");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shorter_retention_erases_overwritten_rows_within_one_new_retention() {
+    let backup = shorten_retention_after_overwrite(false).await;
+    wait_until(async || backup.list_paths("bases").await.len() > 1).await;
+    backup.wait_for_backup().await;
+    backup.wait_for_backup().await;
+    backup.cluster.clock.offset_ms.fetch_add(DAY_MS / 24, std::sync::atomic::Ordering::Relaxed);
+    wait_until(async || backup.find_secret_objects().await.is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_is_discarded_only_once_every_shard_has_a_later_cut() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.wait_for_backup().await;
+    let link = &backup.cluster.nodes[0].link;
+    *link.unavailable_shard.lock() = Some(ShardId(1 - backup.shard.0));
+    backup.cluster.clock.offset_ms.store(1_000, std::sync::atomic::Ordering::Relaxed);
+    let command = ArchiveCommand::ConfigureAndDiscard { retention_ms: 8 * DAY_MS, time_ms: 0 };
+    submit_command(&*backup.cluster.store, backup.shard, command).await.unwrap();
+    let fetch_base = async || fetch_retention(&*backup.cluster.store, backup.shard).await.unwrap().replacing_base;
+    wait_until(async || fetch_base().await.is_some()).await;
+    // The retention record of the new base shows that a cleanup has seen it.
+    wait_until(async || backup.list_paths("retained").await.len() == 2).await;
+    assert_eq!(backup.plan_restore(u64::MAX).await.unwrap().count_sessions(), 1);
+    assert!(fetch_base().await.is_some());
+    *link.unavailable_shard.lock() = None;
+    wait_until(async || fetch_base().await.is_none() && backup.list_paths("bases").await.len() == 1).await;
 }

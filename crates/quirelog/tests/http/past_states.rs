@@ -572,3 +572,24 @@ async fn snapshot_outlives_a_creation_that_takes_longer_than_its_ttl() {
     backup.cluster.bulk.config_mut(|config| config.wait_list_per_call = Duration::from_millis(1_500));
     assert_eq!(backup.create_snapshot(json!({"lsn": lsn, "ttl_ms": 1_000})).await.expect_ok()["lsn"], lsn);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn snapshot_by_time_has_the_times_of_the_entries_around_it() {
+    let backup = BackupCluster::start().await;
+    let mut times_ms = Vec::new();
+    // The next entry is in the same cut as the selected one, in a later one, and absent.
+    for needs_cut in [false, true, false] {
+        backup.insert_values(&["value"]).await;
+        times_ms.push(backup.take_time_ms().await);
+        if needs_cut {
+            backup.wait_for_backup().await;
+        }
+    }
+    let entries = backup.api.get("/v1/sessions/a/journal").await.expect_ok()["entries"].take();
+    for (index, time_ms) in times_ms.into_iter().enumerate() {
+        let snapshot = backup.create_snapshot(json!({"at": format_time(time_ms)})).await.expect_ok();
+        let expected_values =
+            [&entries[index]["lsn"], &entries[index]["committed_at"], &entries[index + 1]["committed_at"]];
+        assert_eq!(["lsn", "committed_at", "next_committed_at"].map(|name| &snapshot[name]), expected_values);
+    }
+}

@@ -21,7 +21,7 @@ impl Ledger<'_> {
     pub async fn create_snapshot(&self, route: Route) -> Option<OpenSnapshot> {
         let request = build_request(Method::POST, &self.id, "/snapshots").with_body(json!({"ttl_ms": SNAPSHOT_TTL_MS}));
         let start_us = get_time_us();
-        let Snapshot { snapshot_id, lsn } = self.servers.call(route, &request).await?;
+        let Snapshot { snapshot_id, lsn, .. } = self.servers.call(route, &request).await?;
         let interval = Interval::end_now(start_us);
         let read = Read { kind: "snapshot", interval, lsn: Some(lsn), observations: Vec::new() };
         Some(OpenSnapshot { path: format!("/snapshots/{snapshot_id}"), read })

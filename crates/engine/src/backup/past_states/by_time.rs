@@ -8,9 +8,9 @@ use std::ops::RangeInclusive;
 use quirelog_backup::{Cursor, LateChanges, Listing, PastState, SessionHistory, fetch_status};
 use quirelog_format::{Epoch, Lsn, PinId, SessionUid, WorkflowSummary};
 use quirelog_pages::View;
-use rusqlite::Connection;
+use rusqlite::{Connection, OptionalExtension};
 
-use super::Search;
+use super::{NeighborTimes, Search};
 use crate::clock::{TOLERANCE_MS, format_time};
 use crate::error::{Error, ErrorCode, Result};
 use crate::journal::find_earliest_time_ms;
@@ -26,7 +26,8 @@ const MAX_SKEW_MS: u64 = 2 * TOLERANCE_MS.unsigned_abs();
 const MAX_CUT_LEAD_MS: u64 = TOLERANCE_MS.unsigned_abs();
 
 enum Selection {
-    Found(PastState),
+    /// With the `committed_at_ms` of the next entry.
+    Found(PastState, Option<u64>),
     Absent,
     /// The bucket lacks a step that may be from before the time, or the confirmation of the cut after the time.
     Undecided,
@@ -52,7 +53,7 @@ struct Neighbors {
 }
 
 impl Search<'_> {
-    pub(super) async fn hold_time(&self, time_ms: u64) -> Result<(PinId, View)> {
+    pub(super) async fn hold_time(&self, time_ms: u64) -> Result<(PinId, View, NeighborTimes)> {
         let mut selection = Selection::Absent;
         let live = self.fetch_listing().await?;
         let status = fetch_status(&*self.engine.store, self.shard).await?;
@@ -71,7 +72,11 @@ impl Search<'_> {
         }
         let time = format_time(time_ms);
         match selection {
-            Selection::Found(state) => self.hold_state(&state).await,
+            Selection::Found(state, next_ms) => {
+                let (guard, view) = self.create_hold(&state).await?;
+                let last_ms = self.read_journal(&state, &view, read_last_commit_time_ms).await?;
+                Ok((guard.into_pin(), view, NeighborTimes { last_ms, next_ms }))
+            }
             Selection::Absent => Err(self.describe_absence(&time, "").await),
             Selection::Ambiguous(interval) => {
                 let (start, end) = (format_time(*interval.start()), format_time(*interval.end()));
@@ -115,7 +120,7 @@ impl Search<'_> {
         }
         let deleted_states = cursor.list_deleted_states();
         let selection = self.search_journals(history, cursor, max_uid, (&time, end_ms), live, generation).await?;
-        let Selection::Found(state) = &selection else { return Ok(selection) };
+        let Selection::Found(state, _) = &selection else { return Ok(selection) };
         let uid = state.get_uid();
         if let Some(bounds_ms) = time.late_changes.find_delete_bounds_ms(uid).filter(|ms| *ms.start() <= time_ms) {
             return Ok(Selection::Ambiguous(*bounds_ms.start()..=time_ms.max(*bounds_ms.end())));
@@ -143,18 +148,20 @@ impl Search<'_> {
         live: Listing,
         generation: u64,
     ) -> Result<Selection> {
-        let (states, mut selected) = (cursor.list_states(), None);
+        let (states, mut selected, mut next_ms) = (cursor.list_states(), None, None);
         for (index, state) in states.iter().cloned().enumerate() {
             if max_uid.is_some_and(|uid| state.get_uid() > uid) {
                 continue;
             }
-            match self.find_neighbors(&state, Lsn(0), time, Some(cut_ms)).await?.later_lsn {
-                None if index > 0 => return Ok(Selection::Found(state)),
+            let neighbors = self.find_neighbors(&state, Lsn(0), time, Some(cut_ms)).await?;
+            match neighbors.later_lsn {
+                None if index > 0 => return Ok(Selection::Found(state, None)),
                 None => {
                     selected = Some(state);
                     break;
                 }
-                Some(later_lsn) => match find_exact_state(&mut history, &state, Lsn(later_lsn.0 - 1)).await? {
+                Some(later_lsn) => match find_exact_state(&mut history, &state, Lsn(later_lsn.0 - 1), neighbors).await?
+                {
                     Selection::Absent if index + 1 < states.len() => {}
                     selection => return Ok(selection),
                 },
@@ -170,18 +177,39 @@ impl Search<'_> {
             };
             let previous_lsn = selected.as_ref().filter(|old| old.get_uid() == state.get_uid()).map(PastState::get_lsn);
             let after_lsn = previous_lsn.unwrap_or(get_max_imported_lsn(&state));
-            let Neighbors { earlier_lsn, later_lsn, .. } = self.find_neighbors(&state, after_lsn, time, None).await?;
+            let neighbors @ Neighbors { earlier_lsn, later_lsn, .. } =
+                self.find_neighbors(&state, after_lsn, time, None).await?;
             match earlier_lsn {
-                Some(lsn) if later_lsn.is_some() => return find_exact_state(&mut history, &state, lsn).await,
-                Some(lsn) => match find_exact_state(&mut history, &state, lsn).await? {
-                    Selection::Found(state) => selected = Some(state),
+                Some(lsn) if later_lsn.is_some() => {
+                    return find_exact_state(&mut history, &state, lsn, neighbors).await;
+                }
+                Some(lsn) => match find_exact_state(&mut history, &state, lsn, neighbors).await? {
+                    Selection::Found(state, _) => selected = Some(state),
                     selection => return Ok(selection),
                 },
-                None if later_lsn.is_some() || previous_lsn.is_none() => break,
+                None if previous_lsn.is_none() => break,
+                None if later_lsn.is_some() => {
+                    next_ms = Some(neighbors.later_time_ms);
+                    break;
+                }
                 None => {}
             }
         }
-        Ok(selected.map_or(Selection::Absent, Selection::Found))
+        Ok(selected.map_or(Selection::Absent, |state| Selection::Found(state, next_ms)))
+    }
+
+    async fn read_journal<T: Send>(
+        &self,
+        state: &PastState,
+        view: &View,
+        read: impl Fn(&Connection) -> Result<T> + Send + Sync,
+    ) -> Result<T> {
+        let executor = SessionExecutor::new(&self.engine.resources, self.session.into(), Epoch::default());
+        let read = |step: &mut Step<'_>| read(step.get_engine_connection());
+        match executor.read(view, WorkflowSummary::default(), read, None).await.flatten() {
+            Err(error) => Err(self.explain_expiry(state, error).await),
+            result => result,
+        }
     }
 
     /// Considers only the entries above `after_lsn`. A cut that includes `state` was marked by `cut_ms`. Fails if the
@@ -195,10 +223,8 @@ impl Search<'_> {
     ) -> Result<Neighbors> {
         let time_ms = time.time_ms;
         let (guard, view) = self.create_hold(state).await?;
-        let executor = SessionExecutor::new(&self.engine.resources, self.session.into(), Epoch::default());
-        let read_journal =
-            |step: &mut Step<'_>| read_neighbors(step.get_engine_connection(), after_lsn, time_ms, cut_ms);
-        let neighbors = executor.read(&view, WorkflowSummary::default(), read_journal, None).await.flatten();
+        let neighbors =
+            self.read_journal(state, &view, |connection| read_neighbors(connection, after_lsn, time_ms, cut_ms)).await;
         guard.release_hold().await?;
         if let Ok(Neighbors { later_lsn: Some(lsn), later_time_ms, is_later_uncertain, .. }) = neighbors
             && (is_later_uncertain || time.may_follow_step(state.get_uid(), lsn, later_time_ms))
@@ -209,10 +235,7 @@ impl Search<'_> {
             );
             return Err(self.describe_absence(&format_time(time_ms), &cause).await);
         }
-        match neighbors {
-            Err(error) => Err(self.explain_expiry(state, error).await),
-            result => result,
-        }
+        neighbors
     }
 }
 
@@ -231,12 +254,26 @@ fn get_max_imported_lsn(state: &PastState) -> Lsn {
 }
 
 /// Finds the state at `lsn` of the incarnation of `later_state`.
-async fn find_exact_state(history: &mut SessionHistory<'_>, later_state: &PastState, lsn: Lsn) -> Result<Selection> {
+async fn find_exact_state(
+    history: &mut SessionHistory<'_>,
+    later_state: &PastState,
+    lsn: Lsn,
+    neighbors: Neighbors,
+) -> Result<Selection> {
     let state = match later_state.rewind_to(lsn) {
         None if lsn > Lsn(0) => history.find_state(later_state.get_uid(), lsn).await?,
         state => state,
     };
-    Ok(state.map_or(Selection::Absent, Selection::Found))
+    let next_ms = neighbors.later_lsn.map(|_| neighbors.later_time_ms);
+    Ok(state.map_or(Selection::Absent, |state| Selection::Found(state, next_ms)))
+}
+
+fn read_last_commit_time_ms(connection: &Connection) -> Result<Option<u64>> {
+    if !connection.table_exists(None, "_quirelog_journal")? {
+        return Ok(None);
+    }
+    let sql = "SELECT committed_at_ms FROM _quirelog_journal ORDER BY lsn DESC LIMIT 1";
+    Ok(connection.query_row(sql, [], |row| row.get::<_, i64>(0)).optional()?.map(|time_ms| time_ms as u64))
 }
 
 /// Reads backwards, since the entries are among the last. An entry that is over `MAX_SKEW_MS` later than `time_ms` is from

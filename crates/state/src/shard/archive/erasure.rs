@@ -88,6 +88,7 @@ impl Archive {
             expired_uids,
             retained_bases: self.state.list_retained_bases(protocol_version),
             may_have_lost_backup: self.state.may_have_lost_backup(),
+            replacing_base: self.find_replacing_base(),
         }
     }
 }

@@ -163,6 +163,11 @@ impl ShardMachine {
                 self.note_retention(retention_ms, time_ms);
                 self.configure_archive(retention_ms, time_ms);
             }
+            ArchiveCommand::ConfigureAndDiscard { retention_ms, time_ms } => {
+                self.archive.extension.discard_position = self.archive.state.end_position;
+                return self.apply_archive_command(ArchiveCommand::Configure { retention_ms, time_ms });
+            }
+            ArchiveCommand::DiscardBefore { base_position } => self.discard_history(base_position),
             ArchiveCommand::AnnounceCut(cut) => self.archive.state.announced = self.archive.state.announced.max(cut),
             ArchiveCommand::MarkCut(cut) => {
                 self.mark_cut(cut)?;

@@ -34,7 +34,7 @@ const MIN_BASE_INTERVAL_BYTES: u64 = 64 << 20;
 const MAX_BASE_INTERVAL_SEGMENT_COUNT: u64 = 4096;
 const MIN_BASES_PER_RETENTION: u64 = 4;
 /// The images that one acknowledgement adds to a base: as many bytes as it acknowledges, within these bounds, and the
-/// upper one while the backup has no complete base.
+/// upper one while the backup has no complete base that it keeps.
 const MIN_CAPTURE_BYTES: u64 = 2 << 20;
 const MAX_CAPTURE_BYTES: u64 = 16 << 20;
 const MAX_CAPTURE_COUNT: usize = 512;
@@ -266,10 +266,12 @@ impl ShardMachine {
     fn advance_base(&mut self, acknowledged_bytes: u64) {
         let state = &self.archive.state;
         let Some(Recording { base, complete_base_position, pins, .. }) = &state.recording else { return };
+        let discard_position = self.archive.extension.discard_position;
         if base.pending_uids.is_empty() {
             let interval_bytes = (BASE_FACTOR * self.index.hot_bytes).max(MIN_BASE_INTERVAL_BYTES);
             let age_ms = state.marked.time_ms.saturating_sub(base.time_ms.max(state.enabled_at_ms));
             let is_due = state.end_position - base.position >= interval_bytes
+                || base.position < discard_position
                 || base.segment_count >= MAX_BASE_INTERVAL_SEGMENT_COUNT
                 || age_ms >= state.retention_ms / MIN_BASES_PER_RETENTION;
             // The complete base must have a cut in the bucket first, or frequent bases would leave none.
@@ -281,7 +283,11 @@ impl ShardMachine {
         if pins.len() >= MAX_CAPTURE_COUNT {
             return;
         }
-        let target_bytes = if complete_base_position.is_some() { acknowledged_bytes } else { MAX_CAPTURE_BYTES };
+        let target_bytes = if complete_base_position.is_some_and(|position| position >= discard_position) {
+            acknowledged_bytes
+        } else {
+            MAX_CAPTURE_BYTES
+        };
         let mut remaining_bytes = target_bytes.clamp(MIN_CAPTURE_BYTES, MAX_CAPTURE_BYTES);
         for _ in 0..MAX_CAPTURE_COUNT {
             let recording = self.archive.state.recording.as_ref().filter(|_| remaining_bytes > 0);

@@ -69,6 +69,14 @@ impl ArchiveState {
 }
 
 impl Archive {
+    /// See `RetentionStatus::replacing_base`.
+    pub(super) fn find_replacing_base(&self) -> Option<(u64, u64)> {
+        let (spans, position) = (&self.state.spans, self.extension.discard_position);
+        spans.front().filter(|span| span.base_position < position)?;
+        let span = spans.iter().find(|span| span.base_position >= position && !span.is_placeholder())?;
+        Some((span.base_position, span.first_ms))
+    }
+
     pub(super) fn extend_retention(&mut self, packs: &[PackId]) {
         for id in packs {
             if let Some(pack) = self.retained_packs.get_mut(id) {
@@ -120,6 +128,13 @@ impl ShardMachine {
             state.spans.pop_front();
         }
         self.advance_expired_position();
+    }
+
+    pub(super) fn discard_history(&mut self, base_position: u64) {
+        if self.archive.find_replacing_base().is_some_and(|(position, _)| position == base_position) {
+            while self.archive.state.spans.pop_front_if(|span| span.base_position < base_position).is_some() {}
+            self.advance_expired_position();
+        }
     }
 
     pub(super) fn advance_expired_position(&mut self) {
