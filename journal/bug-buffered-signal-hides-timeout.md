@@ -1,3 +1,5 @@
+**Status.** Ended by [retry as crash recovery](retry-as-crash-recovery.md).
+
 # A buffered signal hid a timeout from the check of a retry
 
 **Found by** an independent model reviewer of the checks for missed deadlines.

@@ -1,3 +1,5 @@
+**Status.** Ended by [calls with a deadline](call-deadlines.md).
+
 # A raced call is sent before the pause for its missed deadline
 
 **Found by** an independent model reviewer of the [pause for a missed deadline](bug-retry-misses-absolute-deadline.md).

@@ -34,4 +34,4 @@ The tests of this fix found it, and no repair was attempted. `held_steps::late_s
 One more write and one trial poll for each resumed wait, only before a message. It was not timed.
 
 A reviewer saw one more limit, which acb5a70 has too. In `join(race(signal, &mut deadline), send)`, a held deadline that is due wins against a signal that was buffered before it, because only the waits that were
-suspended precede the message. No fix was tried. `timely_signal_wins_against_a_held_deadline_beside_a_send` is expected to fail.
+suspended precede the message. No fix was tried. [Delivering every due wait before a message](retry-as-crash-recovery.md) has since ended that.

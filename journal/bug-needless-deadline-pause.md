@@ -1,4 +1,6 @@
-# A retried schedule pauses for harmless missed deadlines (partly open)
+**Status.** Ended by [retry as crash recovery](retry-as-crash-recovery.md).
+
+# A retried schedule pauses for harmless missed deadlines
 
 **Found by** an independent model reviewer of the [pause for a missed deadline](bug-retry-misses-absolute-deadline.md).
 

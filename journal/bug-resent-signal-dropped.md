@@ -1,3 +1,5 @@
+**Status.** Ended by [signals for finished workflows](requests-for-finished-workflows.md).
+
 # A signal that was sent again after a retry was acknowledged and dropped
 
 **Found by** an independent model tester of the clients. It is a regression from 0.2.0, caused by [an earlier fix](bug-ignored-request-acts-later.md).

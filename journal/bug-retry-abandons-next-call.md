@@ -1,3 +1,5 @@
+**Status.** Ended by [retry as crash recovery](retry-as-crash-recovery.md).
+
 # A past deadline abandoned the call after a retried step
 
 **Found by** independent model testers of the [delay of past deadlines](bug-retry-misses-conditional-deadline.md), in three variants.

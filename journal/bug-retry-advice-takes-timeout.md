@@ -1,3 +1,5 @@
+**Status.** Ended by [retry as crash recovery](retry-as-crash-recovery.md).
+
 # The advice of a refused retry was unsafe
 
 **Found by** an independent model reviewer of the [refusal of late retries](bug-retry-abandons-next-call.md).

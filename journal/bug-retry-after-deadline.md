@@ -1,3 +1,5 @@
+**Status.** Ended by [retry as crash recovery](retry-as-crash-recovery.md).
+
 # A retry after a race's deadline committed the callee and failed the caller
 
 **Found by** an independent model tester of workflows.

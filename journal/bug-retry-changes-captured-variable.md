@@ -1,4 +1,6 @@
-# A retry changes a variable that a committed step had captured (partly open)
+**Status.** Ended by [retry as crash recovery](retry-as-crash-recovery.md).
+
+# A retry changes a variable that a committed step had captured
 
 **Found by** a model developer who looked for a sound check of retries.
 

@@ -1,3 +1,5 @@
+**Status.** Ended by [retry as crash recovery](retry-as-crash-recovery.md).
+
 # The retry's check for past deadlines refused unrelated timers, and missed `select`
 
 **Found by** an independent model tester who reviewed the fixes of the retry.

@@ -1,3 +1,5 @@
+**Status.** Ended by [retry as crash recovery](retry-as-crash-recovery.md).
+
 # A retry delayed a deadline that had not passed
 
 **Found by** an independent model tester of the [delay of past deadlines](bug-retry-misses-conditional-deadline.md).

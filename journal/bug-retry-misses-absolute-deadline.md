@@ -1,3 +1,5 @@
+**Status.** Ended by [retry as crash recovery](retry-as-crash-recovery.md).
+
 # A retry after an absolute deadline refunded and credited
 
 **Found by** an independent model reviewer of the [refusal of late retries](bug-retry-abandons-next-call.md).

@@ -1,4 +1,6 @@
-# A retry exchanges the results of steps that a channel woke (partly open)
+**Status.** Ended by [retry as crash recovery](retry-as-crash-recovery.md).
+
+# A retry exchanges the results of steps that a channel woke
 
 **Found by** an independent model reviewer of the [exemption of wide joins](bug-retry-refuses-wide-joins.md).
 

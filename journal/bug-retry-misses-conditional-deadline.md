@@ -1,3 +1,5 @@
+**Status.** Ended by [retry as crash recovery](retry-as-crash-recovery.md).
+
 # A retry missed a past deadline that applied under a condition
 
 **Found by** an independent model tester who reviewed the retry's check for past deadlines.

@@ -1,4 +1,6 @@
-# A sleep for the time until a missed deadline causes no pause (open)
+**Status.** Ended by [retry as crash recovery](retry-as-crash-recovery.md).
+
+# A sleep for the time until a missed deadline causes no pause
 
 **Found by** an independent model reviewer of the [pause for a missed deadline](bug-retry-misses-absolute-deadline.md).
 

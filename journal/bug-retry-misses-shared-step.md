@@ -1,3 +1,5 @@
+**Status.** Ended by [retry as crash recovery](retry-as-crash-recovery.md).
+
 # A retry still exchanged results after some shared steps
 
 **Found by** an independent model tester of the [refusal of such a retry](bug-retry-reorders-shared-branches.md).

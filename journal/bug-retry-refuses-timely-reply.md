@@ -1,4 +1,6 @@
-# A retry was refused although the raced reply had arrived in time (partly open)
+**Status.** Ended by [retry as crash recovery](retry-as-crash-recovery.md).
+
+# A retry was refused although the raced reply had arrived in time
 
 **Found by** an independent model reviewer of the [refusal of late retries](bug-retry-abandons-next-call.md).
 

@@ -1,3 +1,5 @@
+**Status.** Ended by [retry as crash recovery](retry-as-crash-recovery.md).
+
 # A retry of joins with wide phases was refused
 
 **Found by** an independent model reviewer of the [refusal of late retries](bug-retry-abandons-next-call.md).

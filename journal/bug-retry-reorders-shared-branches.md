@@ -1,3 +1,5 @@
+**Status.** Ended by [retry as crash recovery](retry-as-crash-recovery.md).
+
 # A retry exchanged the results of branches that had awaited a shared step
 
 **Found by** an independent model tester who reviewed the fix in `bug-poll-count-swaps-steps.md`.

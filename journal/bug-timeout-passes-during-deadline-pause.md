@@ -1,4 +1,6 @@
-# A timeout passes during the pause for a missed deadline (partly open)
+**Status.** Ended by [retry as crash recovery](retry-as-crash-recovery.md).
+
+# A timeout passes during the pause for a missed deadline
 
 **Found by** an independent model reviewer of the [pause for a missed deadline](bug-retry-misses-absolute-deadline.md).
 

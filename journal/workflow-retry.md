@@ -1,5 +1,7 @@
 # Retrying, finding and resuming workflows
 
+**Status.** The choice of the removed entries was replaced by [retry as crash recovery](retry-as-crash-recovery.md).
+
 ## Problem
 
 A missing table or one malformed approval failed a month-end close for good, with its period still locked. `resume` returned
