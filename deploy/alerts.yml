@@ -21,6 +21,10 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations: { summary: "Most disks of {{ $value }} groups on {{ $labels.instance }} have lost data" }
+      - alert: ReplicasDiffer
+        expr: quirelog_store_diverged_replicas > 0
+        labels: { severity: page }
+        annotations: { summary: "{{ $value }} shards on {{ $labels.instance }} are stopped because their replicas differ" }
       - alert: CollectionStalled
         expr: quirelog_store_stalled_collections > 0
         for: 30s

@@ -10,7 +10,7 @@ use quirelog_format::{ClusterId, SessionId, ShardId};
 use quirelog_pages::PagesConfig;
 use quirelog_protocol::StoreClientConfig;
 use quirelog_protocol::control::{ClusterSettings, NodeId, StoreInfo};
-use quirelog_store::node::NodeConfig;
+use quirelog_store::node::{NodeConfig, TICK_MS};
 
 use crate::Suite;
 use crate::checker::{EffectHistory, History};
@@ -124,6 +124,8 @@ impl Scenario {
             entry_cache_bytes: world.draw_item(&[1 << 10, 1 << 20]),
             flush_bytes: if self.flushes_every_batch { 1 } else { world.draw_item(&[8 << 10, 64 << 10, 1 << 20]) },
             retention_bytes: world.draw_item(&[8 << 10, 1 << 20]),
+            // The default is longer than the fault phase.
+            comparison_ticks: 500 / TICK_MS,
             ..NodeConfig::new(NodeId(node), create_store_info(node), world.draw_seed())
         };
         config.supervisor.store_timeout_ms = 1_000;

@@ -7,8 +7,8 @@ use quirelog_format::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ArchiveCommand, BulkCommand, CreditClass, EnsembleCommand, KnownHistory, LocationVersion, Precondition, Rejection,
-    RestoreCommand, ShardSequence, WriterId,
+    ArchiveCommand, BulkCommand, ComparisonCommand, CreditClass, EnsembleCommand, KnownHistory, LocationVersion,
+    Precondition, Rejection, RestoreCommand, ShardSequence, WriterId,
 };
 use crate::control::ServerId;
 use crate::version::{BASE_VERSION, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION};
@@ -158,6 +158,7 @@ pub enum Command {
         request_hash: u64,
         sequence: Option<ShardSequence>,
     },
+    Comparison(ComparisonCommand),
 }
 
 impl Command {
@@ -166,6 +167,8 @@ impl Command {
     pub fn get_required_version(&self) -> u32 {
         match self {
             Self::NextRelease => PROTOCOL_VERSION + 1,
+            // It precedes the upgrade of an earlier release's state, so it must not raise the shard's version.
+            Self::Comparison(_) => BASE_VERSION,
             Self::ConditionalArchive { .. } | Self::RecordDeletedKeys { .. } | Self::KeepInBulk(_) => 4,
             Self::ClaimSnapshot { .. }
             | Self::ClaimBoundSnapshot { .. }
@@ -247,6 +250,7 @@ impl Command {
             | Self::ExtendHistory { .. }
             | Self::CommitBuffered(_)
             | Self::NextRelease
+            | Self::Comparison(_)
             | Self::RecordDeletedKeys { .. }
             | Self::KeepInBulk(_)
             | Self::ClaimSnapshot { .. }

@@ -2,6 +2,7 @@
 
 mod archive;
 mod command;
+mod comparison;
 mod credit;
 mod ensemble;
 mod history;
@@ -17,6 +18,7 @@ pub use archive::{
     UnarchivedDelete, get_first_position, get_position_generation, get_retention_cutoff_ms,
 };
 pub use command::{Command, Edit, EditKind, LeaderCommand, MAX_BLOB_BYTES, NewPack, OpenRequest, Ownership};
+pub use comparison::{ComparisonCommand, StateHashes};
 pub use credit::{
     CREDIT_VALIDITY_MS, CreditClass, get_demotion_capacity_bytes, get_max_warm_set_bytes, get_reclaimable_bytes,
     get_record_charge, is_warm_set_oversized,

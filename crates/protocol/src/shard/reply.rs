@@ -40,6 +40,7 @@ pub enum Reply {
     DeleteTime { time_ms: u64 },
     Refusals(Vec<u64>),
     UploadReserved { total_bytes: u64 },
+    StateHash(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

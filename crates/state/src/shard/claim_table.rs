@@ -1,10 +1,11 @@
 //! The snapshots of recent requests, so that all copies of a request get the same one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use quirelog_format::PinId;
 use quirelog_protocol::shard::ShardSequence;
 
+use super::hashed_map::HashedMap;
 use super::keys;
 use super::snapshots::SnapshotClaim;
 use crate::storage::{StateStorage, StateWrite, StorageError, decode_value, encode_value};
@@ -14,7 +15,7 @@ const MAX_CLAIM_COUNT: usize = 1 << 14;
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct ClaimTable {
     /// Only the claim with the lowest pin is ever removed.
-    pub claims: BTreeMap<PinId, SnapshotClaim>,
+    pub claims: HashedMap<PinId, SnapshotClaim>,
     pub changed_pins: BTreeSet<PinId>,
     pins_by_hash: BTreeSet<(u64, PinId)>,
 }

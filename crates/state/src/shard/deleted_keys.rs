@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use quirelog_format::{SessionId, SessionUid};
 use quirelog_protocol::shard::{DeleteRecord, ShardSequence};
 
+use super::hashed_map::HashedMap;
 use super::keys;
 use crate::storage::{StateStorage, StateWrite, StorageError, decode_value, encode_value};
 
@@ -24,7 +25,7 @@ fn compute_charge(record: &DeleteRecord) -> usize {
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct DeletedKeys {
     /// Oldest first. Those below `first_hashed_index` have no `keys`, and there is at most one of them for each id.
-    pub records: BTreeMap<u64, DeleteRecord>,
+    pub records: HashedMap<u64, DeleteRecord>,
     pub changed_indexes: BTreeSet<u64>,
     first_hashed_index: u64,
     displaced_indexes: BTreeMap<SessionId, u64>,
@@ -37,7 +38,7 @@ impl DeletedKeys {
 
     pub fn clear(&mut self) {
         let Self { records, changed_indexes, .. } = std::mem::take(self);
-        self.changed_indexes = changed_indexes.into_iter().chain(records.into_keys()).collect();
+        self.changed_indexes = changed_indexes.into_iter().chain(records.keys().copied()).collect();
     }
 
     /// Returns copies whose events fit in `max_bytes`, oldest first. To fit, the oldest records lose their hashes, and

@@ -9,7 +9,7 @@ use super::session::SessionRecord;
 impl ShardMachine {
     pub(super) fn keep_in_bulk(&mut self, ownership: Ownership) -> Result<(), Rejection> {
         self.find_owned_session(ownership)?;
-        self.uids_kept_in_bulk.insert(ownership.uid);
+        self.uids_kept_in_bulk.insert(ownership.uid, ());
         Ok(())
     }
 
@@ -33,7 +33,7 @@ impl ShardMachine {
         max_class
             .into_iter()
             .flat_map(|max_class| self.index.by_bulk_size_class.range(..=(max_class, SessionUid(u64::MAX))))
-            .filter(|(_, uid)| !self.uids_kept_in_bulk.contains(uid))
+            .filter(|(_, uid)| !self.uids_kept_in_bulk.contains_key(uid))
             .map(|(_, uid)| &*self.sessions[uid])
             .filter(move |session| {
                 let size_bytes = session.state.size_bytes();

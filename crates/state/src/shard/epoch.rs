@@ -131,6 +131,7 @@ impl ShardMachine {
         self.require_repeated_restore();
         self.stop_recording();
         self.dissolve_ensemble();
+        self.set_divergence(Default::default());
         self.close_all_sessions();
         // The lost history may have published these packs, so its backup may name their objects.
         self.forget_garbage(&reserved_ids);

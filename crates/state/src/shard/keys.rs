@@ -10,6 +10,7 @@ pub const REMOVED_EPOCHS: &[u8] = b"e";
 pub const HISTORY: &[u8] = b"r";
 pub const LOCATION_FENCE: &[u8] = b"l";
 pub const DIRECT_COMMITS: &[u8] = b"q";
+pub const DIVERGENCE: &[u8] = b"x";
 pub const MISSING_VALUES: &[u8] = b"m";
 pub const SLOT_VERSION_PREFIX: &[u8] = b"v";
 pub const SESSION_PREFIX: &[u8] = b"s";
@@ -27,7 +28,7 @@ const BLOB_PREFIX: &[u8] = b"b";
 /// A blob is stored in chunks of this size, so that a range can be read and verified without the rest.
 pub const BLOB_CHUNK_BYTES: usize = 256 << 10;
 
-/// Any key but those that every flush writes: the header's, the archive's and the location fence's.
+/// Any key but those that every flush writes: the header's, the archive's, the location fence's and the divergence's.
 pub enum Key {
     RemovedEpochs,
     History,

@@ -12,6 +12,7 @@ mod demotion;
 mod edit;
 mod ensemble;
 mod epoch;
+mod hashed_map;
 mod history;
 mod index;
 mod keys;
@@ -39,7 +40,7 @@ use quirelog_format::{PackId, PinId, SessionId, SessionUid, ShardId, SlotId};
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{
     Command, DeleteRecord, IncarnationKeys, LeaderCommand, LocationVersion, Rejection, Reply, RetentionChange,
-    ShardSequence,
+    ShardSequence, StateHashes,
 };
 use quirelog_protocol::version::VersionRange;
 use rustc_hash::FxHashMap;
@@ -53,6 +54,7 @@ use self::deleted_keys::DeletedKeys;
 use self::ensemble::Ending;
 pub use self::ensemble::{DirectCommits, EpochStatus};
 use self::epoch::EndedEpochs;
+use self::hashed_map::HashedMap;
 use self::history::History;
 use self::index::SessionIndex;
 use self::persistence::Unflushed;
@@ -101,7 +103,7 @@ pub struct ShardMachine {
     protocol_version: u32,
     last_retention_change: RetentionChange,
     /// Small sessions whose promotion an operator requested.
-    uids_kept_in_bulk: BTreeSet<SessionUid>,
+    uids_kept_in_bulk: HashedMap<SessionUid, ()>,
     /// Those of `Command::ClaimSnapshot`, oldest first.
     snapshot_claims: VecDeque<SnapshotClaim>,
     claim_table: ClaimTable,
@@ -110,17 +112,19 @@ pub struct ShardMachine {
     history: History,
     direct_commits: DirectCommits,
     /// Includes deleted sessions that still have pins.
-    sessions: FxHashMap<SessionUid, Box<SessionRecord>>,
+    sessions: HashedMap<SessionUid, Box<SessionRecord>, FxHashMap<SessionUid, Box<SessionRecord>>>,
     /// The highest assignment version that an open has carried.
     slot_versions: BTreeMap<SlotId, u64>,
     /// The last epochs of deleted sessions and placeholders.
     removed_epochs: EndedEpochs,
     /// The last delete of each id, also if the session exists again.
-    tombstones: BTreeMap<SessionId, ShardSequence>,
+    tombstones: HashedMap<SessionId, ShardSequence>,
     deleted_keys: DeletedKeys,
     refusals: Refusals,
-    garbage: BTreeMap<PackId, SessionUid>,
+    garbage: HashedMap<PackId, SessionUid>,
     archive: Archive,
+    /// Empty unless the leader has stopped the shard because its replicas differ.
+    divergence: StateHashes,
     /// The chunks and segments that this replica lacks. Replicas differ in it, so no decision may depend on it.
     missing_keys: BTreeSet<Vec<u8>>,
 
@@ -153,20 +157,21 @@ impl ShardMachine {
             header,
             protocol_version,
             last_retention_change: RetentionChange::default(),
-            uids_kept_in_bulk: BTreeSet::new(),
+            uids_kept_in_bulk: HashedMap::default(),
             snapshot_claims: VecDeque::new(),
             claim_table: ClaimTable::default(),
             location_fence: LocationVersion::default(),
             history: History::default(),
             direct_commits: DirectCommits::default(),
-            sessions: FxHashMap::default(),
+            sessions: HashedMap::with_entry_hash(|_, session| session.compute_hash()),
             slot_versions: BTreeMap::new(),
             removed_epochs: EndedEpochs::default(),
-            tombstones: BTreeMap::new(),
+            tombstones: HashedMap::default(),
             deleted_keys: DeletedKeys::default(),
             refusals: Refusals::default(),
-            garbage: BTreeMap::new(),
+            garbage: HashedMap::default(),
             archive: Archive::default(),
+            divergence: StateHashes::new(),
             missing_keys: BTreeSet::new(),
             uids_by_id: BTreeMap::new(),
             uids_by_pack: FxHashMap::default(),
@@ -188,7 +193,11 @@ impl ShardMachine {
         // A leader would propose a rejected decision again and again.
         if !matches!(
             command,
-            Command::ExtendHistory { .. } | Command::Leader(_) | Command::CommitBuffered(_) | Command::Ensemble(_)
+            Command::ExtendHistory { .. }
+                | Command::Leader(_)
+                | Command::CommitBuffered(_)
+                | Command::Ensemble(_)
+                | Command::Comparison(_)
         ) {
             self.require_current_history()?;
         }
@@ -200,6 +209,7 @@ impl ShardMachine {
             Command::CommitBuffered(record) => self.commit_record(record, true)?,
             Command::Ensemble(command) => self.change_ensemble(command),
             Command::NextRelease => {}
+            Command::Comparison(command) => return Ok(Answer::Ready(self.apply_comparison_command(command))),
             Command::FenceLocation(version) => self.location_fence = self.location_fence.max(version),
             Command::AtLocation { version, .. } if version < self.location_fence => {
                 return Err(Rejection::Fenced { last_lsn: None });

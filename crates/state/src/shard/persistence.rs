@@ -41,6 +41,7 @@ pub struct Unflushed {
     pub changed_tombstones: BTreeMap<ShardSequence, Option<SessionId>>,
     pub has_removed_epochs: bool,
     pub has_history: bool,
+    pub has_divergence: bool,
     pub has_direct_commits: bool,
     /// Segments and blob chunks.
     pub deleted_keys: Vec<Vec<u8>>,
@@ -86,6 +87,11 @@ impl ShardMachine {
         }
         if self.location_fence != Default::default() {
             writes.push(encode_value(keys::LOCATION_FENCE.to_vec(), &self.location_fence));
+        }
+        if !self.divergence.is_empty() {
+            writes.push(encode_value(keys::DIVERGENCE.to_vec(), &self.divergence));
+        } else if unflushed.has_divergence {
+            writes.push((keys::DIVERGENCE.to_vec(), None));
         }
         if unflushed.has_history {
             writes.push(encode_value(keys::HISTORY.to_vec(), &self.history));
@@ -175,6 +181,9 @@ impl ShardMachine {
         if let Some(value) = storage.get(keys::LOCATION_FENCE)? {
             machine.location_fence = decode_value(keys::LOCATION_FENCE, value)?;
         }
+        if let Some(value) = storage.get(keys::DIVERGENCE)? {
+            machine.divergence = decode_value(keys::DIVERGENCE, value)?;
+        }
         if let Some(value) = storage.get(keys::HISTORY)? {
             machine.history = decode_value(keys::HISTORY, value)?;
         }
@@ -208,6 +217,8 @@ impl ShardMachine {
         if machine.get_totals() != expected_totals {
             return Err(report_corruption(keys::HEADER, "disagrees with the stored sessions and segments"));
         }
+        // The first hash visits every entry, which must not delay the replica once it runs.
+        machine.compute_state_hash();
         Ok(Some(machine))
     }
 
@@ -234,7 +245,8 @@ impl ShardMachine {
     }
 
     fn rebuild_indexes(&mut self) {
-        for (&uid, session) in &mut self.sessions {
+        for uid in self.sessions.keys().copied().collect::<Vec<_>>() {
+            let session = self.sessions.get_mut(&uid).expect("the uid is a key of the map");
             // A segment can still hold records that a checkpoint dropped.
             session.tail.trim(&session.get_needed_tail_ranges());
             session.recount_bytes();

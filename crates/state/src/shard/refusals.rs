@@ -1,9 +1,10 @@
 //! The requests that were refused because their session did not exist, and so had no journal to record that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use quirelog_protocol::shard::Rejection;
 
+use super::hashed_map::HashedMap;
 use super::{ensure_valid, keys};
 use crate::storage::{StateStorage, StateWrite, StorageError, decode_value, encode_value};
 
@@ -18,7 +19,7 @@ pub type RefusalId = (u64, u64);
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Refusals {
-    pub times_ms: BTreeMap<RefusalId, u64>,
+    pub times_ms: HashedMap<RefusalId, u64>,
     pub changed_ids: BTreeSet<RefusalId>,
     expiry_order: BTreeSet<(u64, RefusalId)>,
 }
@@ -38,10 +39,11 @@ impl Refusals {
                     && self.list_request_hashes(id.0).count() < MAX_SESSION_REFUSAL_COUNT),
             "a shard keeps at most {MAX_REFUSAL_COUNT} refusals, and {MAX_SESSION_REFUSAL_COUNT} for one session"
         );
-        let stored_time_ms = self.times_ms.entry(id).or_default();
-        self.expiry_order.remove(&(*stored_time_ms, id));
-        *stored_time_ms = time_ms.max(*stored_time_ms);
-        self.expiry_order.insert((*stored_time_ms, id));
+        let stored_time_ms = self.times_ms.get(&id).copied().unwrap_or_default();
+        self.expiry_order.remove(&(stored_time_ms, id));
+        let time_ms = time_ms.max(stored_time_ms);
+        self.times_ms.insert(id, time_ms);
+        self.expiry_order.insert((time_ms, id));
         self.changed_ids.insert(id);
         Ok(())
     }

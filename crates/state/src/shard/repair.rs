@@ -173,8 +173,10 @@ impl ShardMachine {
         let Some(list) = storage.get(keys::MISSING_VALUES)? else { return Ok(()) };
         for value in decode_value::<Vec<MissingValue>>(keys::MISSING_VALUES, list)? {
             self.missing_keys.insert(value.get_key());
-            if let Contents::Segment(uid, index) = value.0 {
-                self.sessions.entry(uid).and_modify(|session| session.tail.insert_segment(index));
+            if let Contents::Segment(uid, index) = value.0
+                && let Some(session) = self.sessions.get_mut(&uid)
+            {
+                session.tail.insert_segment(index);
             }
         }
         Ok(())

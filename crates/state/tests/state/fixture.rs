@@ -151,8 +151,9 @@ impl Shard {
     /// Flushes, and replaces the machine with a loaded one, which must be equal.
     pub fn restart(&mut self) {
         self.flush();
-        let loaded_machine = ShardMachine::load(&self.storage).unwrap().unwrap();
+        let mut loaded_machine = ShardMachine::load(&self.storage).unwrap().unwrap();
         assert_eq!(loaded_machine, self.machine);
+        assert_eq!(loaded_machine.compute_state_hash(), self.machine.compute_state_hash());
         self.machine = loaded_machine;
     }
 

@@ -55,6 +55,8 @@ pub struct NodeConfig {
     /// many bytes of newer ones or `retention_ticks` have passed.
     pub retention_bytes: usize,
     pub retention_ticks: u64,
+    /// Per shard: the longest time from a change of the state to a comparison of the replicas.
+    pub comparison_ticks: u64,
     /// Whether this node, as a leader, lets owners commit directly with a quorum.
     pub has_direct_commits: bool,
     pub supervisor: SupervisorConfig,
@@ -82,6 +84,7 @@ impl NodeConfig {
             flush_ticks: to_ticks(10_000),
             retention_bytes: 128 << 20,
             retention_ticks: to_ticks(300_000),
+            comparison_ticks: to_ticks(10_000),
             has_direct_commits: true,
             supervisor: SupervisorConfig::default(),
         }

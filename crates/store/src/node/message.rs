@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::commit_buffer::BufferSummary;
 use super::coverage::ReportProgress;
 use super::incarnation::Incarnation;
-use super::replica::LatencyProbe;
+use super::replica::{LatencyProbe, StateHash};
 use super::restriction::RestrictionRequest;
 use super::verification::ReplicaReport;
 use crate::storage::{Entry, GroupId};
@@ -135,6 +135,7 @@ pub struct PeerHeartbeat {
     pub reaches_all_voters: bool,
     /// See `replica::restart`.
     pub is_history_confirmed: bool,
+    pub state_hash: Option<StateHash>,
     pub distance: LatencyProbe,
 }
 
@@ -153,6 +154,8 @@ pub struct SnapshotId {
     pub index: u64,
     /// Tells apart the states before and after a repair, which may have the same index.
     pub flush_count: u64,
+    /// The recipient's state was found to differ from the leader's, so only an operator may discard it.
+    pub requires_empty_replica: bool,
 }
 
 /// The fields of a raft-rs message that this store uses.

@@ -186,7 +186,8 @@ impl Node {
         let is_replica_ready = |replica: &Replica| {
             let status = replica.get_status();
             status.is_caught_up
-                && !replica.needs_upgrade()
+                && !status.needs_upgrade
+                && status.divergence.is_none()
                 && replica.is_in_ensemble()
                 && !replica.is_excluded_by_others(&self.context)
                 && status.leader.is_some()

@@ -50,8 +50,8 @@ async fn check_readiness(State(driver): State<Arc<Driver>>) -> (StatusCode, &'st
     } else {
         (
             StatusCode::SERVICE_UNAVAILABLE,
-            "a replica has no leader, has not caught up, waits for a commit buffer or a stalled disk, or is being \
-             repaired; see /status\n",
+            "a replica has no leader, has not caught up, waits for a commit buffer or a stalled disk, differs from \
+             another, or is being upgraded or repaired; see /status\n",
         )
     }
 }
@@ -78,6 +78,7 @@ async fn render_metrics(State(driver): State<Arc<Driver>>) -> String {
             "quirelog_store_restricted_replicas",
             sum_replicas(&|replica| replica.restriction.is_some_and(|restriction| restriction.is_registered).into()),
         ),
+        ("quirelog_store_diverged_replicas", sum_replicas(&|replica| replica.divergence.is_some().into())),
         ("quirelog_store_unloaded_replicas", sum_replicas(&|replica| replica.load_error.is_some().into())),
         ("quirelog_store_missing_values", sum_replicas(&|replica| replica.repair.missing_value_count)),
         ("quirelog_store_lost_values", sum_replicas(&|replica| replica.repair.lost_value_count)),

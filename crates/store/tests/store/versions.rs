@@ -5,8 +5,8 @@ use quirelog_format::{Compression, Tier};
 use quirelog_protocol::control::{ChangeSubject, ControlCommand};
 use quirelog_protocol::crash::{CodeEvent, CodeUnit, CrashCommand};
 use quirelog_protocol::shard::{
-    ArchiveCommand, BulkCommand, Command, CreditClass, EditKind, EnsembleCommand, LeaderCommand, NewPack, Precondition,
-    RestoreCommand,
+    ArchiveCommand, BulkCommand, Command, ComparisonCommand, CreditClass, EditKind, EnsembleCommand, LeaderCommand,
+    NewPack, Precondition, RestoreCommand,
 };
 use quirelog_protocol::version::{BASE_VERSION, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION};
 use quirelog_store::disk::open_disks;
@@ -54,6 +54,7 @@ fn trace_command_schema() -> serde_reflection::Result<Registry> {
     tracer.trace_simple_type::<RestoreCommand>()?;
     tracer.trace_simple_type::<ArchiveCommand>()?;
     tracer.trace_simple_type::<BulkCommand>()?;
+    tracer.trace_simple_type::<ComparisonCommand>()?;
     tracer.trace_simple_type::<Precondition>()?;
     tracer.trace_simple_type::<ChangeSubject>()?;
     tracer.trace_simple_type::<Command>()?;

@@ -37,6 +37,9 @@ fn compute_state_hash(group: GroupId, map: &MemoryMap) -> Option<u64> {
 impl ReplicaChecker {
     pub fn check_status(&mut self, world: &World, status: NodeStatus) {
         for replica in status.replicas {
+            if let Some(detail) = replica.divergence {
+                world.record_violation(Check::ReplicaAgreement, detail);
+            }
             let (group, index, Some(usage)) = (replica.group, replica.applied_index, replica.usage) else { continue };
             let expected = *self.usages.entry((group, index)).or_insert(usage);
             if usage != expected {

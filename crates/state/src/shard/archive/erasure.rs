@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::unarchived_deletes::UnarchivedDeletes;
 use super::{Archive, RetainedPack};
 use crate::shard::ShardMachine;
+use crate::shard::hashed_map::{HashedMap, hash_value};
 use crate::shard::replay::Rule;
 use crate::shard::session::SessionRecord;
 
@@ -20,7 +21,7 @@ const PRUNE_INTERVAL_COUNT: usize = 256;
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ErasureState {
     /// Each deleted session that may still have a bulk object, with a position after which no event names its packs.
-    deleted_sessions: BTreeMap<SessionUid, (SessionId, u64)>,
+    deleted_sessions: HashedMap<SessionUid, (SessionId, u64)>,
     added_count: usize,
     /// The purges whose incarnations still have objects on the garbage list.
     finished_purges: BTreeMap<SessionId, (Purge, BTreeSet<SessionUid>)>,
@@ -31,6 +32,25 @@ pub struct ErasureState {
 }
 
 impl ErasureState {
+    pub(super) fn compute_hash(&mut self) -> u64 {
+        let Self {
+            deleted_sessions,
+            added_count,
+            finished_purges,
+            detached_holds,
+            shortened_position,
+            unarchived_deletes,
+        } = self;
+        hash_value(&(
+            deleted_sessions.compute_hash(),
+            added_count,
+            finished_purges,
+            detached_holds,
+            shortened_position,
+            unarchived_deletes,
+        ))
+    }
+
     pub(super) fn get_delete_position(&self, uid: SessionUid) -> Option<u64> {
         self.deleted_sessions.get(&uid).map(|(_, position)| *position)
     }
@@ -177,9 +197,9 @@ impl ShardMachine {
             // A session from before a forced recovery may have objects that only the lost history knew.
             let is_recovered =
                 |uid: &SessionUid| get_generation(uid.sequence()) < get_generation(self.header.last_sequence);
-            erasure
-                .deleted_sessions
-                .retain(|uid, _| uids.contains(uid) || self.sessions.contains_key(uid) || is_recovered(uid));
+            erasure.deleted_sessions.remove_matching(|uid, _| {
+                !(uids.contains(uid) || self.sessions.contains_key(uid) || is_recovered(uid))
+            });
         }
         erasure.deleted_sessions.insert(session.uid, (session.id.clone(), position));
     }

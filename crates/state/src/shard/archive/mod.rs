@@ -11,6 +11,7 @@ mod queue;
 mod recording;
 mod restore;
 mod retention;
+mod state_hash;
 mod unarchived_deletes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use self::erasure::ErasureState;
 use self::queue::EventQueue;
 use super::{Answer, ShardMachine, keys};
+use crate::shard::hashed_map::HashedMap;
 use crate::storage::{StateStorage, StateWrite, StorageError, decode_value, encode_value, report_corruption};
 
 /// The `ttl_ms` of a pin that belongs to an `Image` event. No client can renew, list or release it.
@@ -37,7 +39,7 @@ pub struct Archive {
     /// Stored with the header.
     pub erasure: ErasureState,
     /// Dead bulk packs that an archived state may name.
-    pub retained_packs: BTreeMap<PackId, RetainedPack>,
+    pub retained_packs: HashedMap<PackId, RetainedPack>,
     retained_bytes: u64,
     pub queue: EventQueue,
     pub changed_packs: BTreeSet<PackId>,
@@ -81,7 +83,7 @@ struct Recording {
     /// The pins of the queued `Image` events, oldest first.
     pins: VecDeque<ImagePin>,
     /// The bytes of each session's records that a restore would add to the tail that the session has here.
-    checkpointed_bytes: BTreeMap<SessionUid, u64>,
+    checkpointed_bytes: HashedMap<SessionUid, u64>,
 }
 
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,7 +92,7 @@ struct Base {
     time_ms: u64,
     segment_count: u64,
     /// The sessions that have no image in this base yet.
-    pending_uids: BTreeSet<SessionUid>,
+    pending_uids: HashedMap<SessionUid, ()>,
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]

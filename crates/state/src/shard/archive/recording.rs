@@ -151,7 +151,7 @@ impl ShardMachine {
         };
         let state = &mut self.archive.state;
         let Some(recording) = &mut state.recording else { return };
-        let pending_uids = catalog.sessions.iter().map(|(_, uid, _)| *uid).collect();
+        let pending_uids = catalog.sessions.iter().map(|(_, uid, _)| (*uid, ())).collect();
         recording.base = Base { position: state.end_position, time_ms, segment_count: 0, pending_uids };
         recording.note_completion();
         self.archive.push_event(&ArchiveEvent::Base(catalog));
@@ -205,8 +205,8 @@ impl ShardMachine {
             dropped_bytes = dropped_bytes.max(page_bytes * MAX_IMAGE_INTERVAL_BYTES / MAX_IMAGE_INTERVAL_PAGE_BYTES);
         }
         let Some(recording) = &mut self.archive.state.recording else { return };
-        let checkpointed_bytes = recording.checkpointed_bytes.entry(uid).or_default();
-        *checkpointed_bytes += dropped_bytes;
+        let checkpointed_bytes = recording.checkpointed_bytes.get(&uid).copied().unwrap_or_default();
+        recording.checkpointed_bytes.insert(uid, checkpointed_bytes + dropped_bytes);
         // While the bucket is down, frequent images would use up the session's pins.
         let has_queued_image = self.sessions[&uid].pins.values().any(|pin| pin.is_image());
         let interval_bytes = match has_queued_image && self.follows_rule(Rule::QueueUsesFreeBudget) {
@@ -291,7 +291,7 @@ impl ShardMachine {
         let mut remaining_bytes = target_bytes.clamp(MIN_CAPTURE_BYTES, MAX_CAPTURE_BYTES);
         for _ in 0..MAX_CAPTURE_COUNT {
             let recording = self.archive.state.recording.as_ref().filter(|_| remaining_bytes > 0);
-            let Some(&uid) = recording.and_then(|recording| recording.base.pending_uids.first()) else { return };
+            let Some(&uid) = recording.and_then(|recording| recording.base.pending_uids.keys().next()) else { return };
             remaining_bytes = remaining_bytes.saturating_sub(self.get_image_bytes(uid));
             self.capture_image(uid);
         }

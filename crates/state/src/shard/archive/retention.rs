@@ -150,7 +150,7 @@ impl ShardMachine {
     fn release_retained_packs(&mut self, is_released: impl Fn(&RetainedPack) -> bool) {
         let is_held = self.archive.build_held_pack_filter();
         for (id, pack) in
-            self.archive.retained_packs.extract_if(.., |id, pack| is_released(pack) && !is_held(*id, pack))
+            self.archive.retained_packs.remove_matching(|id, pack| is_released(pack) && !is_held(*id, pack))
         {
             self.archive.retained_bytes -= pack.size_bytes;
             self.archive.changed_packs.insert(id);

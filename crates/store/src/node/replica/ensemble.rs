@@ -46,7 +46,7 @@ impl Replica {
         let voters = self.raft.store().membership.voters.iter().filter(|voter| placement.contains(voter));
         let chosen: Members = voters.filter_map(|&node| Some((node, choose_buffer(node)?))).collect();
         let may_commit_directly =
-            context.config.has_direct_commits && self.is_history_confirmed() && !self.needs_upgrade();
+            context.config.has_direct_commits && self.is_history_confirmed() && !self.is_stopped();
         if may_commit_directly && chosen.len() >= MIN_MEMBER_COUNT { chosen } else { Members::new() }
     }
 

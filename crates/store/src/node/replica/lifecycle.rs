@@ -165,6 +165,7 @@ impl Replica {
             transfers: Default::default(),
             buffer,
             collection_request: None,
+            state_hash: None,
         };
         state.damage.inspect(|error| replica.schedule_scrub(error));
         replica.publish_map(context);

@@ -4,6 +4,7 @@
 //! promise nothing, so they travel in parallel with its own fsync.
 
 mod collection;
+mod comparison;
 mod control;
 mod diagnosis;
 mod election;
@@ -33,6 +34,7 @@ use raft::{RawNode, StateRole};
 use serde::Serialize;
 
 pub(super) use self::collection::HeldRequest;
+pub(super) use self::comparison::StateHash;
 use self::flush::FlushState;
 pub(super) use self::lifecycle::read_readable_entries;
 use self::lifecycle::read_unapplied_entries;
@@ -96,6 +98,8 @@ pub struct Replica {
     buffer: CommitBuffer,
     /// The last request from a leader that this replica has not answered yet.
     collection_request: Option<(NodeId, CollectionRequest)>,
+    /// The last one since the replica was loaded.
+    state_hash: Option<StateHash>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -106,6 +110,9 @@ pub struct ReplicaStatus {
     pub no_leader_cause: Option<String>,
     /// Why this leader has been unable to collect the acknowledged records. No session opens or ends until it can.
     pub stalled_collection_cause: Option<String>,
+    /// Names the replicas whose states differ, while the shard is stopped for that.
+    pub divergence: Option<String>,
+    pub needs_upgrade: bool,
     pub load_error: Option<String>,
     /// Why the replica counts as lost, until it has caught up.
     pub loss: Option<Loss>,
@@ -140,6 +147,8 @@ impl Replica {
             leader: self.get_leader(),
             no_leader_cause: self.explain_missing_leader(),
             stalled_collection_cause: self.explain_stalled_collection(),
+            divergence: self.explain_divergence(),
+            needs_upgrade: self.needs_upgrade(),
             load_error: self.load_error.as_ref().map(DiskError::to_string),
             loss: log.record.loss,
             has_lost_majority: self.get_leader().is_none() && has_lost_majority(&self.list_reports()),
@@ -168,6 +177,11 @@ impl Replica {
 
     fn has_data(&self) -> bool {
         self.state.is_some() || self.load_error.is_some()
+    }
+
+    /// Whether the group serves no request, because it awaits its upgrade or its replicas differ.
+    fn is_stopped(&self) -> bool {
+        self.needs_upgrade() || self.get_divergence().is_some()
     }
 
     fn is_leader(&self) -> bool {
@@ -219,7 +233,7 @@ impl Replica {
             self.tick_election(context);
         }
         self.update_leadership(context);
-        self.advance_upgrade();
+        self.advance_upgrade(context);
         self.advance_confirmation(context);
         self.warn_of_missing_leader(context);
         self.warn_of_stalled_collection();
@@ -229,6 +243,7 @@ impl Replica {
             self.raft.ping();
             self.exchange_peer_heartbeat(context);
             self.supervise_shard(context);
+            self.compare_replicas(context);
             self.expire_uploads(context);
             self.reconcile_placement(context);
             self.request_reports(context);

@@ -6,8 +6,8 @@ use quirelog_faults::{Defect, has_defect};
 use quirelog_protocol::control::NodeId;
 use serde::Serialize;
 
-use super::Replica;
 use super::peer_latency::PeerLatencies;
+use super::{Replica, StateHash};
 use crate::node::context::Context;
 use crate::node::message::{MemberMessage, PeerHeartbeat};
 use crate::node::record::Membership;
@@ -61,6 +61,10 @@ impl Replica {
 
     pub(super) fn find_peer_heartbeat_tick(&self, member: NodeId) -> Option<u64> {
         self.presence.received.get(&member).map(|(_, tick)| *tick)
+    }
+
+    pub(super) fn find_reported_hash(&self, member: NodeId) -> Option<StateHash> {
+        self.presence.received.get(&member)?.0.state_hash
     }
 
     pub(super) fn find_recent_peer_heartbeat(&self, context: &Context, member: NodeId) -> Option<&PeerHeartbeat> {
@@ -206,6 +210,7 @@ impl Replica {
                 hears_recipient: self.find_recent_peer_heartbeat(context, member).is_some(),
                 reaches_all_voters,
                 is_history_confirmed: self.can_report_confirmed_history(),
+                state_hash: self.state_hash,
                 distance: self.create_latency_probe(context, member),
             };
             self.send_to_member(context, 0, member, MemberMessage::PeerHeartbeat(presence));

@@ -133,6 +133,10 @@ impl Replica {
         if self.raft.raft.lead_transferee.is_none() {
             self.transfer_leadership_if_urgent(context);
         }
+        // A move would copy one of the differing states, and delete another.
+        if self.get_divergence().is_some() {
+            return;
+        }
         let (raft, Some(leadership)) = (&self.raft.raft, &self.leadership) else { return };
         let placement = context.get_placement(self.group);
         // A membership change would enter the log ahead of the queued entries, whose indexes have been predicted.

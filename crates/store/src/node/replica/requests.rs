@@ -8,13 +8,14 @@ use bytes::Bytes;
 use quirelog_format::PinId;
 use quirelog_protocol::control::NodeId;
 use quirelog_protocol::envelope::{CommandBatch, ResponseBody};
-use quirelog_protocol::shard::{Command, KnownHistory, Query, Rejection, ShardUsage, WriterId};
+use quirelog_protocol::shard::{Command, KnownHistory, Query, Rejection, Reply, ShardUsage, WriterId};
 use quirelog_state::{Answer, ShardSupervisor, StorageError};
 use raft::ReadState;
 use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
 use super::collection::{Collector, HeldRequest};
+use super::comparison::{Comparison, StateHash};
 use super::control::ControlLeadership;
 use super::garbage::{ReleaseIndexes, is_deletion_query};
 use super::placement::ProgressMonitor;
@@ -38,6 +39,7 @@ pub struct Leadership {
     pub(super) control: Option<ControlLeadership>,
     pub(super) collector: Collector,
     pub(super) confirmation: Confirmation,
+    pub(super) comparison: Option<Comparison>,
     /// See `HistoryStatus`.
     pub(super) recorded_generation: Option<u64>,
     shard_supervisor: ShardSupervisor,
@@ -71,6 +73,10 @@ impl Leadership {
     pub(super) fn queue_entry(&mut self, data: Bytes, responder: Option<Responder>) {
         self.proposal_bytes += data.len();
         self.queued_entries.push((data, responder));
+    }
+
+    pub(super) fn queue_command(&mut self, command: Command) {
+        self.queue_entry(CommandBatch::encode([&command]).0, None);
     }
 
     pub(super) fn queue_read(&mut self, queries: Vec<Query>, responder: Responder, min_index: u64) {
@@ -109,6 +115,7 @@ impl Replica {
                 control: (self.group == GroupId::CONTROL).then(|| ControlLeadership::new(context.config.supervisor)),
                 collector: Collector::new(context.generate_random()),
                 confirmation: Confirmation::default(),
+                comparison: None,
                 recorded_generation: None,
                 shard_supervisor: ShardSupervisor::default(),
                 release_indexes: ReleaseIndexes::default(),
@@ -124,16 +131,16 @@ impl Replica {
         });
     }
 
-    /// Returns `responder` if this replica leads, is upgraded and has room for a request. Otherwise makes the client resend.
+    /// Returns `responder` if this replica leads, is not stopped and has room for a request. Otherwise answers it.
     pub fn admit_request(&self, context: &Context, responder: Responder) -> Option<Responder> {
         let has_capacity = self.leadership.as_ref().is_some_and(|leadership| {
             leadership.count_requests() + self.reply_read_count < context.config.max_request_count
         });
-        if has_capacity && !self.needs_upgrade() {
+        if has_capacity && !self.is_stopped() {
             return Some(responder);
         }
         responder(match self.leadership {
-            Some(_) => ResponseBody::Busy,
+            Some(_) => self.explain_divergence().map_or(ResponseBody::Busy, ResponseBody::Failed),
             None => ResponseBody::NotLeader { leader: self.get_leader() },
         });
         None
@@ -243,6 +250,9 @@ impl Replica {
         match machine.apply_entry(self.group, entry)? {
             EntryResult::Shard(answers) => {
                 context.applied_command_count += answers.len() as u64;
+                if let [Ok(Answer::Ready(Reply::StateHash(hash)))] = answers[..] {
+                    self.state_hash = Some(StateHash { index: entry.index, hash });
+                }
                 if let Some(responder) = responder {
                     self.send_answers(context, answers, responder);
                 }
@@ -289,8 +299,7 @@ impl Replica {
         if let Some(known) = known_histories.find(|known| machine.check_history(*known).is_err())
             && machine.check_history(KnownHistory::default()).is_ok()
         {
-            let command = Command::ExtendHistory { writer: WriterId::default(), known };
-            leadership.queue_entry(CommandBatch::encode([&command]).0, None);
+            leadership.queue_command(Command::ExtendHistory { writer: WriterId::default(), known });
         }
         let answer_query = |query| match (machine.query(query)?, &replication) {
             (answer, Some(replication)) => {
@@ -335,13 +344,13 @@ impl Replica {
     }
 
     pub(super) fn supervise_shard(&mut self, context: &Context) {
+        // In a stopped shard no client can renew anything, and the cluster version must wait for `advance_upgrade`.
+        if !self.raft.raft.apply_to_current_term() || self.is_stopped() {
+            return;
+        }
         let (Some(leadership), Some((Machine::Shard(machine), _))) = (&mut self.leadership, &self.state) else {
             return;
         };
-        // The supervisor would pass on the cluster version before the shard is prepared for it.
-        if !self.raft.raft.apply_to_current_term() || machine.needs_upgrade() {
-            return;
-        }
         let mut commands = leadership.shard_supervisor.tick(context.get_now_ms(), machine, context.map.as_deref());
         self.defer_credit_expiries(&mut commands);
         self.defer_pin_expiries(&mut commands);

@@ -64,12 +64,14 @@ impl Replica {
             let cause = "a value is damaged, and not every other member has answered whether it has a copy";
             return tracing::warn!(group = %self.group, to = message.to, cause, "delaying a snapshot");
         }
+        let requires_empty_replica = self.differs_from(NodeId(message.to));
         let Some(leadership) = self.leadership.as_mut().filter(|leadership| leadership.term == message.term) else {
             return;
         };
         // A flush may have completed since raft-rs chose the index. Its newer state serves equally well.
         let index = self.raft.store().flushed.position.index;
-        let snapshot = SnapshotId { term: message.term, index, flush_count: self.flush.completed_count };
+        let snapshot =
+            SnapshotId { term: message.term, index, flush_count: self.flush.completed_count, requires_empty_replica };
         let (_, view) = self.state.as_ref().expect("a leader has a state machine");
         let upload = Upload {
             snapshot,
@@ -140,6 +142,9 @@ impl Replica {
         }
         if snapshot.index <= self.raft.raft.raft_log.committed {
             return self.report_commit_index(context, leader, snapshot.term);
+        }
+        if snapshot.requires_empty_replica && self.state.is_some() {
+            return;
         }
         tracing::info!(group = %self.group, leader = leader.0, index = snapshot.index, "receiving a snapshot");
         self.download = Some(Download { leader, snapshot, last_key: None, stage: Stage::Staging });

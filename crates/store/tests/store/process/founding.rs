@@ -5,7 +5,7 @@ use std::time::Duration;
 use quirelog_store::InitOptions;
 
 use super::Load;
-use super::cluster::{ProcessCluster, TIMEOUT};
+use super::cluster::{ProcessCluster, SHARD_COUNT, TIMEOUT};
 
 const CONFLICT_METRIC: &str = "quirelog_store_founding_option_conflicts_total";
 
@@ -64,10 +64,9 @@ async fn founders_with_different_options_start_only_after_a_new_format() {
     }
 }
 
-/// Releases before 0.3.0 did not record the options.
+/// Releases before 0.3.0 did not record the options, so only the comparison of the replicas shows the difference.
 #[tokio::test]
-#[should_panic(expected = "a cluster with unequal initial states started")]
-async fn founders_that_an_earlier_release_formatted_with_different_options_do_not_start() {
+async fn founders_without_a_record_of_their_different_options_stop_until_one_is_emptied() {
     let remove_options = |cluster: &ProcessCluster| {
         for path in (1..=3).map(|node| cluster.get_data_directory(node).join("identity.json")) {
             let mut identity: serde_json::Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
@@ -75,5 +74,20 @@ async fn founders_that_an_earlier_release_formatted_with_different_options_do_no
             std::fs::write(path, identity.to_string()).unwrap();
         }
     };
-    assert_start_refused(&start_with_other_options(|options| options.hot_budget_bytes /= 2, remove_options)).await;
+    let mut cluster = start_with_other_options(|options| options.hot_budget_bytes /= 2, remove_options);
+    let deadline = tokio::time::Instant::now() + TIMEOUT;
+    for node in 1..=3 {
+        let expected_line = format!("\nquirelog_store_diverged_replicas {SHARD_COUNT}\n");
+        while !cluster.fetch_page(node, "/metrics").await.contains(&expected_line) {
+            assert!(tokio::time::Instant::now() < deadline, "node {node} runs a shard with unequal replicas");
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        assert!(cluster.fetch_page(node, "/status").await.contains("[3] with hash"));
+        assert!(!cluster.fetch_page(node, "/readyz").await.contains("200 OK"));
+    }
+    cluster.kill_node(3).await;
+    std::fs::remove_dir_all(cluster.get_data_directory(3)).unwrap();
+    cluster.start_node(3);
+    cluster.wait_until_ready().await;
+    Load::start(&cluster).await.assert_nothing_lost().await;
 }

@@ -20,3 +20,5 @@ mod replication;
 mod restarts_beside_absent_voter;
 mod restored_cluster;
 mod stalled_disks;
+mod unequal_replicas;
+mod upgrade;
