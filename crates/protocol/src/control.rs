@@ -131,6 +131,9 @@ pub enum ControlCommand {
     },
     /// From a serving process. Replies `Done`.
     Crash(CrashCommand),
+    /// Rejected with this reason. The leader logs it in place of a sequenced change that it refuses itself, so that a late
+    /// copy of the change is refused too.
+    Refuse(String),
 }
 
 /// The one copy of the cluster's objects that serving processes may use.
@@ -154,6 +157,7 @@ pub enum ChangeSubject {
     Slot(SlotId),
     Store(String),
     Server(String),
+    ClusterVersion,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

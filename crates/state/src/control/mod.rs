@@ -285,6 +285,7 @@ impl ControlMachine {
                 map.cluster_version = version;
             }
             ControlCommand::AllocateSequence | ControlCommand::Sequenced { .. } | ControlCommand::Crash(_) => {}
+            ControlCommand::Refuse(reason) => return Err(Rejection::Invalid(reason)),
             ControlCommand::FinishStartup => self.is_starting = map.servers.values().all(|info| info.is_draining),
             ControlCommand::SetHotBudget { hot_budget_bytes } => {
                 let minimum_bytes = MIN_SHARD_BUDGET_BYTES * u64::from(map.settings.shard_count);

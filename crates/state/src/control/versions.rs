@@ -9,10 +9,7 @@ use std::sync::Arc;
 use quirelog_protocol::control::{
     ClusterMap, ClusterSettings, ControlCommand, NodeId, ServerId, ServerInfo, SlotAssignment, StoreInfo,
 };
-use quirelog_protocol::shard::Rejection;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-use crate::shard::ensure_valid;
 
 /// A node that has been silent for longer may have been replaced by an older release.
 const REPORT_TIMEOUT_MS: u64 = 2_000;
@@ -57,12 +54,22 @@ impl MemberVersions {
         }
     }
 
-    /// Whether the leader may propose `command`.
-    pub fn check_command(&self, now_ms: u64, map: &ClusterMap, command: &ControlCommand) -> Result<(), Rejection> {
-        let &ControlCommand::SetClusterVersion(version) = command else { return Ok(()) };
-        if version <= map.cluster_version {
-            return Ok(());
+    /// Returns what the leader proposes for `command`: that command, or its refusal.
+    pub fn review_command(&self, now_ms: u64, map: &ClusterMap, command: ControlCommand) -> ControlCommand {
+        match command {
+            ControlCommand::Sequenced { subject, sequence, command } => {
+                let command = Box::new(self.review_command(now_ms, map, *command));
+                ControlCommand::Sequenced { subject, sequence, command }
+            }
+            ControlCommand::SetClusterVersion(version) if version > map.cluster_version => {
+                self.explain_refusal(now_ms, map, version).map_or(command, ControlCommand::Refuse)
+            }
+            command => command,
         }
+    }
+
+    /// `None` if every member supports `version`.
+    fn explain_refusal(&self, now_ms: u64, map: &ClusterMap, version: u32) -> Option<String> {
         let stores = map.stores.iter().map(|(&node, info)| (Member::Store(node), &info.name));
         let servers = map.servers.iter().map(|(&server, info)| (Member::Server(server), &info.name));
         let describe_obstacle = |(member, name)| match self
@@ -76,7 +83,7 @@ impl MemberVersions {
             }
         };
         let obstacles: Vec<_> = stores.chain(servers).filter_map(describe_obstacle).collect();
-        ensure_valid!(obstacles.is_empty(), "cannot set the cluster version to {version}: {}", obstacles.join("; "));
-        Ok(())
+        (!obstacles.is_empty())
+            .then(|| format!("cannot set the cluster version to {version}: {}", obstacles.join("; ")))
     }
 }

@@ -1,6 +1,6 @@
 //! The cluster version.
 
-use quirelog_protocol::control::{ControlCommand, NodeId, ServerId, StoreInfo};
+use quirelog_protocol::control::{ChangeSubject, ControlCommand, NodeId, ServerId, StoreInfo};
 use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_state::{ControlMachine, Member, MemberVersions, MemoryStorage};
 
@@ -15,6 +15,10 @@ fn create_machine() -> ControlMachine {
     ControlMachine::create(SETTINGS, [(NodeId(1), info)].into())
 }
 
+fn create_sequenced_raise(sequence: u64) -> ControlCommand {
+    ControlCommand::Sequenced { subject: ChangeSubject::ClusterVersion, sequence, command: Box::new(RAISE) }
+}
+
 #[test]
 fn version_rises_only_while_every_member_reports_it() {
     let mut machine = create_machine();
@@ -23,7 +27,10 @@ fn version_rises_only_while_every_member_reports_it() {
     let is_allowed = |reports: &[(Member, u32)], now_ms| {
         let mut versions = MemberVersions::default();
         reports.iter().for_each(|&(member, version)| versions.record_report(0, member, version));
-        versions.check_command(now_ms, machine.get_map(), &RAISE).is_ok()
+        let is_allowed = versions.review_command(now_ms, machine.get_map(), RAISE) == RAISE;
+        let sequenced = create_sequenced_raise(1);
+        assert_eq!(versions.review_command(now_ms, machine.get_map(), sequenced.clone()) == sequenced, is_allowed);
+        is_allowed
     };
     let upgraded = [(store, NEXT_VERSION), (server, NEXT_VERSION)];
     assert!(is_allowed(&upgraded, 1_999));
@@ -34,16 +41,20 @@ fn version_rises_only_while_every_member_reports_it() {
     }
 }
 
-/// A known issue: see journal/bug-refused-change-takes-effect.md.
 #[test]
-#[should_panic(expected = "the late copy of the refused command was accepted")]
 fn delayed_duplicate_of_a_refused_raise_is_refused_after_the_last_upgrade() {
-    let (machine, mut versions) = (create_machine(), MemberVersions::default());
-    versions.record_report(0, Member::Store(NodeId(1)), PROTOCOL_VERSION);
-    assert!(versions.check_command(0, machine.get_map(), &RAISE).is_err());
-    versions.record_report(1_000, Member::Store(NodeId(1)), NEXT_VERSION);
-    let result = versions.check_command(1_000, machine.get_map(), &RAISE);
-    assert!(result.is_err(), "the late copy of the refused command was accepted");
+    let (mut machine, mut versions) = (create_machine(), MemberVersions::default());
+    let mut submit_raise = |sequence, member_version| {
+        machine.apply(ControlCommand::AllocateSequence).unwrap();
+        versions.record_report(0, Member::Store(NodeId(1)), member_version);
+        let result = machine.apply(versions.review_command(0, machine.get_map(), create_sequenced_raise(sequence)));
+        (result.err().map(|rejection| rejection.to_string()), machine.get_map().cluster_version)
+    };
+    let (refusal, cluster_version) = submit_raise(2, PROTOCOL_VERSION);
+    assert!(refusal.as_ref().is_some_and(|reason| reason.contains("store-1 supports at most")), "{refusal:?}");
+    assert_eq!(cluster_version, PROTOCOL_VERSION);
+    assert_eq!(submit_raise(2, NEXT_VERSION), (refusal, PROTOCOL_VERSION));
+    assert_eq!(submit_raise(3, NEXT_VERSION), (None, NEXT_VERSION));
 }
 
 #[test]

@@ -88,10 +88,8 @@ impl Replica {
                 responder(ResponseBody::Control(Ok(ControlReply::Done)));
             }
             ControlRequest::Change(command) => {
-                match control.member_versions.check_command(context.get_now_ms(), machine.get_map(), &command) {
-                    Ok(()) => self.propose_entry(context, encode_message(&command).into(), responder),
-                    Err(rejection) => responder(ResponseBody::Control(Err(rejection))),
-                }
+                let command = control.member_versions.review_command(context.get_now_ms(), machine.get_map(), command);
+                self.propose_entry(context, encode_message(&command).into(), responder);
             }
         }
     }
