@@ -51,6 +51,8 @@ pub(crate) struct StepRecord {
 impl StepObserver {
     pub fn start_step(&self, connection: &Connection, has_compiled_ddl: bool) -> rusqlite::Result<()> {
         if has_compiled_ddl || self.layout.borrow().is_none() {
+            // A closure that panicked has left changes, whose indexes refer to the old layout.
+            self.changed_keys.take();
             self.layout.replace(Some(Layout::read(connection)?));
         }
         Ok(())
@@ -85,14 +87,14 @@ impl StepObserver {
         if is_other_statement || run.compilation_count == last_run.compilation_count {
             self.replaced_rows.borrow_mut().start_statement();
         }
-        let is_intended = match &self.enforcement.borrow().changes {
-            changes if changes.dropped_tables.is_empty() => return,
-            changes => changes.has_disabled_enforcement,
+        let pragma_state = match &*self.enforcement.borrow() {
+            enforcement if enforcement.changes.dropped_tables.is_empty() => return,
+            enforcement => enforcement.get_pragma_state(),
         };
         let (connection, is_active) = (handle.get_engine_connection(), &handle.context().sandbox.is_active);
         is_active.set(false);
         let dropped_table = self.find_dropped_table(connection, get_sql());
-        self.skipped_actions.borrow_mut().start_statement(connection, dropped_table, is_intended);
+        self.skipped_actions.borrow_mut().start_statement(connection, dropped_table, pragma_state);
         is_active.set(true);
     }
 

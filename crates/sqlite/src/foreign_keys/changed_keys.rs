@@ -200,6 +200,7 @@ impl ChangedKeys {
                     || key.parent_columns.iter().any(|name| changes.dropped_columns.contains(name)));
             if is_written
                 || changes.has_disabled_enforcement
+                || changes.dropped_tables.contains(&key.parent)
                 || may_be_in(&key.child, orphaned_tables)
                 || may_have_lost_parent_column
                 || (may_be_in(&key.child, &changes.altered_tables) && has_generated_column(connection, key)?)

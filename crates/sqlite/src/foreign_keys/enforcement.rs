@@ -50,6 +50,14 @@ impl SchemaChanges {
     }
 }
 
+/// What a step has asked for with `PRAGMA foreign_keys` so far.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PragmaState {
+    AlwaysOn,
+    Off,
+    OnAgain,
+}
+
 #[derive(Default)]
 pub(crate) struct Enforcement {
     is_disabled_by_pragma: bool,
@@ -107,6 +115,14 @@ impl Enforcement {
         if is_enabled != self.is_enabled() {
             (self.is_disabled_by_pragma, self.is_compiling_drop) = (!is_enabled, false);
             self.changes.has_disabled_enforcement = true;
+        }
+    }
+
+    pub fn get_pragma_state(&self) -> PragmaState {
+        match (self.is_disabled_by_pragma, self.changes.has_disabled_enforcement) {
+            (true, _) => PragmaState::Off,
+            (false, true) => PragmaState::OnAgain,
+            (false, false) => PragmaState::AlwaysOn,
         }
     }
 

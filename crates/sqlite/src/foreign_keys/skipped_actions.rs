@@ -4,12 +4,16 @@
 //! silently empties the child tables. The sandbox drops without enforcement, and looks at the rows that the actions would
 //! change when the statement starts. The results are equal if there are none, or if the step drops their tables too
 //! without using them.
+//!
+//! Drizzle turns the pragma on again after the first of several rebuilds. So an earlier `OFF` also keeps the child rows,
+//! unless the step then writes their table, as it would to restore them.
 
 use std::collections::BTreeSet;
 use std::ffi::c_int;
 
 use rusqlite::{Connection, ffi};
 
+use super::enforcement::PragmaState;
 use super::parent_key::ParentKey;
 use super::schema::{ForeignKey, Schema};
 use super::{create_violation_error, skip_unreadable};
@@ -22,6 +26,9 @@ pub(crate) struct SkippedActions {
     drops: Vec<TableDrop>,
     /// The tables that the statements compiled since the last `start_statement` read, write or alter.
     accessed_tables: BTreeSet<String>,
+    /// The subset of `accessed_tables` that they write or rename.
+    written_tables: BTreeSet<String>,
+    last_altered_table: String,
     /// The tables that had a key to a table when that was dropped, with their names of that time.
     pub orphaned_tables: BTreeSet<String>,
     /// The first error of `start_statement`, which cannot fail its statement.
@@ -32,6 +39,7 @@ struct TableDrop {
     table: String,
     /// Before the statement. Only a failure or a rollback leaves the database at this version or an earlier one.
     schema_version: i64,
+    pragma_state: PragmaState,
     actions: Vec<SkippedAction>,
 }
 
@@ -45,20 +53,32 @@ struct SkippedAction {
 impl SkippedActions {
     /// Takes the authorizer's arguments for an allowed action.
     pub fn observe_action(&mut self, action: c_int, first: &str, second: Option<&str>) {
-        let table = match action {
-            _ if self.drops.iter().all(|drop| drop.actions.is_empty()) => return,
-            ffi::SQLITE_READ | ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE => first,
-            ffi::SQLITE_ALTER_TABLE => second.unwrap_or_default(),
+        if self.drops.iter().all(|drop| drop.actions.is_empty()) {
+            return;
+        }
+        let (table, is_written) = match (action, second) {
+            (ffi::SQLITE_READ, _) => (first.to_ascii_lowercase(), false),
+            (ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE, _) => (first.to_ascii_lowercase(), true),
+            (ffi::SQLITE_ALTER_TABLE, Some(table)) => {
+                self.last_altered_table = table.to_ascii_lowercase();
+                (self.last_altered_table.clone(), false)
+            }
+            (ffi::SQLITE_FUNCTION, Some("sqlite_rename_table")) => (self.last_altered_table.clone(), true),
             _ => return,
         };
-        self.accessed_tables.insert(table.to_ascii_lowercase());
+        self.written_tables.extend(is_written.then(|| table.clone()));
+        self.accessed_tables.insert(table);
     }
 
-    /// Must precede each statement. `dropped_table` is the table that it drops. With `is_intended`, the step has asked
-    /// for no actions.
-    pub fn start_statement(&mut self, connection: &Connection, dropped_table: Option<String>, is_intended: bool) {
+    /// Must precede each statement. `dropped_table` is the table that it drops.
+    pub fn start_statement(
+        &mut self,
+        connection: &Connection,
+        dropped_table: Option<String>,
+        pragma_state: PragmaState,
+    ) {
         if self.error.is_none() {
-            self.error = self.check_statement(connection, dropped_table, is_intended).err();
+            self.error = self.check_statement(connection, dropped_table, pragma_state).err();
         }
     }
 
@@ -66,19 +86,20 @@ impl SkippedActions {
         &mut self,
         connection: &Connection,
         dropped_table: Option<String>,
-        is_intended: bool,
+        pragma_state: PragmaState,
     ) -> rusqlite::Result<()> {
         if self.drops.is_empty() && dropped_table.is_none() {
             return Ok(());
         }
         let schema_version = self.forget_undone_drops(connection)?;
-        let accessed_tables = std::mem::take(&mut self.accessed_tables);
-        self.check_remaining_actions(|action| accessed_tables.contains(&action.child))?;
+        self.check_actions(|action| self.accessed_tables.contains(&action.child))?;
+        self.accessed_tables.clear();
+        self.written_tables.clear();
         if let Some(table) = dropped_table {
             let children = Schema::read_keys_to(connection, &table)?.keys.into_iter().map(|key| key.child);
             self.orphaned_tables.extend(children.filter(|child| *child != table));
-            let actions = if is_intended { Vec::new() } else { list_actions(connection, &table)? };
-            self.drops.push(TableDrop { table, schema_version, actions });
+            let actions = if pragma_state == PragmaState::Off { Vec::new() } else { list_actions(connection, &table)? };
+            self.drops.push(TableDrop { table, schema_version, pragma_state, actions });
         }
         Ok(())
     }
@@ -88,7 +109,7 @@ impl SkippedActions {
         if !self.drops.is_empty() {
             self.forget_undone_drops(connection)?;
         }
-        self.check_remaining_actions(|_| true)
+        self.check_actions(|_| true)
     }
 
     /// Returns the current version of the schema.
@@ -100,14 +121,19 @@ impl SkippedActions {
         Ok(schema_version)
     }
 
-    /// Fails if an action that `is_selected` accepts still makes a difference.
-    fn check_remaining_actions(&self, is_selected: impl Fn(&SkippedAction) -> bool) -> rusqlite::Result<()> {
-        for (index, TableDrop { table, actions, .. }) in self.drops.iter().enumerate() {
-            for action @ SkippedAction { child, clause, .. } in actions.iter().filter(|action| is_selected(action)) {
-                if action.may_fire_trigger || !self.drops[index + 1..].iter().any(|drop| drop.table == *child) {
+    /// Fails if a skipped action makes a difference. `is_observed` tells whether the rows that it would change are seen.
+    fn check_actions(&self, is_observed: impl Fn(&SkippedAction) -> bool) -> rusqlite::Result<()> {
+        for (index, TableDrop { table, pragma_state, actions, .. }) in self.drops.iter().enumerate() {
+            for action @ SkippedAction { child, clause, may_fire_trigger } in actions {
+                let is_dropped = || self.drops[index + 1..].iter().any(|drop| drop.table == *child);
+                let makes_difference = match pragma_state {
+                    PragmaState::OnAgain => self.written_tables.contains(child),
+                    _ => is_observed(action) && (*may_fire_trigger || !is_dropped()),
+                };
+                if makes_difference {
                     return Err(create_violation_error(format!(
                         "DROP TABLE {table} would change rows of {child} ({clause}); to rebuild {table}, run PRAGMA \
-                         foreign_keys = OFF first in the same step; to remove its rows, run DELETE first"
+                         foreign_keys = OFF first in the same step, and keep it off; to remove its rows, run DELETE first"
                     )));
                 }
             }

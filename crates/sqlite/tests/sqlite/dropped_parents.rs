@@ -67,6 +67,22 @@ fn drop_that_changes_no_remaining_row_commits() {
 }
 
 #[test]
+fn earlier_pragma_keeps_child_rows_only_if_the_step_does_not_restore_them() {
+    let prefix = format!(
+        "PRAGMA foreign_keys = OFF; PRAGMA foreign_keys = ON; CREATE TABLE saved AS SELECT account FROM posting; {REBUILD}"
+    );
+    for restore in [
+        "INSERT INTO posting (account) SELECT * FROM saved",
+        "ALTER TABLE posting RENAME TO entry; INSERT INTO entry (account) SELECT * FROM saved",
+    ] {
+        expect_sql_error(create_ledger("CASCADE").execute(&format!("{prefix} {restore}")), REFUSAL);
+    }
+    let mut database = create_ledger("CASCADE");
+    database.execute(&format!("{prefix} ALTER TABLE posting ADD memo")).unwrap();
+    assert_eq!(database.query::<i64>("SELECT count(*) FROM posting"), 2);
+}
+
+#[test]
 fn drop_is_checked_when_it_runs_and_not_when_it_is_compiled() {
     let mut database = create_ledger("CASCADE");
     database.execute("DELETE FROM posting").unwrap();

@@ -36,11 +36,11 @@ impl Generator {
 /// errors are ignored. A step must commit exactly if it is valid, unless SQLite refuses it or a `DROP TABLE` skips an action.
 fn check_random_steps(schema_template: &str, generate_step: impl Fn(&mut Generator) -> String) {
     let seed_count: u64 = std::env::var("QUIRELOG_TEST_SEED_COUNT").map_or(8, |count| count.parse().unwrap());
-    let (pool, mut commit_count, mut miscount_count, mut skipped_action_count) = (create_pool(), 0, 0, 0);
+    let (mut commit_count, mut miscount_count, mut skipped_action_count) = (0, 0, 0);
     for seed in 0..seed_count * SCHEMA_COUNT_PER_SEED {
         let mut generator = Generator(ChaCha8Rng::seed_from_u64(seed));
         let schema = generator.expand_template(schema_template);
-        let mut database = TestDatabase::open(&pool, Snapshot::default());
+        let mut database = TestDatabase::open(&create_pool(), Snapshot::default());
         let result = database.write(|transaction| {
             quirelog_sqlite::set_user_actions_enabled(transaction.get_engine_connection(), false)?;
             transaction.get_engine_connection().execute_batch(&schema)
@@ -62,9 +62,8 @@ fn check_random_steps(schema_template: &str, generate_step: impl Fn(&mut Generat
                 Ok(())
             });
             let expected = run_on_plain_sqlite(&schema, &script, false);
-            let is_disabled = script.contains("foreign_keys = OFF");
             // SQLite's own result is comparable only if it runs each statement.
-            let enforced = (script.contains("DROP TABLE") && !is_disabled && !expected.has_failed_statement)
+            let enforced = (script.contains("DROP TABLE") && !expected.has_failed_statement)
                 .then(|| run_on_plain_sqlite(&schema, &script, true))
                 .filter(|outcome| !outcome.has_failed_statement);
             match result.map_err(|error| error.to_string()) {
