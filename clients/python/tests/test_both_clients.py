@@ -136,7 +136,7 @@ def test_decimals_keep_every_digit(session: Any, resolve: Resolve) -> None:
 
 
 def test_decimal_parameter_is_refused(session: Any, resolve: Resolve) -> None:
-    statement = {"sql": "SELECT 9300 <= ?", "params": [Decimal("5")]}
+    statement = {"sql": "SELECT 9300 <= ?", "params": [Decimal(5)]}
     for call in (
         lambda: session.query((statement["sql"], statement["params"])),
         lambda: session.transact(("SELECT :amount", {"amount": Decimal("19.90")})),

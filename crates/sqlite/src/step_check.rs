@@ -68,6 +68,13 @@ impl StepObserver {
         }
     }
 
+    /// Whether a DELETE may remove the rows of `table` unobserved. The step must not have changed the schema.
+    pub fn may_ignore_deletes(&self, table: &str) -> bool {
+        // Without enforcement, a blob handle can write a key, and that starts no statement.
+        !self.enforcement.borrow().changes.has_disabled_enforcement
+            && self.layout.borrow().as_ref().is_some_and(|layout| layout.find_table(table.as_bytes()).is_none())
+    }
+
     /// Takes a change of a row in `main`.
     pub fn observe_change(&self, change: &RowChange<'_>, has_compiled_ddl: bool) {
         self.replaced_rows.borrow_mut().observe_change(change);

@@ -120,6 +120,7 @@ impl<'a> Transaction<'a> {
             .and_then(|value| Ok(self.finish_user_sql().map(|()| value)?));
         let has_missed_index_entry = result.is_err() && self.handle.has_missed_index_entry();
         self.handle.context().sandbox.is_active.set(false);
+        self.handle.set_row_hook(false);
         self.handle.set_max_value_size(u32::MAX);
         let bypass_check = self.check_violation();
         let result = result.and_then(|value| Ok(bypass_check.map(|()| value)?));
@@ -181,6 +182,7 @@ impl<'a> Transaction<'a> {
                 handle.unmark_external_content_tables();
             }
             handle.install_trace_callback();
+            handle.set_row_hook(true);
         }
         context.sandbox.is_active.set(true);
         Ok(reserved_object_count)

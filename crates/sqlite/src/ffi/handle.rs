@@ -13,7 +13,7 @@ use rusqlite::{Connection, OpenFlags, ffi};
 use super::check_result_code;
 use super::counters::install_counters;
 use super::excerpt_functions::install_excerpt_functions;
-use super::hooks::{install_hooks, install_trace_callback, remove_trace_callback};
+use super::hooks::{install_hooks, install_trace_callback, remove_trace_callback, set_row_hook};
 use super::random_blob::install_random_blob;
 use super::text_functions::{install_pattern_functions, install_text_functions};
 use super::vfs::Vfs;
@@ -191,6 +191,12 @@ impl Handle {
     pub fn install_trace_callback(&self) {
         // SAFETY: the connection is open, and the transaction that borrows `self` removes the callback or closes it.
         unsafe { install_trace_callback(self.owner.raw, self) };
+    }
+
+    /// Turns the reporting of changed rows to the sandbox on or off.
+    pub fn set_row_hook(&self, is_enabled: bool) {
+        // SAFETY: the connection is open, and this is its context.
+        unsafe { set_row_hook(self.owner.raw, self.context(), is_enabled) };
     }
 
     /// Fails if user code has changed one of `REQUIRED_OPTIONS`, and restores it.

@@ -1,6 +1,7 @@
-//! The authorizer, progress handler, and commit, rollback and pre-update hooks. They are installed once per connection,
+//! SQLite's callbacks. The authorizer, progress handler, and commit and rollback hooks are installed once per connection,
 //! because installing an authorizer expires every prepared statement; the context tells them who is running. The trace
-//! callback is installed for each step, because user code can replace it.
+//! callback is installed for each step, because user code can replace it. The pre-update hook is installed only while
+//! user code runs.
 
 use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
@@ -41,7 +42,6 @@ pub(super) unsafe fn install_hooks(database: *mut ffi::sqlite3, context: *const 
         ffi::sqlite3_progress_handler(database, PROGRESS_INTERVAL, Some(check_progress), context);
         ffi::sqlite3_commit_hook(database, Some(veto_commit), context);
         ffi::sqlite3_rollback_hook(database, Some(record_rollback), context);
-        ffi::sqlite3_preupdate_hook(database, Some(observe_row_change), context);
         let name = AUTHORIZER_DATA_NAME.as_ptr();
         check_result_code(ffi::sqlite3_set_clientdata(database, name, authorizer, Some(free_authorizer)))?;
         check_result_code(ffi::sqlite3_set_authorizer(database, Some(authorize_action), authorizer))
@@ -90,6 +90,8 @@ unsafe extern "C" fn observe_trace_event(
     if !sandbox.is_active.get() {
         return 0;
     }
+    // The authorizer may have removed it to compile a DELETE.
+    handle.set_row_hook(true);
     if event == ffi::SQLITE_TRACE_PROFILE {
         // The statement may have made SQLite read the schema again.
         handle.unmark_external_content_tables();
@@ -148,6 +150,14 @@ unsafe fn identify_run(statement: *mut ffi::sqlite3_stmt) -> StatementRun {
         compilation_count: get_counter(ffi::SQLITE_STMTSTATUS_REPREPARE),
         has_started: get_counter(ffi::SQLITE_STMTSTATUS_RUN) > 0,
     }
+}
+
+/// # Safety
+/// `database` must be open, and `context` must be its context.
+pub(super) unsafe fn set_row_hook(database: *mut ffi::sqlite3, context: &Context, is_enabled: bool) {
+    let context = std::ptr::from_ref(context).cast_mut().cast();
+    // SAFETY: guaranteed by the caller; the context outlives the connection.
+    unsafe { ffi::sqlite3_preupdate_hook(database, is_enabled.then_some(observe_row_change), context) };
 }
 
 unsafe extern "C" fn observe_row_change(
@@ -247,6 +257,15 @@ unsafe extern "C" fn authorize_action(
         return ffi::SQLITE_IGNORE;
     }
     if sandbox.is_active.get() {
+        // SQLite empties a table page by page only if it compiles the DELETE without the hook, just after this call. The
+        // trace callback installs the hook again, but after DDL SQLite may not call that for a statement.
+        if starts_statement && !traced_handle.is_null() {
+            let may_truncate = action == ffi::SQLITE_DELETE
+                && !sandbox.has_compiled_ddl.get()
+                && sandbox.observer.may_ignore_deletes(first);
+            // SAFETY: the connection is open, and this is its context.
+            unsafe { set_row_hook(database, context, !may_truncate) };
+        }
         sandbox.observer.skipped_actions.borrow_mut().observe_action(action, first, second);
         let mut enforcement = sandbox.observer.enforcement.borrow_mut();
         // `sqlite3_db_config` does not call the authorizer, but it expires all statements, so each later one does.

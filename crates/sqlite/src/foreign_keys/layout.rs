@@ -89,7 +89,7 @@ impl Layout {
     }
 
     /// Returns an index in `tables`.
-    pub(super) fn find_table(&self, name: &[u8]) -> Option<usize> {
+    pub fn find_table(&self, name: &[u8]) -> Option<usize> {
         self.tables.binary_search_by(|table| table.name.bytes().cmp(name.iter().map(u8::to_ascii_lowercase))).ok()
     }
 }

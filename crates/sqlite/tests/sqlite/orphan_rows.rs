@@ -200,6 +200,26 @@ fn removed_virtual_parent_key_is_found_without_a_scan() {
     }
 }
 
+#[test]
+fn table_without_keys_is_truncated_and_later_rows_are_still_observed() {
+    const EXCHANGE: &str = "UPDATE line SET invoice = iif(invoice = 1, 90, 1) WHERE invoice < 80;";
+    let mut database = import_sql(&format!(
+        "{TWO_KEYS} CREATE TABLE log (a); INSERT INTO log VALUES (1); CREATE VIRTUAL TABLE search USING fts5 (a, content = '');
+         CREATE TABLE note (a); INSERT INTO note VALUES (1);
+         CREATE TRIGGER t AFTER DELETE ON note BEGIN INSERT INTO search (search) VALUES ('delete-all'); {EXCHANGE} END"
+    ));
+    let program = database.run_step(|db| query_rows(db, "EXPLAIN DELETE FROM log")).unwrap();
+    assert!(format!("{program:?}").contains("Clear"), "{program:?}");
+    for script in [&format!("DELETE FROM log; {EXCHANGE}"), "DELETE FROM note"] {
+        expect_sql_error(database.execute(script), "line(invoice) = (90)");
+    }
+    let result = database.run_step(|db| {
+        let mut update = db.prepare(EXCHANGE)?;
+        db.prepare("DELETE FROM log").and_then(|_| update.execute([]))
+    });
+    expect_sql_error(result, "line(invoice) = (90)");
+}
+
 /// Descending rowids form no range, so each takes its own entry in the step's record.
 #[test]
 fn orphan_after_more_writes_than_a_step_records_is_found() {
