@@ -140,6 +140,14 @@ impl Handle {
         unsafe { install_pattern_functions(self.owner.raw, self.owner.context) }
     }
 
+    /// After a failed ALTER TABLE, `ROLLBACK TO` can keep the schema that it undoes. SQLite would notice that only when the
+    /// next statement runs, after the trace callback has seen it.
+    pub fn discard_outdated_schema(&self) {
+        let sql = c"SELECT 1 FROM main.sqlite_schema WHERE 0";
+        // SAFETY: the connection is open. An error recurs in the next statement.
+        unsafe { ffi::sqlite3_exec(self.owner.raw, sql.as_ptr(), None, ptr::null_mut(), ptr::null_mut()) };
+    }
+
     /// Makes a user's table writable that is named like a shadow table which its FTS table does not have. It lasts until
     /// SQLite reads the schema again.
     pub fn unmark_external_content_tables(&self) {

@@ -92,12 +92,20 @@ unsafe extern "C" fn observe_trace_event(
     }
     // The authorizer may have removed it to compile a DELETE.
     handle.set_row_hook(true);
+    let (statement, text) = (statement.cast::<ffi::sqlite3_stmt>(), text.cast_const().cast::<c_char>());
     if event == ffi::SQLITE_TRACE_PROFILE {
+        // SAFETY: the statement is live.
+        let may_be_rollback =
+            unsafe { ffi::sqlite3_stmt_readonly(statement) != 0 && ffi::sqlite3_column_count(statement) == 0 };
+        if may_be_rollback {
+            sandbox.is_active.set(false);
+            handle.discard_outdated_schema();
+            sandbox.is_active.set(true);
+        }
         // The statement may have made SQLite read the schema again.
         handle.unmark_external_content_tables();
         return 0;
     }
-    let (statement, text) = (statement.cast::<ffi::sqlite3_stmt>(), text.cast_const().cast::<c_char>());
     if event == ffi::SQLITE_TRACE_ROW {
         // A blob handle returns a row when it is opened. FTS5 opens its own to set an option, within the user's statement.
         // SAFETY: the statement is running.
@@ -236,10 +244,8 @@ unsafe extern "C" fn authorize_action(
     if !sandbox.authorize(action, first, second, is_restricted) {
         return ffi::SQLITE_DENY;
     }
-    // After these, SQLite reads the schema of a virtual table again.
-    if matches!(action, ffi::SQLITE_CREATE_VTABLE | ffi::SQLITE_ALTER_TABLE | ffi::SQLITE_SAVEPOINT)
-        && !traced_handle.is_null()
-    {
+    // From now on the callback needs the ends of statements too.
+    if starts_statement && sandbox.has_compiled_ddl.get() && !traced_handle.is_null() {
         // SAFETY: the connection is open, and `remove_trace_callback` clears the handle before it can move.
         unsafe { install_trace_callback(database, traced_handle) };
     }

@@ -125,3 +125,15 @@ fn refused_drop_leaves_the_transaction_able_to_commit() {
     assert!(result.unwrap().contains(REFUSAL));
     assert_eq!(database.query::<i64>("SELECT count(*) FROM posting"), 2);
 }
+
+#[test]
+fn drop_after_a_failed_alter_and_a_rollback_commits() {
+    let result = create_ledger("CASCADE").run_step(|db| {
+        db.execute_batch(
+            "SAVEPOINT s; DROP TABLE posting; CREATE TABLE posting (a, b); INSERT INTO posting VALUES (1, 1)",
+        )?;
+        db.execute_batch("ALTER TABLE posting RENAME a TO b").unwrap_err();
+        db.execute_batch("ROLLBACK TO s; DROP TABLE posting; RELEASE s")
+    });
+    result.unwrap();
+}

@@ -220,6 +220,20 @@ fn table_without_keys_is_truncated_and_later_rows_are_still_observed() {
     expect_sql_error(result, "line(invoice) = (90)");
 }
 
+#[test]
+fn imported_violation_cannot_move_to_another_column_beside_a_rename() {
+    let mut database = import_sql(
+        "CREATE TABLE account (id INTEGER PRIMARY KEY); CREATE TABLE entry (debit REFERENCES account, credit REFERENCES account);
+         INSERT INTO entry VALUES (5, NULL)",
+    );
+    let prefix = "PRAGMA foreign_keys = OFF; ALTER TABLE entry RENAME debit TO source;";
+    expect_sql_error(
+        database.execute(&format!("{prefix} UPDATE entry SET source = NULL, credit = 5")),
+        "entry(credit) = (5)",
+    );
+    database.execute(prefix).unwrap();
+}
+
 /// Descending rowids form no range, so each takes its own entry in the step's record.
 #[test]
 fn orphan_after_more_writes_than_a_step_records_is_found() {
