@@ -34,24 +34,27 @@ impl DigestWriter {
         Self { store, archive, finished_positions: BTreeSet::new() }
     }
 
-    /// Call it after every `DIGEST_FAN_OUT` uploads.
-    pub async fn write_digests(&mut self) -> Result<()> {
+    /// Returns the number of uploads after which the next digest is due.
+    pub async fn write_digests(&mut self) -> Result<usize> {
+        let mut upload_count = DIGEST_FAN_OUT;
         let bases = self.archive.clone().skip_to(self.fetch_expired_position().await?).list_bases().await?;
         self.finished_positions.retain(|position| bases.first().is_some_and(|base| base.position <= *position));
         let indexes = (0..bases.len()).rev().filter(|index| !self.finished_positions.contains(&bases[*index].position));
         for index in indexes.take(MAX_PERIOD_COUNT_PER_CALL).collect::<Vec<_>>() {
             match self.write_period_digests(&bases, index).await {
-                Ok(()) => {}
+                Ok(segment_count) if index + 1 == bases.len() => upload_count -= segment_count,
+                Ok(_) => {}
                 // Lookups read the segments of this period, and the other periods still get their digests.
                 Err(error @ (Error::Missing(_) | Error::Corrupt(_))) => tracing::warn!(%error, "cannot write a digest"),
                 Err(error) => return Err(error),
             }
             self.finished_positions.extend((index + 1 < bases.len()).then_some(bases[index].position));
         }
-        Ok(())
+        Ok(upload_count)
     }
 
-    async fn write_period_digests(&self, bases: &[BaseKey], index: usize) -> Result<()> {
+    /// Returns the number of segments that wait for more to get a digest, which is below `DIGEST_FAN_OUT`.
+    async fn write_period_digests(&self, bases: &[BaseKey], index: usize) -> Result<usize> {
         let (mut roots, next_base) = (self.archive.list_roots(bases, index).await?, bases.get(index + 1));
         // A replaced archiver can have left a segment that no other continues.
         roots
@@ -60,11 +63,11 @@ impl DigestWriter {
             let key = self.write_digest(&roots[indexes.clone()]).await?;
             // The cleanup may have listed the bucket before the digest arrived.
             if key.range.start < self.fetch_expired_position().await? {
-                return self.archive.bucket.delete_object(&self.archive.layout.get_digest_path(key)).await;
+                return self.archive.bucket.delete_object(&self.archive.layout.get_digest_path(key)).await.map(|()| 0);
             }
             roots.splice(indexes, [Node::Digest(key)]);
         }
-        Ok(())
+        Ok(roots.iter().rev().take_while(|root| root.get_level() == 0).count())
     }
 
     async fn write_digest(&self, children: &[Node]) -> Result<DigestKey> {

@@ -303,13 +303,14 @@ async fn archive_shard(engine: Arc<Engine>, shard: ShardId, archiver: Archiver) 
 
 /// Apart from `archive_shard`, whose uploads must not wait for it.
 async fn write_digests(engine: Arc<Engine>, shard: ShardId, mut upload_count: watch::Receiver<usize>) {
-    let (mut writer, mut last_count) = (DigestWriter::new(engine.store.clone(), engine.get_shard_archive(shard)), 0);
-    while let Ok(count) = upload_count.wait_for(|count| *count >= last_count + DIGEST_FAN_OUT).await.map(|count| *count)
-    {
-        last_count = count;
-        if let Err(error) = writer.write_digests().await {
+    let mut writer = DigestWriter::new(engine.store.clone(), engine.get_shard_archive(shard));
+    let mut due_count = DIGEST_FAN_OUT;
+    while let Ok(count) = upload_count.wait_for(|count| *count >= due_count).await.map(|count| *count) {
+        let remaining_count = writer.write_digests().await.unwrap_or_else(|error| {
             tracing::warn!(%shard, %error, "cannot write the digests of the shard's backup");
-        }
+            DIGEST_FAN_OUT
+        });
+        due_count = count + remaining_count;
     }
 }
 
