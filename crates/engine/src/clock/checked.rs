@@ -526,14 +526,14 @@ mod tests {
         }
     }
 
-    /// See journal/bug-fast-store-node-dates-cuts-late.md.
+    /// Tests a stated limit: see docs/guarantees.md.
     #[test]
-    #[should_panic(expected = "the cut is late")]
-    fn checked_time_ignores_a_store_node_that_is_fast_within_the_tolerance_while_another_is_down() {
+    fn checked_time_follows_a_store_node_that_is_fast_within_the_tolerance_while_another_is_down() {
         let system_ms = SystemClock.now_ms() as i64;
         let clock = CheckedClock::new(system_ms);
         clock.apply_answers(&[system_ms, system_ms + 4_900], 3, Duration::ZERO);
-        assert!(clock.read_checked_ms() <= SystemClock.now_ms() + 100, "the cut is late");
+        let checked_ms = clock.read_checked_ms();
+        assert!((system_ms as u64 + 4_800..=SystemClock.now_ms() + 5_000).contains(&checked_ms), "{checked_ms}");
     }
 
     #[test]

@@ -13,9 +13,6 @@ use crate::error::{Error, Result};
 use crate::journal::{IdempotencyRecord, KeyedStep, NewEntry, has_commit_times};
 use crate::sql::{Statement, execute_statements};
 
-/// The cluster version from which a journal may have `NewEntry::earliest_ms`.
-const EARLIEST_TIME_VERSION: u32 = 4;
-
 /// In a `read`, every write fails.
 pub struct Step<'a> {
     transaction: Transaction<'a>,
@@ -155,8 +152,7 @@ impl<'a> Step<'a> {
         assert!(!std::mem::replace(&mut self.is_journaled, true), "a step is journaled once");
         let (time, retention) = (self.read_time(), self.executor.resources.limits.retention);
         let commit_time = self.executor.resources.clock.read_commit_time();
-        let has_earliest_time = commit_time.lead_ms != 0
-            && self.executor.resources.routes.load().map.cluster_version >= EARLIEST_TIME_VERSION;
+        let has_earliest_time = commit_time.lead_ms != 0;
         // The new table's page must not make a step fail whose own changes fit. That happens once per session.
         if has_earliest_time && !has_commit_times(self.get_engine_connection())? && self.is_within_size_limit()? {
             self.remove_size_limit();

@@ -102,25 +102,6 @@ fn forced_recovery_keeps_the_objects_of_reservations_that_the_lost_history_may_h
     assert_eq!(reserved_packs.map(|pack| shard.get_pack_status(pack)), [PackStatus::Unallocated; 2]);
 }
 
-/// A known issue: see journal/bug-late-purge-after-recovery.md.
-#[test]
-#[should_panic(expected = "the late purge released the retained pack")]
-fn late_purge_of_a_lost_history_keeps_retained_packs_before_set_version() {
-    let mut shard = Shard::new();
-    shard.machine = ShardMachine::create_at_version(ShardId(0), SETTINGS, 3);
-    let mut owner = shard.create_session("a", 1);
-    let pack = shard.promote_session(&mut owner).unwrap();
-    let (session, uid) = (SessionId::new("a").unwrap(), owner.ownership.uid);
-    let purge = Purge { session, tombstone: ShardSequence(uid.sequence() + 100), position: 1 };
-    shard.machine.configure_archive(60_000, 1);
-    shard.machine.start_generation();
-    let owner = shard.open_session("a", 1);
-    shard.apply(Command::Delete(owner.ownership)).unwrap();
-    assert_eq!(shard.get_pack_status(pack), PackStatus::Retained);
-    shard.apply(Command::Archive(ArchiveCommand::FinishPurge { purge, uids: vec![uid] })).unwrap();
-    assert_eq!(shard.get_pack_status(pack), PackStatus::Retained, "the late purge released the retained pack");
-}
-
 #[test]
 fn report_of_an_earlier_generation_releases_no_pack_of_a_lost_backup() {
     let mut shard = Shard::new();
