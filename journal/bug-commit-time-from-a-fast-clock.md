@@ -1,6 +1,6 @@
-# After one fast clock, a past state omitted acknowledged steps
+**Status.** Ended by [the confirmation of cuts](cut-confirmations.md#wrong-clocks). What remains is a stated assumption.
 
-**Status.** Fixed where a second clock or the correction shows the fault: the answer is right or a refusal. Open for as long as all clocks are fast.
+# After one fast clock, a past state omitted acknowledged steps
 
 **Found by** an independent model tester of client histories, with libfaketime on a serving process.
 

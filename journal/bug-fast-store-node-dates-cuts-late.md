@@ -1,3 +1,5 @@
+**Status.** Ended by [the confirmation of cuts](cut-confirmations.md#wrong-clocks). What remains is a stated assumption.
+
 # One store node that was 4 s fast dated every cut late
 
 **Found by** an independent model tester of the request record.

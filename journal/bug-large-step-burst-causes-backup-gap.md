@@ -1,4 +1,6 @@
-# A burst of large steps caused a gap in the backup, with no fault (partly open)
+**Status.** Ended by [backpressure through credit](backup-backpressure.md).
+
+# A burst of large steps caused a gap in the backup, with no fault
 
 **Found by** a model auditor of the manual, who compared its promises with those of acb5a70. A model developer reproduced it on one shard with a healthy bucket.
 

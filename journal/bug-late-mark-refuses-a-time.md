@@ -1,6 +1,6 @@
-# A cut that is marked late refuses the second before it
+**Status.** Ended by [the confirmation of cuts](cut-confirmations.md).
 
-**Status.** Open if the `MarkCut` command itself is delayed. The snapshot is refused, but a restore by time can [include the later step](bug-late-mark-restores-later-steps.md). That entry has the fix for the other delays.
+# A cut that is marked late refuses the second before it
 
 **Found by** an independent model reviewer of the restore, from the code. A test confirmed it.
 

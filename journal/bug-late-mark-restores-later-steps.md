@@ -1,6 +1,6 @@
-# A restore by time included steps from after an outage
+**Status.** Ended by [the confirmation of cuts](cut-confirmations.md).
 
-**Status.** Fixed for a crash, and for a delay during the announcement. Open if the `MarkCut` command itself is delayed.
+# A restore by time included steps from after an outage
 
 **Found by** an independent model reviewer of the clock fixes, with real processes and correct clocks.
 

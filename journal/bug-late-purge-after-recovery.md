@@ -1,3 +1,5 @@
+**Status.** Ended by [the upgrade](../docs/upgrades.md), since nothing serves at cluster version 3 any more.
+
 # A purge of a lost history deleted packs that the new backup named
 
 **Found by** an independent model tester of the backup after a forced recovery.

@@ -1,3 +1,5 @@
+**Status.** Ended by [the upgrade](../docs/upgrades.md), since nothing serves at cluster version 3 any more.
+
 # A purge completed while a replica was down
 
 **Found by** an independent model tester of the operator's tools.

@@ -1,3 +1,5 @@
+**Status.** Ended by [the upgrade](../docs/upgrades.md), since nothing serves at cluster version 3 any more.
+
 # A recovery that leaves the backup off deleted packs that the lost backup named
 
 **Found by** an independent model tester of the backup after a forced recovery.

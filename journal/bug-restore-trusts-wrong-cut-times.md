@@ -1,3 +1,5 @@
+**Status.** Ended by [the confirmation of cuts](cut-confirmations.md#wrong-clocks). What remains is a stated assumption.
+
 # Cuts with wrong times misled a restore to a time
 
 **Found by** an independent model tester of the restore.

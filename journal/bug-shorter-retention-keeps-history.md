@@ -1,3 +1,5 @@
+**Status.** Ended by [discarding history on request](discarding-history.md).
+
 # A shorter retention did not end the older history
 
 **Found by** an independent model tester of the backup.

@@ -1,6 +1,6 @@
-# A clock that is set back refuses the times since an earlier outage
+**Status.** Ended by [the confirmation of cuts](cut-confirmations.md#wrong-clocks). What remains is a stated assumption.
 
-**Status.** Open. It came with [the refusal of times that a fast clock hides](bug-commit-time-from-a-fast-clock.md).
+# A clock that is set back refuses the times since an earlier outage
 
 **Found by** an independent model reviewer of the clock fixes, with real processes.
 

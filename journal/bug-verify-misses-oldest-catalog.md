@@ -1,3 +1,5 @@
+**Status.** Ended by [the upgrade](../docs/upgrades.md), since nothing serves at cluster version 3 any more.
+
 # `verify --all-history` passed although the oldest catalog was lost
 
 **Found by** an independent model tester of the backup's fixes, who deleted each object of a backup in turn.

@@ -1,3 +1,5 @@
+**Status.** Ended by [the upgrade](../docs/upgrades.md), since nothing serves at cluster version 3 any more.
+
 # `backup verify --all-history` reported expired objects as missing
 
 **Found by** an independent model tester of the backup.

@@ -1,3 +1,5 @@
+**Status.** Ended by [the upgrade](../docs/upgrades.md), since nothing serves at cluster version 3 any more.
+
 # A client's write recreated, empty, a session that a restore had left out
 
 **Found by** the model developer who fixed [the report of omissions](bug-restore-omission-unreported.md).
