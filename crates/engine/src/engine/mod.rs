@@ -20,7 +20,7 @@ pub use config::{EngineConfig, Limits};
 use futures::StreamExt;
 pub(crate) use heartbeat::HEARTBEAT_INTERVAL;
 pub use incarnation::BoundSession;
-pub(crate) use membership::{Membership, Routes};
+pub(crate) use membership::Membership;
 use quirelog_backup::Bucket;
 use quirelog_format::{SLOT_COUNT, SessionId, ShardId};
 use quirelog_pages::Pages;
@@ -98,8 +98,7 @@ impl Engine {
         let pages = Pages::new(store.clone(), bulk, settings, membership.server, config.pages.clone())
             .context("cannot create the page cache")?;
         let pool = ConnectionPool::new(config.pool.clone());
-        let resources =
-            TransactionResources::new(pool, config.limits.clone(), clock.clone(), membership.routes.clone());
+        let resources = TransactionResources::new(pool, config.limits.clone(), clock.clone());
         let engine = Arc::new(Self {
             config,
             clock,

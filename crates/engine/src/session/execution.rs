@@ -9,7 +9,6 @@ use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use arc_swap::ArcSwap;
 use metrics::{Counter, counter};
 use quirelog_admission::{Admission, AdmissionLimits, MAX_SESSION_THREAD_COUNT, Permit, Pool, SessionKey};
 use quirelog_format::{Epoch, PageNumber, PageSource, SLOT_COUNT, WorkflowSummary, WriteSet};
@@ -28,7 +27,7 @@ use super::{StartPrefetch, Step};
 use crate::cancellation::prepare_cancellation;
 use crate::clock::Clock;
 use crate::crash_monitor::CrashMonitor;
-use crate::engine::{Limits, Routes};
+use crate::engine::Limits;
 use crate::error::{Error, Result};
 use crate::journal::Journal;
 use tokio_util::task::AbortOnDropHandle;
@@ -50,7 +49,6 @@ pub struct TransactionResources {
     pub clock: Arc<dyn Clock>,
     /// Steps since the last heartbeat, by slot.
     pub step_counts: Box<[AtomicU32]>,
-    pub(super) routes: Arc<ArcSwap<Routes>>,
     pub(super) pool: ConnectionPool,
     pub(super) hung_migrations: HungMigrations,
     pub(crate) crash_monitor: OnceLock<Arc<CrashMonitor>>,
@@ -63,10 +61,9 @@ pub struct TransactionResources {
 }
 
 impl TransactionResources {
-    pub fn new(pool: ConnectionPool, limits: Limits, clock: Arc<dyn Clock>, routes: Arc<ArcSwap<Routes>>) -> Self {
+    pub fn new(pool: ConnectionPool, limits: Limits, clock: Arc<dyn Clock>) -> Self {
         Self {
             clock,
-            routes,
             step_counts: (0..SLOT_COUNT).map(|_| AtomicU32::new(0)).collect(),
             pool,
             hung_migrations: HungMigrations::default(),
