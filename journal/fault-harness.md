@@ -114,6 +114,7 @@ No run showed a wrong answer or a lost step. Two runs failed, both through a wro
 `single_store_survives_a_kill` was reported to have failed once under load, and its output was not kept. It did not recur on an
 oversubscribed 4-core virtual machine in about 2,000 runs, on disk and on tmpfs, nor in 224 runs of a variant with 40 kills at
 random times. The child process that inherited a log's lock (fixed in d26fced) would explain it, but that is unconfirmed.
+At protocol version 5 it passed 600 more runs, three at a time, on 32 cores at a load average of about 40.
 
 ## Not covered
 

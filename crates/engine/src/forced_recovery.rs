@@ -1,15 +1,22 @@
 //! The bucket's part in the operator's commands for a forced recovery. They need neither a store node nor a serving process.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::future::try_join_all;
 use quirelog_backup::{Bucket, ShardArchive};
 use quirelog_format::{ClusterId, ClusterIdentity, ShardId};
 use quirelog_pages::bulk::BulkStore;
+use quirelog_random::Backoff;
+use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster_metadata::{ClusterMetadata, Marker};
+
+const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// One bucket and prefix, with the marker that it had when it was opened.
 pub struct RecoveryBucket {
@@ -21,7 +28,15 @@ pub struct RecoveryBucket {
 impl RecoveryBucket {
     pub async fn open(bulk: Arc<dyn BulkStore>, cluster: ClusterId) -> anyhow::Result<Self> {
         let metadata = ClusterMetadata::new(bulk.clone(), cluster);
-        Ok(Self { marker: metadata.read_marker().await?, metadata, bucket: Bucket::new(bulk) })
+        let (mut backoff, deadline) =
+            (Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY), Instant::now() + RETRY_TIMEOUT);
+        let marker = loop {
+            match metadata.read_marker().await {
+                Err(_) if Instant::now() < deadline => sleep(backoff.draw_delay()).await,
+                result => break result?,
+            }
+        };
+        Ok(Self { marker, metadata, bucket: Bucket::new(bulk) })
     }
 
     /// By `ShardId`: the highest generation that has opened a session or written an object. Empty if there is no marker.

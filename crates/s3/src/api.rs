@@ -218,9 +218,12 @@ impl S3 for Api {
 
     async fn get_object(&self, request: S3Request<dto::GetObjectInput>) -> S3Result<S3Response<dto::GetObjectOutput>> {
         let input = request.input;
-        let object = self.find_object(&input.bucket, &input.key)?;
+        // An overwrite removes the file, so it is opened under the catalog's lock.
+        let open_object = |object: &Object| (object.clone(), self.storage.open_file(object));
+        let opened_object = self.with_bucket(&input.bucket, |objects| objects.get(&input.key).map(open_object))?;
+        let (object, file) = opened_object.ok_or_else(|| s3_error!(NoSuchKey))?;
         let range = input.range.map_or(Ok(0..object.size_bytes), |range| range.check(object.size_bytes))?;
-        let file = self.storage.open_file(&object).map_err(convert_io_error)?;
+        let file = file.map_err(convert_io_error)?;
         if is_counted_key(&input.key) {
             *self.storage.get_bytes_by_key.lock().entry(input.key).or_default() += range.end - range.start;
             let mut stats = self.storage.request_stats.lock();

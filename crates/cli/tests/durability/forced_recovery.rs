@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use quirelog_client::{Method, Request};
-use quirelog_testkit::{DevOptions, Role, TestCluster, wait_until};
+use quirelog_testkit::{BucketGateway, DevOptions, Role, TestCluster, build_s3_error, wait_until};
 
 use crate::bucket::{list_all_keys, list_object_keys};
 use crate::compatibility::load_fixture;
@@ -510,6 +510,20 @@ async fn command_changes_nothing_without_an_intent_or_the_bucket_of_the_cluster(
     set_outage(&cluster, true).await;
     assert_refused(recover_store(&cluster, &["--accept-data-loss"]), "once the bucket answers");
     assert!(!get_data_directory(&cluster, "store-0").join("recovery.json").exists());
+}
+
+#[tokio::test]
+async fn command_outlasts_failed_reads_of_the_marker() {
+    let mut cluster = start_cluster(1, |options| options.shard_count = Some(1)).await;
+    kill_stores(&mut cluster);
+    let gateway = BucketGateway::start(&cluster.find_node("s3").unwrap().url).await.unwrap();
+    let mut failures = 0..4;
+    gateway.set_interceptor(move |_| failures.next().map(|_| build_s3_error(500, "InternalError")));
+    set_option(&mut cluster, "server-0", "bulk-endpoint", Some(&gateway.url));
+    let mut command = build_recover_command(&cluster, 0);
+    command.args(["--replace-original", "--accept-data-loss"]);
+    let output = tokio::process::Command::from(command).output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
 }
 
 #[tokio::test]

@@ -45,7 +45,7 @@ impl TokenObjects {
         Arc::new(Self { metadata, state: Mutex::default() })
     }
 
-    /// Resolves to whether the bucket has `tokens`, which must imply that of all earlier calls. The write runs in a task,
+    /// Resolves to whether the bucket has `tokens`, which must imply those of all earlier calls. The write runs in a task,
     /// because the bucket can store the object of a request that its caller has dropped.
     pub fn publish_tokens(self: &Arc<Self>, tokens: TokenSet) -> impl Future<Output = bool> + use<> {
         let mut state = self.state.lock();
