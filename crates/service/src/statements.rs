@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quirelog_api::sql::{MigrationOptions, StatementList};
+use quirelog_api::sql::{MigrationOptions, Parameters, SqlValue, StatementList};
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::sql::validate_statements;
 
@@ -59,8 +59,23 @@ impl Statements {
     pub(crate) fn decode_list(&self) -> Result<Arc<DecodedStatements>> {
         let list = match &self.0 {
             Source::Json(json) => Arc::new(DecodedStatements::try_new(json.clone(), |json| parse_json(json))?),
-            Source::List(list) => list.clone(),
+            Source::List(list) => check_reals(list.borrow_dependent()).map(|()| list.clone())?,
         };
         validate_statements(list.borrow_dependent()).map(|()| list)
     }
+}
+
+/// Refuses what a forwarding process could not encode, so that the result does not depend on which process owns the session.
+/// SQLite would store NULL for NaN.
+fn check_reals(list: &StatementList<'_>) -> Result<()> {
+    let check_value = |value: &SqlValue<'_>| match value {
+        SqlValue::Real(real) if !real.is_finite() => {
+            Err(Error::invalid_request(format!("invalid statements: real {real} is not finite")))
+        }
+        _ => Ok(()),
+    };
+    list.statements.iter().try_for_each(|statement| match &statement.params {
+        Parameters::Positional(values) => values.iter().try_for_each(check_value),
+        Parameters::Named(values) => values.values().try_for_each(check_value),
+    })
 }
