@@ -40,10 +40,6 @@ impl IdentityHeader {
         }
     }
 
-    pub fn is_sent_by_all_members(&self) -> bool {
-        self.engine.membership.get_routes().map.cluster_version >= 4
-    }
-
     /// Compares the parts that both values have.
     pub fn matches(&self, other: &HeaderValue) -> bool {
         let own = self.get_value();
@@ -58,7 +54,7 @@ impl IdentityHeader {
                 let detail = format!("the URL leads to another cluster, {value:?}");
                 Err(if is_success { TransportError::NoReply(detail) } else { TransportError::NotSent(detail) })
             }
-            None if is_success && self.is_sent_by_all_members() => {
+            None if is_success => {
                 Err(TransportError::NoReply(format!("the reply lacks the header {CLUSTER_IDENTITY}")))
             }
             _ => Ok(response),

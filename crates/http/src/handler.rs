@@ -99,9 +99,7 @@ impl Handler {
         // The sender compares for equality, also if only one side knows the second part of the value.
         let accepted_identity = expected_identity.filter(|_| cluster_check.is_ok());
         self.serve_request(request, connection, cluster_check).map(move |mut response| {
-            if let Some(identity) = accepted_identity
-                .or_else(|| Some(self.member.get().filter(|member| member.1.is_sent_by_all_members())?.1.get_value()))
-            {
+            if let Some(identity) = accepted_identity.or_else(|| Some(self.member.get()?.1.get_value())) {
                 response.headers_mut().insert(CLUSTER_IDENTITY, identity);
             }
             if is_head { remove_body(response) } else { response }

@@ -9,27 +9,17 @@ use quirelog_protocol::StoreError;
 use quirelog_protocol::control::{ChangeSubject, ControlCommand, ControlReply, ControlRequest};
 use quirelog_protocol::shard::Rejection;
 
-pub fn supports_sequences(engine: &Engine) -> bool {
-    engine.membership.get_routes().map.cluster_version >= 4
-}
-
 pub async fn allocate_sequence(engine: &Engine) -> Result<u64> {
-    if !supports_sequences(engine) {
-        return Err(Error::not_found("change sequences need cluster version 4"));
-    }
     change_cluster(engine, ControlCommand::AllocateSequence).await
 }
 
 /// Returns the client's sequence, or a new one. A sequence that was never allocated would block all later changes.
-pub async fn resolve_sequence(engine: &Engine, client_sequence: Option<u64>) -> Result<Option<u64>> {
-    if client_sequence.is_none() && !supports_sequences(engine) {
-        return Ok(None);
-    }
+pub async fn resolve_sequence(engine: &Engine, client_sequence: Option<u64>) -> Result<u64> {
     let allocate = async || allocate_sequence(engine).await.map_err(Error::mark_not_committed);
-    let Some(sequence) = client_sequence else { return allocate().await.map(Some) };
+    let Some(sequence) = client_sequence else { return allocate().await };
     let is_valid = sequence <= engine.membership.get_routes().map.version || sequence < allocate().await?;
     let detail = || format!("quirelog-change-sequence {sequence} was not returned by POST /v1/cluster/sequence");
-    is_valid.then_some(client_sequence).ok_or_else(|| Error::invalid_request(detail()))
+    is_valid.then_some(sequence).ok_or_else(|| Error::invalid_request(detail()))
 }
 
 pub async fn change_in_sequence(
@@ -38,11 +28,8 @@ pub async fn change_in_sequence(
     client_sequence: Option<u64>,
     command: ControlCommand,
 ) -> Result<()> {
-    let command = match resolve_sequence(engine, client_sequence).await? {
-        Some(sequence) => ControlCommand::Sequenced { subject, sequence, command: Box::new(command) },
-        None => command,
-    };
-    change_cluster(engine, command).await.map(drop)
+    let sequence = resolve_sequence(engine, client_sequence).await?;
+    change_cluster(engine, ControlCommand::Sequenced { subject, sequence, command: Box::new(command) }).await.map(drop)
 }
 
 /// Returns the version of the resulting map, by which this process then routes.

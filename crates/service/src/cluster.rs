@@ -48,9 +48,8 @@ impl SessionService {
     ) -> Result<BackupStatus> {
         self.prepare_change(grant, Operation::ConfigureBackup).await?;
         let sequence = resolve_sequence(&self.engine, sequence).await?;
-        let precondition =
-            sequence.map(|sequence| Precondition::NoLaterRetentionChange(RetentionChange { sequence, retention_ms }));
-        self.engine.configure_backup(settings, precondition).await?;
+        let precondition = Precondition::NoLaterRetentionChange(RetentionChange { sequence, retention_ms });
+        self.engine.configure_backup(settings, Some(precondition)).await?;
         Ok(self.engine.fetch_backup_status().await)
     }
 

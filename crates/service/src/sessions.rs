@@ -22,7 +22,7 @@ use quirelog_protocol::shard::{self, Command, Ownership, Precondition, Query, Se
 use tokio::time::timeout;
 
 use crate::authorization::Grant;
-use crate::change_sequence::{change_in_sequence, supports_sequences};
+use crate::change_sequence::change_in_sequence;
 use crate::cluster::find_server;
 use crate::context::RequestContext;
 use crate::incarnation::{TOMBSTONE_TIMEOUT, check_last_delete, fetch_last_delete};
@@ -101,7 +101,7 @@ impl SessionService {
             return Err(Error::not_found(format!("session {:?} was never deleted; delete it first", session.as_str())));
         };
         let precondition = Precondition::NoLaterDelete { session: session.clone(), sequence };
-        self.engine.request_purge(session, supports_sequences(&self.engine).then_some(precondition)).await?;
+        self.engine.request_purge(session, Some(precondition)).await?;
         Ok(EmptyReply {})
     }
 
