@@ -22,7 +22,7 @@ Rejected: refusing instead of waiting. The step has committed by then, so its cl
 ## Test
 
 `forwarded_replies_that_wait_for_memory_delay_no_other_forwarded_step` in `crates/quirelog/tests/http/slow_clients.rs`, which times out without the fix, and
-`peer_may_wait_for_the_whole_timeout_while_memory_is_scarce` in `crates/http/src/transfer.rs`.
+`peer_may_wait_for_the_whole_timeout_while_memory_is_scarce` in `crates/service/src/transfer.rs`.
 
 ## Cost
 

@@ -18,6 +18,7 @@ pub enum ErrorCode {
     IdempotencyConflict,
     Superseded,
     MigrationFailed,
+    PreconditionFailed,
     WorkflowEnded,
     SnapshotExpired,
     LimitExceeded,
@@ -58,6 +59,9 @@ pub struct Problem<Code = ErrorCode> {
     /// For an error in a list of statements, the index of the one that failed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub statement_index: Option<usize>,
+    /// SQLite's extended result code, if SQLite raised the error.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sqlite_code: Option<i32>,
     /// Where a search continues after the session that it could not read.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub next_cursor: Option<Box<str>>,

@@ -55,6 +55,7 @@ impl Error {
             retryable: true,
             outcome: Some(Outcome::NotCommitted),
             statement_index: None,
+            sqlite_code: None,
             next_cursor: None,
         })
     }
@@ -69,6 +70,7 @@ impl Error {
             retryable: true,
             outcome,
             statement_index: None,
+            sqlite_code: None,
             next_cursor: None,
         })
     }

@@ -47,5 +47,5 @@ pub use quirelog_api::snapshot::{Snapshot, SnapshotList, SnapshotStatus};
 pub use quirelog_api::sql::{StatementResult, StepReply};
 pub use reqwest::{Body, Method, Response};
 pub use session::{Session, build_file_body, encode_path_segment};
-pub use types::{PastPoint, Statement, Wait, Workflow};
+pub use types::{PastPoint, Statement, TransactionOptions, Wait, Workflow};
 pub use workflow_search::{FoundWorkflow, WorkflowFilter, WorkflowPage};

@@ -4,8 +4,8 @@
 //! the client refuses to send, and that the server would refuse too.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 
+use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Map, Number, Value, json};
 
@@ -42,14 +42,21 @@ fn convert_real(real: f64) -> Value {
     if real.is_finite() { real.into() } else { json!({ NON_FINITE_FIELD: real.to_string() }) }
 }
 
+/// The form of `StatementList` whose parameters are JSON values.
+#[derive(Serialize)]
+struct StatementsBody<'a> {
+    statements: &'a [Statement],
+    #[serde(skip_serializing_if = "Option::is_none")]
+    if_lsn: Option<u64>,
+}
+
 /// Returns the body of a transaction or a query.
-pub(crate) fn build_statements_body(statements: &[Statement]) -> Result<Box<RawValue>, Error> {
+pub(crate) fn build_statements_body(statements: &[Statement], if_lsn: Option<u64>) -> Result<Box<RawValue>, Error> {
     for (index, statement) in statements.iter().enumerate() {
         if let Some(real) = statement.params.iter().find_map(|value| value.get(NON_FINITE_FIELD)) {
             return Err(Error::InvalidArgument(format!("parameter {real} of statement {index} is not finite")));
         }
     }
     // A `Value` in between would allocate for each statement and parameter.
-    to_raw_value(&BTreeMap::from([("statements", statements)]))
-        .map_err(|error| Error::InvalidArgument(error.to_string()))
+    to_raw_value(&StatementsBody { statements, if_lsn }).map_err(|error| Error::InvalidArgument(error.to_string()))
 }

@@ -14,7 +14,7 @@ use tokio_util::io::ReaderStream;
 use crate::parameter::build_statements_body;
 use crate::{
     Client, EngineState, Error, HeldWork, ImportOptions, Outcome, PastPoint, ReleaseChoices, Request, SessionStatus,
-    Snapshot, SnapshotList, Statement, StepReply, Verification, Workflow,
+    Snapshot, SnapshotList, Statement, StepReply, TransactionOptions, Verification, Workflow,
 };
 
 const RESERVED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
@@ -69,12 +69,28 @@ impl Session {
 
     /// Commits `statements` as one step, under a new idempotency key.
     pub async fn transact(&self, statements: &[Statement]) -> Result<StepReply, Error> {
-        self.client.call(self.build_transaction(statements)?).await
+        self.transact_with_options(TransactionOptions::default(), statements).await
     }
 
     /// Commits `statements` at most once per `idempotency_key`. A repeated call returns the first reply.
     pub async fn transact_with_key(&self, idempotency_key: &str, statements: &[Statement]) -> Result<StepReply, Error> {
-        self.client.call(self.build_transaction(statements)?.with_key(idempotency_key)).await
+        let options = TransactionOptions { idempotency_key: Some(idempotency_key), if_lsn: None };
+        self.transact_with_options(options, statements).await
+    }
+
+    pub async fn transact_with_options(
+        &self,
+        options: TransactionOptions<'_>,
+        statements: &[Statement],
+    ) -> Result<StepReply, Error> {
+        let body = build_statements_body(statements, options.if_lsn)?;
+        let request = self.build_request(Method::POST, "/transactions")?.with_raw_body(body);
+        self.client
+            .call(match options.idempotency_key {
+                Some(key) => request.with_key(key),
+                None => request,
+            })
+            .await
     }
 
     pub async fn query(&self, statements: &[Statement]) -> Result<StepReply, Error> {
@@ -241,10 +257,6 @@ impl Session {
         self.client.call(self.build_workflow_request(Method::POST, workflow_id, "/retry")?).await
     }
 
-    fn build_transaction(&self, statements: &[Statement]) -> Result<Request, Error> {
-        Ok(self.build_request(Method::POST, "/transactions")?.with_raw_body(build_statements_body(statements)?))
-    }
-
     async fn upload_database(&self, path: &str, database: Body) -> Result<u64, Error> {
         let request = self.build_request(Method::PUT, path)?.without_timeout();
         Ok(self.client.upload::<LsnReply>(request, "application/vnd.sqlite3", database).await?.lsn)
@@ -252,7 +264,7 @@ impl Session {
 
     async fn query_path(&self, path: &str, statements: &[Statement]) -> Result<StepReply, Error> {
         self.client
-            .call(self.build_request(Method::POST, path)?.with_raw_body(build_statements_body(statements)?))
+            .call(self.build_request(Method::POST, path)?.with_raw_body(build_statements_body(statements, None)?))
             .await
     }
 }

@@ -14,11 +14,13 @@ pub struct Statement {
     pub sql: String,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub params: Vec<Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expect_changes: Option<u64>,
 }
 
 impl Statement {
     pub fn new(sql: impl Into<String>) -> Self {
-        Self { sql: sql.into(), params: Vec::new() }
+        Self { sql: sql.into(), params: Vec::new(), expect_changes: None }
     }
 
     /// Appends the next parameter. A request with an infinite or NaN float fails with `Error::InvalidArgument`.
@@ -26,6 +28,19 @@ impl Statement {
         self.params.push(value.into_parameter());
         self
     }
+
+    /// Makes the whole transaction fail with `precondition_failed` unless this statement changes `row_count` rows.
+    pub fn expect_changes(self, row_count: u64) -> Self {
+        Self { expect_changes: Some(row_count), ..self }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TransactionOptions<'a> {
+    /// The default is a new key.
+    pub idempotency_key: Option<&'a str>,
+    /// The transaction fails with `precondition_failed` unless the session's last step has this LSN.
+    pub if_lsn: Option<u64>,
 }
 
 /// Unlike the server's `WorkflowInfo`, it holds any status and kind of wait that a later server may send.

@@ -17,6 +17,8 @@ pub struct Error {
     pub outcome: Outcome,
     /// For an error in a list of statements, the index of the one that failed.
     pub statement_index: Option<usize>,
+    /// SQLite's extended result code, if SQLite raised the error.
+    pub sqlite_code: Option<i32>,
     /// The session's epoch ended, or this process does not own its slot. The request can be routed again at once.
     #[serde(default)]
     pub is_ownership_lost: bool,
@@ -39,6 +41,7 @@ impl Error {
             detail: detail.into(),
             outcome,
             statement_index: None,
+            sqlite_code: None,
             is_ownership_lost: false,
             current_sequence: None,
             delete_age_ms: None,
@@ -102,11 +105,12 @@ impl From<rusqlite::Error> for Error {
             Some(rusqlite::ErrorCode::DatabaseCorrupt) => ErrorCode::InvalidDatabase,
             _ => ErrorCode::SqlError,
         };
-        match error {
+        let (detail, sqlite_code) = match error {
             // The default text repeats the whole statement.
-            rusqlite::Error::SqlInputError { msg, .. } => Self::new(code, msg),
-            error => Self::new(code, error.to_string()),
-        }
+            rusqlite::Error::SqlInputError { msg, error, .. } => (msg, Some(error.extended_code.into())),
+            error => (error.to_string(), error.sqlite_extended_error_code()),
+        };
+        Self { sqlite_code, ..Self::new(code, detail) }
     }
 }
 

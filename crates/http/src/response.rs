@@ -64,6 +64,7 @@ fn encode_problem_with_cursor(error: &Error, is_write: bool, next_cursor: Option
         retryable: error.is_retryable(),
         outcome: is_write.then_some(error.outcome),
         statement_index: error.statement_index,
+        sqlite_code: error.sqlite_code,
         next_cursor: next_cursor.map(Box::from),
     };
     let title = status.canonical_reason().unwrap_or_default();
@@ -102,6 +103,7 @@ fn get_status(code: ErrorCode) -> StatusCode {
         MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
         AlreadyExists | IdempotencyConflict | Superseded | MigrationFailed | WorkflowEnded => StatusCode::CONFLICT,
         SnapshotExpired => StatusCode::GONE,
+        PreconditionFailed => StatusCode::PRECONDITION_FAILED,
         LimitExceeded => StatusCode::PAYLOAD_TOO_LARGE,
         StepTimeout => StatusCode::UNPROCESSABLE_ENTITY,
         Overloaded => StatusCode::TOO_MANY_REQUESTS,

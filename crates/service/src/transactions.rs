@@ -6,7 +6,7 @@ use std::sync::Arc;
 use quirelog_api::PageOptions;
 use quirelog_api::session::StepPage;
 use quirelog_api::sql::{StatementList, StepReply};
-use quirelog_engine::error::{Error, Result};
+use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_engine::session::{Session, Step};
 use quirelog_engine::sql::{hash_statements, restore_results, shorten_results};
 use quirelog_engine::{Engine, journal};
@@ -72,6 +72,10 @@ impl SessionService {
         if context.has_unbound_key && session.pages().last_delete().is_some() {
             Box::pin(engine.check_deleted_key(&session, key)).await?;
         }
+        // A migration would create the session.
+        if list.borrow_dependent().if_lsn.is_some() && !session.exists() {
+            Box::pin(session.require_present()).await?;
+        }
         let may_be_imported_later = self.registry.migrations.is_empty() && !session.exists();
         let migration = match request.skips_migrations() {
             true => MigrationStatus::Skipped,
@@ -136,6 +140,7 @@ async fn commit_statements(
             MigrationStatus::Unverified if step.lsn() > Lsn(1) => step.check_no_breaking_migration()?,
             MigrationStatus::Unverified | MigrationStatus::Skipped => {}
         }
+        check_lsn(list, step.lsn().0 - 1)?;
         let mut reply = start_reply(step.lsn());
         let results_offset = reply.len();
         step.execute_statements(&list.statements, &mut reply)?;
@@ -167,9 +172,21 @@ pub fn read_statements(
     step: &mut Step<'_>,
     list: &StatementList<'_>,
 ) -> Result<Reply<StepReply>> {
+    check_lsn(list, step.lsn().0)?;
     let mut reply = start_reply(step.lsn());
     step.execute_statements(&list.statements, &mut reply)?;
     finish_reply(engine, reply_memory, reply)
+}
+
+/// `lsn` is that of the state which the statements start from.
+fn check_lsn(list: &StatementList<'_>, lsn: u64) -> Result<()> {
+    match list.if_lsn {
+        Some(expected) if expected != lsn => Err(Error::new(
+            ErrorCode::PreconditionFailed,
+            format!("if_lsn is {expected}, but the session's LSN is {lsn}"),
+        )),
+        _ => Ok(()),
+    }
 }
 
 fn start_reply(lsn: Lsn) -> Vec<u8> {

@@ -84,8 +84,8 @@ fn decode_json(json: impl Into<Bytes>) -> StatementRequest {
 }
 
 fn build_request(sql: &'static str, values: Vec<SqlValue<'static>>) -> StatementRequest {
-    let statement = Statement { sql: sql.into(), params: Parameters::Positional(values) };
-    let list = StatementList { statements: vec![statement] };
+    let statement = Statement { sql: sql.into(), params: Parameters::Positional(values), expect_changes: None };
+    let list = StatementList { statements: vec![statement], if_lsn: None };
     StatementRequest { statements: Statements::from_list(list), options: Default::default() }
 }
 
@@ -167,7 +167,7 @@ async fn service_enforces_the_scope_and_prefix_of_a_grant() {
     let forwarded = service.create_context(own.session.clone(), writer.clone(), options);
     let clone_to = |target: &str| CloneOptions { target: target.into(), ..CloneOptions::default() };
     let upload = Upload { size_bytes: None, chunks: stream::empty().boxed() };
-    let keep = ImportOptions { engine_state: Some(EngineState::Keep) };
+    let keep = ImportOptions { engine_state: Some(EngineState::Keep), ..ImportOptions::default() };
     let errors = [
         service.execute_transaction(&read_only, &select).await.err(),
         service.execute_transaction(&foreign, &select).await.err(),

@@ -2,6 +2,16 @@
 
 from .client import Client, Session
 from .messages import QuirelogError
-from .values import Reply, Result, SqlValue, Statement, Workflow
+from .values import CheckedStatement, Reply, Result, SqlValue, Statement, Workflow
 
-__all__ = ["Client", "QuirelogError", "Reply", "Result", "Session", "SqlValue", "Statement", "Workflow"]
+__all__ = [
+    "CheckedStatement",
+    "Client",
+    "QuirelogError",
+    "Reply",
+    "Result",
+    "Session",
+    "SqlValue",
+    "Statement",
+    "Workflow",
+]

@@ -26,6 +26,9 @@ class QuirelogError(Exception):
         self.idempotency_key: str | None = None
         # Where a listing continues after the item that failed.
         self.next_cursor: str | None = None
+        # The statement that failed, from 0, and SQLite's extended result code if SQLite raised the error.
+        self.statement_index: int | None = None
+        self.sqlite_code: int | None = None
 
     def __reduce__(self) -> tuple[Any, ...]:
         """The default calls the constructor with `args`, which hold only the message."""
@@ -83,6 +86,8 @@ class Response:
                 outcome: Outcome = "unknown" if problem.get("outcome") == "unknown" else "not_committed"
                 error = QuirelogError(problem["code"], problem["detail"], problem["retryable"], outcome)
                 error.next_cursor = problem.get("next_cursor")
+                error.statement_index = problem.get("statement_index")
+                error.sqlite_code = problem.get("sqlite_code")
                 return error
         # A proxy's reply, or part of one, says nothing about whether the request reached the owner.
         is_retryable = self.status >= 500 or self.status == 429 or self.status < 300

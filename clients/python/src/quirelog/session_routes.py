@@ -56,10 +56,13 @@ class SessionRoutes:
         self._path = f"/v1/sessions/{encode_id(session_id)}"
 
     @declare_operation
-    def transact(self, *statements: Statement, key: str | None = None) -> Operation[Reply]:
-        """Commits `statements` as one step, at most once per `key`. A repeated call returns the first reply."""
+    def transact(self, *statements: Statement, key: str | None = None, if_lsn: int | None = None) -> Operation[Reply]:
+        """Commits `statements` as one step, at most once per `key`. A repeated call returns the first reply.
+
+        With `if_lsn`, it fails with `precondition_failed` unless the session's last step has that LSN.
+        """
         key = generate_key() if key is None else key
-        return Operation("POST", f"{self._path}/transactions", decode_reply, encode_statements(statements), key)
+        return Operation("POST", f"{self._path}/transactions", decode_reply, encode_statements(statements, if_lsn), key)
 
     @declare_operation
     def query(self, *statements: Statement) -> Operation[Reply]:

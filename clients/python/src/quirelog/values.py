@@ -12,7 +12,19 @@ import simplejson
 from .messages import Response
 
 SqlValue: TypeAlias = None | int | float | str | bytes
-Statement: TypeAlias = str | tuple[str, Sequence[SqlValue] | Mapping[str, SqlValue]]
+Parameters: TypeAlias = Sequence[SqlValue] | Mapping[str, SqlValue]
+
+
+@dataclass(frozen=True)
+class CheckedStatement:
+    """Makes its whole transaction fail with `precondition_failed` unless it changes `expect_changes` rows."""
+
+    sql: str
+    parameters: Parameters = ()
+    expect_changes: int = field(kw_only=True)
+
+
+Statement: TypeAlias = str | tuple[str, Parameters] | CheckedStatement
 """SQL text, alone or with its positional or named parameters."""
 
 
@@ -89,6 +101,8 @@ def decode_value(value: Any) -> SqlValue:
 def encode_statement(statement: Statement) -> dict[str, Any]:
     if isinstance(statement, str):
         return {"sql": statement}
+    if isinstance(statement, CheckedStatement):
+        return encode_statement((statement.sql, statement.parameters)) | {"expect_changes": statement.expect_changes}
     sql, parameters = statement
     if not isinstance(parameters, (list, tuple, dict)):
         if isinstance(parameters, str | bytes | bytearray | memoryview | set | frozenset):
@@ -97,8 +111,11 @@ def encode_statement(statement: Statement) -> dict[str, Any]:
     return {"sql": sql, "params": parameters}
 
 
-def encode_statements(statements: Sequence[Statement]) -> str:
-    return _statement_encoder.encode({"statements": [encode_statement(statement) for statement in statements]})
+def encode_statements(statements: Sequence[Statement], if_lsn: int | None = None) -> str:
+    body: dict[str, Any] = {"statements": [encode_statement(statement) for statement in statements]}
+    if if_lsn is not None:
+        body["if_lsn"] = if_lsn
+    return _statement_encoder.encode(body)
 
 
 def decode_row(row: list[Any]) -> tuple[SqlValue, ...]:

@@ -17,6 +17,9 @@ use super::value::SqlValue;
 pub struct StatementList<'a> {
     #[serde(borrow)]
     pub statements: Vec<Statement<'a>>,
+    /// The request fails with `precondition_failed` unless the session's last step has this LSN.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub if_lsn: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -26,6 +29,9 @@ pub struct Statement<'a> {
     pub sql: Cow<'a, str>,
     #[serde(borrow, default)]
     pub params: Parameters<'a>,
+    /// The request fails with `precondition_failed` unless the result's `changes` has this value.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expect_changes: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, JsonSchema)]

@@ -114,8 +114,13 @@ fn execute_statement(
     // those by itself during any statement.
     let has_changed_rows =
         connection.total_changes() != previous_total_changes && !prepared.readonly() && is_row_change(&statement.sql);
+    let changes = if has_changed_rows { connection.changes() } else { 0 };
+    if let Some(expected) = statement.expect_changes.filter(|&expected| expected != changes) {
+        let detail = format!("expect_changes is {expected}, but the statement changed {changes} rows");
+        return Err(Error::new(ErrorCode::PreconditionFailed, detail));
+    }
     output.extend_from_slice(br#"],"changes":"#);
-    write_json(&if has_changed_rows { connection.changes() } else { 0 }, output);
+    write_json(&changes, output);
     output.push(b'}');
     check_result_size(output.len(), max_result_bytes)
 }

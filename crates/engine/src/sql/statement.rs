@@ -8,6 +8,9 @@ use crate::error::{Error, Result};
 const MAX_STATEMENT_COUNT: usize = 100_000;
 
 pub fn validate_statements(list: &StatementList<'_>) -> Result<()> {
+    if list.if_lsn == Some(0) {
+        return Err(Error::invalid_request("if_lsn is 0, but a session's first step has LSN 1"));
+    }
     match list.statements.len() {
         0 => Err(Error::invalid_request("statements must hold at least one statement")),
         1..=MAX_STATEMENT_COUNT => Ok(()),
@@ -15,10 +18,14 @@ pub fn validate_statements(list: &StatementList<'_>) -> Result<()> {
     }
 }
 
-/// Hashes the parsed body, so that whitespace, escapes and the order of fields make no difference.
+/// Hashes the parsed body, so that whitespace, escapes and the order of fields make no difference. The journal stores
+/// the hash, so a field that a later release adds may count only when it is present.
 pub fn hash_statements(list: &StatementList<'_>) -> u64 {
-    list.statements.iter().fold(0, |hash, statement| {
+    let extend_if_present =
+        |hash, tag, field: Option<u64>| field.map_or(hash, |value| extend_hash(hash, tag, &value.to_le_bytes()));
+    list.statements.iter().fold(extend_if_present(0, b'l', list.if_lsn), |hash, statement| {
         let hash = extend_hash(hash, b's', statement.sql.as_bytes());
+        let hash = extend_if_present(hash, b'c', statement.expect_changes);
         match &statement.params {
             Parameters::Positional(values) => values.iter().fold(hash, extend_hash_with_value),
             Parameters::Named(values) => values.iter().fold(hash, |hash, (name, value)| {
@@ -26,4 +33,18 @@ pub fn hash_statements(list: &StatementList<'_>) -> u64 {
             }),
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn request_without_preconditions_has_the_hash_that_release_0_3_0_stored() {
+        let json = r#"{"statements": [
+            {"sql": "CREATE TABLE t(v)"},
+            {"sql": "SELECT ?,?,?,?,?", "params": [null, 1, 1.5, "å", {"$base64": "AP8="}]},
+            {"sql": "SELECT :a", "params": {"a": true}, "expect_changes": null}], "if_lsn": null}"#;
+        assert_eq!(hash_statements(&serde_json::from_str(json).unwrap()), 75_088_863_404_682_175);
+    }
 }

@@ -207,6 +207,6 @@ impl TestEngine {
 
 fn build_statement_request(statements: &[&str]) -> StatementRequest {
     let build_statement = |sql: &&str| Statement { sql: sql.to_string().into(), ..Statement::default() };
-    let list = StatementList { statements: statements.iter().map(build_statement).collect() };
+    let list = StatementList { statements: statements.iter().map(build_statement).collect(), if_lsn: None };
     StatementRequest { statements: Statements::from_list(list), options: Default::default() }
 }

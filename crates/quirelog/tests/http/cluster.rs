@@ -91,9 +91,10 @@ async fn owner_that_has_stopped_tells_the_forwarder_to_retry() {
     let mut stream = TcpStream::connect(cluster.api(0).url.trim_start_matches("http://")).await.unwrap();
     let head = format!(
         "POST /v1/sessions/a/query HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\nExpect: 100-continue\r\n\
-         Connection: close\r\nQuirelog-Assignment-Version: {}\r\nQuirelog-Protocol-Versions: 3-4\r\n\r\n",
+         Connection: close\r\nQuirelog-Assignment-Version: {}\r\nQuirelog-Protocol-Versions: {}\r\n\r\n",
         BODY.len(),
-        map.slots[0].version
+        map.slots[0].version,
+        quirelog_protocol::version::VersionRange::get_supported()
     );
     stream.write_all(head.as_bytes()).await.unwrap();
     let mut interim_response = [0; INTERIM_RESPONSE.len()];

@@ -30,6 +30,7 @@ mod overload;
 mod past_state_costs;
 mod past_state_faults;
 mod past_states;
+mod preconditions;
 mod recovered_history;
 mod refused_signals;
 mod released_workflows;

@@ -308,19 +308,6 @@ async fn delayed_duplicate_of_a_write_changes_nothing_after_its_call_has_succeed
     assert_eq!(operation_ids, [""; 0]);
 }
 
-/// A known issue: see journal/bug-late-copy-of-a-write.md.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the late copy reverted the hot budget")]
-async fn delayed_duplicate_of_a_command_reverts_no_setting_before_set_version() {
-    let route = list_write_routes().await.into_iter().find(|route| route.operation_id == "set_hot_budget").unwrap();
-    let mut cluster = Cluster::start_at_version(BASE_VERSION, 1, App::new, |_| {}).await;
-    let write = RecordedWrite::send(&cluster, &route).await;
-    revert_write(&mut cluster, &route).await;
-    assert_eq!(cluster.store.get_settings().hot_budget_bytes, 1 << 29);
-    write.replay_commands(&cluster).await;
-    assert_eq!(cluster.store.get_settings().hot_budget_bytes, 1 << 29, "the late copy reverted the hot budget");
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn delayed_duplicate_of_a_write_is_refused_by_a_later_incarnation() {
     let mut wrong_replies = Vec::new();
