@@ -1,3 +1,5 @@
+**Status.** Ended by [a rule for reused ids](reuse-of-deleted-ids.md).
+
 # A keyed retry ran again after a delete
 
 The manual admitted this limit, and an independent model tester reproduced it.

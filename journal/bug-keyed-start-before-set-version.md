@@ -1,3 +1,5 @@
+**Status.** Ended by [a rule for reused ids](reuse-of-deleted-ids.md).
+
 # A keyed start from before `set-version` runs again after a later delete
 
 Found by an independent model tester of the [keys of starts](bug-keyed-retry-after-delete.md).

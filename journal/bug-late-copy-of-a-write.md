@@ -44,7 +44,7 @@ If the store client repeated the command that creates a pin, or its reply was lo
 The tests are `repeated_snapshot_command_creates_no_second_snapshot` and `retry_after_a_lost_store_reply_creates_no_second_snapshot`.
 
 Still open: a search for a past state creates several holds, and can claim only the one that it has loaded. The copy of such a command leaves a hold that expires unused, as does that of `Snapshot` before cluster version 4. No answer is wrong.
-The expected failure is `repeated_hold_command_creates_no_second_snapshot`.
+The expected failure is `known_issue_repeated_hold_command_creates_no_second_snapshot`. [The table of claims cannot end it](reuse-of-deleted-ids.md#not-ended-the-second-snapshot).
 
 **Tests.** The two `late_copy_of_a_write` tests in `crates/quirelog/tests/http/write_routes.rs` replay both the Rust client's request and the process's commands for every write route of the OpenAPI
 document. `test_late_copy_of_any_write_is_refused_by_a_later_incarnation` covers every write method of both Python clients.

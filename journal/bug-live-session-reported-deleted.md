@@ -1,3 +1,5 @@
+**Status.** Ended by [a rule for reused ids](reuse-of-deleted-ids.md).
+
 # A lost reply reported a live session as deleted
 
 The manual admitted this limit, and an independent model tester reproduced it.

@@ -1,3 +1,5 @@
+**Status.** Ended by [a rule for reused ids](reuse-of-deleted-ids.md).
+
 # A session that was created again refuses new keys without a sequence
 
 **Found by** an independent model tester of the [refusal of a deleted session's older keys](bug-keyed-retry-after-delete.md).

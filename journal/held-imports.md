@@ -35,7 +35,7 @@ A message is bound to an incarnation of its target by the sequence of the target
 
 | Option | Result |
 | --- | --- |
-| Wait for an absent target, as 0.3.0 did | A deleted target that never returns blocks the outbox and the call for good. I reproduced that |
+| Wait for an absent target, as 0.3.0 did | A deleted target that never returns blocks the outbox and the call for good. On 02f3a14 the message was still there after 15 s of retries, and the loop has no other exit |
 | Ordinary rules after the release | A message creates a target that awaits its import, or is dropped silently because its target was imported after a delete |
 | Bind every message to whatever has the id | Runs an old message in a successor, which 0.3.0 prevented within one cluster |
 | **Bind again at the release, and refuse where there is a choice** | Chosen. A missing target must be imported or abandoned, and a replaced one confirmed or abandoned |

@@ -468,7 +468,7 @@ def test_lost_reply_is_retried_in_a_session_that_was_deleted_and_created_earlier
 
 
 @pytest.mark.parametrize("is_deleted_during_call", [False, True])
-def test_lost_reply_with_an_outdated_sequence_is_retried_only_if_the_delete_preceded_the_call(
+def test_lost_reply_with_an_outdated_sequence_is_not_retried_in_the_next_incarnation(
     connect: Callable[..., Any],
     resolve: Resolve,
     servers: Servers,
@@ -494,33 +494,10 @@ def test_lost_reply_with_an_outdated_sequence_is_retried_only_if_the_delete_prec
     httpx.post(f"{path}/transactions", json=body, timeout=60).raise_for_status()
     monkeypatch.setattr(Router, "record_response", lose_first_response)
     monkeypatch.setattr("quirelog.sequences.ShardSequences.get_sequence", lambda *_: 0)
-    if is_deleted_during_call:
-        assert get_error(resolve, lambda: session.transact("SELECT 1")) == ("session_deleted", "unknown")
-    else:
+    if not is_deleted_during_call:
         recreate_session()
-        assert resolve(session.transact("SELECT 1")).lsn == 2
-
-
-def test_attempts_of_a_start_share_one_key(
-    connect: Callable[..., Any], resolve: Resolve, servers: Servers, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    url, record_response, lost_responses = servers[0]["url"], Router.record_response, []
-    session = connect(url).get_session(generate_key())
-    path, body = f"{url}/v1/sessions/{session.id}", {"statements": [{"sql": "SELECT 1"}]}
-    httpx.post(f"{path}/transactions", json=body, timeout=60).raise_for_status()
-    httpx.delete(path, timeout=60).raise_for_status()
-    httpx.post(f"{path}/transactions", json=body, timeout=60).raise_for_status()
-
-    def lose_first_response(router: Router, attempt: Any, response: Any) -> None:
-        if attempt.session_id is not None and not lost_responses:
-            lost_responses.append(response)
-            raise TransportError(url, ConnectionResetError(), was_connected=True)
-        record_response(router, attempt, response)
-
-    monkeypatch.setattr(Router, "record_response", lose_first_response)
-    monkeypatch.setattr("quirelog.sequences.ShardSequences.get_sequence", lambda *_: 0)
-    # Without the key, the server could not rule out that the first attempt ran before the delete.
-    assert resolve(session.start_workflow("w", "sql_script", {"steps": [body]})).id == "w"
+    assert get_error(resolve, lambda: session.transact("SELECT 1")) == ("session_deleted", "unknown")
+    assert resolve(session.get_status())["lsn"] == 1
 
 
 @pytest.mark.parametrize("is_deleted_during_call", [False, True])

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use quirelog_format::{ClusterId, SessionId, SessionUid, ShardId};
-use quirelog_protocol::shard::{Catalog, Cut, CutMark, Purge, RestorePoint, ShardSequence, get_position_generation};
+use quirelog_protocol::shard::{Catalog, Cut, CutMark, RestorePoint, ShardSequence, get_position_generation};
 
 use crate::chain::{Chain, Period};
 use crate::cut_times::{CutTiming, MAX_CUT_DISTANCE_MS, check_cut_time, find_overlap};
 use crate::layout::{BaseKey, SegmentKey};
 use crate::omitted_changes::{ChangeCounter, MAX_OMITTED_DURATION_MS, OmittedChanges};
 use crate::purge_records::PurgeRecord;
-use crate::segment::{Entry, Extent};
+use crate::segment::Entry;
 use crate::{Bucket, Error, Result, ShardArchive};
 
 /// The bytes of sessions that are loaded together. Each batch costs one request for each segment.
@@ -33,9 +33,6 @@ pub(crate) struct ShardPlan {
     /// In uid order.
     pub chains: Vec<Chain>,
     pub tombstones: BTreeMap<SessionId, ShardSequence>,
-    pub deleted_key_extents: BTreeMap<SegmentKey, Vec<Extent>>,
-    /// The purges by which `tombstones` has a delete from after the cut, oldest first.
-    pub later_purges: Vec<Purge>,
     /// The sessions that were damaged on every store node when they were archived.
     pub omitted_sessions: BTreeMap<SessionUid, SessionId>,
     /// Counted only in a plan for the latest state.
@@ -212,22 +209,14 @@ impl MarkSearch {
             return Err(Error::Corrupt(format!("the base of shard {} lacks session uid {uid}", uid.shard())));
         }
         let confirmed_ms = self.load_period(index).await?.confirmations.find_time_ms(&mark);
-        let mut later_purges = Vec::new();
         for record in self.archive.read_all_purge_records().await? {
             if record.expired_until_ms > Some(mark.cut.time_ms) {
                 let shard = self.archive.layout.shard;
                 return Err(Error::Refused(format!("the history of shard {shard} at that time has expired")));
             }
             fold.apply_purge(&record, self.bases[base_index].position);
-            later_purges.push(record.purge);
         }
-        later_purges.retain(|purge| {
-            fold.tombstones
-                .get(&purge.session)
-                .is_some_and(|&tombstone| tombstone.min(purge.tombstone) > mark.last_sequence)
-        });
-        later_purges.sort_by_key(|purge| (purge.position, purge.tombstone));
-        let ShardFold { chains, tombstones, deleted_key_extents, omitted_sessions, .. } = fold;
+        let ShardFold { chains, tombstones, omitted_sessions, .. } = fold;
         let chains = chains.into_values().collect();
         Ok(ShardPlan {
             archive: self.archive.clone(),
@@ -235,8 +224,6 @@ impl MarkSearch {
             confirmed_ms,
             chains,
             tombstones,
-            deleted_key_extents,
-            later_purges,
             omitted_sessions,
             omitted_changes: OmittedChanges::default(),
             has_later_state: false,
@@ -270,7 +257,6 @@ impl MarkSearch {
 struct ShardFold {
     chains: BTreeMap<SessionUid, Chain>,
     tombstones: BTreeMap<SessionId, ShardSequence>,
-    deleted_key_extents: BTreeMap<SegmentKey, Vec<Extent>>,
     omitted_sessions: BTreeMap<SessionUid, SessionId>,
     /// The sessions of the catalog that no entry has started or ended yet.
     pending_uids: BTreeSet<SessionUid>,
@@ -281,7 +267,6 @@ impl ShardFold {
         Self {
             chains: BTreeMap::new(),
             tombstones: catalog.tombstones.into_iter().collect(),
-            deleted_key_extents: BTreeMap::new(),
             omitted_sessions: BTreeMap::new(),
             pending_uids: catalog.sessions.into_iter().map(|(_, uid, _)| uid).collect(),
         }
@@ -299,9 +284,6 @@ impl ShardFold {
     }
 
     fn apply_entry(&mut self, segment: SegmentKey, entry: &Entry) {
-        if let Entry::DeletedKeys { extent } = *entry {
-            self.deleted_key_extents.entry(segment).or_default().push(extent);
-        }
         let Some(uid) = entry.get_uid() else { return };
         if let Entry::Records { last_lsn, extent, .. } = *entry {
             self.chains.entry(uid).and_modify(|chain| chain.add_records(segment, extent, last_lsn));

@@ -1,6 +1,6 @@
 //! Fills an empty cluster from a plan. It only reads the source's objects: bulk packs are copied to the new cluster's keys.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures::future::try_join_all;
@@ -11,8 +11,8 @@ use quirelog_format::{
 };
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{
-    ArchiveCommand, ArchiveStatus, Cut, DeleteRecord, IncarnationKeys, Query, Rejection, Reply, RestoreCommand,
-    RestoreStage, SessionImage, ShardSequence,
+    ArchiveCommand, ArchiveStatus, Cut, Query, Rejection, Reply, RestoreCommand, RestoreStage, SessionImage,
+    ShardSequence,
 };
 use quirelog_protocol::{Store, StoreError};
 use tokio::sync::Semaphore;
@@ -20,17 +20,13 @@ use tokio::sync::Semaphore;
 use crate::chain::Chain;
 use crate::orphans::delete_orphan_packs;
 use crate::plan::ShardPlan;
-use crate::segment::Entry;
 use crate::{Bucket, Error, RestorePlan, Result, fetch_status, submit_command};
 
 const SHARD_CONCURRENCY: usize = 8;
 const SESSION_CONCURRENCY: usize = 32;
-const DELETED_KEYS_CONCURRENCY: usize = 8;
 const COPY_CONCURRENCY: usize = 512;
 const MAX_RECORDS_BYTES: usize = 512 << 10;
 const MAX_TOMBSTONE_COUNT: usize = 2048;
-const MAX_DELETE_RECORD_COUNT: usize = 256;
-const MAX_KEY_HASH_COUNT: usize = 32_768;
 const MAX_UID_COUNT: usize = 16_384;
 /// The part of a shard's share that the restored bytes may fill. Steps of large sessions are refused a little above it.
 const MAX_USE_PERCENT: u64 = 70;
@@ -184,56 +180,6 @@ impl ShardPlan {
     fn get_id(&self) -> ShardId {
         self.archive.layout.shard
     }
-
-    /// Returns one record for each of `later_purges`. The purge has erased the journal that tells which keys preceded the
-    /// cut, so the record has those up to the delete. If the backup lacks it, any key may have been used.
-    /// `last_source_index` is the index of the last record before the cut.
-    async fn read_purged_keys(&self, last_source_index: Option<u64>) -> Result<Vec<DeleteRecord>> {
-        let bases = if self.later_purges.is_empty() { Vec::new() } else { self.archive.list_bases().await? };
-        // The period of a purge has the record of its delete, as an event or in the copy with which the base starts.
-        let period_indexes: BTreeSet<_> = (self.later_purges.iter())
-            .filter_map(|purge| bases.iter().rposition(|base| base.position < purge.position))
-            .collect();
-        let mut records: BTreeMap<_, _> = self.later_purges.iter().map(|purge| (purge.session.clone(), None)).collect();
-        for index in period_indexes {
-            let read_records = async {
-                let select_entries =
-                    |entries: &mut Vec<Entry>| entries.retain(|entry| matches!(entry, Entry::DeletedKeys { .. }));
-                for (segment, entry) in self.archive.read_period(&bases, index, select_entries).await?.entries {
-                    for (source_index, record) in
-                        self.archive.read_deleted_keys(segment, Vec::from_iter(entry.get_extent())).await?
-                    {
-                        // The last such record is that of the incarnation at the cut.
-                        if record.keys.as_ref().is_some_and(|keys| keys.previous_delete <= self.mark.last_sequence)
-                            && Some(source_index) > last_source_index
-                            && let Some(last_record) = records.get_mut(&record.session)
-                        {
-                            *last_record = Some(record);
-                        }
-                    }
-                }
-                Ok(())
-            };
-            match read_records.await {
-                // Damage after the cut must not prevent the restore.
-                Ok(()) | Err(Error::Missing(_) | Error::Corrupt(_)) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        let records = self.later_purges.iter().map(|purge| {
-            let mut record = records[&purge.session].clone().unwrap_or_else(|| DeleteRecord {
-                session: purge.session.clone(),
-                time_ms: self.mark.cut.time_ms,
-                position_range: Some((i64::MIN, i64::MAX)),
-                keys: None,
-            });
-            let (key_hashes, is_complete) =
-                record.keys.map(|keys| (keys.key_hashes, keys.is_complete)).unwrap_or_default();
-            record.keys = Some(IncarnationKeys { key_hashes, is_complete, previous_delete: ShardSequence(u64::MAX) });
-            record
-        });
-        Ok(records.collect())
-    }
 }
 
 impl Target<'_> {
@@ -244,7 +190,6 @@ impl Target<'_> {
     async fn restore_shard(&self, plan: &ShardPlan) -> Result<Omissions> {
         let mut omissions = Omissions::new();
         self.add_tombstones(plan, plan.tombstones.clone().into_iter().collect()).await?;
-        self.restore_deleted_keys(plan).await?;
         for chains in plan.iterate_batches() {
             let images = plan.load_unpurged_images(chains).await?;
             if images.len() < chains.len() {
@@ -291,46 +236,6 @@ impl Target<'_> {
             tombstone.is_some_and(|tombstone| tombstone.sequence > ShardSequence::from_omitted_uid(chain.uid));
         let line = format!("session {:?} was left out by an earlier run", chain.session.as_str());
         Ok((!is_deleted).then_some((chain.uid, line)))
-    }
-
-    /// Every run for one cut sends the same records in the same order, so the shard can skip those that it has.
-    async fn restore_deleted_keys(&self, plan: &ShardPlan) -> Result<()> {
-        let mut reads = stream::iter(plan.deleted_key_extents.clone())
-            .map(|(segment, extents)| plan.archive.read_deleted_keys(segment, extents))
-            .buffered(DELETED_KEYS_CONCURRENCY);
-        let (mut last_source_index, mut sent_count) = (None, 0);
-        let mut submit_batch = |records: Vec<_>| {
-            let first_index = sent_count;
-            sent_count += records.len() as u64;
-            self.submit(plan.get_id(), RestoreCommand::AddDeletedKeys { first_index, records })
-        };
-        let (mut batch, mut hash_count) = (Vec::new(), 0);
-        while let Some(records) = reads.try_next().await? {
-            for (source_index, mut record) in records {
-                // A later base that is incomplete at the cut repeats the records.
-                if Some(source_index) <= last_source_index {
-                    continue;
-                }
-                last_source_index = Some(source_index);
-                if let Some(keys) = &mut record.keys {
-                    hash_count += keys.key_hashes.len();
-                    // A purge can add a later delete without its record, so `Query::FindDeleteTime` must not start here.
-                    keys.previous_delete = ShardSequence(u64::MAX);
-                }
-                batch.push(record);
-                if batch.len() >= MAX_DELETE_RECORD_COUNT || hash_count >= MAX_KEY_HASH_COUNT {
-                    submit_batch(std::mem::take(&mut batch)).await?;
-                    hash_count = 0;
-                }
-            }
-        }
-        if !batch.is_empty() {
-            submit_batch(batch).await?;
-        }
-        for record in plan.read_purged_keys(last_source_index).await? {
-            submit_batch(vec![record]).await?;
-        }
-        Ok(())
     }
 
     /// Removes what an interrupted run added and this one lacks, and checks that the rest is complete.

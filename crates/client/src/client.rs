@@ -30,9 +30,6 @@ const SESSION_CACHE_CAPACITY: usize = 100_000;
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 const OVERLOAD_SCOPE: HeaderName = HeaderName::from_static("quirelog-overload-scope");
 const OWNER: HeaderName = HeaderName::from_static("quirelog-owner");
-const DELETE_AGE: HeaderName = HeaderName::from_static("quirelog-delete-age-ms");
-/// How often a call repeats an attempt whose latency hides whether a delete preceded the call.
-const MAX_DELETE_AGE_RETRY_COUNT: u32 = 8;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
 /// As the server's `Retry-After`.
 const THROTTLED_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -153,13 +150,11 @@ pub(crate) struct Failure {
     pub retry_after: Duration,
     /// The session's current sequence, if the attempt was refused for an outdated one.
     pub current_sequence: Option<u64>,
-    /// The age of the delete that outdated it, if no attempt with the request's key has committed.
-    pub delete_age: Option<Duration>,
 }
 
 impl<E: Into<Error>> From<E> for Failure {
     fn from(error: E) -> Self {
-        Self { error: error.into(), retry_after: Duration::ZERO, current_sequence: None, delete_age: None }
+        Self { error: error.into(), retry_after: Duration::ZERO, current_sequence: None }
     }
 }
 
@@ -338,12 +333,10 @@ impl Client {
         }
         // The first attempt that stalled stays in progress, so that a wrong suspicion does not restart a slow step.
         let mut stalled_attempt = None;
-        let mut delete_age_retry_count = 0;
         loop {
-            let call_age = started_at.elapsed();
             let mut attempt = run_attempt(endpoint.clone(), bound_sequence, attempt_timeout, is_retry);
             let wait_for_stall = router.wait_for_stall(&endpoint, session, stalled_attempt.is_some());
-            let Failure { error, retry_after, current_sequence, delete_age } = tokio::select! {
+            let Failure { error, retry_after, current_sequence } = tokio::select! {
                 biased;
                 Some(Ok(value)) = OptionFuture::from(stalled_attempt.as_mut()) => return Ok(value),
                 result = &mut attempt => match result {
@@ -358,8 +351,6 @@ impl Client {
                 }
             };
             may_have_committed |= error.outcome() == Outcome::Unknown;
-            // The delete preceded this call, and no attempt with the outdated sequence has committed or still can.
-            may_have_committed &= delete_age.is_none_or(|delete_age| delete_age < started_at.elapsed());
             if current_sequence.is_some() && current_sequence != bound_sequence && !may_have_committed {
                 bound_sequence = current_sequence;
                 continue;
@@ -370,11 +361,7 @@ impl Client {
             // Without jitter, requests that were refused together would return together.
             let delay = backoff.draw_delay().max(retry_after.mul_f64(rand::random_range(1.0..2.0)));
             let is_retry_safe = request.is_idempotent || !may_have_committed;
-            // The server measured the age at an unknown time during the attempt. A faster one can show which came first.
-            let needs_delete_age = delete_age.is_some_and(|delete_age| delete_age >= call_age)
-                && delete_age_retry_count < MAX_DELETE_AGE_RETRY_COUNT;
-            delete_age_retry_count += u32::from(needs_delete_age);
-            if !(error.is_retryable() || needs_delete_age) || !is_retry_safe || !has_time_for(delay) {
+            if !error.is_retryable() || !is_retry_safe || !has_time_for(delay) {
                 return Err(if may_have_committed { error.with_outcome(Outcome::Unknown) } else { error });
             }
             tokio::time::sleep(delay).await;
@@ -461,12 +448,11 @@ impl Client {
         if let (Some(session), Some(sequence)) = (binding.get_session(), current_sequence) {
             state.bound_sequences.insert(session.clone(), sequence);
         }
-        let delete_age = parse_header(DELETE_AGE).map(Duration::from_millis);
         let retry_after = Duration::from_secs(parse_header(RETRY_AFTER).unwrap_or(0));
         let status = response.status().as_u16();
         let error =
             response.json().await.map_or_else(Error::from, |problem| Error::Problem(Problem { status, ..problem }));
-        Err(Failure { error, retry_after, current_sequence, delete_age })
+        Err(Failure { error, retry_after, current_sequence })
     }
 }
 

@@ -25,9 +25,6 @@ pub struct Error {
     /// Set if the client bound its request to a sequence that was out of date on arrival. It may send it again with this.
     #[serde(skip)]
     pub current_sequence: Option<ShardSequence>,
-    /// The age of the session's last delete. Set with `current_sequence` if no attempt with the request's key has committed.
-    #[serde(skip)]
-    pub delete_age_ms: Option<u32>,
 }
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -44,7 +41,6 @@ impl Error {
             sqlite_code: None,
             is_ownership_lost: false,
             current_sequence: None,
-            delete_age_ms: None,
         }
     }
 

@@ -44,12 +44,6 @@ const PRUNE_ROWS_SQL: &str = "DELETE FROM _quirelog_journal WHERE committed_at_m
 const SWEEP_KEYS_SQL: &str = "DELETE FROM _quirelog_keys WHERE position BETWEEN ?1 AND \
     (SELECT max(position) FROM (SELECT position FROM _quirelog_keys WHERE position >= ?1 ORDER BY position LIMIT ?2)) \
     AND lsn < (SELECT min(lsn) FROM _quirelog_journal)";
-/// The position and the LSN of the index entry that marks a restored journal. It names no row, and no sweep removes it.
-const RESTORE_MARK: [i64; 2] = [0, i64::MAX];
-/// The position of the one index entry that stands for all hashed keys of `attach_key`. No key has it, and no filter covers it.
-const ATTACHED_KEYS_POSITION: i64 = i64::MIN;
-/// The number of entries that `has_attached_key` reads.
-const SEARCHED_ENTRY_COUNT: u32 = 16;
 /// Below this LSN the index has so few pages that it stays warm without filters.
 const MIN_FILTERED_LSN: i64 = 1_024;
 
@@ -280,87 +274,6 @@ pub fn list_entries(connection: &Connection, after_lsn: i64, limit: u32) -> Resu
     Ok(entries.collect::<rusqlite::Result<_>>()?)
 }
 
-/// Stores `key` in the `reply` of the last entry, which must have no `IdempotencyRecord`. Only a delete reads it: it
-/// identifies no repeat, and stays free for other steps. Requires cluster version 4.
-pub fn attach_key(connection: &Connection, key: &str) -> Result<()> {
-    let key = canonicalize_key(key);
-    let lsn: i64 =
-        connection.prepare_cached("SELECT max(lsn) FROM _quirelog_journal")?.query_row([], |row| row.get(0))?;
-    connection
-        .prepare_cached("UPDATE _quirelog_journal SET reply = ?1 WHERE lsn = ?2")?
-        .execute(params![key.as_bytes(), lsn])?;
-    let mut position = compute_position(&key);
-    // The page of a hashed position may be cold, and `find_position_range` needs to know only that there is one.
-    if is_hashed(position) {
-        position = ATTACHED_KEYS_POSITION;
-        connection.prepare_cached("DELETE FROM _quirelog_keys WHERE position = ?1")?.execute([position])?;
-    }
-    connection.prepare_cached("INSERT INTO _quirelog_keys VALUES (?1, ?2)")?.execute([position, lsn])?;
-    Ok(())
-}
-
-/// Whether one of the last `SEARCHED_ENTRY_COUNT` entries has `key` attached.
-pub fn has_attached_key(connection: &Connection, key: &str) -> Result<bool> {
-    let key = canonicalize_key(key);
-    let sql = "SELECT 1 FROM (SELECT iif(request_hash IS NULL, reply, NULL) AS attached_key FROM _quirelog_journal \
-        ORDER BY lsn DESC LIMIT ?1) WHERE attached_key = ?2";
-    Ok(has_schema(connection)?
-        && connection.prepare_cached(sql)?.exists(params![SEARCHED_ENTRY_COUNT, key.as_bytes()])?)
-}
-
-/// Returns the keys of the last `entry_count` entries, newest first.
-pub fn list_recent_keys(connection: &Connection, entry_count: u32) -> Result<Vec<String>> {
-    if !has_schema(connection)? {
-        return Ok(Vec::new());
-    }
-    // An attached key is UTF-8, whereas a `CAST` would decode it in the encoding of the database.
-    let mut statement = connection.prepare_cached(
-        "SELECT iif(request_hash IS NULL, reply, name) FROM _quirelog_journal ORDER BY lsn DESC LIMIT ?1",
-    )?;
-    let keys = statement.query_map([entry_count], |row| {
-        Ok(row.get_ref(0)?.as_bytes_or_null()?.map(|key| String::from_utf8_lossy(key).into_owned()))
-    })?;
-    Ok(keys.filter_map(Result::transpose).collect::<rusqlite::Result<_>>()?)
-}
-
-/// Whether the journal has more than `entry_count` entries.
-pub fn has_more_entries(connection: &Connection, entry_count: u32) -> Result<bool> {
-    let sql = "SELECT 1 FROM _quirelog_journal ORDER BY lsn DESC LIMIT 1 OFFSET ?1";
-    Ok(has_schema(connection)? && connection.prepare_cached(sql)?.exists([entry_count])?)
-}
-
-/// Returns bounds for the positions of all keys, unless there is none. They include either every hashed position or none.
-pub fn find_position_range(connection: &Connection) -> Result<Option<(i64, i64)>> {
-    if !has_schema(connection)? {
-        return Ok(None);
-    }
-    let sql = "SELECT (SELECT min(position) FROM _quirelog_keys), (SELECT max(position) FROM _quirelog_keys)";
-    let (first, last): (Option<i64>, Option<i64>) = connection.query_row(sql, [], |row| row.try_into())?;
-    // A filter may hold entries that the index lacks.
-    if first.is_some_and(is_hashed) || has_filters(connection)? {
-        return Ok(Some((i64::MIN, last.unwrap_or(-1).max(-1))));
-    }
-    Ok(first.zip(last))
-}
-
-/// Records that an import has brought this journal back after a delete. The journal's tables must exist.
-///
-/// A journal that began after a clone or an import gets no mark, because its database may contain steps whose keys it
-/// lacks. Once it has been pruned, the retention of those keys has ended.
-pub fn mark_restored(connection: &Connection) -> Result<()> {
-    let first_lsn: Option<i64> =
-        connection.query_row("SELECT min(lsn) FROM _quirelog_journal", [], |row| row.get(0))?;
-    if !first_lsn.is_some_and(|lsn| lsn == 1 || lsn > PRUNED_ROW_COUNT) {
-        return Ok(());
-    }
-    Ok(connection.execute("INSERT OR IGNORE INTO _quirelog_keys VALUES (?1, ?2)", RESTORE_MARK).map(drop)?)
-}
-
-pub fn is_restored(connection: &Connection) -> Result<bool> {
-    let sql = "SELECT 1 FROM _quirelog_keys WHERE position = ?1 AND lsn = ?2";
-    Ok(has_schema(connection)? && connection.prepare_cached(sql)?.exists(RESTORE_MARK)?)
-}
-
 /// Drops the journal and every other `_quirelog_*` object that describes the session, for a database that starts a new one.
 pub fn drop_engine_tables(connection: &Connection) -> Result<()> {
     quirelog_sqlite::set_user_actions_enabled(connection, false)?;
@@ -499,21 +412,6 @@ mod tests {
         let earliest_times_ms = [1, 2, 3].map(|lsn| find_earliest_time_ms(&connection, Lsn(lsn)).unwrap());
         assert_eq!(earliest_times_ms, [None, Some(2), Some(3)]);
         assert_eq!(list_entries(&connection, 0, 10).unwrap().len(), 2);
-    }
-
-    #[test]
-    fn recent_keys_do_not_depend_on_the_encoding_of_the_database() {
-        for encoding in ["UTF-8", "UTF-16le", "UTF-16be"] {
-            let connection = Connection::open_in_memory().unwrap();
-            connection.pragma_update(None, "encoding", encoding).unwrap();
-            append_key(&connection, 1, 0, |_| false);
-            for lsn in [Lsn(2), Lsn(3)] {
-                let entry = NewEntry { lsn, committed_at_ms: 0, earliest_ms: None, kind: "", name: "", record: None };
-                Journal::default().append(&connection, &entry, 0, |_| false).unwrap();
-            }
-            attach_key(&connection, "start").unwrap();
-            assert_eq!(list_recent_keys(&connection, 3).unwrap(), ["start", "key-1"], "{encoding}");
-        }
     }
 
     #[test]

@@ -12,6 +12,7 @@ pub const CHANGE_SEQUENCE: HeaderName = HeaderName::from_static("quirelog-change
 pub const CLUSTER_IDENTITY: HeaderName = HeaderName::from_static("quirelog-cluster-identity");
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 /// Marks a forwarded request whose client sent a key but no sequence.
+const UNBOUND: HeaderName = HeaderName::from_static("quirelog-unbound");
 const UNBOUND_KEY: HeaderName = HeaderName::from_static("quirelog-unbound-key");
 const REQUEST_ID: HeaderName = HeaderName::from_static("quirelog-request-id");
 const COPY_OF: HeaderName = HeaderName::from_static("quirelog-copy-of");
@@ -26,6 +27,7 @@ pub fn read_request_id(headers: &HeaderMap) -> Option<RequestId> {
 pub fn read_request_options(headers: &HeaderMap, request_id: Option<RequestId>) -> Result<RequestOptions> {
     let forwarding = read_integer_header(headers, ASSIGNMENT_VERSION)?.map(|assignment_version| Forwarding {
         assignment_version,
+        is_unbound: headers.contains_key(UNBOUND),
         has_unbound_key: headers.contains_key(UNBOUND_KEY),
     });
     let keys = headers.get_all(IDEMPOTENCY_KEY).iter().map(HeaderValue::as_bytes);
@@ -45,6 +47,9 @@ pub fn write_forwarding_headers(
 ) -> request::Builder {
     if let Some(RequestId { text, is_copy }) = &context.request_id {
         builder = builder.header(if *is_copy { COPY_OF } else { REQUEST_ID }, text.as_bytes());
+    }
+    if context.is_unbound {
+        builder = builder.header(UNBOUND, 1);
     }
     if context.has_unbound_key {
         builder = builder.header(UNBOUND_KEY, 1);

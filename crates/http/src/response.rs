@@ -84,9 +84,6 @@ pub fn build_encoded_problem_response(error: &Error, body: Bytes) -> Response {
     if let Some(sequence) = error.current_sequence {
         response.headers_mut().insert(BOUND_SEQUENCE, sequence.0.into());
     }
-    if let Some(age_ms) = error.delete_age_ms {
-        response.headers_mut().insert("quirelog-delete-age-ms", age_ms.into());
-    }
     if error.is_retryable() {
         response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
     }

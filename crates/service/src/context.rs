@@ -28,6 +28,8 @@ pub struct RequestOptions {
 pub struct Forwarding {
     /// Names the only assignment of the session's slot under which the request may run.
     pub assignment_version: u64,
+    /// `RequestContext::is_unbound` in the forwarding process.
+    pub is_unbound: bool,
     /// `RequestContext::has_unbound_key` in the forwarding process.
     pub has_unbound_key: bool,
 }
@@ -36,13 +38,13 @@ pub struct RequestContext {
     pub session: SessionId,
     /// The client's, or the one that the first process to receive the request generated.
     pub idempotency_key: String,
-    /// Whether the client chose the key but no sequence, so that only the key shows a retry from before a delete.
+    /// Whether the client chose no sequence, so that a retry from before a delete looks like a new request.
+    pub is_unbound: bool,
+    /// Whether it chose the key nevertheless.
     pub has_unbound_key: bool,
     pub request_id: Option<RequestId>,
     pub reply_memory: ReplyMemory,
     pub(crate) grant: Grant,
-    /// Whether this process generated the key, so that the sender's other attempts have other keys.
-    pub(crate) is_key_generated: bool,
     /// Set for a forwarded request.
     pub(crate) assignment_version: Option<u64>,
     /// The sequence that the sender chose, which this process never changes.
@@ -59,9 +61,9 @@ impl RequestContext {
         Self {
             reply_memory: ReplyMemory::new((&session).into()),
             session,
+            is_unbound: forwarding.map_or(bound_sequence.is_none(), |forwarding| forwarding.is_unbound),
             has_unbound_key: forwarding.is_some_and(|forwarding| forwarding.has_unbound_key)
                 || (idempotency_key.is_some() && bound_sequence.is_none()),
-            is_key_generated: idempotency_key.is_none(),
             idempotency_key: idempotency_key.unwrap_or_else(generate_key),
             request_id,
             grant,
@@ -95,12 +97,21 @@ impl RequestContext {
     }
 
     pub(crate) fn get_write_target(&self) -> BoundSession<'_> {
-        BoundSession { id: &self.session, sequence: self.get_bound_sequence() }
+        BoundSession {
+            id: &self.session,
+            sequence: self.get_bound_sequence(),
+            is_unbound_retryable: self.has_unbound_key,
+        }
+    }
+
+    /// A workflow's id does for its start what a key does for other writes.
+    pub(crate) fn get_start_target(&self) -> BoundSession<'_> {
+        BoundSession { is_unbound_retryable: self.is_unbound, ..self.get_write_target() }
     }
 
     /// A read takes any incarnation. Refusing it would report a session as deleted that may have existed throughout.
     pub(crate) fn get_read_target(&self) -> BoundSession<'_> {
-        BoundSession { id: &self.session, sequence: ShardSequence(u64::MAX) }
+        BoundSession { id: &self.session, sequence: ShardSequence(u64::MAX), is_unbound_retryable: false }
     }
 
     pub(crate) fn get_request_id_text(&self) -> Option<&str> {

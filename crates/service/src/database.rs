@@ -62,8 +62,8 @@ impl SessionService {
             return import.await;
         }
         // A refusal would consume the upload, so the first attempt must know of every earlier delete.
-        let target =
-            BoundSession { id: session, sequence: fetch_last_delete(engine, session).await?.unwrap_or_default() };
+        let sequence = fetch_last_delete(engine, session).await?.unwrap_or_default();
+        let target = BoundSession { sequence, ..context.get_write_target() };
         let result = import.await;
         // A delete ends the epoch as a failover does, and an import has no second attempt that would tell them apart.
         if let Err(error @ Error { is_ownership_lost: true, .. }) = &result
@@ -98,7 +98,9 @@ impl SessionService {
         let source = CopySource(context.session.clone(), parse_past_point(options.at.as_deref(), options.lsn)?);
         let bound_sequence = context.fixed_sequence.map(|sequence| sequence.0);
         let target_options = RequestOptions { bound_sequence, ..RequestOptions::default() };
-        self.copy_database(&self.create_context(target, Grant::Peer, target_options), &source).await
+        let mut target_context = self.create_context(target, Grant::Peer, target_options);
+        target_context.has_unbound_key = context.has_unbound_key;
+        self.copy_database(&target_context, &source).await
     }
 
     /// The part of a clone that runs on the owner of its target, which is the context's session.

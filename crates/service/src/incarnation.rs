@@ -11,10 +11,8 @@ use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, Outcome, Result};
 use quirelog_format::SessionId;
 use quirelog_protocol::shard::ShardSequence;
-use tokio::time::Instant;
 
 use crate::context::RequestContext;
-use crate::operation::Operation;
 
 /// How long a reply waits for this process to read a tombstone.
 pub const TOMBSTONE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -30,6 +28,7 @@ pub async fn check_last_delete(engine: &Engine, context: &RequestContext) -> Res
         let check = context.get_write_target().check_incarnation(last_delete);
         check.map_err(|refusal| Error { current_sequence: last_delete, ..refusal })?;
     }
+    engine.check_binding(context.get_write_target(), last_delete).await?;
     Ok(last_delete)
 }
 
@@ -45,33 +44,20 @@ pub fn bind_request(engine: &Engine, context: &RequestContext) -> ShardSequence 
 pub async fn rebind_request(
     engine: &Engine,
     context: &RequestContext,
-    operation: Operation,
     refusal: Error,
     is_first_attempt: bool,
-    (arrived_at, sequence_on_arrival): (Instant, ShardSequence),
+    sequence_on_arrival: ShardSequence,
 ) -> Result<()> {
     let Ok(tombstone) = engine.fetch_tombstone(&context.session).await else {
         return Err(if is_first_attempt { Error::unavailable("cannot read the session's tombstone") } else { refusal });
     };
-    let is_fixed = context.fixed_sequence.is_some();
     let may_have_run = !is_first_attempt && tombstone.is_none_or(|tombstone| tombstone.sequence > sequence_on_arrival);
-    // A sender that retries without a key gets another one for each attempt.
-    let records_key = operation.records_key() && !(context.is_key_generated && is_fixed);
-    // No retry may create the session again.
-    let needs_age = (may_have_run || is_fixed)
-        && tombstone.is_some_and(|tombstone| tombstone.is_recreated)
-        && (records_key || operation.is_repeatable());
-    let elapsed_ms = arrived_at.elapsed().as_millis();
-    let delete_age_ms = match needs_age {
-        true => engine.find_delete_age_ms(context.get_write_target(), &context.idempotency_key).await,
-        false => None,
-    };
-    if may_have_run && delete_age_ms.is_none_or(|age_ms| u128::from(age_ms) < elapsed_ms) {
+    if may_have_run {
         return Err(refusal);
     }
     let current_sequence = Some(bind_request(engine, context));
-    if !is_fixed {
+    if context.fixed_sequence.is_none() {
         return Ok(());
     }
-    Err(Error { current_sequence, delete_age_ms, ..refusal.with_outcome(Outcome::NotCommitted) })
+    Err(Error { current_sequence, ..refusal.with_outcome(Outcome::NotCommitted) })
 }

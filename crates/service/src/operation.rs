@@ -103,19 +103,4 @@ impl Operation {
     pub(crate) fn runs_on_owner(self) -> bool {
         DECLARATIONS[self as usize].2 == Location::Owner
     }
-
-    /// Whether every attempt that takes effect leaves its idempotency key in the journal.
-    pub(crate) fn records_key(self) -> bool {
-        use Operation::*;
-        matches!(self, Transact | StartWorkflow | SignalWorkflow | CancelWorkflow | ResumeWorkflow | RetryWorkflow)
-    }
-
-    /// Whether the engine does this work without a request too, so that a run in two incarnations is harmless.
-    pub(crate) fn is_repeatable(self) -> bool {
-        use Operation::*;
-        matches!(
-            self,
-            MigrateSession | CheckpointSession | PromoteSession | CompactSession | CleanUpSession | VerifySession
-        )
-    }
 }

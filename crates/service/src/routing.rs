@@ -55,7 +55,7 @@ impl Router {
                 error
             });
         }
-        let arrival = (Instant::now(), bind_request(engine, context));
+        let sequence_on_arrival = bind_request(engine, context);
         let mut outcome = Outcome::NotCommitted;
         let mut backoff = RETRY_BACKOFF;
         let mut deadline = None;
@@ -74,7 +74,7 @@ impl Router {
             let deadline = *deadline.get_or_insert_with(|| Instant::now() + engine.config.failover_timeout);
             if error.code == ErrorCode::SessionDeleted && can_retry(request, outcome) {
                 let refusal = error.with_outcome(outcome);
-                rebind_request(engine, context, operation, refusal, is_first_attempt, arrival).boxed().await?;
+                rebind_request(engine, context, refusal, is_first_attempt, sequence_on_arrival).boxed().await?;
                 continue;
             }
             if !error.is_ownership_lost || !can_retry(request, outcome) || Instant::now() >= deadline {

@@ -225,7 +225,11 @@ async fn delete_on_owner(engine: &Arc<Engine>, context: &RequestContext) -> Resu
     match engine.open_bound_session(context.get_write_target(), false).await {
         Ok(session) => {
             let engine = engine.clone();
-            run_to_completion(async move { session.delete_after(engine.record_deleted_keys(&session)).await }).await??
+            run_to_completion(async move {
+                let record_time = engine.record_delete_time(session.id(), session.pages().last_delete());
+                session.delete_after(record_time).await
+            })
+            .await??
         }
         Err(error) if error.code == ErrorCode::CorruptData => delete_unreadable_session(engine, context).await?,
         Err(error) => return Err(error),
@@ -239,7 +243,8 @@ async fn delete_unreadable_session(engine: &Engine, context: &RequestContext) ->
     let shard::SessionStatus { uid, epoch, .. } = fetch_status(engine, session).await?;
     let last_delete = fetch_last_delete(engine, session).await?;
     context.get_write_target().check_incarnation(last_delete)?;
-    engine.record_unreadable_keys(session, last_delete).await.map_err(Error::mark_not_committed)?;
+    engine.check_binding(context.get_write_target(), last_delete).await?;
+    engine.record_delete_time(session, last_delete).await.map_err(Error::mark_not_committed)?;
     let reply = engine.store.submit(engine.find_shard(session), Command::Delete(Ownership { uid, epoch })).await;
     reply.map(drop).map_err(|error| Error::from(error).with_outcome(Outcome::Unknown))
 }

@@ -69,9 +69,6 @@ impl SessionService {
     async fn run_transaction(&self, context: &RequestContext, request: &StatementRequest) -> Result<Reply<StepReply>> {
         let (engine, key, list) = (&self.engine, &context.idempotency_key, request.statements.decode_list()?);
         let session = engine.open_or_create_session(context.get_write_target()).await?;
-        if context.has_unbound_key && session.pages().last_delete().is_some() {
-            Box::pin(engine.check_deleted_key(&session, key)).await?;
-        }
         // A migration would create the session.
         if list.borrow_dependent().if_lsn.is_some() && !session.exists() {
             Box::pin(session.require_present()).await?;

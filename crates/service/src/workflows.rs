@@ -8,7 +8,6 @@ use quirelog_api::workflow::{
     CancelOptions, JournalPage, NewWorkflow, WaitOptions, WorkflowInfo, WorkflowListOptions, WorkflowPage,
 };
 use quirelog_api::{EmptyReply, PageOptions};
-use quirelog_engine::BoundSession;
 use quirelog_engine::error::{Error, Result};
 use quirelog_format::SessionId;
 use quirelog_workflow::{MessageBatch, PageRange, Peer, SessionWorkflows};
@@ -36,7 +35,7 @@ impl SessionService {
         let serve = || async {
             let validation = self.peers.validate_start(workflow).await;
             let (name, input, key) = (&workflow.name, workflow.get_input_json(), &context.idempotency_key);
-            let workflows = self.select_for_write(context);
+            let workflows = SessionWorkflows { runtime: &self.workflows, target: context.get_start_target() };
             workflows
                 .start_workflow(id, name, input, key, validation, get_wait_timeout(options))
                 .await
@@ -167,15 +166,11 @@ impl SessionService {
     }
 
     fn select_for_read<'a>(&'a self, context: &'a RequestContext) -> SessionWorkflows<'a> {
-        self.select_workflows(context, context.get_read_target())
+        SessionWorkflows { runtime: &self.workflows, target: context.get_read_target() }
     }
 
     fn select_for_write<'a>(&'a self, context: &'a RequestContext) -> SessionWorkflows<'a> {
-        self.select_workflows(context, context.get_write_target())
-    }
-
-    fn select_workflows<'a>(&'a self, context: &RequestContext, target: BoundSession<'a>) -> SessionWorkflows<'a> {
-        SessionWorkflows { runtime: &self.workflows, target, has_unbound_key: context.has_unbound_key }
+        SessionWorkflows { runtime: &self.workflows, target: context.get_write_target() }
     }
 }
 

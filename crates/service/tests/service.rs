@@ -48,7 +48,11 @@ impl PeerLink for DirectLink {
                 idempotency_key: Some(context.idempotency_key.clone()),
                 bound_sequence: Some(context.get_bound_sequence().0),
                 request_id: None,
-                forwarding: Some(Forwarding { assignment_version, has_unbound_key: context.has_unbound_key }),
+                forwarding: Some(Forwarding {
+                    assignment_version,
+                    is_unbound: context.is_unbound,
+                    has_unbound_key: context.has_unbound_key,
+                }),
             };
             let owner = self.find_service(owner_url)?;
             let context = owner.create_context(context.session.clone(), Grant::Peer, options);
@@ -162,7 +166,7 @@ async fn service_enforces_the_scope_and_prefix_of_a_grant() {
     let [reader, writer] = [Scope::Read, Scope::Write].map(|scope| Grant::Client { scope, prefix: "acme/".into() });
     let (own, foreign) = (create_context(service, "acme/a", &writer), create_context(service, "other", &writer));
     let read_only = create_context(service, "acme/a", &reader);
-    let forwarding = Some(Forwarding { assignment_version: 1, has_unbound_key: false });
+    let forwarding = Some(Forwarding { assignment_version: 1, is_unbound: false, has_unbound_key: false });
     let options = RequestOptions { forwarding, ..RequestOptions::default() };
     let forwarded = service.create_context(own.session.clone(), writer.clone(), options);
     let clone_to = |target: &str| CloneOptions { target: target.into(), ..CloneOptions::default() };

@@ -79,9 +79,6 @@ fn restore_engine_state(session: &Session, step: &mut Step<'_>, accepts_repeats:
     } else {
         restore::restore_workflows(session, step)?;
     }
-    if last_lsn > Lsn(0) && session.pages().last_delete().is_some() {
-        journal::mark_restored(db)?;
-    }
     holds::hold_workflows(step)?;
     // LSNs continue after the journal's, so a retried key still gets its first reply.
     Ok(last_lsn.next())
@@ -145,6 +142,7 @@ fn find_last_lsn(db: &Connection) -> Result<Lsn> {
     {
         let (lsn, committed_at_ms, kind, _, request_hash, reply) = row?;
         let is_reply_valid = match (request_hash, reply) {
+            // Release 0.3.0 stored the key of a start.
             (None, Some(key)) => {
                 matches!(kind.as_str(), "workflow_start" | "workflow_repeated_start") && str::from_utf8(&key).is_ok()
             }

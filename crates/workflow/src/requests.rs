@@ -7,7 +7,6 @@ use std::time::Duration;
 use quirelog_engine::BoundSession;
 use quirelog_engine::error::{Error, ErrorCode, Outcome, Result};
 use quirelog_engine::idempotency_key::canonicalize_key;
-use quirelog_engine::journal::{attach_key, has_attached_key};
 use quirelog_engine::session::{Session, Step};
 use rusqlite::Connection;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -101,8 +100,6 @@ impl<'a> KeyedRequest<'a> {
 pub struct SessionWorkflows<'a> {
     pub runtime: &'a Arc<Runtime>,
     pub target: BoundSession<'a>,
-    /// Whether the client chose the idempotency key but no sequence.
-    pub has_unbound_key: bool,
 }
 
 impl SessionWorkflows<'_> {
@@ -112,24 +109,17 @@ impl SessionWorkflows<'_> {
 
     /// Opens the session for `write_once`. If it does not exist, its shard records the refusal of `request`.
     async fn open_for_request(&self, request: KeyedRequest<'_>) -> Result<Arc<Session>> {
-        let session = match (self.open_with_refusals().await, request.compute_identity_hash()) {
+        match (self.open_with_refusals().await, request.compute_identity_hash()) {
             (Err(Error { code: ErrorCode::NotFound, .. }), Some(hash)) => {
                 let is_recorded = self.runtime.engine.record_refusal(self.target.id, hash).await?;
                 // A session that was created meanwhile may have read its refusals already, so its journal must decide.
                 self.open_with_refusals().await.map_err(|error| match error.code {
                     ErrorCode::NotFound if !is_recorded => error.with_outcome(Outcome::Unknown),
                     _ => error,
-                })?
+                })
             }
-            (result, _) => result?,
-        };
-        if self.has_unbound_key {
-            self.runtime.engine.check_deleted_key(&session, request.idempotency_key).await?;
-            if let Some(request_id) = request.refusal_key.filter(|&key| key != request.idempotency_key) {
-                self.runtime.engine.check_deleted_request_id(&session, request_id).await?;
-            }
+            (result, _) => result,
         }
-        Ok(session)
     }
 
     async fn open_with_refusals(&self) -> Result<Arc<Session>> {
@@ -146,14 +136,14 @@ impl SessionWorkflows<'_> {
 
     /// `input` must be valid JSON. A repeated request succeeds whatever `validation` says about `name` and `input`.
     /// `id` identifies a repeat. `idempotency_key` tells the retry of the request that started the workflow from another
-    /// request, and identifies a retry from before a delete of the session.
+    /// request.
     pub async fn start_workflow(
         &self,
         id: &str,
         name: &str,
         input: &str,
         idempotency_key: &str,
-        mut validation: Result<()>,
+        validation: Result<()>,
         wait_timeout: Duration,
     ) -> Result<WorkflowInfo> {
         check_name("workflow id", id)?;
@@ -161,10 +151,6 @@ impl SessionWorkflows<'_> {
         let start_hash = hash_request(&[name], input)? as i64;
         let start_key_hash = xxh3_64(canonicalize_key(idempotency_key).as_bytes()) as i64;
         let session = self.runtime.engine.open_or_create_session(self.target).await?;
-        if self.has_unbound_key && validation.is_ok() {
-            validation = Box::pin(self.runtime.engine.check_deleted_start_key(&session, idempotency_key)).await;
-        }
-        let records_key = self.runtime.engine.supports_deleted_keys();
         let (is_inserted, is_started) = (AtomicBool::new(false), AtomicBool::new(true));
         let write = self.write(&session, |step, tasks| {
             let db = step.get_engine_connection();
@@ -173,12 +159,6 @@ impl SessionWorkflows<'_> {
                 if row.start_hash != start_hash {
                     let detail = format!("workflow {id:?} was started with a different name or input");
                     return Err(Error::new(ErrorCode::IdempotencyConflict, detail));
-                }
-                // After a delete, a late copy of this request would be no repeat.
-                if self.has_unbound_key && records_key && !has_attached_key(db, idempotency_key)? {
-                    step.remove_size_limit();
-                    step.append_journal("workflow_repeated_start", id)?;
-                    attach_key(step.get_engine_connection(), idempotency_key)?;
                 }
                 is_started.store(
                     lifecycle::is_started_by(step.get_engine_connection(), row.key, start_key_hash)?,
@@ -199,9 +179,6 @@ impl SessionWorkflows<'_> {
             tasks.extend(lifecycle::insert_workflow(db, &workflow, step.now_ms())?);
             let key = find_workflow(db, id)?.key;
             step.append_journal("workflow_start", id)?;
-            if records_key {
-                attach_key(step.get_engine_connection(), idempotency_key)?;
-            }
             is_inserted.store(true, Ordering::Relaxed);
             Ok(Ok(key))
         });

@@ -15,10 +15,8 @@ MAX_BACKOFF_S = 1.0
 LONG_RUNNING_TIMEOUT_S = 3600
 SESSION_CACHE_CAPACITY = 100_000
 # How often a call repeats an attempt whose latency hides whether a delete preceded the call.
-MAX_DELETE_AGE_RETRY_COUNT = 8
 BOUND_SEQUENCE_HEADER = "quirelog-bound-sequence"
 CHANGE_SEQUENCE_HEADER = "quirelog-change-sequence"
-DELETE_AGE_HEADER = "quirelog-delete-age-ms"
 
 
 def decode_sequence(response: Response) -> int | None:
@@ -79,10 +77,8 @@ class Call:
         self._is_idempotent = operation.is_idempotent
         self._is_purge = operation.is_purge
         self.session_id = session_id
-        self._started_at = self._attempt_started_at = time.monotonic()
-        self.deadline = self._started_at + wait_s + policy.retry_timeout_s
+        self.deadline = time.monotonic() + wait_s + policy.retry_timeout_s
         self.may_have_committed = False
-        self._delete_age_retry_count = 0
         self._policy = policy
         self._key = key
         self._backoff = Backoff(INITIAL_BACKOFF_S, MAX_BACKOFF_S)
@@ -114,45 +110,31 @@ class Call:
         """Returns whether another attempt may run beside a stalled one. Two downloads would both replace the file."""
         is_allowed = self._is_idempotent and self.request.download is None and time.monotonic() < self.deadline
         if is_allowed:
-            self.may_have_committed, self._attempt_started_at = True, time.monotonic()
+            self.may_have_committed = True
         return is_allowed
 
     def handle_refusal(self, response: Response) -> float:
         """As `handle_error`, for a response that is not a success or does not decode."""
-        needs_delete_age = False
         if (
             self._bound_id is not None
             and not response.is_success
             and (sequence := response.headers.get(BOUND_SEQUENCE_HEADER, "").encode())
         ):
             self._policy.store_bound_sequence(self._bound_id, sequence)
-            # The server names the age only if no attempt with the outdated sequence has committed or still can.
-            delete_age_ms = response.headers.get(DELETE_AGE_HEADER, "")
-            if delete_age_ms.isdecimal():
-                delete_age_s = int(delete_age_ms) / 1000
-                self.may_have_committed &= delete_age_s < time.monotonic() - self._started_at
-                # It measured the age at an unknown time during the attempt. A faster one can show which came first.
-                needs_delete_age = (
-                    delete_age_s >= self._attempt_started_at - self._started_at
-                    and self._delete_age_retry_count < MAX_DELETE_AGE_RETRY_COUNT
-                )
             if not self.may_have_committed:
-                self._attempt_started_at = time.monotonic()
                 # A stalled attempt may not have sent its headers yet, and must keep its sequence.
                 self.request = replace(self.request, headers={**self.request.headers, BOUND_SEQUENCE_HEADER: sequence})
                 return 0
         retry_after = response.headers.get("retry-after", "")
         min_delay_s = int(retry_after) if retry_after.isdecimal() else 0
-        self._delete_age_retry_count += needs_delete_age
-        return self.handle_error(response.parse_problem(), min_delay_s, needs_delete_age)
+        return self.handle_error(response.parse_problem(), min_delay_s)
 
-    def handle_error(self, error: QuirelogError, min_delay_s: float = 0, needs_delete_age: bool = False) -> float:
+    def handle_error(self, error: QuirelogError, min_delay_s: float = 0) -> float:
         """Returns the delay in seconds before the next attempt, or raises `error` with the outcome of all attempts."""
         self.may_have_committed |= error.outcome == "unknown"
         delay_s = self._backoff.take_delay_s(min_delay_s)
         may_repeat = self._is_idempotent or not self.may_have_committed
-        if (error.retryable or needs_delete_age) and may_repeat and time.monotonic() + delay_s <= self.deadline:
-            self._attempt_started_at = time.monotonic() + delay_s
+        if error.retryable and may_repeat and time.monotonic() + delay_s <= self.deadline:
             return delay_s
         error.outcome = "unknown" if self.may_have_committed else "not_committed"
         error.idempotency_key = self._key

@@ -15,6 +15,8 @@ use crate::session::Session;
 pub struct BoundSession<'a> {
     pub id: &'a SessionId,
     pub sequence: ShardSequence,
+    /// Whether the client relies on a key or a workflow id to make its retries harmless, but has chosen no sequence.
+    pub is_unbound_retryable: bool,
 }
 
 impl BoundSession<'_> {
@@ -32,15 +34,28 @@ impl BoundSession<'_> {
 impl Engine {
     /// Like `open_session`, for one incarnation. Every handler of a client's request uses it.
     pub async fn open_bound_session(self: &Arc<Self>, target: BoundSession<'_>, create: bool) -> Result<Arc<Session>> {
+        let session = self.open_incarnation(target, create).await?;
+        self.check_binding(target, session.pages().last_delete()).await.map(|()| session)
+    }
+
+    async fn open_incarnation(self: &Arc<Self>, target: BoundSession<'_>, create: bool) -> Result<Arc<Session>> {
         let session = self.open_session(target.id, create).await.map_err(Error::mark_not_committed)?;
-        target.check_incarnation(session.pages().last_delete())?;
-        Ok(session)
+        target.check_incarnation(session.pages().last_delete()).map(|()| session)
+    }
+
+    /// Fails if the request may be the retry of one from before `last_delete`, and has no sequence that would tell.
+    pub async fn check_binding(&self, target: BoundSession<'_>, last_delete: Option<ShardSequence>) -> Result<()> {
+        match last_delete.filter(|_| target.is_unbound_retryable) {
+            // The future would enlarge that of every step.
+            Some(last_delete) => Box::pin(self.check_unbound_write(target.id, last_delete)).await,
+            None => Ok(()),
+        }
     }
 
     /// Like `open_bound_session`, for a step that creates an absent session. Fails if a restore has left that session out,
     /// because the step would continue its ledger from an empty state.
     pub async fn open_or_create_session(self: &Arc<Self>, target: BoundSession<'_>) -> Result<Arc<Session>> {
-        let session = self.open_bound_session(target, true).await?;
+        let session = self.open_incarnation(target, true).await?;
         if session.pages().last_delete().is_some_and(ShardSequence::is_omission) && !session.exists() {
             let detail = format!(
                 "session {:?} was damaged in the backup, so the restore left it out; import a file or clone a session to \
@@ -49,7 +64,7 @@ impl Engine {
             );
             return Err(Error::new(ErrorCode::CorruptData, detail).mark_not_committed());
         }
-        Ok(session)
+        self.check_binding(target, session.pages().last_delete()).await.map(|()| session)
     }
 
     /// Whether the shard has a durable step of `session`.

@@ -2,7 +2,7 @@
 
 mod background;
 mod config;
-mod deleted_keys;
+mod delete_times;
 mod heartbeat;
 mod incarnation;
 mod load_meter;
@@ -270,6 +270,7 @@ impl Engine {
         let started_at = Instant::now();
         for shard in self.list_shards() {
             self.spawn_task(&runtime, |engine| background::poll_due_sessions(engine, shard, started_at));
+            self.spawn_task(&runtime, |engine| delete_times::date_upgraded_tombstones(engine, shard));
             self.spawn_task(&runtime, |engine| background::collect_garbage(engine, shard));
             self.spawn_task(&runtime, |engine| async move { engine.rollback_detector.watch_shard(shard).await });
         }

@@ -9,14 +9,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Engine;
 use crate::error::{Error, Result};
 
-const REQUIRED_CLUSTER_VERSION: u32 = 4;
-
 impl Engine {
     /// Returns whether the shard keeps `request_hash` for the retention.
     pub async fn record_refusal(&self, session: &SessionId, request_hash: u64) -> Result<bool> {
-        if !self.supports_refusals() {
-            return Ok(false);
-        }
         let time = self.clock.read_time();
         let command = Command::RecordRefusal {
             session_hash: hash_session(session),
@@ -33,20 +28,12 @@ impl Engine {
 
     /// Returns the request hashes that `record_refusal` has recorded for `session`.
     pub async fn list_refusals(&self, session: &SessionId) -> Result<Vec<u64>> {
-        // An owner's map is no older than that of any earlier owner of the slot, which may have recorded one.
-        if !self.supports_refusals() {
-            return Ok(Vec::new());
-        }
         let query = Query::ListRefusals { session_hash: hash_session(session) };
         match self.store.query(self.find_shard(session), query).await {
             Ok(Reply::Refusals(request_hashes)) => Ok(request_hashes),
             Ok(_) => Err(Error::from_unexpected_reply("ListRefusals")),
             Err(error) => Err(Error::from(error).mark_not_committed()),
         }
-    }
-
-    fn supports_refusals(&self) -> bool {
-        self.membership.get_routes().map.cluster_version >= REQUIRED_CLUSTER_VERSION
     }
 }
 

@@ -8,12 +8,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Engine;
 use crate::error::{Error, ErrorCode, Result};
 
-const REQUIRED_CLUSTER_VERSION: u32 = 4;
-
 impl Engine {
     /// Creates a snapshot of the current state and claims it in one command, so that no copy of the command or of the
-    /// request leaves a second one. Returns `None`, and creates none, if the cluster version is too low or `claim_snapshot`
-    /// would refuse `sequence`.
+    /// request leaves a second one. Returns `None`, and creates none, if `claim_snapshot` would refuse `sequence`.
     pub async fn create_claimed_snapshot(
         &self,
         session: &SessionId,
@@ -22,9 +19,6 @@ impl Engine {
         sequence: Option<ShardSequence>,
         ttl_ms: u64,
     ) -> quirelog_pages::Result<Option<(PinId, Lsn)>> {
-        if !self.supports_snapshot_claims() {
-            return Ok(None);
-        }
         let (request_hash, sequence) = match hash_request(session, request_id, body) {
             Some(request_hash) => (request_hash, sequence),
             None => (quirelog_random::draw_value(), None),
@@ -47,8 +41,7 @@ impl Engine {
         sequence: Option<ShardSequence>,
         (pin, lsn): (PinId, Lsn),
     ) -> Result<(PinId, Lsn)> {
-        let request_hash = hash_request(session, request_id, body).filter(|_| self.supports_snapshot_claims());
-        let Some(request_hash) = request_hash else { return Ok((pin, lsn)) };
+        let Some(request_hash) = hash_request(session, request_id, body) else { return Ok((pin, lsn)) };
         match self.store.submit(pin.shard(), Command::ClaimBoundSnapshot { request_hash, pin, lsn, sequence }).await? {
             Reply::SnapshotCreated { pin, lsn } => Ok((pin, lsn)),
             Reply::Done => {
@@ -61,10 +54,6 @@ impl Engine {
             }
             _ => Err(Error::from_unexpected_reply("ClaimBoundSnapshot")),
         }
-    }
-
-    fn supports_snapshot_claims(&self) -> bool {
-        self.membership.get_routes().map.cluster_version >= REQUIRED_CLUSTER_VERSION
     }
 }
 

@@ -56,7 +56,7 @@ pub struct Catalog {
     pub tombstones: Vec<(SessionId, ShardSequence)>,
 }
 
-/// What a shard knows of a deleted session's idempotency keys. See `Command::RecordDeletedKeys`.
+/// The time of a delete. Only at protocol version 4 it also describes the session's keys: see `Command::RecordDeletedKeys`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeleteRecord {
     pub session: SessionId,
@@ -96,7 +96,7 @@ pub enum ArchiveEvent {
     Base(Catalog),
     /// Before protocol version 5.
     Cut(CutMark),
-    /// From protocol version 4: a new record, or after a `Base` a copy of an earlier one. `index` orders a shard's records.
+    /// A new record, or at protocol version 4 after a `Base` a copy of an earlier one. `index` orders a shard's records.
     DeletedKeys {
         index: u64,
         record: DeleteRecord,
@@ -202,7 +202,7 @@ pub enum RestoreCommand {
         uids: Vec<SessionUid>,
         is_last: bool,
     },
-    /// `first_index` is the number of records that earlier commands of this restore have added.
+    /// Only in logs of version 4. `first_index` is the number of records that earlier commands of this restore have added.
     AddDeletedKeys {
         first_index: u64,
         records: Vec<DeleteRecord>,

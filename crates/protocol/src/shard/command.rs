@@ -104,7 +104,7 @@ pub enum Command {
         precondition: Precondition,
         command: ArchiveCommand,
     },
-    /// Precedes a `Delete` with what is known of the session's idempotency keys. Replies `Done`.
+    /// Only in logs of version 4. Preceded a `Delete` with what was known of the session's idempotency keys. Replies `Done`.
     RecordDeletedKeys {
         session: SessionId,
         /// Those of the last keys.
@@ -159,6 +159,19 @@ pub enum Command {
         sequence: Option<ShardSequence>,
     },
     Comparison(ComparisonCommand),
+    /// Precedes a `Delete`. Replies `Done`.
+    RecordDeleteTime {
+        session: SessionId,
+        /// The tombstone that preceded this incarnation, or the default.
+        previous_delete: ShardSequence,
+        time_ms: u64,
+        /// If two clocks disagree, the earlier time, which a lookup by time needs too.
+        earliest_ms: Option<u64>,
+    },
+    /// Gives `time_ms` to every tombstone without a recorded time, unless those have one already. Replies their `DeleteTime`.
+    DateTombstones {
+        time_ms: u64,
+    },
 }
 
 impl Command {
@@ -169,6 +182,7 @@ impl Command {
             Self::NextRelease => PROTOCOL_VERSION + 1,
             // It precedes the upgrade of an earlier release's state, so it must not raise the shard's version.
             Self::Comparison(_) => BASE_VERSION,
+            Self::RecordDeleteTime { .. } | Self::DateTombstones { .. } => 5,
             Self::ConditionalArchive { .. } | Self::RecordDeletedKeys { .. } | Self::KeepInBulk(_) => 4,
             Self::ClaimSnapshot { .. }
             | Self::ClaimBoundSnapshot { .. }
@@ -252,6 +266,8 @@ impl Command {
             | Self::NextRelease
             | Self::Comparison(_)
             | Self::RecordDeletedKeys { .. }
+            | Self::RecordDeleteTime { .. }
+            | Self::DateTombstones { .. }
             | Self::KeepInBulk(_)
             | Self::ClaimSnapshot { .. }
             | Self::ClaimBoundSnapshot { .. }

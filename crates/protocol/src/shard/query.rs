@@ -3,7 +3,7 @@
 use quirelog_format::{PackId, PinId, SessionId, SlotId};
 use serde::{Deserialize, Serialize};
 
-use super::{ArchiveQuery, KnownHistory, Ownership, ShardSequence};
+use super::{ArchiveQuery, KnownHistory, Ownership};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
@@ -72,20 +72,10 @@ pub enum Query {
         after: Option<PackId>,
         limit: u32,
     },
-    /// Requires cluster version 4. Replies `Done` if a deleted incarnation may have had the key, and otherwise `NotFound`. That is
-    /// if the shard has `key_hash`, or if it lacks hashes of a delete since `cutoff_ms` whose range includes `position`.
-    FindDeletedKey {
-        session: SessionId,
-        key_hash: u64,
-        position: i64,
-        cutoff_ms: u64,
-    },
-    /// Requires cluster version 4. Replies `DeleteTime` for the id's last delete, if the shard has recorded every
-    /// incarnation since the one that `sequence` binds to, and otherwise `NotFound`.
-    FindDeleteTime {
-        session: SessionId,
-        sequence: ShardSequence,
-    },
+    /// Replies `DeleteTime` for the last delete of an id that has a tombstone, or `NotFound` if that is undated.
+    GetDeleteTime(SessionId),
+    /// Replies `Done` if `GetDeleteTime` would fail for some tombstone, and otherwise `NotFound`.
+    FindUndatedTombstone,
     /// Requires cluster version 4. Replies `Refusals`, with the `request_hash` of each `Command::RecordRefusal`.
     ListRefusals {
         session_hash: u64,
@@ -116,8 +106,8 @@ impl Query {
             | Self::ListGarbage { .. }
             | Self::GetPackStatuses(_)
             | Self::GetTombstone(_)
-            | Self::FindDeletedKey { .. }
-            | Self::FindDeleteTime { .. }
+            | Self::GetDeleteTime(_)
+            | Self::FindUndatedTombstone
             | Self::ListRefusals { .. }
             | Self::Archive(_)
             | Self::GetHistoryStatus

@@ -9,7 +9,7 @@ use quirelog_backup::submit_command;
 use quirelog_engine::clock::{Clock, SystemClock, format_time};
 use quirelog_format::SessionId;
 use quirelog_protocol::Store;
-use quirelog_protocol::shard::{ArchiveCommand, Cut, Query, Reply, ShardSequence};
+use quirelog_protocol::shard::{ArchiveCommand, Cut, Query, Reply};
 use serde_json::json;
 
 use crate::backup_fixture::{BackupCluster, DAY_MS};
@@ -195,7 +195,7 @@ async fn delete_after_a_jump_waits_for_the_clock_check() {
     backup.insert_values(&["1"]).await;
     start_unchecked_jump(&backup.cluster.clock);
     backup.delete_session().await;
-    let query = Query::FindDeleteTime { session: SessionId::new("a").unwrap(), sequence: ShardSequence::default() };
+    let query = Query::GetDeleteTime(SessionId::new("a").unwrap());
     let reply = backup.cluster.store.query(backup.shard, query).await;
     assert!(matches!(reply, Ok(Reply::DeleteTime { time_ms }) if time_ms <= SystemClock.now_ms()), "{reply:?}");
 }

@@ -7,7 +7,7 @@ use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
-use crate::harness::{Cluster, build_bulk_insert, wait_until};
+use crate::harness::{Cluster, build_bulk_insert, build_statements, wait_until};
 
 const DIGEST: &str = "SELECT count(*) || ':' || sum(rowid * unicode(hex(value))) FROM items";
 
@@ -31,7 +31,10 @@ async fn imported_file_takes_steps_and_exports_as_plain_sqlite() {
         assert_eq!(api.send("PUT", "/v1/sessions/a/database", None, file.clone()).await.expect_ok(), json!({"lsn": 1}));
         api.send("PUT", "/v1/sessions/a/database", None, file).await.expect_error(409, "already_exists");
         assert_eq!(api.query_value("a", DIGEST).await, digest);
-        api.transact_with_key("a", &format!("k{index}"), &["CREATE TABLE added(a)"]).await.expect_ok();
+        let statements = build_statements(&["CREATE TABLE added(a)"]).to_string();
+        api.send_bound("a", "POST", "/v1/sessions/a/transactions", Some(&format!("k{index}")), statements)
+            .await
+            .expect_ok();
 
         let export = api.get("/v1/sessions/a/database").await;
         assert_eq!(export.headers["quirelog-lsn"], "2");

@@ -104,7 +104,8 @@ impl Store for StoreLink {
                 | Command::Reserve { .. }
                 | Command::Stage { .. }
                 | Command::Pin { .. }
-                | Command::RecordDeletedKeys { .. }
+                | Command::RecordDeleteTime { .. }
+                | Command::DateTombstones { .. }
         );
         if matches!(
             command,
@@ -275,13 +276,6 @@ impl Cluster {
         cluster
     }
 
-    /// Raises the version of the store and of the nodes that are added later.
-    pub async fn set_version(&mut self, cluster_version: u32) {
-        let command = ControlCommand::SetClusterVersion(cluster_version);
-        self.store.call_control(ControlRequest::Change(command)).await.unwrap();
-        self.cluster_version = cluster_version;
-    }
-
     /// Returns once every node knows the new one.
     pub async fn add_node(&mut self, name: &str, app: App, configure: impl Fn(&mut EngineConfig)) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -357,9 +351,34 @@ pub struct HttpReply {
 
 impl Api {
     pub async fn send(&self, method: &str, path: &str, key: Option<&str>, body: impl Into<Bytes>) -> HttpReply {
+        self.send_with_headers(method, path, key.map(|key| ("Idempotency-Key", key)).as_slice(), body).await
+    }
+
+    /// As `send`, bound to the current or next incarnation of `session`.
+    pub async fn send_bound(
+        &self,
+        session: &str,
+        method: &str,
+        path: &str,
+        key: Option<&str>,
+        body: impl Into<Bytes>,
+    ) -> HttpReply {
+        let sequence = self.get(&format!("/v1/sessions/{session}/sequence")).await.expect_ok()["sequence"].to_string();
+        let mut headers = vec![("Quirelog-Bound-Sequence", sequence.as_str())];
+        headers.extend(key.map(|key| ("Idempotency-Key", key)));
+        self.send_with_headers(method, path, &headers, body).await
+    }
+
+    pub async fn send_with_headers(
+        &self,
+        method: &str,
+        path: &str,
+        headers: &[(&str, &str)],
+        body: impl Into<Bytes>,
+    ) -> HttpReply {
         let mut request = Request::builder().method(method).uri(format!("{}{path}", self.url));
-        if let Some(key) = key {
-            request = request.header("Idempotency-Key", key.as_bytes());
+        for (name, value) in headers {
+            request = request.header(*name, value.as_bytes());
         }
         let response = self.client.request(request.body(Full::new(body.into())).unwrap());
         let (parts, body) = tokio::time::timeout(TIMEOUT, response).await.unwrap().unwrap().into_parts();

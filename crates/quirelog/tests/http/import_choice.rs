@@ -4,7 +4,7 @@ use quirelog::{App, Context};
 use serde_json::json;
 
 use crate::harness::{Cluster, wait_until};
-use crate::restore::{edit_file, export_session, import_session};
+use crate::restore::{KEEP, edit_file, export_session, import_session};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn file_with_only_the_key_of_a_workflow_start_needs_a_choice() {
@@ -14,7 +14,11 @@ async fn file_with_only_the_key_of_a_workflow_start_needs_a_choice() {
     let path = "/v1/sessions/a/workflows/w";
     api.send("PUT", path, Some("start"), body.to_string()).await.expect_ok();
     wait_until(async || api.get(path).await.json()["status"] == "completed").await;
-    let reply = import_session(&api, "b", "", export_session(&api, "a").await).await;
+    // Release 0.3.0 stored the key there.
+    let sql = "UPDATE _quirelog_journal SET reply = CAST('start' AS BLOB) WHERE kind = 'workflow_start'";
+    let file = edit_file(&export_session(&api, "a").await, sql);
+    import_session(&api, "c", KEEP, file.clone()).await.expect_ok();
+    let reply = import_session(&api, "b", "", file).await;
     assert!(reply.expect_error(400, "invalid_request")["detail"].as_str().unwrap().contains("idempotency keys"));
 }
 

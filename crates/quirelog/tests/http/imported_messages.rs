@@ -46,7 +46,7 @@ fn create_app() -> App {
 
 async fn start_workflow(api: &Api, id: &str, name: &str, input: &str) {
     let body = json!({"name": name, "input": input}).to_string();
-    api.send("PUT", &format!("/v1/sessions/a/workflows/{id}"), None, body).await.expect_ok();
+    api.send_bound("a", "PUT", &format!("/v1/sessions/a/workflows/{id}"), None, body).await.expect_ok();
 }
 
 /// Returns the workflow once it has finished or paused.

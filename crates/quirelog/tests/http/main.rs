@@ -38,6 +38,7 @@ mod request_copies;
 mod request_forms;
 mod restore;
 mod restore_plans;
+mod reused_ids;
 mod security;
 mod slow_clients;
 mod slow_uploads;

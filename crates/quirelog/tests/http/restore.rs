@@ -10,7 +10,7 @@ use quirelog::{App, Context};
 use rusqlite::Connection;
 use serde_json::{Value, json};
 
-use crate::harness::{Api, Cluster, HttpReply, wait_until};
+use crate::harness::{Api, Cluster, HttpReply, build_statements, wait_until};
 
 pub const KEEP: &str = "?engine_state=keep";
 const INSERT: &str = "INSERT INTO items VALUES ('posted') RETURNING rowid";
@@ -70,7 +70,9 @@ async fn restored_keys_commit_once_and_restored_timers_fire_without_a_request() 
 
     let lsn = import_session(&api, "a", "?engine_state=keep", file).await.expect_ok()["lsn"].as_u64().unwrap();
     assert_eq!(api.get("/v1/sessions/a/journal").await.expect_ok(), journal);
-    assert_eq!(api.transact_with_key("a", "k", &[INSERT]).await.expect_ok(), first_reply);
+    let retry =
+        api.send_bound("a", "POST", "/v1/sessions/a/transactions", Some("k"), build_statements(&[INSERT]).to_string());
+    assert_eq!(retry.await.expect_ok(), first_reply);
     for offset in 1..=3 {
         assert_eq!(api.transact("a", &["SELECT 1"]).await.expect_ok()["lsn"], lsn + offset);
     }

@@ -168,7 +168,12 @@ impl SecureCluster {
 
     async fn check_route(&self, node_index: usize, base_path: &str, route: &Route) {
         let &(method, path, body, least_scope, expected_status) = route;
-        let build_request = || self.build_request(node_index, method, &format!("{base_path}{path}"), body);
+        // The session's id is deleted and used again, so a start needs a sequence. This one suits every incarnation.
+        let sequence = (body == START).then_some(u64::MAX);
+        let build_request = || {
+            let request = self.build_request(node_index, method, &format!("{base_path}{path}"), body);
+            sequence.into_iter().fold(request, |request, sequence| request.header("Quirelog-Bound-Sequence", sequence))
+        };
         let get_status = async |token: &str| send_request(build_request().bearer_auth(token)).await.status;
         let reply = send_request(build_request()).await;
         reply.expect_error(401, "unauthenticated");

@@ -11,7 +11,6 @@ use quirelog_client::{Client, ClientOptions, EngineState, Request};
 use quirelog_format::SessionId;
 use quirelog_protocol::Store;
 use quirelog_protocol::shard::{Command, Reply};
-use quirelog_protocol::version::BASE_VERSION;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -27,6 +26,14 @@ struct WriteRoute {
     operation_id: String,
     method: String,
     path_template: String,
+}
+
+impl WriteRoute {
+    /// A move concerns a slot, and a snapshot's id is never used again.
+    fn is_bound_to_an_incarnation(&self) -> bool {
+        self.path_template.contains("{session}")
+            && !matches!(self.operation_id.as_str(), "move_session" | "release_snapshot")
+    }
 }
 
 async fn list_write_routes() -> Vec<WriteRoute> {
@@ -66,7 +73,7 @@ fn build_store(id: u64) -> Value {
 }
 
 async fn put(api: &Api, path: &str, body: Value) -> Value {
-    api.send("PUT", path, None, body.to_string()).await.expect_ok()
+    api.send_bound("a", "PUT", path, None, body.to_string()).await.expect_ok()
 }
 
 /// A store node can be removed only if every group has three others.
@@ -311,12 +318,7 @@ async fn delayed_duplicate_of_a_write_changes_nothing_after_its_call_has_succeed
 #[tokio::test(flavor = "multi_thread")]
 async fn delayed_duplicate_of_a_write_is_refused_by_a_later_incarnation() {
     let mut wrong_replies = Vec::new();
-    // A move concerns a slot, and a snapshot's id is never used again.
-    let is_tested = |route: &WriteRoute| {
-        route.path_template.contains("{session}")
-            && !matches!(route.operation_id.as_str(), "move_session" | "release_snapshot")
-    };
-    for route in list_write_routes().await.into_iter().filter(is_tested) {
+    for route in list_write_routes().await.into_iter().filter(WriteRoute::is_bound_to_an_incarnation) {
         let cluster = start_cluster().await;
         let (api, write) = (cluster.api(0), RecordedWrite::send(&cluster, &route).await);
         api.transact("a", &[CREATE]).await.expect_ok();
@@ -373,16 +375,15 @@ async fn copy_of_a_snapshot_request_is_refused_after_its_claim_was_removed() {
     Client::new([&cluster.api(0).url]).unwrap().session("a").create_snapshot(Duration::from_secs(600)).await.unwrap();
 }
 
-/// A known issue: without a sequence or a key, the retry of a start has the same bytes as a new start.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the retried start recreated the session")]
 async fn unbound_retry_of_a_start_does_not_recreate_a_deleted_session() {
     let cluster = start_cluster().await;
     let (api, body) = (cluster.api(0), build_start(json!({"signal": "approval"})));
     put(&api, WORKFLOW_PATH, body.clone()).await;
     api.send("DELETE", SESSION_PATH, None, "").await.expect_ok();
     let reply = api.send("PUT", WORKFLOW_PATH, None, body.to_string()).await;
-    assert_ne!(reply.status, 200, "the retried start recreated the session");
+    reply.expect_error(409, "idempotency_conflict");
+    api.get(SESSION_PATH).await.expect_error(404, "not_found");
 }
 
 /// Returns the actions whose copy takes effect, if each was refused because `session` lacked the workflow.
@@ -423,7 +424,8 @@ async fn refusal_for_a_missing_session_reaches_its_next_owner() {
     let cluster = Cluster::start(2).await;
     cluster.create_ledger("a", 0).await;
     let api = cluster.api(0);
-    let cancel_workflow = async |key| api.send("POST", &format!("{WORKFLOW_PATH}/cancel"), Some(key), "").await;
+    let cancel_workflow =
+        async |key| api.send_bound("a", "POST", &format!("{WORKFLOW_PATH}/cancel"), Some(key), "").await;
     api.send("DELETE", SESSION_PATH, None, "").await.expect_ok();
     assert_eq!(cancel_workflow("absent").await.expect_error(404, "not_found")["outcome"], "not_committed");
     // The failed step leaves a placeholder open.
@@ -443,8 +445,6 @@ async fn refusal_that_the_shard_cannot_record_has_an_unknown_outcome() {
         api.send("POST", "/v1/sessions/b/workflows/w/cancel", None, "").await.expect_error(404, "not_found")["outcome"]
             .take()
     };
-    let cluster = Cluster::start_at_version(BASE_VERSION, 1, App::new, |_| {}).await;
-    assert_eq!(fetch_outcome(&cluster.api(0)).await, "unknown");
     let cluster = Cluster::start(1).await;
     let api = cluster.api(0);
     for _ in 0..1_024 {
@@ -461,4 +461,36 @@ async fn refused_purge_sends_no_command_that_could_arrive_after_a_delete() {
     assert_eq!(reply.expect_error(404, "not_found")["outcome"], "not_committed");
     let is_purge = |command: &OperatorCommand| matches!(command, OperatorCommand::Shard(_, command) if format!("{command:?}").contains("RequestPurge"));
     assert!(!cluster.nodes[0].link.operator_commands.lock().iter().any(is_purge));
+}
+
+/// Sends the same bytes as a client without `Quirelog-Bound-Sequence` would, once before a delete and then again and again.
+#[tokio::test(flavor = "multi_thread")]
+async fn keyed_duplicate_without_a_sequence_changes_nothing_after_a_delete() {
+    let mut wrong_replies = Vec::new();
+    for route in list_write_routes().await.into_iter().filter(WriteRoute::is_bound_to_an_incarnation) {
+        let cluster = start_cluster().await;
+        let (api, (path, body)) = (cluster.api(0), prepare_write(&cluster.api(0), &route).await);
+        // The first attempt is bound, since some routes are prepared by a delete.
+        let sequence = api.get("/v1/sessions/a/sequence").await.expect_ok()["sequence"].to_string();
+        let headers = [("Idempotency-Key", "key"), ("Quirelog-Bound-Sequence", &sequence)];
+        api.send_with_headers(&route.method, &path, &headers, body.clone()).await.expect_ok();
+        let mut send_duplicates = async |stage: &'static str| {
+            for api in [cluster.api(0), cluster.api(1)] {
+                let state = read_state(&api).await;
+                let reply = api.send(&route.method, &path, Some("key"), body.clone()).await;
+                if !matches!(reply.status, 404 | 409) || read_state(&api).await != state {
+                    wrong_replies.push((route.operation_id.clone(), stage, reply.status));
+                }
+            }
+        };
+        for _ in 0..2 {
+            api.transact("a", &[CREATE]).await.expect_ok();
+            api.run_maintenance("a", "snapshots").await;
+            api.send("DELETE", SESSION_PATH, None, "").await.expect_ok();
+            send_duplicates("deleted").await;
+            put(&api, WORKFLOW_PATH, build_start(json!({"signal": "approval"}))).await;
+            send_duplicates("created again").await;
+        }
+    }
+    assert_eq!(wrong_replies, []);
 }

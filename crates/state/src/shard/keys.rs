@@ -21,6 +21,7 @@ pub const ARCHIVE: &[u8] = b"a";
 pub const EVENT_PREFIX: &[u8] = b"j";
 pub const RETAINED_PACK_PREFIX: &[u8] = b"k";
 pub const DELETED_KEYS_PREFIX: &[u8] = b"y";
+pub const DELETE_TIME_PREFIX: &[u8] = b"w";
 pub const REFUSAL_PREFIX: &[u8] = b"f";
 pub const CLAIM_PREFIX: &[u8] = b"c";
 const BLOB_PREFIX: &[u8] = b"b";
@@ -43,6 +44,7 @@ pub enum Key {
     Events(u64),
     RetainedPack(PackId),
     DeletedKeys(u64),
+    DeleteTime(u64),
     Refusal(RefusalId),
     Claim(PinId),
 }
@@ -66,6 +68,7 @@ impl Key {
             EVENT_PREFIX => Self::Events(parse_u64(0)?),
             RETAINED_PACK_PREFIX => Self::RetainedPack(PackId(parse_u64(0)?)),
             DELETED_KEYS_PREFIX => Self::DeletedKeys(parse_u64(0)?),
+            DELETE_TIME_PREFIX => Self::DeleteTime(parse_u64(0)?),
             REFUSAL_PREFIX => Self::Refusal((parse_u64(0)?, parse_u64(8)?)),
             CLAIM_PREFIX => Self::Claim(PinId(parse_u64(0)?)),
             _ => return None,
@@ -119,4 +122,8 @@ pub fn get_claim_key(pin: PinId) -> Vec<u8> {
 
 pub fn get_deleted_keys_key(index: u64) -> Vec<u8> {
     [DELETED_KEYS_PREFIX, &index.to_be_bytes()].concat()
+}
+
+pub fn get_delete_time_key(session_hash: u64) -> Vec<u8> {
+    [DELETE_TIME_PREFIX, &session_hash.to_be_bytes()].concat()
 }

@@ -7,7 +7,7 @@ mod archive;
 mod budget;
 mod claim_table;
 mod commit;
-mod deleted_keys;
+mod delete_times;
 mod demotion;
 mod edit;
 mod ensemble;
@@ -50,7 +50,7 @@ use self::archive::Archive;
 use self::budget::Budget;
 use self::claim_table::ClaimTable;
 pub use self::commit::validate_record;
-use self::deleted_keys::DeletedKeys;
+use self::delete_times::DeleteTimes;
 use self::ensemble::Ending;
 pub use self::ensemble::{DirectCommits, EpochStatus};
 use self::epoch::EndedEpochs;
@@ -61,6 +61,7 @@ use self::persistence::Unflushed;
 pub use self::read::PendingRead;
 use self::refusals::Refusals;
 pub use self::repair::MissingValue;
+use self::replay::DeletedKeys;
 use self::session::SessionRecord;
 use self::snapshots::SnapshotClaim;
 pub use self::supervisor::ShardSupervisor;
@@ -119,6 +120,8 @@ pub struct ShardMachine {
     removed_epochs: EndedEpochs,
     /// The last delete of each id, also if the session exists again.
     tombstones: HashedMap<SessionId, ShardSequence>,
+    delete_times: DeleteTimes,
+    /// Empty from protocol version 5.
     deleted_keys: DeletedKeys,
     refusals: Refusals,
     garbage: HashedMap<PackId, SessionUid>,
@@ -167,6 +170,7 @@ impl ShardMachine {
             slot_versions: BTreeMap::new(),
             removed_epochs: EndedEpochs::default(),
             tombstones: HashedMap::default(),
+            delete_times: DeleteTimes::default(),
             deleted_keys: DeletedKeys::default(),
             refusals: Refusals::default(),
             garbage: HashedMap::default(),
@@ -239,9 +243,13 @@ impl ShardMachine {
                 time_ms,
             } => {
                 let keys = Some(IncarnationKeys { key_hashes, is_complete, previous_delete });
-                let record = DeleteRecord { session, time_ms, position_range, keys };
-                self.archive.record_deleted_keys(self.deleted_keys.get_next_index(), record.clone());
-                self.deleted_keys.insert(record);
+                self.replay_deleted_keys(DeleteRecord { session, time_ms, position_range, keys })?;
+            }
+            Command::RecordDeleteTime { session, previous_delete, time_ms, earliest_ms } => {
+                self.record_delete_time(session, previous_delete, time_ms, earliest_ms);
+            }
+            Command::DateTombstones { time_ms } => {
+                return Ok(Answer::Ready(Reply::DeleteTime { time_ms: self.delete_times.date_tombstones(time_ms) }));
             }
             Command::DeleteWithoutTombstone(ownership) => self.delete_session(ownership)?,
             Command::Reserve { ownership, count } => {

@@ -13,9 +13,10 @@ use quirelog_protocol::version::BASE_VERSION;
 
 use super::archive::Archive;
 use super::claim_table::ClaimTable;
-use super::deleted_keys::DeletedKeys;
+use super::delete_times::DeleteTimes;
 use super::index::IndexEntry;
 use super::refusals::Refusals;
+use super::replay::DeletedKeys;
 use super::session::SessionRecord;
 use super::tail::{UnflushedSegments, decode_segment, decode_segment_headers};
 use super::{ShardMachine, keys};
@@ -60,6 +61,7 @@ impl ShardMachine {
     pub fn flush(&mut self) -> StateChanges {
         let mut writes = self.flush_repairs();
         writes.extend(self.deleted_keys.flush());
+        writes.extend(self.delete_times.flush());
         writes.extend(self.refusals.flush());
         writes.extend(self.claim_table.flush());
         let unflushed = std::mem::take(&mut self.unflushed);
@@ -208,6 +210,7 @@ impl ShardMachine {
             machine.load_segment(key, decode_records(key, value)?)
         })?;
         machine.deleted_keys = DeletedKeys::load(storage)?;
+        machine.delete_times = DeleteTimes::load(storage)?;
         machine.refusals = Refusals::load(storage)?;
         machine.claim_table = ClaimTable::load(storage)?;
         machine.archive = Archive::load(storage)?;
@@ -226,7 +229,7 @@ impl ShardMachine {
         // Tombstones, deleted keys, refusals and claims share counts, so that a header from before they existed has the same encoding and value.
         let counts = [
             self.sessions.len() + self.tombstones.len(),
-            self.slot_versions.len() + self.deleted_keys.records.len(),
+            self.slot_versions.len() + self.deleted_keys.records.len() + self.delete_times.times.len(),
             self.garbage.len() + self.refusals.times_ms.len() + self.claim_table.claims.len(),
         ];
         (self.index.hot_bytes, counts)

@@ -55,14 +55,12 @@ impl ShardMachine {
                 Reply::BulkObjects(self.list_bulk_objects(*after, *limit as usize))
             }
             Query::GetUsage => Reply::Usage(self.get_usage()),
-            Query::FindDeletedKey { session, key_hash, position, cutoff_ms } => {
-                let tombstone = self.tombstones.get(session).copied();
-                let may_contain = self.deleted_keys.may_contain(session, tombstone, *key_hash, *position, *cutoff_ms);
-                may_contain.then_some(Reply::Done).ok_or(Rejection::NotFound)?
+            Query::GetDeleteTime(session) => {
+                Reply::DeleteTime { time_ms: self.delete_times.find_time_ms(session).ok_or(Rejection::NotFound)? }
             }
-            Query::FindDeleteTime { session, sequence } => Reply::DeleteTime {
-                time_ms: self.deleted_keys.find_delete_time_ms(session, *sequence).ok_or(Rejection::NotFound)?,
-            },
+            Query::FindUndatedTombstone => {
+                self.has_undated_tombstone().then_some(Reply::Done).ok_or(Rejection::NotFound)?
+            }
             Query::ListRefusals { session_hash } => {
                 Reply::Refusals(self.refusals.list_request_hashes(*session_hash).collect())
             }

@@ -64,6 +64,7 @@ impl ShardMachine {
             Some(Key::Events(position)) => self.archive.queue.discard_chunk(position),
             Some(Key::RetainedPack(pack)) => drop(self.archive.changed_packs.insert(pack)),
             Some(Key::DeletedKeys(index)) => drop(self.deleted_keys.changed_indexes.insert(index)),
+            Some(Key::DeleteTime(hash)) => drop(self.delete_times.changed_hashes.insert(hash)),
             Some(Key::Refusal(id)) => drop(self.refusals.changed_ids.insert(id)),
             Some(Key::Claim(pin)) => drop(self.claim_table.changed_pins.insert(pin)),
             Some(Key::Tombstone(sequence)) => {

@@ -4,9 +4,13 @@
 //! entry would differ from those that had not. No shard serves below `MIN_PROTOCOL_VERSION`, so an old rule is needed only
 //! if `apply` depends on it. This is the only module of the shard that compares versions. See docs/upgrades.md.
 
+mod deleted_keys;
+
+pub(super) use deleted_keys::DeletedKeys;
+use quirelog_protocol::shard::{DeleteRecord, Rejection};
 use quirelog_protocol::version::MIN_PROTOCOL_VERSION;
 
-use super::ShardMachine;
+use super::{ShardMachine, ensure_valid};
 
 /// A change of what a released command does. Each variant describes the behaviour before it.
 #[derive(Clone, Copy)]
@@ -27,6 +31,8 @@ pub(super) enum Rule {
     HoldOneSession,
     /// `Archive::erasure` stayed empty.
     RecordErasure,
+    /// The shard kept `DeletedKeys` instead of `DeleteTimes`.
+    DeleteTimes,
     /// A mark was an `ArchiveEvent::Cut`, which needs no confirmation.
     ConfirmCuts,
     /// The backup's queue had at most 128 MiB and 256 images of a session, and a queued image did not postpone the next.
@@ -44,6 +50,7 @@ impl Rule {
             | Self::ImageIntervalByPages
             | Self::HoldOneSession
             | Self::RecordErasure => 4,
+            Self::DeleteTimes => 5,
             Self::ConfirmCuts | Self::QueueUsesFreeBudget => 5,
         };
         protocol_version >= first_version
@@ -73,5 +80,44 @@ impl ShardMachine {
     /// Once the epochs have ended, whatever remains in a buffer of an earlier release is obsolete.
     fn migrate_to_version_5(&mut self) {
         self.close_all_sessions();
+        for record in self.deleted_keys.records.values() {
+            // A record without `keys` stands for all earlier ones of its id.
+            let previous_delete = record.keys.as_ref().map(|keys| keys.previous_delete).unwrap_or_default();
+            self.delete_times.insert(&record.session, previous_delete, record.time_ms);
+        }
+        self.deleted_keys.clear();
+    }
+}
+
+impl ShardMachine {
+    pub(super) fn replay_deleted_keys(&mut self, record: DeleteRecord) -> Result<(), Rejection> {
+        ensure_valid!(!self.follows_rule(Rule::DeleteTimes), "RecordDeletedKeys is obsolete");
+        self.archive.record_deleted_keys(self.deleted_keys.get_next_index(), record.clone());
+        self.deleted_keys.insert(record);
+        Ok(())
+    }
+
+    pub(super) fn replay_restored_keys(
+        &mut self,
+        first_index: u64,
+        records: Vec<DeleteRecord>,
+    ) -> Result<(), Rejection> {
+        ensure_valid!(!self.follows_rule(Rule::DeleteTimes), "AddDeletedKeys is obsolete");
+        let next_index = self.deleted_keys.get_next_index();
+        ensure_valid!(first_index <= next_index, "first_index is {first_index}, expected at most {next_index}");
+        records
+            .into_iter()
+            .skip((next_index - first_index) as usize)
+            .for_each(|record| self.deleted_keys.insert(record));
+        Ok(())
+    }
+
+    /// Call it when a restore of the cut at `cut_time_ms` begins.
+    pub(super) fn reset_delete_times(&mut self, cut_time_ms: u64) {
+        if self.follows_rule(Rule::DeleteTimes) {
+            self.delete_times.reset(cut_time_ms)
+        } else {
+            self.deleted_keys.clear()
+        }
     }
 }

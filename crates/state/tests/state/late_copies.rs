@@ -1,10 +1,10 @@
 //! An operator's commands that arrive again after later ones, and after a restart.
 
 use quirelog_format::{ClusterId, Lsn, PinId, SessionUid, SlotId};
-use quirelog_protocol::control::{ChangeSubject, ClusterSettings, ControlCommand, ServerId, ServerInfo};
+use quirelog_protocol::control::{ChangeSubject, ControlCommand, ServerId, ServerInfo};
 use quirelog_protocol::shard::{
-    ArchiveCommand, ArchiveEvent, ArchiveQuery, Command, Cut, LeaderCommand, PackStatus, Precondition, Query,
-    Rejection, Reply, RestoreCommand, RestorePoint, RetentionChange, RetentionLease, SessionImage, ShardSequence,
+    ArchiveCommand, Command, Cut, LeaderCommand, PackStatus, Precondition, Query, Rejection, Reply, RestoreCommand,
+    RestorePoint, RetentionChange, RetentionLease, SessionImage, ShardSequence,
 };
 use quirelog_state::{ControlMachine, MemoryStorage, ShardMachine};
 
@@ -80,82 +80,6 @@ fn shard_applies_each_retention_once_and_in_sequence() {
 }
 
 #[test]
-fn shard_stores_the_keys_of_deleted_sessions_and_keeps_the_range_of_the_oldest() {
-    let mut shard = Shard::new();
-    for index in 0..200 {
-        // The first ten deletes are of one id.
-        let (session, key_hashes) = (parse_id(&index.max(9).to_string()), (0..4_096).collect());
-        let (is_complete, position_range) = (index != 198, Some((index, index)));
-        let previous_delete = ShardSequence(5);
-        let command = Command::RecordDeletedKeys {
-            session,
-            key_hashes,
-            is_complete,
-            position_range,
-            previous_delete,
-            time_ms: 7,
-        };
-        shard.apply(command).unwrap();
-        if index % 50 == 49 {
-            shard.restart();
-        }
-    }
-    for (id, key_hash, position, cutoff_ms, is_expected) in [
-        ("9", 1, 10, 0, false),
-        ("9", 4_096, 0, 7, true),
-        ("9", 4_096, 9, 7, true),
-        ("9", 4_096, 9, 8, false),
-        ("100", 1, 0, 8, true),
-        ("198", 4_096, 198, 7, true),
-        ("198", 4_096, 199, 7, false),
-        ("199", 1, 0, 0, true),
-        ("199", 4_096, 199, 0, false),
-    ] {
-        let query = Query::FindDeletedKey { session: parse_id(id), key_hash, position, cutoff_ms };
-        assert_eq!(shard.query(query.clone()).is_ok(), is_expected, "{query:?}");
-    }
-    let find_time = |id, sequence| {
-        shard.query(Query::FindDeleteTime { session: parse_id(id), sequence: ShardSequence(sequence) }).ok()
-    };
-    assert_eq!(
-        [find_time("9", 5), find_time("199", 5), find_time("199", 4)],
-        [None, Some(Reply::DeleteTime { time_ms: 7 }), None]
-    );
-}
-
-#[test]
-fn recorded_keys_count_only_once_their_incarnation_is_deleted() {
-    let mut shard = Shard::new();
-    let owner = shard.create_session("a", 1);
-    shard.apply(Command::Delete(owner.ownership)).unwrap();
-    let reply = shard.query(Query::GetTombstone(parse_id("a")));
-    let previous_delete = expect_reply!(reply, Reply::Tombstone(Some(tombstone)) => tombstone.sequence);
-    shard.create_session("a", 1);
-    let command = Command::RecordDeletedKeys {
-        session: parse_id("a"),
-        key_hashes: vec![1],
-        is_complete: false,
-        position_range: Some((10, 20)),
-        previous_delete,
-        time_ms: 7,
-    };
-    shard.apply(command).unwrap();
-    let find_keys = |shard: &Shard| {
-        [(1, 0), (2, 15)].map(|(key_hash, position)| {
-            shard.query(Query::FindDeletedKey { session: parse_id("a"), key_hash, position, cutoff_ms: 0 }).is_ok()
-        })
-    };
-    assert_eq!(find_keys(&shard), [false; 2]);
-    // A late copy of the `Delete` needs no second record.
-    let owner = shard.open_session("a", 1);
-    shard.apply(Command::Delete(owner.ownership)).unwrap();
-    assert_eq!(find_keys(&shard), [true; 2]);
-    shard.create_session("a", 1);
-    shard.restart();
-    assert_eq!(find_keys(&shard), [true; 2]);
-}
-
-#[test]
 fn shard_stores_a_limited_number_of_refusals_and_removes_only_expired_ones() {
     let mut shard = Shard::new();
     let build_command =
@@ -171,56 +95,6 @@ fn shard_stores_a_limited_number_of_refusals_and_removes_only_expired_ones() {
     shard.restart();
     for (session_hash, expected_hashes) in [(0, vec![7]), (1, vec![]), (65_536, vec![]), (65_537, vec![7])] {
         assert_eq!(shard.query(Query::ListRefusals { session_hash }), Ok(Reply::Refusals(expected_hashes)));
-    }
-}
-
-#[test]
-fn base_without_capacity_for_all_hashes_restores_their_ranges_once() {
-    let hot_budget_bytes = u64::from(SETTINGS.shard_count) << 20;
-    let mut source = Shard::with_settings(ClusterSettings { hot_budget_bytes, ..SETTINGS });
-    for index in 0..100 {
-        let command = Command::RecordDeletedKeys {
-            session: parse_id(&index.to_string()),
-            key_hashes: (u64::MAX - 4_095..=u64::MAX).collect(),
-            is_complete: true,
-            position_range: Some((1, 1)),
-            previous_delete: ShardSequence::default(),
-            time_ms: 7,
-        };
-        source.apply(command).unwrap();
-    }
-    source.apply(Command::Archive(ArchiveCommand::Configure { retention_ms: 1_000, time_ms: 8 })).unwrap();
-    let reply = source.query(Query::Archive(ArchiveQuery::GetStatus));
-    let status = expect_reply!(reply, Reply::ArchiveStatus(status) => status);
-    assert!(!status.lacks_base);
-    let (mut position, mut records) = (status.start_position, Vec::new());
-    while position < status.end_position {
-        let reply = source.query(Query::Archive(ArchiveQuery::ReadEvents { position }));
-        let bytes = expect_reply!(reply, Reply::Blob(bytes) => bytes);
-        let (event, remainder) = postcard::take_from_bytes(&bytes).unwrap();
-        position += (bytes.len() - remainder.len()) as u64;
-        if let ArchiveEvent::DeletedKeys { record, .. } = event {
-            records.push(record);
-        }
-    }
-
-    let mut target = Shard::new();
-    let begin =
-        RestoreCommand::Begin { point: RestorePoint { source: ClusterId(9), cut: Cut::default() }, generation: 1 };
-    let add_records = |range: std::ops::Range<usize>| RestoreCommand::AddDeletedKeys {
-        first_index: range.start as u64,
-        records: records[range].to_vec(),
-    };
-    for command in [begin.clone(), add_records(0..98), begin, add_records(0..100), add_records(0..98)] {
-        target.apply(Command::Archive(ArchiveCommand::Restore(command))).unwrap();
-        target.restart();
-    }
-    target.apply(Command::Archive(ArchiveCommand::Restore(RestoreCommand::Finish))).unwrap();
-    for (id, key_hash, position, is_expected) in
-        [("0", u64::MAX, 1, true), ("0", u64::MAX, 2, false), ("99", u64::MAX, 1, true), ("99", 0, 1, false)]
-    {
-        let query = Query::FindDeletedKey { session: parse_id(id), key_hash, position, cutoff_ms: 0 };
-        assert_eq!(target.query(query.clone()).is_ok(), is_expected, "{query:?}");
     }
 }
 
@@ -284,7 +158,7 @@ fn repeated_snapshot_command_creates_no_second_snapshot() {
 /// A known issue: see journal/bug-late-copy-of-a-write.md.
 #[test]
 #[should_panic(expected = "the repeated command created a second snapshot")]
-fn repeated_hold_command_creates_no_second_snapshot() {
+fn known_issue_repeated_hold_command_creates_no_second_snapshot() {
     let mut shard = Shard::new();
     let hold =
         RetentionLease { session: parse_id("a"), uid: SessionUid(1), lsn: Lsn(1), base_position: 0, ttl_ms: 2_000 };

@@ -4,6 +4,7 @@ mod control_health;
 mod control_placement;
 mod control_slots;
 mod control_versions;
+mod delete_times;
 mod due;
 mod edits;
 mod fencing;

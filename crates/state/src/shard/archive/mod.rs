@@ -212,7 +212,7 @@ impl ShardMachine {
                 self.archive.get_retention_status(self.list_expired_uids(), self.protocol_version),
             ),
             ArchiveQuery::CheckDeleteRecord { ref session, uid } => {
-                self.deleted_keys.covers_incarnation(session, uid).then_some(Reply::Done).ok_or(Rejection::NotFound)?
+                self.delete_times.covers_incarnation(session, uid).then_some(Reply::Done).ok_or(Rejection::NotFound)?
             }
             ArchiveQuery::GetHold(pin) => {
                 Reply::RetentionLease(state.holds.get(&pin).ok_or(Rejection::PinExpired)?.0.clone())

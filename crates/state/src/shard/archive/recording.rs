@@ -155,6 +155,7 @@ impl ShardMachine {
         recording.base = Base { position: state.end_position, time_ms, segment_count: 0, pending_uids };
         recording.note_completion();
         self.archive.push_event(&ArchiveEvent::Base(catalog));
+        // There are no such records from protocol version 5.
         let max_bytes =
             self.get_queue_capacity_bytes().unwrap_or(0).min(LEGACY_MAX_QUEUE_BYTES) / DELETED_KEYS_CAPACITY_DIVISOR;
         for (index, record) in self.deleted_keys.copy_records(max_bytes as usize) {

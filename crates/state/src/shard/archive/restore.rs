@@ -83,10 +83,7 @@ impl ShardMachine {
                 }
             }
             (RestoreCommand::AddDeletedKeys { first_index, records }, _) => {
-                let next_index = self.deleted_keys.get_next_index();
-                ensure_valid!(first_index <= next_index, "first_index is {first_index}, expected at most {next_index}");
-                let new_records = records.into_iter().skip((next_index - first_index) as usize);
-                new_records.for_each(|record| self.deleted_keys.insert(record));
+                self.replay_restored_keys(first_index, records)?;
             }
             (RestoreCommand::AddSession { session, uid, manifest, summary }, _) => {
                 self.restore_session(session, uid, manifest, summary)?;
@@ -122,7 +119,7 @@ impl ShardMachine {
         ensure_valid!(generation <= MAX_GENERATION, "generation {generation} exceeds {MAX_GENERATION}");
         if !is_repeated {
             self.stop_recording();
-            self.deleted_keys.clear();
+            self.reset_delete_times(point.cut.time_ms);
             self.discard_spans();
             // A forced recovery may have undone this restore here, and not in the other shards, which must not finish it.
             let is_recovered = self.follows_rule(Rule::RepeatRestoreAfterRecovery)

@@ -1,18 +1,18 @@
-//! The hashes of the last idempotency keys of recently deleted sessions, by which a retry is told from a new write.
-//! Where hashes are missing, the range of the keys' positions stands in for them.
+//! The records of deleted sessions' keys that a shard keeps at protocol version 4. Nothing looks a key up any more, but each
+//! base of that version archives a copy, whose size decides the positions in later log entries.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quirelog_format::{SessionId, SessionUid};
-use quirelog_protocol::shard::{DeleteRecord, ShardSequence};
+use quirelog_format::SessionId;
+use quirelog_protocol::shard::DeleteRecord;
 
-use super::hashed_map::HashedMap;
-use super::keys;
+use crate::shard::hashed_map::HashedMap;
+use crate::shard::keys;
 use crate::storage::{StateStorage, StateWrite, StorageError, decode_value, encode_value};
 
 /// 4 MiB. Beyond it, the oldest records lose their hashes.
 const MAX_HASH_COUNT: usize = 1 << 19;
-/// What a record counts besides its hashes, which also limits the number of records that a lookup visits.
+/// What a record counts besides its hashes.
 const RECORD_CHARGE: usize = 64;
 /// The largest encodings of a hash, and of an `ArchiveEvent::DeletedKeys` apart from its id and its hashes.
 const MAX_HASH_BYTES: usize = 10;
@@ -83,47 +83,6 @@ impl DeletedKeys {
         self.records.insert(index, DeleteRecord { keys: None, ..record });
         self.changed_indexes.extend(earlier_index.into_iter().chain([index]));
         self.first_hashed_index += 1;
-    }
-
-    /// Oldest first.
-    fn list_records(&self, session: &SessionId) -> impl Iterator<Item = &DeleteRecord> {
-        let displaced = self.displaced_indexes.get(session).map(|index| &self.records[index]);
-        let hashed = self.records.range(self.first_hashed_index..).map(|(_, record)| record);
-        displaced.into_iter().chain(hashed.filter(move |record| record.session == *session))
-    }
-
-    /// See `Query::FindDeletedKey`. `tombstone` is the last delete of `session`.
-    pub fn may_contain(
-        &self,
-        session: &SessionId,
-        tombstone: Option<ShardSequence>,
-        key_hash: u64,
-        position: i64,
-        cutoff_ms: u64,
-    ) -> bool {
-        self.list_records(session).any(|record| match &record.keys {
-            // No delete has followed the record, so the journal has its keys. A restored record names no real sequence.
-            Some(keys) if Some(keys.previous_delete) == tombstone => false,
-            Some(keys) if keys.key_hashes.contains(&key_hash) => true,
-            Some(keys) if keys.is_complete => false,
-            _ => {
-                record.time_ms >= cutoff_ms
-                    && record.position_range.is_some_and(|(first, last)| (first..=last).contains(&position))
-            }
-        })
-    }
-
-    /// See `Query::FindDeleteTime`. Every delete that follows a recorded one is recorded too.
-    pub fn find_delete_time_ms(&self, session: &SessionId, sequence: ShardSequence) -> Option<u64> {
-        let is_bound =
-            |record: &DeleteRecord| record.keys.as_ref().is_some_and(|keys| keys.previous_delete <= sequence);
-        self.list_records(session).skip_while(|record| !is_bound(record)).map(|record| record.time_ms).max()
-    }
-
-    /// Whether the delete of `uid` or of a predecessor is recorded. A record without `keys` stands for all earlier ones.
-    pub fn covers_incarnation(&self, session: &SessionId, uid: SessionUid) -> bool {
-        self.list_records(session)
-            .any(|record| record.keys.as_ref().is_none_or(|keys| keys.previous_delete.0 <= uid.sequence()))
     }
 
     pub fn flush(&mut self) -> Vec<StateWrite> {
