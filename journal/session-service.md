@@ -34,7 +34,9 @@ global allocator. They differed by at most 0.1 in three runs.
 | Allocations, 16 connections on one session | 66.9 | 62.1 |
 | Allocations of a query | 37.2 | 39.2 |
 | CPU time in us, one connection: median and range of 7 alternating runs on a busy machine | 174.8 (167.2 to 231.8) | 182.8 (172.1 to 207.4) |
+| The same over 60 shorter runs, with startup | 179.2 (168.7 to 243.4) | 178.6 (171.1 to 247.1) |
 
+The CPU times vary too much to show or exclude a difference of a few percent.
 The aim was no more work for any step, and an uncontended step misses it by two small allocations: the cell and its `Arc`. The queue gains more than that. A forwarded start or signal
 now also copies its payload once. There are no instruction counts: the machine had no hardware counters, and under Valgrind both builds crash at startup. In the real server, that is in `rustix`'s lookup of the vDSO.
 
