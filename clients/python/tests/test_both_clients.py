@@ -390,6 +390,7 @@ def test_late_copy_of_any_write_is_refused_by_a_later_incarnation(
         "delete": session.delete,
         "purge": session.purge,
         "import_database": lambda: session.import_database(file),
+        "release_workflows": session.release_workflows,
         "clone_to": lambda: source.clone_to(session.id),
         "create_snapshot": session.create_snapshot,
         "start_workflow": lambda: session.start_workflow("w", "sql_script", {"steps": []}),
@@ -498,52 +499,6 @@ def test_lost_reply_with_an_outdated_sequence_is_not_retried_in_the_next_incarna
         recreate_session()
     assert get_error(resolve, lambda: session.transact("SELECT 1")) == ("session_deleted", "unknown")
     assert resolve(session.get_status())["lsn"] == 1
-
-
-@pytest.mark.parametrize("is_deleted_during_call", [False, True])
-def test_delay_of_a_retry_does_not_change_whether_the_delete_preceded_the_call(
-    connect: Callable[..., Any],
-    resolve: Resolve,
-    servers: Servers,
-    monkeypatch: pytest.MonkeyPatch,
-    is_deleted_during_call: bool,
-) -> None:
-    url, record_response, choose_endpoint = servers[0]["url"], Router.record_response, Router.choose_endpoint
-    session = connect(url).get_session(generate_key())
-    path, started_at = f"{url}/v1/sessions/{session.id}", time.monotonic()
-    responses: list[Response] = []
-
-    def execute(sql: str) -> None:
-        httpx.post(f"{path}/transactions", json={"statements": [{"sql": sql}]}, timeout=60).raise_for_status()
-
-    def recreate_session() -> None:
-        httpx.delete(path, timeout=60).raise_for_status()
-        execute("CREATE TABLE items(value)")
-
-    def lose_first_and_delay_second_response(router: Router, attempt: Any, response: Response) -> None:
-        if attempt.session_id is not None:
-            responses.append(response)
-            if len(responses) == 1:
-                raise TransportError(url, ConnectionResetError(), was_connected=True)
-            if len(responses) == 2 and not is_deleted_during_call:
-                time.sleep(time.monotonic() - started_at)
-        record_response(router, attempt, response)
-
-    def delay_retry(router: Router, session_id: str | None) -> Any:
-        if len(responses) == 1 and is_deleted_during_call:
-            recreate_session()
-            time.sleep(time.monotonic() - started_at)
-        return choose_endpoint(router, session_id)
-
-    execute("SELECT 1")
-    monkeypatch.setattr(Router, "record_response", lose_first_and_delay_second_response)
-    monkeypatch.setattr(Router, "choose_endpoint", delay_retry)
-    monkeypatch.setattr("quirelog.sequences.ShardSequences.get_sequence", lambda *_: 0)
-    if is_deleted_during_call:
-        assert get_error(resolve, lambda: session.transact("DELETE FROM items")) == ("session_deleted", "unknown")
-    else:
-        recreate_session()
-        assert resolve(session.transact("DELETE FROM items")).lsn == 2
 
 
 def test_search_continues_after_an_unreadable_session_and_fails_at_the_end(

@@ -101,6 +101,22 @@ fn listing_pages_by_prefix_and_filter() {
 }
 
 #[test]
+fn held_session_is_counted_but_never_due() {
+    let mut shard = Shard::new();
+    for (id, wake_at_ms) in [("held", WorkflowSummary::HELD_WAKE_AT_MS), ("sleeping", 7)] {
+        commit_summary(&mut shard, id, WorkflowSummary { wake_at_ms: Some(wake_at_ms), ..WorkflowSummary::default() });
+    }
+    shard.restart();
+    assert_eq!(shard.machine.get_usage().held_session_count, 1);
+    assert_eq!(list_due(&shard, &["held", "sleeping"], u64::MAX, 9), list_due(&shard, &["sleeping"], u64::MAX, 9));
+    commit_summary(&mut shard, "held", WorkflowSummary::default());
+    assert_eq!(shard.machine.get_usage().held_session_count, 0);
+    // The sessions of a restored cluster are all held.
+    shard.machine.await_restore();
+    assert_eq!(shard.machine.get_usage().held_session_count, 2);
+}
+
+#[test]
 fn idle_small_session_is_due_in_a_nearly_full_shard_until_it_is_recompressed() {
     for (compression, expected) in [(Compression::Lz4, vec!["idle maintenance"]), (Compression::Zstd, vec![])] {
         let mut shard = Shard::with_settings(ClusterSettings { hot_budget_bytes: 10 << 20, ..SETTINGS });
