@@ -477,7 +477,9 @@ async fn cancel_during_attempts(engine: &mut TestEngine, environment: &Environme
     environment.are_attempts_blocked.store(true, Ordering::Relaxed);
     let blocked_attempt = environment.blocked_attempt.notified();
     // Restarts the process, so that the selection does not interrupt that.
-    engine.send_signal(SESSION, ID, "unused", &()).await?;
+    if let refusal @ Err(_) = engine.send_signal(SESSION, ID, "unused", &()).await {
+        assert_eq!(get_error_code(refusal), ErrorCode::WorkflowEnded);
+    }
     tokio::select! {
         biased;
         () = blocked_attempt => {}
