@@ -15,6 +15,8 @@ use crate::sandbox::parse_boolean;
 pub(crate) struct SchemaChanges {
     /// The step has run `PRAGMA foreign_keys = OFF`.
     pub has_disabled_enforcement: bool,
+    /// SQLite then adds up two counts, and reports only whether one of them is positive.
+    has_set_defer_pragma: bool,
     pub altered_tables: BTreeSet<String>,
     pub dropped_tables: BTreeSet<String>,
     pub renamed_tables: BTreeSet<String>,
@@ -26,9 +28,12 @@ pub(crate) struct SchemaChanges {
 
 /// `initial_tables` has the tables that the step started with.
 impl SchemaChanges {
-    /// Whether SQLite has missed violations or repairs, so that its count of them says nothing.
+    /// Whether SQLite's count of violations cannot tell the engine that SQLite would refuse the step.
     pub fn has_bypassed_count(&self) -> bool {
-        self.has_disabled_enforcement || !self.dropped_tables.is_empty() || !self.altered_tables.is_empty()
+        self.has_disabled_enforcement
+            || self.has_set_defer_pragma
+            || !self.dropped_tables.is_empty()
+            || !self.altered_tables.is_empty()
     }
 
     /// False if `table` is the table that had this name throughout the step, with at most added columns.
@@ -84,6 +89,9 @@ impl Enforcement {
             (ffi::SQLITE_PRAGMA, Some(value)) if first.eq_ignore_ascii_case("foreign_keys") => {
                 self.is_disabled_by_pragma = parse_boolean(value) == Some(false);
                 changes.has_disabled_enforcement |= self.is_disabled_by_pragma;
+            }
+            (ffi::SQLITE_PRAGMA, Some(_)) if first.eq_ignore_ascii_case("defer_foreign_keys") => {
+                changes.has_set_defer_pragma = true;
             }
             (ffi::SQLITE_DROP_TABLE, _) => {
                 self.is_compiling_drop = true;

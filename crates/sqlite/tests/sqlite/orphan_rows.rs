@@ -170,6 +170,18 @@ fn parent_of_imported_violations_may_follow_a_new_child() {
     database.execute("INSERT INTO line VALUES (5); INSERT INTO account VALUES (5)").unwrap();
 }
 
+/// The step leaves SQLite's count for deferred keys at 1, and its count for the pragma at -1.
+#[test]
+fn repair_under_the_defer_pragma_commits() {
+    let mut database = import_sql(&format!(
+        "CREATE TABLE account (id INTEGER PRIMARY KEY); CREATE TABLE line (account REFERENCES account {DEFERRED});
+         INSERT INTO line VALUES (5)"
+    ));
+    let script = "INSERT INTO line VALUES (9); PRAGMA defer_foreign_keys = ON; INSERT INTO account VALUES (9)";
+    database.execute(script).unwrap();
+    expect_sql_error(database.execute(&script.replacen('9', "8", 1).replace('9', "5")), "line(account) = (8)");
+}
+
 #[test]
 fn removed_virtual_parent_key_is_found_without_a_scan() {
     for table_option in ["", "WITHOUT ROWID"] {
