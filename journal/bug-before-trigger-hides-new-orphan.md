@@ -1,3 +1,5 @@
+**Status.** Ended by [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md).
+
 # A BEFORE trigger that changes its own row hides a new orphan
 
 **Found by** an independent model tester of SQL, with random steps.

@@ -1,3 +1,5 @@
+**Status.** Ended by [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md).
+
 # A posting scanned the ledger beside a key with two collations
 
 **Found by** an independent model reviewer of [the fix for such keys](bug-key-collation-hides-orphan.md), which caused it. No release has it.

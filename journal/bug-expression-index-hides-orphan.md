@@ -1,3 +1,5 @@
+**Status.** Ended by [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md). The false `invalid_database` is SQLite's, and stays open.
+
 # An UPDATE of a tree with an expression index committed an orphan
 
 **Found by** a model developer, who followed a false `invalid_database` from the random foreign key test.

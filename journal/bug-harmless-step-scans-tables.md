@@ -1,3 +1,5 @@
+**Status.** Ended by [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md).
+
 # Harmless steps scan the tables with foreign keys
 
 **Found by** an independent model tester of an application that embeds the engine.

@@ -1,3 +1,5 @@
+**Status.** Ended by [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md).
+
 # Repairing an imported violation allowed a new one
 
 Found by an independent model tester of SQL execution, with a deferred key. One multi-row UPDATE does the same with an immediate key. Partly open for sessions that an earlier release imported.

@@ -1,3 +1,5 @@
+**Status.** Ended by [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md).
+
 # A renamed or short-lived key let a step commit an orphan
 
 **Found by** a model developer, while narrowing [the checks after DDL](bug-harmless-step-scans-tables.md). Random steps found the first case too.

@@ -1,3 +1,5 @@
+**Status.** Ended by [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md).
+
 # A DELETE committed an orphan if the parent's `PRIMARY KEY` clause had its own collation
 
 **Found by** an independent model reviewer of the foreign key checks.

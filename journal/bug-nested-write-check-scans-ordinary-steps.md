@@ -1,3 +1,5 @@
+**Status.** Ended by [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md).
+
 # The check for nested writes scanned the ledger in ordinary steps
 
 **Found by** an independent model tester of the [fix for BEFORE triggers](bug-before-trigger-hides-new-orphan.md), which caused it. No release had it.

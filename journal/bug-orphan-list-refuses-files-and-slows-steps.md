@@ -1,3 +1,5 @@
+**Status.** Ended by [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md).
+
 # The list of imported violations refused valid files and slowed unrelated steps
 
 A regression of [the list](bug-imported-violation-hides-new-orphan.md), found before its release by an independent model tester of that fix.

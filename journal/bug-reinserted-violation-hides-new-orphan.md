@@ -1,3 +1,5 @@
+**Status.** Ended by [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md).
+
 # An imported violation that was deleted and inserted again hid a new orphan
 
 **Found by** an independent model tester of the foreign key checks.

@@ -1,3 +1,5 @@
+**Status.** Ended by [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md).
+
 # An UPDATE that replaced its row's parent committed an orphan and a corrupt index
 
 **Found by** a model developer, with random schemas and steps.

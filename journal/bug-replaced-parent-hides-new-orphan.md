@@ -1,3 +1,5 @@
+**Status.** Ended by [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md).
+
 # An imported violation that returned with a replaced parent table hid a new orphan
 
 **Found by** an independent model tester of SQL, who reviewed [the previous fix](bug-reinserted-violation-hides-new-orphan.md).

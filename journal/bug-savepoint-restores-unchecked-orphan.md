@@ -1,3 +1,5 @@
+**Status.** Ended by [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md).
+
 # A savepoint restored an orphan that no check covered
 
 **Found by** an independent model tester of SQL.

@@ -1,3 +1,5 @@
+**Status.** Ended by [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md).
+
 # The check of written rows missed a child that stores its key as text
 
 **Found by** an independent model tester of SQL and migrations.

@@ -1,3 +1,5 @@
+**Status.** Ended by [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md).
+
 # A save of one row scanned the ledger
 
 **Found by** an independent model reviewer of [the fix for expression indexes](bug-expression-index-hides-orphan.md), which caused it. No release has it.

@@ -1,3 +1,5 @@
+**Status.** Ended by [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md).
+
 # A delete that the update hook does not report hid a new orphan
 
 **Found by** an independent model tester of the [fix for BEFORE triggers](bug-before-trigger-hides-new-orphan.md).

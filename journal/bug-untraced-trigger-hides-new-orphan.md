@@ -1,3 +1,5 @@
+**Status.** Ended by [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md).
+
 # An untraced INSTEAD OF trigger hid a new orphan
 
 **Found by** an independent model tester of the [check for nested writes](bug-before-trigger-hides-new-orphan.md), with random schemas.

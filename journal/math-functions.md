@@ -1,3 +1,5 @@
+**Status.** Replaced by [one SQLite in every build](sqlite-build.md).
+
 # SQL math functions
 
 ## Problem
