@@ -17,6 +17,7 @@ CONNECT_TIMEOUT_S = 1.0
 LONG_TIMEOUT_S = 45.0
 AVOIDANCE_S = 2.0
 RETRY_TIMEOUT_S = 300.0
+MAX_SEQUENCE = 2**64 - 1
 
 
 @dataclass
@@ -43,6 +44,8 @@ class Request:
     key: str | None = None
     timeout_s: float = LONG_TIMEOUT_S
     url: str | None = None
+    # For a start or a keyed write to an id that may have been deleted. It then runs in whichever incarnation exists.
+    accepts_any_incarnation: bool = False
     read_reply: Callable[[IO[bytes]], dict[str, Json]] = json.load
 
 
@@ -96,6 +99,8 @@ class Client:
             headers["Authorization"] = f"Bearer {self.cluster.token}"
         if request.key:
             headers["Idempotency-Key"] = request.key
+        if request.accepts_any_incarnation:
+            headers["Quirelog-Bound-Sequence"] = str(MAX_SEQUENCE)
         body = request.body if isinstance(request.body, bytes | None) else json.dumps(request.body).encode()
         path = f"/v1/sessions/{request.session}{request.path}" if request.session else request.path
         start_time = time.monotonic()

@@ -49,6 +49,9 @@ def check_error(attempt: Attempt) -> Violations:
         expected_error = (400, "sql_error")
     if attempt.operation in RACING_OPERATIONS and code == "session_deleted":
         expected_error = (404, "session_deleted")
+    # A start or a keyed write has no sequence, so it is refused if the DELETE came first.
+    if attempt.operation == "race_write" and "Quirelog-Bound-Sequence" in str(reply.get("detail")):
+        expected_error = (409, "idempotency_conflict")
     if attempt.arguments.get("may_have_ended"):
         expected_error = (409, "workflow_ended")
     # A racing start of a workflow creates the session before its first step creates the table.

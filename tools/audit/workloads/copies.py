@@ -39,7 +39,9 @@ def run_copy_cycle(client: Client, source: Ledger, session: str, max_delay_s: fl
     snapshot = send_request("copy_snapshot", "POST", "/snapshots", {"ttl_ms": SNAPSHOT_TTL_MS})
     # This step must reach neither the source nor the snapshot.
     step = build_step({"key": cycle, "kind": "write", "first_id": 0, "last_id": 3})
-    write = client.send_once(Request("copy_step", session, "POST", "/transactions", step, arguments, cycle))
+    request = Request("copy_step", session, "POST", "/transactions", step, arguments, cycle)
+    request.accepts_any_incarnation = True
+    write = client.send_once(request)
     deletion = client.send_once(Request("delete", session, "DELETE", "", None, arguments))
     if deletion.is_retryable:
         send_request("delete", "DELETE", "")

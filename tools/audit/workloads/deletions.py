@@ -50,6 +50,7 @@ class DeletionRace:
 def open_session(client: Client, race: DeletionRace, session: str) -> None:
     body = {"name": "open_ledger", "input": {"capital_cents": 1000}}
     request = race.build_request("race_open", session, "PUT", "/workflows/opening?wait_ms=30000", body)
+    request.accepts_any_incarnation = True
     for _ in range(OUTCOME_POLL_COUNT):
         # Shortly after a DELETE, a request that meets a failover may get `session_deleted`, and must be sent again.
         if client.send_until_definite(request).reply.get("status") in ("completed", "failed"):
