@@ -27,7 +27,7 @@ Each grant of credit carries the flag, so the ordinary commit path gains one rel
 | Each process watches the queue's end | Misses staged commits, which add no bytes to the queue |
 | **The shard counts reserved bytes, and each process waits for what all have reserved since its own last reservation** | Chosen. It needs only durations. About 60 commands a second for each slowed shard |
 
-These were compared on paper. Within a process, waiting commits take turns of 16 KiB, so a small step does not wait behind a large one. A staged commit, and so an import or a clone, takes no credit.
+These were compared on paper. Within a process, waiting commits take turns of 64 KiB, so a small step does not wait behind a large one. A staged commit, and so an import or a clone, takes no credit.
 It asks the shard first, and pays for its whole image, which is what the archiver uploads. That is one more round trip for each.
 
 A commit proceeds after 4 s in any case. Without that bound, clients that offer more than the minimum during an outage would see timeouts, which is a step that fails for the backup's sake.
@@ -43,3 +43,14 @@ So enough concurrent large steps can still outrun a bucket, which the [stated as
 | 2 MB/s | A listed gap, no failed step, and the hot bytes stay within the budget |
 | Down | 8 MB/s within 10%, with one process and with three |
 | Down for ten minutes, one ledger at 0.4 MB/s | Over 200 MiB queued, no gap and no delayed step |
+
+## On real processes
+
+One shard in a debug build on a shared machine, with 4,000 ledgers and an open loop of 600 steps/s of 20 kB. Each case ran once.
+
+| Hot budget | Outage | Result |
+| --- | --- | --- |
+| The default | 20 s | 271 MiB queued and no gap. None of 17,098 steps failed, the p99 was 39 ms, and the backup was current 3 s after the load |
+| 900 MiB | 36 s | Slowed from about 290 MiB on. No gap, and none of 23,420 steps failed. The load exceeds the minimum rate, so requests queued for up to 11 s |
+
+Turns of 16 KiB were a wrong guess. Each of those steps then needed two, so hundreds waited half paid, and the queue grew by only 6.3 to 8.1 MB/s in intervals of 4 s. With 64 KiB it grew by 7.9 to 9.2 MB/s.

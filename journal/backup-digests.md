@@ -30,6 +30,8 @@ And a writer that has not listed the next base can pass it, so readers ignore a 
 
 On real processes, the past state of an idle ledger beside a busy one took 9 GETs after 20 s of history, and 16 after 120 s. The count includes those of the archiver meanwhile.
 
+In the tests, a lookup among 300 segments of other sessions takes 308 GETs without digests, and must stay below 42. One across 40 idle periods takes 94 with neither digests nor bisection, and must stay below 40.
+
 ## What still grows
 
 The number of requests no longer follows the other sessions, but the size of a catalog, a digest and an index does: about 2 MB for a catalog of 60,000 sessions, by estimate. Splitting them by hash would end that.

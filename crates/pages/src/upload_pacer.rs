@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 /// A commit proceeds after this time, although that may cost a gap.
 const MAX_DELAY: Duration = Duration::from_secs(4);
 /// Waiting commits take turns of this size, so a small one does not wait for the whole of a large one.
-const TURN_BYTES: u64 = 16 << 10;
+const TURN_BYTES: u64 = 64 << 10;
 /// Within these bounds a reservation lasts for two round trips, so that a slow shard does not lower the rate.
 const MIN_RESERVATION_BYTES: u64 = 128 << 10;
 const MAX_RESERVATION_BYTES: u64 = 2 << 20;
