@@ -49,7 +49,7 @@ impl SessionService {
         self.prepare_change(grant, Operation::ConfigureBackup).await?;
         let sequence = resolve_sequence(&self.engine, sequence).await?;
         let precondition = Precondition::NoLaterRetentionChange(RetentionChange { sequence, retention_ms });
-        self.engine.configure_backup(settings, Some(precondition)).await?;
+        self.engine.configure_backup(settings, precondition).await?;
         Ok(self.engine.fetch_backup_status().await)
     }
 

@@ -101,7 +101,7 @@ impl SessionService {
             return Err(Error::not_found(format!("session {:?} was never deleted; delete it first", session.as_str())));
         };
         let precondition = Precondition::NoLaterDelete { session: session.clone(), sequence };
-        self.engine.request_purge(session, Some(precondition)).await?;
+        self.engine.request_purge(session, precondition).await?;
         Ok(EmptyReply {})
     }
 

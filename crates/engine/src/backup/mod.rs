@@ -115,7 +115,7 @@ impl Engine {
     }
 
     /// A retention of 0 turns the backup off and deletes it.
-    pub async fn configure_backup(&self, settings: BackupSettings, precondition: Option<Precondition>) -> Result<()> {
+    pub async fn configure_backup(&self, settings: BackupSettings, precondition: Precondition) -> Result<()> {
         let time_ms = read_cut_time_ms(self.clock.clone()).await;
         let command = match settings {
             BackupSettings { retention_ms, discard_history: false } => {
@@ -123,7 +123,7 @@ impl Engine {
             }
             BackupSettings { retention_ms, .. } => ArchiveCommand::ConfigureAndDiscard { retention_ms, time_ms },
         };
-        self.submit_to_all_shards(command, precondition).await
+        self.submit_to_all_shards(command, Some(precondition)).await
     }
 
     /// A released shard forgets its restore, so none is released before all have finished.
@@ -138,12 +138,16 @@ impl Engine {
     }
 
     /// Starts to erase the deleted incarnations of `session` from the backup.
-    pub async fn request_purge(&self, session: &SessionId, precondition: Option<Precondition>) -> Result<()> {
+    pub async fn request_purge(&self, session: &SessionId, precondition: Precondition) -> Result<()> {
         if self.has_foreign_tombstone(session).await? {
             return Ok(());
         }
         match self
-            .submit_conditionally(self.find_shard(session), ArchiveCommand::RequestPurge(session.clone()), precondition)
+            .submit_conditionally(
+                self.find_shard(session),
+                ArchiveCommand::RequestPurge(session.clone()),
+                Some(precondition),
+            )
             .await
         {
             Err(quirelog_backup::Error::Store(StoreError::Rejected(Rejection::NotFound))) => {
