@@ -1,3 +1,5 @@
+**Status.** Ended by [the comparison of replicas](state-hashes.md).
+
 # Founding nodes with different options lost acknowledged steps
 
 **Found by** an independent model tester of the operator's tools.

@@ -1,3 +1,5 @@
+**Status.** Ended by [the upgrade that stops all nodes](one-stop-upgrade.md#a-sequenced-set-version).
+
 # A change that was refused with `not_committed` took effect later
 
 Found by an independent model tester who reviewed the fix for [late copies](bug-late-copy-of-a-write.md).

@@ -56,7 +56,9 @@ pub async fn dispatch_request(
         Route::GetCluster => build_json_response(&service.get_cluster_status(grant).await?),
         Route::AllocateChangeSequence => build_json_response(&service.allocate_change_sequence(grant).await?),
         Route::SetHotBudget => build_json_response(&service.set_hot_budget(grant, sequence, parse_json(body)?).await?),
-        Route::SetClusterVersion => build_json_response(&service.set_cluster_version(grant, parse_json(body)?).await?),
+        Route::SetClusterVersion => {
+            build_json_response(&service.set_cluster_version(grant, sequence, parse_json(body)?).await?)
+        }
         Route::ConfigureBackup => {
             build_json_response(&service.configure_backup(grant, sequence, parse_json(body)?).await?)
         }

@@ -151,6 +151,7 @@ impl Route {
             self,
             MoveSession
                 | SetHotBudget
+                | SetClusterVersion
                 | ConfigureBackup
                 | AddStore
                 | DrainStore

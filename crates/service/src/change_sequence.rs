@@ -33,10 +33,7 @@ pub async fn change_in_sequence(
 }
 
 /// Returns the version of the resulting map, by which this process then routes.
-pub async fn change_cluster(engine: &Engine, command: ControlCommand) -> Result<u64> {
-    // The control group remembers a refusal only by its sequence. Without one, a late copy of the command is judged again.
-    let refusal_outcome =
-        if matches!(command, ControlCommand::Sequenced { .. }) { Outcome::NotCommitted } else { Outcome::Unknown };
+async fn change_cluster(engine: &Engine, command: ControlCommand) -> Result<u64> {
     match engine.store.call_control(ControlRequest::Change(command)).await {
         Ok(ControlReply::Map(map)) => {
             if map.cluster_version > engine.membership.get_routes().map.cluster_version {
@@ -51,7 +48,7 @@ pub async fn change_cluster(engine: &Engine, command: ControlCommand) -> Result<
             Err(StoreError::Unavailable(rejection.to_string()).into())
         }
         Err(StoreError::Rejected(rejection)) if rejection != Rejection::Superseded => {
-            Err(Error::invalid_request(rejection.to_string()).with_outcome(refusal_outcome))
+            Err(Error::invalid_request(rejection.to_string()).with_outcome(Outcome::NotCommitted))
         }
         Err(error) => Err(error.into()),
     }

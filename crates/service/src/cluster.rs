@@ -11,7 +11,7 @@ use quirelog_protocol::control::{ChangeSubject, ControlCommand, NodeId, ServerId
 use quirelog_protocol::shard::{Precondition, RetentionChange};
 
 use crate::authorization::Grant;
-use crate::change_sequence::{allocate_sequence, change_cluster, change_in_sequence, resolve_sequence};
+use crate::change_sequence::{allocate_sequence, change_in_sequence, resolve_sequence};
 use crate::cluster_status::describe_cluster;
 use crate::operation::Operation;
 use crate::service::SessionService;
@@ -33,11 +33,15 @@ impl SessionService {
         self.apply_change(ChangeSubject::HotBudget, sequence, command).await
     }
 
-    /// Needs no sequence: the version never falls, so a late copy undoes nothing.
-    pub async fn set_cluster_version(&self, grant: &Grant, version: ClusterVersion) -> Result<ClusterDescription> {
+    pub async fn set_cluster_version(
+        &self,
+        grant: &Grant,
+        sequence: Option<u64>,
+        version: ClusterVersion,
+    ) -> Result<ClusterDescription> {
         self.prepare_change(grant, Operation::SetClusterVersion).await?;
-        change_cluster(&self.engine, ControlCommand::SetClusterVersion(version.cluster_version)).await?;
-        Ok(describe_cluster(&self.engine))
+        let command = ControlCommand::SetClusterVersion(version.cluster_version);
+        self.apply_change(ChangeSubject::ClusterVersion, sequence, command).await
     }
 
     pub async fn configure_backup(

@@ -11,7 +11,6 @@ use quirelog_protocol::control::{
     ClusterMap, ClusterSettings, ControlCommand, ControlReply, ControlRequest, NodeId, ServerId, StoreInfo,
 };
 use quirelog_protocol::shard::{Command, Query, Rejection, Reply};
-use quirelog_protocol::version::VersionRange;
 use quirelog_protocol::{Store, StoreError, StoreFuture};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -53,20 +52,14 @@ impl MemoryStore {
     };
 
     pub fn new(settings: ClusterSettings) -> Self {
-        Self::create_at_version(settings, VersionRange::get_supported().max)
-    }
-
-    /// The control group and the shards of a cluster that a release with `cluster_version` has founded.
-    pub fn create_at_version(settings: ClusterSettings, cluster_version: u32) -> Self {
         let create_shard = |shard| Shard {
-            machine: ShardMachine::create_at_version(ShardId(shard), settings, cluster_version),
+            machine: ShardMachine::create(ShardId(shard), settings),
             supervisor: ShardSupervisor::default(),
             storage: MemoryStorage::default(),
         };
         let store =
             StoreInfo { name: "memory".into(), address: String::new(), zone: String::new(), is_draining: false };
-        let machine =
-            ControlMachine::create_at_version(settings, BTreeMap::from([(NodeId(1), store)]), cluster_version);
+        let machine = ControlMachine::create(settings, BTreeMap::from([(NodeId(1), store)]));
         // A test that stalls or advances its clock must not lose its servers: `disconnect_server` ends them.
         let config =
             SupervisorConfig { server_timeout_ms: u64::MAX, store_timeout_ms: u64::MAX, shards_per_server: None };

@@ -16,5 +16,6 @@ pub use probes::{BulkProbe, read_metric, sum_samples};
 pub use proxy::{LinkFault, StoreNetwork, TcpProxy};
 pub use quirelog_dev::{DevOptions, Node, Role, Signal};
 pub use quirelog_s3::{FaultSettings, Stats};
+pub use stored_data::copy_directory;
 pub use tls::enable_tls;
 pub use wait::wait_until;

@@ -22,7 +22,8 @@ impl TestCluster {
     }
 }
 
-fn copy_directory(source: &Path, target: &Path) -> std::io::Result<()> {
+/// `target` must not exist.
+pub fn copy_directory(source: &Path, target: &Path) -> std::io::Result<()> {
     fs::create_dir(target)?;
     for entry in fs::read_dir(source)? {
         let entry = entry?;

@@ -16,7 +16,6 @@ class ClusterIdentity:
         self._headers: dict[str, bytes] = {}
 
     def is_known(self) -> bool:
-        """A cluster names itself from cluster version 4 on."""
         return bool(self._headers)
 
     def add_header(self, request: Request) -> Request:

@@ -56,7 +56,8 @@ class ClusterRoutes(Generic[TransportT]):
     @declare_operation
     def set_cluster_version(self, cluster_version: int) -> Operation[None]:
         """Ends an upgrade, after which no node can be rolled back. Fails unless every node supports the version."""
-        return Operation("PUT", "/v1/cluster/version", ignore_reply, encode_json({"cluster_version": cluster_version}))
+        body = encode_json({"cluster_version": cluster_version})
+        return Operation("PUT", "/v1/cluster/version", ignore_reply, body, is_cluster_change=True)
 
     @declare_operation
     def get_backup_status(self) -> Operation[dict[str, Any]]:

@@ -10,8 +10,10 @@ use quirelog_testkit::TestCluster;
 use serde_json::json;
 
 use crate::bucket::{assert_bucket_is_exact, delete_objects, list_all_keys};
+use crate::history::wait_for_marker_updates;
 use crate::identity::assert_start_is_refused;
 use crate::ledger::Ledger;
+use crate::location::{assert_stale_copy_is_refused, switch_to_stale_copy};
 use crate::nodes::*;
 
 pub const STORED_NODES: [&str; 2] = ["store-0", "s3"];
@@ -72,6 +74,16 @@ async fn data_of_format_version_5_opens_and_keeps_its_backup() {
     resume_cluster(&mut cluster).await;
     ledger.assert_intact().await;
     assert_stored_history_is_readable(&cluster).await;
+}
+
+/// At cluster version 3, no location was recorded.
+#[tokio::test]
+async fn upgrade_records_the_location_and_refuses_a_stale_copy() {
+    let mut cluster = load_fixture("v5", &STORED_NODES).await;
+    resume_cluster(&mut cluster).await;
+    wait_for_marker_updates(&cluster).await;
+    switch_to_stale_copy(&mut cluster).await;
+    assert_stale_copy_is_refused(&mut cluster).await;
 }
 
 #[tokio::test]

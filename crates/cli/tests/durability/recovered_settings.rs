@@ -4,6 +4,7 @@ use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_testkit::TestCluster;
 
 use crate::compatibility::load_fixture;
+use crate::files::replace_directory;
 use crate::forced_recovery::recover_store;
 use crate::history::{back_up_stores, restore_stores, wait_for_marker_updates};
 use crate::ledger::Ledger;
@@ -28,13 +29,18 @@ async fn assert_bulk_writes_succeed(cluster: &TestCluster, session: &str) {
 #[tokio::test]
 async fn running_process_follows_a_recovery_from_the_disks_of_an_earlier_release() {
     let mut cluster = load_fixture("v5", &[]).await;
-    quirelog_store::disk::upgrade_directory(&get_data_directory(&cluster, "store-0")).unwrap();
     back_up_stores(&mut cluster);
     resume_cluster(&mut cluster).await;
     wait_for_marker_updates(&cluster).await;
     assert_bulk_writes_succeed(&cluster, "lost").await;
 
-    recover_from_backup(&mut cluster).await;
+    cluster.kill_node("store-0").unwrap();
+    replace_directory(&cluster.directory().join("backup/store-0"), &get_data_directory(&cluster, "store-0"));
+    remove_witness(&cluster, "store-0");
+    let output = recover_store(&cluster, &["--accept-data-loss"]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("belongs to an earlier release"), "{output:?}");
+    let output = recover_store(&cluster, &["--accept-data-loss", "--upgrade"]);
+    assert!(output.status.success(), "{output:?}");
     resume_cluster(&mut cluster).await;
     assert_eq!(connect_store(&cluster).await.watch_map().borrow().cluster_version, PROTOCOL_VERSION);
     assert_bulk_writes_succeed(&cluster, "recovered").await;

@@ -1,7 +1,7 @@
 //! Upgrades of real processes to the next release that test builds can act as, with its new frames and its new command.
 
 use futures::future::join_all;
-use quirelog_client::{Client, Error};
+use quirelog_client::{Client, Error, Outcome};
 use quirelog_testkit::{Role, Signal, TestCluster, wait_until};
 
 use crate::fixture::pin_session;
@@ -45,7 +45,7 @@ async fn wait_until_logged(cluster: &TestCluster, name: &str, text: &str) {
 async fn wait_for_refusal(client: &Client, cluster_version: u32, expected_detail: &str) {
     wait_until(expected_detail, async || {
         let error: Error = client.set_cluster_version(cluster_version).await.unwrap_err();
-        error.to_string().contains(expected_detail).then_some(())
+        (error.outcome() == Outcome::NotCommitted && error.to_string().contains(expected_detail)).then_some(())
     })
     .await;
 }

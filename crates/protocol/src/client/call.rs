@@ -10,10 +10,10 @@ use tokio::sync::{mpsc, oneshot};
 use super::call_queue::{QueueKey, QueueKind};
 use super::driver::Event;
 use crate::codec::encode_message;
-use crate::control::{ControlCommand, ControlReply, ControlRequest};
-use crate::envelope::{GroupId, RequestBody};
+use crate::control::{ControlReply, ControlRequest};
+use crate::envelope::GroupId;
 use crate::net::MAX_FRAME_BYTES;
-use crate::shard::{ArchiveCommand, Command, Query, RecordId, Rejection, Reply};
+use crate::shard::{Command, Query, RecordId, Rejection, Reply};
 use crate::{StoreError, StoreFuture};
 
 /// Assumed size of a reply whose size the request does not state: a listing, or the manifest and tail of an image.
@@ -23,8 +23,6 @@ const PIN_REPLY_BYTES: usize = 1 << 20;
 /// Memory that a queued call takes besides its encoded command.
 const CALL_OVERHEAD_BYTES: usize = 256;
 const MAX_COMMAND_BYTES: usize = MAX_FRAME_BYTES / 4;
-/// Above the size of a batch whose only call is not repeatable.
-const MAX_UNREPEATABLE_BATCH_BYTES: usize = 512;
 /// The waits of a call while the leader ends a sealed epoch, or fetches a copy of a damaged value.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(1), Duration::from_secs(1));
 /// No retry follows once the waits add up to this.
@@ -101,37 +99,6 @@ impl Call {
     }
 }
 
-/// False for an operator's change that has no sequence, whose late copy no state machine could refuse.
-pub(super) fn is_request_repeatable(request: &RequestBody) -> bool {
-    use ControlCommand::*;
-    match request {
-        RequestBody::Control(ControlRequest::Change(command)) => !matches!(
-            command,
-            MoveSlot { .. }
-                | AddStore { .. }
-                | DrainStore(_)
-                | RemoveStore(_)
-                | SetHotBudget { .. }
-                | SetClusterVersion(_)
-        ),
-        RequestBody::Commands { batch, .. } if batch.0.len() <= MAX_UNREPEATABLE_BATCH_BYTES => {
-            batch.decode().iter().flatten().all(is_command_repeatable)
-        }
-        _ => true,
-    }
-}
-
-fn is_command_repeatable(command: &Command) -> bool {
-    !matches!(
-        command,
-        Command::Archive(
-            ArchiveCommand::Configure { .. }
-                | ArchiveCommand::ConfigureAndDiscard { .. }
-                | ArchiveCommand::RequestPurge(_)
-        )
-    )
-}
-
 pub(super) fn create_mismatch_error() -> StoreError {
     StoreError::Unavailable("response does not match the request".into())
 }
@@ -202,8 +169,6 @@ impl Caller {
             Command::Open(request) => (QueueKind::Open, ESTIMATED_REPLY_BYTES + request.preload_bytes as usize),
             Command::Stage { .. } => (QueueKind::Stage, 0),
             Command::Pin { .. } => (QueueKind::Commit, PIN_REPLY_BYTES),
-            // It gets a batch of its own, which can fail without any other call.
-            _ if !is_command_repeatable(command) => (QueueKind::Commit, MAX_FRAME_BYTES),
             _ => (QueueKind::Commit, 0),
         };
         let encoded = encode_message(command);

@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 
 use super::StoreClientConfig;
-use super::call::{Call, is_request_repeatable};
+use super::call::Call;
 use super::call_queue::{CallQueue, QueueKey, QueueKind};
 use super::congestion::Congestion;
 use super::flush_pacer::FlushPacer;
@@ -62,8 +62,6 @@ pub(super) struct Driver {
     ready_queues: BTreeSet<QueueKey>,
     /// Groups that had calls and no responsive leader at the last tick.
     probed_groups: BTreeSet<GroupId>,
-    /// The request ids of unanswered batches that fail instead of being resent. See `is_request_repeatable`.
-    unrepeatable_batches: BTreeMap<u64, QueueKey>,
     last_request_id: u64,
     sent_batches: Counter,
     sent_calls: Counter,
@@ -139,7 +137,6 @@ impl Driver {
             map,
             ready_queues: BTreeSet::new(),
             probed_groups: BTreeSet::new(),
-            unrepeatable_batches: BTreeMap::new(),
             last_request_id: 0,
             sent_batches: counter!("quirelog_store_client_batches_total"),
             sent_calls: counter!("quirelog_store_client_calls_total"),
@@ -216,7 +213,6 @@ impl Driver {
     fn handle_response(&mut self, link: LinkKey, Response { id, body }: Response, now: Instant) {
         match self.links.open.get_mut(&link).and_then(|link| link.record_response(id)) {
             Some(Purpose::Batch(key)) => {
-                self.unrepeatable_batches.remove(&id);
                 let Some(call_queue) = self.call_queues.get_mut(&key) else { return };
                 let Some(sent_at) = call_queue.find_send_time(id) else { return };
                 let route = self.routes.entry(key.group).or_default();
@@ -229,10 +225,6 @@ impl Driver {
                     route.redirect_count = 0;
                     if key.kind == QueueKind::Commit && body != ResponseBody::Busy {
                         self.commit_durations.record(now - sent_at);
-                    }
-                    if body == ResponseBody::Busy {
-                        // The queue requeues the later batches too, which the leader may have admitted.
-                        fail_unrepeatable_batches(&mut self.unrepeatable_batches, id, key, call_queue);
                     }
                     call_queue.complete_batch(id, body);
                     self.ready_queues.insert(key);
@@ -274,9 +266,6 @@ impl Driver {
 
     fn requeue_queues(&mut self, keys: Vec<QueueKey>) {
         for key in keys {
-            if let Some(call_queue) = self.call_queues.get_mut(&key) {
-                fail_unrepeatable_batches(&mut self.unrepeatable_batches, 0, key, call_queue);
-            }
             self.resent_calls.increment(self.call_queues.get_mut(&key).map_or(0, CallQueue::requeue_batches) as u64);
             self.ready_queues.insert(key);
         }
@@ -334,9 +323,6 @@ impl Driver {
             let Some(link) = self.links.get_or_open(link_key) else { return };
             self.last_request_id += 1;
             let (body, call_count) = call_queue.start_batch(self.last_request_id, now, &self.config);
-            if call_count == 1 && !is_request_repeatable(&body) {
-                self.unrepeatable_batches.insert(self.last_request_id, key);
-            }
             link.send_request(self.last_request_id, body, Purpose::Batch(key));
             self.sent_batches.increment(1);
             self.sent_calls.increment(call_count as u64);
@@ -380,19 +366,6 @@ impl Driver {
                 link.send_request(self.last_request_id, RequestBody::ProbeLeader(group), Purpose::Probe(group));
             }
         }
-    }
-}
-
-/// Fails and removes the `batches` of the queue `key` whose request id is at least `min_request_id`.
-fn fail_unrepeatable_batches(
-    batches: &mut BTreeMap<u64, QueueKey>,
-    min_request_id: u64,
-    key: QueueKey,
-    call_queue: &mut CallQueue,
-) {
-    for (request_id, _) in batches.extract_if(min_request_id.., |_, batch_key| *batch_key == key) {
-        let message = format!("{} did not answer a change that has no sequence, and may still apply it", key.group);
-        call_queue.complete_batch(request_id, ResponseBody::Failed(message));
     }
 }
 

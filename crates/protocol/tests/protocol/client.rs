@@ -8,9 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use quirelog_format::{ClusterId, Epoch, PackId, SessionUid, ShardId};
-use quirelog_protocol::control::{ControlCommand, ControlRequest, NodeId};
+use quirelog_protocol::control::NodeId;
 use quirelog_protocol::net::{MAX_FRAME_BYTES, Stream, Transport};
-use quirelog_protocol::shard::{ArchiveCommand, Command, Ownership, Query, Rejection, Reply};
+use quirelog_protocol::shard::{Command, Ownership, Query, Rejection, Reply};
 use quirelog_protocol::{Store, StoreClient, StoreClientConfig, StoreError, StoreFuture};
 use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, sleep};
@@ -208,50 +208,6 @@ async fn a_connection_that_is_cut_off_moves_to_a_relay_before_a_heartbeat_would_
     let start = Instant::now();
     expect_success(submit_commands(&client, 1..10)).await;
     assert!(start.elapsed() < Duration::from_millis(600), "{:?}", start.elapsed());
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_change_without_a_sequence_follows_a_redirect_but_leaves_no_copy_behind() {
-    let commands = [
-        None,
-        Some(ControlCommand::SetHotBudget { hot_budget_bytes: 1 }),
-        Some(ControlCommand::DrainStore(NodeId(1))),
-        Some(ControlCommand::SetClusterVersion(4)),
-    ];
-    for command in commands {
-        let (cluster, client) = start_cluster(create_config()).await;
-        let send_change = async || match command.clone() {
-            Some(command) => client.call_control(ControlRequest::Change(command)).await.map(drop),
-            None => client
-                .submit(SHARD, Command::Archive(ArchiveCommand::Configure { retention_ms: 0, time_ms: 0 }))
-                .await
-                .map(drop),
-        };
-        cluster.lock().leader = Some(NodeId(2));
-        assert_eq!(send_change().await, Ok(()));
-
-        cluster.lock().unreachable_nodes.insert(NodeId(2));
-        let (result, ()) = tokio::join!(send_change(), async { expect_success(submit_commands(&client, 1..10)).await });
-        assert!(matches!(result, Err(StoreError::Unavailable(_))), "{command:?} got {result:?} with a copy in transit");
-        cluster.lock().unreachable_nodes.clear();
-        sleep(Duration::from_secs(10)).await;
-        assert!(cluster.lock().change_count <= 2);
-        assert_eq!(send_change().await, Ok(()));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_busy_response_repeats_no_later_change_without_a_sequence() {
-    let (cluster, client) = start_cluster(create_config()).await;
-    cluster.lock().response_delay = Duration::from_millis(10);
-    cluster.lock().busy_change_count = 1;
-    let send_change = |hot_budget_bytes| {
-        client.call_control(ControlRequest::Change(ControlCommand::SetHotBudget { hot_budget_bytes }))
-    };
-    let (refused_change, admitted_change) = tokio::join!(send_change(1), send_change(2));
-    assert_eq!(cluster.lock().change_count, 2, "the leader must admit each change once");
-    assert!(refused_change.is_ok(), "{refused_change:?}");
-    assert!(matches!(admitted_change, Err(StoreError::Unavailable(_))), "{admitted_change:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -41,8 +41,6 @@ pub struct ClusterState {
     pub busy_response_count: Option<usize>,
     /// The leader answers this many batches with `NotLeader`, after the batches that follow them.
     pub dropped_batch_count: usize,
-    /// The leader answers this many `ControlRequest::Change` requests with `Busy`.
-    pub busy_change_count: usize,
     /// A `ProbeLeader` request that arrives while this is set gets no response.
     pub is_dropping_probes: bool,
     /// The leader rejects this many batches of queries with `ValueMissing`.
@@ -52,8 +50,6 @@ pub struct ClusterState {
     /// Commands are accepted only in sequence, like commit records.
     pub accepted_count: u64,
     pub batch_sizes: Vec<usize>,
-    /// The `ControlRequest::Change` requests that the leader has received.
-    pub change_count: usize,
     /// If set, the nodes vote for every epoch check, and node 1 appends the size of each batch.
     pub vote_batch_sizes: Option<Vec<usize>>,
     pub response_delay: Duration,
@@ -213,14 +209,6 @@ impl ClusterState {
                     return (ResponseBody::Control(Ok(ControlReply::Done)), Duration::from_secs(1));
                 }
                 ResponseBody::Control(Ok(ControlReply::Map(create_map(self.map_version))))
-            }
-            RequestBody::Control(ControlRequest::Change(_)) if self.busy_change_count > 0 => {
-                self.busy_change_count -= 1;
-                return (ResponseBody::Busy, Duration::ZERO);
-            }
-            RequestBody::Control(ControlRequest::Change(_)) => {
-                self.change_count += 1;
-                ResponseBody::Control(Ok(ControlReply::Done))
             }
             RequestBody::Control(_) => ResponseBody::Control(Ok(ControlReply::Done)),
             RequestBody::ProbeLeader(_) | RequestBody::Ping | RequestBody::Relay(_) => ResponseBody::Done,

@@ -282,9 +282,7 @@ async fn packs_of_an_expired_period_whose_record_is_delayed_too_are_not_missing(
 }
 
 async fn assert_loss_of_oldest_catalog_is_reported(backup: &BackupCluster) {
-    if backup.cluster.cluster_version >= 4 {
-        wait_for_retention_records(backup).await;
-    }
+    wait_for_retention_records(backup).await;
     let path = backup.list_paths("bases").await.remove(0);
     backup.cluster.bulk.delete(&path).await.unwrap();
     let expected_text = format!("bases/{}-* is missing", &path.filename().unwrap()[..16]);

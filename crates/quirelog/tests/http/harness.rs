@@ -18,9 +18,8 @@ use quirelog::App;
 use quirelog::security::Security;
 use quirelog::server::{Clock, ClockReading, EngineConfig, Server, SystemClock};
 use quirelog_format::ShardId;
-use quirelog_protocol::control::{ClusterMap, ControlCommand, ControlReply, ControlRequest, NodeId, ServerId};
+use quirelog_protocol::control::{ControlCommand, ControlReply, ControlRequest, NodeId, ServerId};
 use quirelog_protocol::shard::{ArchiveCommand, Command, EditKind, Query, Rejection, Reply};
-use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_protocol::{Store, StoreError, StoreFuture};
 use quirelog_state::MemoryStore;
 use serde_json::{Value, json};
@@ -38,7 +37,6 @@ pub enum OperatorCommand {
 /// One server's link to the store.
 pub struct StoreLink {
     store: Arc<MemoryStore>,
-    cluster_version: u32,
     /// While true, commands are applied but their replies wait.
     pub are_replies_held: watch::Sender<bool>,
     /// The same for the edits that publish imports, clones and staged commits.
@@ -72,17 +70,6 @@ fn hold_reply<T: Send + 'static>(is_held: &watch::Sender<bool>, reply: StoreFutu
         let reply = reply.await;
         let _ = is_held.wait_for(|is_held| !is_held).await;
         reply
-    })
-}
-
-fn replace_cluster_version(cluster_version: u32, reply: StoreFuture<ControlReply>) -> StoreFuture<ControlReply> {
-    Box::pin(async move {
-        Ok(match reply.await? {
-            ControlReply::Map(map) if map.cluster_version != cluster_version => {
-                ControlReply::Map(Arc::new(ClusterMap { cluster_version, ..ClusterMap::clone(&map) }))
-            }
-            reply => reply,
-        })
     })
 }
 
@@ -157,10 +144,7 @@ impl Store for StoreLink {
                 return lose_reply(self.store.call_control(request));
             }
         }
-        hold_reply(
-            &self.is_control_cut,
-            replace_cluster_version(self.cluster_version, self.store.call_control(request)),
-        )
+        hold_reply(&self.is_control_cut, self.store.call_control(request))
     }
 
     fn fetch_map_version(&self, node: NodeId, address: String) -> StoreFuture<u64> {
@@ -240,8 +224,6 @@ pub struct Cluster {
     pub store: Arc<MemoryStore>,
     pub bulk: Arc<ThrottledStore<InMemory>>,
     pub clock: Arc<OffsetClock>,
-    /// The version in the maps that new nodes receive. The state machines of `store` are always at `PROTOCOL_VERSION`.
-    pub cluster_version: u32,
 }
 
 impl Cluster {
@@ -258,18 +240,9 @@ impl Cluster {
         create_app: fn() -> App,
         configure: impl Fn(&mut EngineConfig),
     ) -> Self {
-        Self::start_at_version(PROTOCOL_VERSION, server_count, create_app, configure).await
-    }
-
-    pub async fn start_at_version(
-        cluster_version: u32,
-        server_count: usize,
-        create_app: fn() -> App,
-        configure: impl Fn(&mut EngineConfig),
-    ) -> Self {
         let bulk = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
-        let store = Arc::new(MemoryStore::create_at_version(MemoryStore::DEFAULT_SETTINGS, cluster_version));
-        let mut cluster = Self { nodes: Vec::new(), store, bulk, clock: Arc::default(), cluster_version };
+        let store = Arc::new(MemoryStore::default());
+        let mut cluster = Self { nodes: Vec::new(), store, bulk, clock: Arc::default() };
         for index in 0..server_count {
             cluster.add_node(&format!("server-{index}"), create_app(), &configure).await;
         }
@@ -284,7 +257,6 @@ impl Cluster {
         configure(&mut config);
         let link = Arc::new(StoreLink {
             store: self.store.clone(),
-            cluster_version: self.cluster_version,
             are_replies_held: watch::Sender::new(false),
             are_edit_replies_held: watch::Sender::new(false),
             are_hold_replies_held: watch::Sender::new(false),

@@ -78,14 +78,6 @@ pub struct ControlMachine {
 impl ControlMachine {
     /// Places the replicas of every group on `stores`. Within a release, equal arguments give an equal machine.
     pub fn create(settings: ClusterSettings, stores: BTreeMap<NodeId, StoreInfo>) -> Self {
-        Self::create_at_version(settings, stores, VersionRange::get_supported().max)
-    }
-
-    pub(crate) fn create_at_version(
-        settings: ClusterSettings,
-        stores: BTreeMap<NodeId, StoreInfo>,
-        cluster_version: u32,
-    ) -> Self {
         let mut map = ClusterMap {
             version: 1,
             settings,
@@ -94,7 +86,7 @@ impl ControlMachine {
             shard_replicas: vec![Vec::new(); usize::from(settings.shard_count)],
             servers: BTreeMap::new(),
             slots: vec![SlotAssignment::default(); usize::from(SLOT_COUNT)],
-            cluster_version,
+            cluster_version: VersionRange::get_supported().max,
         };
         let lost_stores = BTreeSet::new();
         place_replicas(&mut map, &lost_stores);

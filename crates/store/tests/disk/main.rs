@@ -461,5 +461,19 @@ fn unsafe_directories_are_refused() {
     drop(disks);
     assert_refusal("data", "data/runtime", "inside the data directory");
     fs::write(root.path().join("data/format-version"), "1").unwrap();
-    assert_refusal("data", "runtime", "version is \"1\", expected 5");
+    assert_refusal("data", "runtime", "version is \"1\", expected 6");
+}
+
+#[test]
+fn directory_of_an_earlier_release_is_not_upgraded_while_its_node_runs() {
+    let [data_directory, runtime_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let open_directory = || quirelog_store::disk::open_disks(data_directory.path(), runtime_directory.path());
+    let upgrade_directory = || quirelog_store::disk::upgrade_directory(data_directory.path());
+    let running_disks = open_directory().unwrap();
+    fs::write(data_directory.path().join("format-version"), "5").unwrap();
+    assert!(upgrade_directory().unwrap_err().to_string().contains("locked by another store node"));
+    drop(running_disks);
+    assert!(open_directory().err().unwrap().to_string().contains("belongs to an earlier release"));
+    upgrade_directory().unwrap();
+    open_directory().unwrap();
 }

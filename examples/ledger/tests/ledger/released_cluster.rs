@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use quirelog_client::{PastPoint, Session, Statement};
-use quirelog_testkit::{DevOptions, TestCluster};
+use quirelog_testkit::{DevOptions, Role, TestCluster, copy_directory, wait_until};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -170,10 +170,87 @@ async fn assert_history_is_readable(cluster: &TestCluster) -> Result<()> {
 async fn crashed_cluster_opens_with_all_acknowledged_data() -> Result<()> {
     let mut cluster = load_cluster().await?;
     resume_cluster(&mut cluster).await?;
+    assert_eq!(cluster.client.get_cluster().await?["cluster_version"], 5);
     continue_sessions(&cluster, &read_expected_data()?.row_counts).await?;
     assert_deleted_sessions_stay_deleted(&cluster).await?;
     finish_workflows(&cluster).await?;
     assert_history_is_readable(&cluster).await
+}
+
+fn read_files(directory: &Path) -> Result<BTreeMap<PathBuf, Vec<u8>>> {
+    let mut files = BTreeMap::new();
+    for entry in std::fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.is_dir() {
+            files.extend(read_files(&path)?);
+        } else {
+            files.insert(path.clone(), std::fs::read(path)?);
+        }
+    }
+    Ok(files)
+}
+
+/// Starts the stopped store node `name` without `--upgrade`.
+async fn assert_directory_is_refused(cluster: &mut TestCluster, name: &str) -> Result<()> {
+    let (node, directory) = (cluster.find_node(name)?.clone(), cluster.directory().join(name));
+    let (mut node_without_flag, files) = (node.clone(), read_files(&directory)?);
+    node_without_flag.command.retain(|argument| argument != "--upgrade");
+    cluster.define_node(node_without_flag);
+    cluster.start_node(name)?;
+    let (_, status) = wait_until("the node has exited", async || cluster.take_exited_nodes().pop()).await;
+    let log = node.read_log_tail();
+    assert!(!status.success() && log.contains("3. Start every store node with this release and --upgrade"), "{log}");
+    assert!(read_files(&directory)? == files, "{name} changed a file");
+    cluster.define_node(node);
+    Ok(())
+}
+
+#[tokio::test]
+async fn old_directory_needs_the_flag_also_when_it_returns_to_the_upgraded_cluster() -> Result<()> {
+    let mut cluster = load_cluster().await?;
+    assert_directory_is_refused(&mut cluster, "store-2").await?;
+    resume_cluster(&mut cluster).await?;
+    finish_workflows(&cluster).await?;
+
+    cluster.kill_node("store-2")?;
+    let directory = cluster.directory().join("store-2");
+    // Releases 0.2.0 and 0.3.0 refuse every version but 4 and 5.
+    assert_eq!(std::fs::read_to_string(directory.join("format-version"))?, "6");
+    std::fs::remove_dir_all(&directory)?;
+    copy_directory(&get_data_directory().join("store-2"), &directory)?;
+    assert_directory_is_refused(&mut cluster, "store-2").await?;
+    resume_cluster(&mut cluster).await?;
+    // From here on, every quorum includes the node that has returned.
+    cluster.kill_node("store-0")?;
+    continue_sessions(&cluster, &read_expected_data()?.row_counts).await
+}
+
+#[tokio::test]
+async fn upgrade_resumes_after_crashes() -> Result<()> {
+    let mut cluster = load_cluster().await?;
+    let stores = cluster.list_nodes(Role::Store);
+    for mut store in stores.clone() {
+        // The stages are logged at the default level.
+        store.command.retain(|argument| !argument.starts_with("QUIRELOG_LOG="));
+        cluster.define_node(store);
+    }
+    let count_log_lines = |text: &str| -> usize {
+        stores.iter().map(|store| std::fs::read_to_string(&store.log_file).unwrap().matches(text).count()).sum()
+    };
+    for text in ["upgraded the data directory", "changing the ensemble", "upgrading to protocol version"] {
+        let initial_count = count_log_lines(text);
+        stores.iter().try_for_each(|store| cluster.start_node(&store.name))?;
+        // The previous round may have passed this stage before its crash.
+        let has_reached_stage = async || {
+            (count_log_lines(text) > initial_count || count_log_lines("upgrading to protocol version") >= 3)
+                .then_some(())
+        };
+        wait_until(text, has_reached_stage).await;
+        cluster.kill_all_nodes()?;
+    }
+    resume_cluster(&mut cluster).await?;
+    continue_sessions(&cluster, &read_expected_data()?.row_counts).await?;
+    finish_workflows(&cluster).await
 }
 
 #[tokio::test]
