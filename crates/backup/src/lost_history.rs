@@ -12,9 +12,29 @@ use crate::orphans::delete_unknown_packs;
 use crate::{Archiver, Error, Result, ShardArchive};
 
 impl ShardArchive {
-    fn get_discard_path(&self, generation: u64) -> Path {
+    fn get_record_path(&self, kind: &str, generation: u64) -> Path {
         let cluster_prefix = ObjectKey::format_cluster_prefix(self.layout.cluster);
-        Path::from(format!("{cluster_prefix}/meta/discarded-{:04x}-{generation:02x}", self.layout.shard.0))
+        Path::from(format!("{cluster_prefix}/meta/{kind}-{:04x}-{generation:02x}", self.layout.shard.0))
+    }
+
+    fn get_discard_path(&self, generation: u64) -> Path {
+        self.get_record_path("discarded", generation)
+    }
+
+    fn get_reservation_path(&self, current_generation: u64) -> Path {
+        self.get_record_path("reserved", current_generation)
+    }
+
+    /// Records that a forced recovery from a generation before `current_generation` is requested. That recovery raises the
+    /// current generation, which ends the reservation.
+    pub async fn reserve_earlier_generations(&self, current_generation: u64) -> Result<()> {
+        self.bucket.put_object(&self.get_reservation_path(current_generation), "".into()).await.map(drop)
+    }
+
+    /// Returns the object that `reserve_earlier_generations` has written, if it exists.
+    pub async fn find_reservation(&self, current_generation: u64) -> Result<Option<Path>> {
+        let path = self.get_reservation_path(current_generation);
+        Ok(self.has_record(&path).await?.then_some(path))
     }
 
     /// Discards the generations before `current_generation`. The last record permits the sweep, so it follows the others.
@@ -26,7 +46,11 @@ impl ShardArchive {
     }
 
     pub async fn is_generation_discarded(&self, generation: u64) -> Result<bool> {
-        match self.bucket.get_object_size(&self.get_discard_path(generation)).await {
+        self.has_record(&self.get_discard_path(generation)).await
+    }
+
+    async fn has_record(&self, path: &Path) -> Result<bool> {
+        match self.bucket.get_object_size(path).await {
             Err(Error::Missing(_)) => Ok(false),
             result => result.map(|_| true),
         }

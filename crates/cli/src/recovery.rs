@@ -35,7 +35,8 @@ impl RecoverCommand {
         let is_rehearsal = self.rehearsal_prefix.is_some();
         let bulk = BulkOptions { bulk_prefix: self.rehearsal_prefix.or(self.bulk.bulk_prefix), ..self.bulk };
         let bucket = open_bucket(&bulk, survivor.cluster_id).await?;
-        bucket.check_generations(&survivor.list_shard_generations()).await?;
+        let generations = survivor.list_shard_generations();
+        bucket.check_generations(&generations).await?;
         let identity = survivor.get_identity();
         let rehearsal_identity = if is_rehearsal {
             Some(bucket.claim_for_rehearsal(&bulk.get_location()?.path, identity, survivor.get_location_path()).await?)
@@ -45,6 +46,7 @@ impl RecoverCommand {
             }
             None
         };
+        bucket.reserve_generations(&generations).await?;
         survivor
             .request_recovery(RecoveryInput { used_generations: bucket.list_used_generations(), rehearsal_identity })
     }

@@ -73,6 +73,17 @@ impl RecoveryBucket {
         try_join_all(replicas.iter().map(check_replica)).await.map(drop)
     }
 
+    /// Keeps `discard_lost_history` from giving up the generations of `replicas` before their recovery has started.
+    pub async fn reserve_generations(&self, replicas: &[(ShardId, u64)]) -> anyhow::Result<()> {
+        let used_generations = self.list_used_generations();
+        let reserve = async |&(shard, generation): &(ShardId, u64)| match used_generations.get(usize::from(shard.0)) {
+            Some(&used) if generation < used => self.open_archive(shard).reserve_earlier_generations(used).await,
+            _ => Ok(()),
+        };
+        try_join_all(replicas.iter().map(reserve)).await.context("cannot reserve the objects of the lost history")?;
+        Ok(())
+    }
+
     /// Gives this copy, which is at `path`, an identity of its own, so that a cluster with that identity and the original
     /// refuse each other's prefix. Every survivor gets the same result. The other arguments are from the survivor's control
     /// replica, if it has them.
@@ -112,6 +123,15 @@ impl RecoveryBucket {
             self.metadata.get_marker_path()
         );
         let shards = (0..).map(ShardId).zip(self.list_used_generations()).filter(|(_, generation)| *generation > 0);
+        let reservations =
+            shards.clone().map(async |(shard, generation)| self.open_archive(shard).find_reservation(generation).await);
+        let paths = Vec::from_iter(try_join_all(reservations).await?.iter().flatten().map(ToString::to_string));
+        ensure!(
+            paths.is_empty(),
+            "`recover-store` has requested a recovery from the lost history, which has not served yet. Finish it, or cancel it by \
+             deleting recovery.json on its nodes and then the objects {}",
+            paths.join(", ")
+        );
         let discard =
             async |(shard, generation)| self.open_archive(shard).discard_earlier_generations(generation).await;
         Ok(try_join_all(shards.map(discard)).await?.len())

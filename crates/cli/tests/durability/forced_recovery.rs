@@ -497,6 +497,21 @@ async fn disks_of_a_discarded_history_are_refused_and_later_ones_are_not() {
 }
 
 #[tokio::test]
+async fn lost_history_is_not_discarded_between_the_request_and_the_start_of_its_recovery() {
+    let (mut cluster, mut ledger) = restore_backup_after_its_recovery().await;
+    let keys = list_all_keys(&cluster).await;
+    let arguments = ["backup", "discard-lost-history", "--cluster-id", keys[0].split('/').nth(1).unwrap()];
+    recover_survivors(&mut cluster, &[]);
+    assert_refused(build_bucket_command(&cluster, &arguments).output().unwrap(), "meta/reserved-0000-01");
+    assert!(!list_all_keys(&cluster).await.iter().any(|key| key.contains("discarded")));
+
+    cluster.start_node("store-0").unwrap();
+    ledger.append_rows(1).await;
+    let output = build_bucket_command(&cluster, &arguments).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[tokio::test]
 async fn command_changes_nothing_without_an_intent_or_the_bucket_of_the_cluster() {
     let mut cluster = start_cluster(1, |options| options.shard_count = Some(1)).await;
     cluster.kill_node("store-0").unwrap();
