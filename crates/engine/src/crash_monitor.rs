@@ -20,6 +20,7 @@ use quirelog_watchdog::{CRASH_REPORT_TIMEOUT, CrashListener, SectionCrashListene
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Engine;
 use crate::session::Session;
@@ -44,9 +45,8 @@ pub struct CrashMonitor {
     inherited_until_ms: Box<[AtomicU64]>,
     outbox: Mutex<Outbox>,
     outbox_changed: Notify,
-    workflow_isolation: Arc<Semaphore>,
-    /// Separate, since a workflow may wait for a migration.
-    migration_isolation: Arc<Semaphore>,
+    /// One permit for all kinds of code, since a loss with two isolated suspects blames neither.
+    isolation: Arc<Semaphore>,
     is_crashing: AtomicBool,
 }
 
@@ -93,8 +93,7 @@ impl CrashMonitor {
             inherited_until_ms: (0..SLOT_COUNT).map(|_| AtomicU64::new(0)).collect(),
             outbox: Mutex::default(),
             outbox_changed: Notify::new(),
-            workflow_isolation: Arc::new(Semaphore::new(1)),
-            migration_isolation: Arc::new(Semaphore::new(1)),
+            isolation: Arc::new(Semaphore::new(1)),
             is_crashing: AtomicBool::new(false),
         });
         if let Err(error) = quirelog_watchdog::watch_crashes(Arc::downgrade(&monitor) as _) {
@@ -106,7 +105,14 @@ impl CrashMonitor {
     }
 
     pub(crate) fn identify_migration(&self, session: &SessionId, version: u32) -> CodeId {
-        CodeId { session: session.clone(), unit: CodeUnit::Migration { version, build_id: self.build_id.clone() } }
+        let unit = CodeUnit::Migration { version, build_id: self.build_id.clone() };
+        CodeId { session: Some(session.clone()), unit }
+    }
+
+    pub(crate) fn identify_input(&self, workflow_name: &str, input: &str) -> CodeId {
+        let input_and_build_hash = xxh3_64_with_seed(input.as_bytes(), xxh3_64(self.build_id.as_bytes()));
+        let unit = CodeUnit::InputDecoder { workflow_name: workflow_name.to_owned(), input_and_build_hash };
+        CodeId { session: None, unit }
     }
 
     pub fn create_listener(self: &Arc<Self>, code: CodeId) -> Arc<dyn SectionCrashListener> {
@@ -115,7 +121,11 @@ impl CrashMonitor {
 
     /// Returns once the evidence from the former owner of `session` is known. Call it before the other checks.
     pub async fn wait_for_evidence(&self, session: &Session) {
-        let is_known = || self.map_version.load(Ordering::Acquire) >= session.assignment_version;
+        self.wait_for_map_version(session.assignment_version).await;
+    }
+
+    pub(crate) async fn wait_for_map_version(&self, map_version: u64) {
+        let is_known = || self.map_version.load(Ordering::Acquire) >= map_version;
         let wait = async {
             loop {
                 let changed = self.map_version_changed.notified();
@@ -136,9 +146,14 @@ impl CrashMonitor {
         until_ms != 0 && due_at_ms <= until_ms
     }
 
+    /// Whether any work of `session` that is due by `now_ms` may have been running in a process that was lost.
+    pub fn has_inherited_work(&self, session: &Session, now_ms: u64) -> bool {
+        self.is_inherited(session.id(), now_ms.min(session.initial_wake_at_ms.unwrap_or(u64::MAX)))
+    }
+
     pub fn has_evidence(&self, session: &SessionId) -> bool {
-        let first_code = CodeId { session: session.clone(), unit: CodeUnit::Workflow { id: String::new() } };
-        self.states.load().range(first_code..).next().is_some_and(|(code, _)| code.session == *session)
+        let first_code = CodeId { session: Some(session.clone()), unit: CodeUnit::Workflow { id: String::new() } };
+        self.states.load().range(first_code..).next().is_some_and(|(code, _)| code.session.as_ref() == Some(session))
     }
 
     /// Call it before `code` runs.
@@ -147,13 +162,7 @@ impl CrashMonitor {
             Some(CrashState::Blamed { cause }) => {
                 return CodeAdmission::Blamed { reason: format!("its code ended a serving process: {cause}") };
             }
-            Some(CrashState::Isolated) => {
-                let isolation = match code.unit {
-                    CodeUnit::Workflow { .. } => &self.workflow_isolation,
-                    CodeUnit::Migration { .. } => &self.migration_isolation,
-                };
-                isolation.clone().acquire_owned().await.ok()
-            }
+            Some(CrashState::Isolated) => self.isolation.clone().acquire_owned().await.ok(),
             Some(CrashState::Suspected) => None,
             None if is_inherited => None,
             None => return CodeAdmission::Untracked,
@@ -173,7 +182,8 @@ impl CrashMonitor {
 
     pub(crate) async fn clear_migration_blame(&self, session: &SessionId) {
         let states = self.states.load_full();
-        let is_migration = |code: &&CodeId| code.session == *session && matches!(code.unit, CodeUnit::Migration { .. });
+        let is_migration =
+            |code: &&CodeId| code.session.as_ref() == Some(session) && matches!(code.unit, CodeUnit::Migration { .. });
         for code in states.keys().filter(is_migration) {
             self.clear_blame(code.clone()).await;
         }
@@ -184,7 +194,7 @@ impl CrashMonitor {
         if let CodeUnit::Migration { .. } = code.unit {
             let blames = states.iter().filter_map(|(other, state)| match state {
                 CrashState::Blamed { cause } if other.unit == code.unit => {
-                    Some(format!("{cause}, in session {:?}", other.session.as_str()))
+                    Some(format!("{cause}, in session {:?}", other.session.as_ref()?.as_str()))
                 }
                 _ => None,
             });
@@ -285,12 +295,17 @@ impl CrashMonitor {
             call_until_answered(&*store, ControlRequest::Change(ControlCommand::Crash(command))).await;
             drop(sender);
         });
-        match code {
-            Some(CodeId { session, unit: CodeUnit::Workflow { id } }) => {
-                tracing::error!(%session, workflow_id = id, cause, "a workflow is ending this process");
+        let (session, unit) = code.map(|code| (code.session, code.unit)).unzip();
+        let session = session.flatten().map(tracing::field::display);
+        match unit {
+            Some(CodeUnit::Workflow { id }) => {
+                tracing::error!(session, workflow_id = id, cause, "a workflow is ending this process");
             }
-            Some(CodeId { session, unit: CodeUnit::Migration { version, .. } }) => {
-                tracing::error!(%session, version, cause, "a migration is ending this process");
+            Some(CodeUnit::Migration { version, .. }) => {
+                tracing::error!(session, version, cause, "a migration is ending this process");
+            }
+            Some(CodeUnit::InputDecoder { workflow_name, .. }) => {
+                tracing::error!(workflow_name, cause, "the decoding of a workflow's input is ending this process");
             }
             None => tracing::error!(cause, "a thread outside any workflow or migration is ending this process"),
         }

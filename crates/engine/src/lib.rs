@@ -12,6 +12,7 @@ mod engine;
 pub mod error;
 mod forced_recovery;
 pub mod idempotency_key;
+mod input_decoding;
 pub mod journal;
 mod rollback_detection;
 pub mod session;

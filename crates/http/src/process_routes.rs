@@ -72,7 +72,7 @@ pub async fn dispatch_request(
         Route::DrainServer => build_json_response(&service.drain_server(grant, sequence, &decode_name()?).await?),
         Route::RemoveServer => build_json_response(&service.remove_server(grant, sequence, &decode_name()?).await?),
         Route::DescribeProcess => build_json_response(&service.describe_process(grant)?),
-        Route::ValidateStart => build_json_response(&service.validate_start(grant, &parse_json(body)?)?),
+        Route::ValidateStart => build_json_response(&service.validate_start(grant, &parse_json(body)?).await?),
         Route::ArmFaultPoints => {
             quirelog_faults::arm_points(parse_json(body)?);
             build_json_response(&EmptyReply {})

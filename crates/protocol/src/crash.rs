@@ -6,10 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::control::ServerId;
 
-/// A piece of application code in one session.
+/// A piece of application code, and the data that it runs on.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CodeId {
-    pub session: SessionId,
+    /// `None` for `CodeUnit::InputDecoder`, whose data is the same in every session.
+    pub session: Option<SessionId>,
     pub unit: CodeUnit,
 }
 
@@ -17,6 +18,7 @@ pub struct CodeId {
 pub enum CodeUnit {
     Workflow { id: String },
     Migration { version: u32, build_id: String },
+    InputDecoder { workflow_name: String, input_and_build_hash: u64 },
 }
 
 /// Ordered by the weight of the evidence.

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use quirelog_api::workflow::NewWorkflow;
 use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, ErrorCode, Result};
+use quirelog_format::SessionId;
 use quirelog_protocol::control::{ClusterMap, ServerId};
 use quirelog_workflow::Registry;
 
@@ -87,11 +88,21 @@ impl Peers {
     }
 
     /// Succeeds if some process can run `workflow`, or recently had a workflow of that name that none has now.
-    pub async fn validate_start(&self, workflow: &NewWorkflow<'_>) -> Result<()> {
-        match self.registry.validate_start(&workflow.name, workflow.get_input_json()) {
+    pub async fn validate_start(&self, session: &SessionId, workflow: &NewWorkflow<'_>) -> Result<()> {
+        match self.validate_locally(Some(session), workflow).await {
             Ok(()) => Ok(()),
             Err(reason) => Box::pin(self.validate_on_peers(workflow, Error::invalid_request(reason))).await,
         }
+    }
+
+    /// Returns why this process cannot run `workflow`, if there is a reason. `session` is `None` if a peer asks.
+    pub async fn validate_locally(
+        &self,
+        session: Option<&SessionId>,
+        workflow: &NewWorkflow<'_>,
+    ) -> Result<(), String> {
+        let (name, input) = (&workflow.name, workflow.get_input_json());
+        self.engine.run_input_decoder(session, name, input, || self.registry.validate_start(name, input)).await
     }
 
     async fn validate_on_peers(&self, workflow: &NewWorkflow<'_>, mut rejection: Error) -> Result<()> {

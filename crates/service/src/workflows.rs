@@ -33,7 +33,7 @@ impl SessionService {
         options: &WaitOptions,
     ) -> Result<Reply<WorkflowInfo>> {
         let serve = || async {
-            let validation = self.peers.validate_start(workflow).await;
+            let validation = self.peers.validate_start(&context.session, workflow).await;
             let (name, input, key) = (&workflow.name, workflow.get_input_json(), &context.idempotency_key);
             let workflows = SessionWorkflows { runtime: &self.workflows, target: context.get_start_target() };
             workflows
@@ -155,9 +155,9 @@ impl SessionService {
     }
 
     /// Tells another process whether this one's code accepts a start.
-    pub fn validate_start(&self, grant: &Grant, workflow: &NewWorkflow<'_>) -> Result<()> {
+    pub async fn validate_start(&self, grant: &Grant, workflow: &NewWorkflow<'_>) -> Result<()> {
         grant.check_access(Operation::ValidateStart.get_access())?;
-        self.registry.validate_start(&workflow.name, workflow.get_input_json()).map_err(Error::invalid_request)
+        self.peers.validate_locally(None, workflow).await.map_err(Error::invalid_request)
     }
 
     /// Tells another process which workflows this one has.

@@ -65,7 +65,7 @@ impl PeerLink for DirectLink {
     }
 
     fn validate_start<'a>(&'a self, url: &'a str, workflow: &'a NewWorkflow<'a>) -> BoxFuture<'a, Result<()>> {
-        Box::pin(async move { self.find_service(url)?.validate_start(&Grant::Peer, workflow) })
+        Box::pin(async move { self.find_service(url)?.validate_start(&Grant::Peer, workflow).await })
     }
 }
 

@@ -41,12 +41,25 @@ fn end_process(fault: Fault) {
     }
 }
 
-/// `site` says where the workflow meets `fault`. The environment variable `IS_FIXED` removes the fault.
+/// The environment variable `IS_FIXED` removes the fault.
+fn meet_fault(fault: Fault) {
+    if std::env::var_os("IS_FIXED").is_none() {
+        end_process(fault);
+    }
+}
+
+struct FaultyDestructor(Fault);
+
+impl Drop for FaultyDestructor {
+    fn drop(&mut self) {
+        meet_fault(self.0);
+    }
+}
+
+/// `site` says where the workflow meets `fault`.
 async fn run_faulty_workflow(context: Context, (site, fault): (String, Fault)) -> Result<()> {
     let meet_fault = move || {
-        if std::env::var_os("IS_FIXED").is_none() {
-            end_process(fault);
-        }
+        meet_fault(fault);
         Result::<()>::Ok(())
     };
     if site == "start" {
@@ -58,9 +71,25 @@ async fn run_faulty_workflow(context: Context, (site, fault): (String, Fault)) -
         "transact" => context.transact("fail", |_| meet_fault()).await?,
         "attempt" => context.run("fail", async |_| meet_fault()).await?,
         "thread" => context.run("fail", async |_| tokio::task::spawn_blocking(meet_fault).await?).await?,
+        "eviction" => {
+            let _guard = FaultyDestructor(fault);
+            context.sleep("wait", Duration::from_secs(8)).await?;
+        }
         _ => {}
     }
     Ok(())
+}
+
+/// An input whose decoding meets the fault that it names, if any.
+#[derive(serde::Deserialize)]
+#[serde(from = "Option<Fault>")]
+struct FaultyInput;
+
+impl From<Option<Fault>> for FaultyInput {
+    fn from(fault: Option<Fault>) -> Self {
+        fault.into_iter().for_each(meet_fault);
+        Self
+    }
 }
 
 /// Waits in an external call until the file at `path` exists.
@@ -74,10 +103,29 @@ async fn wait_for_file(context: Context, path: std::path::PathBuf) -> Result<()>
     context.run("wait", poll_file).await
 }
 
+async fn make_slow_call(context: Context, duration_ms: u64) -> Result<()> {
+    let call = async |_| {
+        tokio::time::sleep(Duration::from_millis(duration_ms)).await;
+        Ok(())
+    };
+    context.run("call", call).await
+}
+
+/// Fails. A replay meets `fault` once the file at `path` exists.
+async fn fail_in_replay(context: Context, (path, fault): (std::path::PathBuf, Fault)) -> Result<()> {
+    if path.exists() {
+        meet_fault(fault);
+    }
+    context.transact("fail", |db| Ok(db.execute_batch("SELECT * FROM absent_table")?)).await
+}
+
 fn main() -> ExitCode {
     let migration = Migration::new(|db| {
         if db.prepare("SELECT 1 FROM sqlite_schema WHERE name = 'damaged'")?.exists([])? {
             end_process(Fault::StackOverflow);
+        }
+        if db.prepare("SELECT 1 FROM sqlite_schema WHERE name = 'fatal_to_thread'")?.exists([])? {
+            _ = std::thread::spawn(|| end_process(Fault::Abort)).join();
         }
         Ok(())
     });
@@ -85,5 +133,8 @@ fn main() -> ExitCode {
         .migration(1, migration)
         .workflow("run_faulty_workflow", run_faulty_workflow)
         .workflow("wait_for_file", wait_for_file)
+        .workflow("make_slow_call", make_slow_call)
+        .workflow("fail_in_replay", fail_in_replay)
+        .workflow("decode_input", async |_: Context, _: FaultyInput| Result::<()>::Ok(()))
         .serve()
 }

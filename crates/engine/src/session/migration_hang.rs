@@ -34,7 +34,7 @@ impl Session {
         }
         let Some(monitor) = self.get_crash_monitor() else { return Ok(None) };
         monitor.wait_for_evidence(self).await;
-        let is_inherited = monitor.is_inherited(self.id(), resources.clock.now_ms());
+        let is_inherited = monitor.has_inherited_work(self, resources.clock.now_ms());
         match monitor.admit_code(monitor.identify_migration(self.id(), version), is_inherited).await {
             CodeAdmission::Untracked => Ok(None),
             CodeAdmission::Tracked(guard) => Ok(Some(guard)),

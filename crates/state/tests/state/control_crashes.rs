@@ -8,7 +8,7 @@ use crate::control_slots::create_server_info;
 use crate::fixture::SETTINGS;
 
 fn create_code(id: &str) -> CodeId {
-    CodeId { session: "acme".to_owned().try_into().unwrap(), unit: CodeUnit::Workflow { id: id.to_owned() } }
+    CodeId { session: Some("acme".to_owned().try_into().unwrap()), unit: CodeUnit::Workflow { id: id.to_owned() } }
 }
 
 struct Control {

@@ -22,16 +22,15 @@ pub struct Blamed {
 /// Runs the result of `start_code`, which executes or replays the workflow `key`, unless that workflow is blamed for a crash.
 pub async fn run_monitored<T, F: Future<Output = Result<T>>>(
     runtime: &Runtime,
-    session: &Session,
+    session: &Arc<Session>,
     key: i64,
     start_code: impl FnOnce() -> F,
 ) -> Result<Result<T, Blamed>> {
     let mut tracking = None;
     if let Some(monitor) = session.get_crash_monitor() {
         monitor.wait_for_evidence(session).await;
-        let due_at_ms = runtime.engine.clock.now_ms().min(session.initial_wake_at_ms.unwrap_or(u64::MAX));
-        if monitor.is_inherited(session.id(), due_at_ms) || monitor.has_evidence(session.id()) {
-            match Box::pin(admit_workflow(monitor, session, key)).await? {
+        if monitor.has_inherited_work(session, runtime.engine.clock.now_ms()) || monitor.has_evidence(session.id()) {
+            match Box::pin(admit_workflow(runtime, monitor, session, key)).await? {
                 Ok(admitted_tracking) => tracking = admitted_tracking,
                 Err(blamed) => return Ok(Err(blamed)),
             }
@@ -52,8 +51,9 @@ pub async fn run_monitored<T, F: Future<Output = Result<T>>>(
 type JournalPosition = (i64, u32);
 
 async fn admit_workflow(
+    runtime: &Runtime,
     monitor: &Arc<CrashMonitor>,
-    session: &Session,
+    session: &Arc<Session>,
     key: i64,
 ) -> Result<Result<Option<(TrackingGuard, JournalPosition)>, Blamed>> {
     let read = session.read_ungated(|step| {
@@ -63,8 +63,13 @@ async fn admit_workflow(
         Ok(Some((lifecycle::read_source(db, key)?.id, row.wake_at_ms, position)))
     });
     let Some((id, wake_at_ms, position)) = read.await? else { return Ok(Ok(None)) };
+    // A workflow that is tracked while it waits for a migration shares every loss with it, so neither would be blamed. The
+    // loader handles a migration's failure.
+    if wake_at_ms.is_some() {
+        _ = session.migrate(&runtime.registry.migrations).await?;
+    }
     let is_inherited = wake_at_ms.is_some_and(|wake_at_ms| monitor.is_inherited(session.id(), wake_at_ms));
-    let code = CodeId { session: session.id().clone(), unit: CodeUnit::Workflow { id: id.clone() } };
+    let code = CodeId { session: Some(session.id().clone()), unit: CodeUnit::Workflow { id: id.clone() } };
     match monitor.admit_code(code.clone(), is_inherited).await {
         CodeAdmission::Untracked => Ok(Ok(None)),
         CodeAdmission::Tracked(guard) => Ok(Ok(Some((guard, position)))),

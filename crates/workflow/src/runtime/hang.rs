@@ -78,7 +78,8 @@ impl HangGuard {
 impl HangListener for HangGuard {
     fn create_crash_listener(&self) -> Option<Arc<dyn SectionCrashListener>> {
         let unit = CodeUnit::Workflow { id: self.workflow_id.clone() };
-        Some(self.session.get_crash_monitor()?.create_listener(CodeId { session: self.session.id().clone(), unit }))
+        let code = CodeId { session: Some(self.session.id().clone()), unit };
+        Some(self.session.get_crash_monitor()?.create_listener(code))
     }
 
     fn report_hang(self: Arc<Self>, timeout: Duration) {

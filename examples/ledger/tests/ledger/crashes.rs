@@ -1,6 +1,8 @@
 //! Code that ends its serving process, from `examples/faulty_code.rs`.
 
-use anyhow::Result;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
 use quirelog_client::{Method, Request, Session, Statement};
 use quirelog_testkit::{Role, TestCluster, wait_until};
 use serde_json::{Value, json};
@@ -8,15 +10,23 @@ use serde_json::{Value, json};
 use crate::cluster::*;
 
 const SERVER_COUNT: u16 = 5;
+/// Code that becomes due just after a process has started is tracked, as after a crash, which would save one crash here.
+const STARTUP_TRACKING_PERIOD: Duration = Duration::from_secs(2);
 
 async fn start_faulty_cluster() -> Result<TestCluster> {
+    start_faulty_servers(SERVER_COUNT).await
+}
+
+async fn start_faulty_servers(server_count: u16) -> Result<TestCluster> {
     let program = find_example("faulty_code")?;
-    TestCluster::start(|options| {
+    let cluster = TestCluster::start(|options| {
         options.server_binary = Some(program);
-        options.servers = SERVER_COUNT;
+        options.servers = server_count;
         options.wrapper.splice(0..0, ["prlimit", "--core=0"].map(String::from));
     })
-    .await
+    .await?;
+    tokio::time::sleep(STARTUP_TRACKING_PERIOD).await;
+    Ok(cluster)
 }
 
 fn count_stopped_servers(cluster: &mut TestCluster) -> usize {
@@ -61,6 +71,7 @@ async fn workflow_that_ends_its_process_with_notice_is_paused_after_one_crash() 
         ("function", "stack_overflow", "SIGSEGV"),
         ("transact", "stack_overflow", "SIGSEGV"),
         ("attempt", "exit", "a call of exit"),
+        ("eviction", "abort", "SIGABRT"),
     ];
     for (site, fault, expected_cause) in cases {
         let (reason, crash_count) = run_until_paused(site, fault, 3).await?;
@@ -118,5 +129,115 @@ async fn migration_that_ends_its_process_fails_in_its_session_and_after_a_second
     execute_without_migration(&cluster, &first, "DROP TABLE damaged").await?;
     migrate(&first).await?;
     assert_eq!(count_stopped_servers(&mut cluster), 2);
+    Ok(())
+}
+
+/// Restarts the serving processes that end until `future` resolves. Returns its output and the number of restarts.
+async fn supervise_servers<T>(cluster: &mut TestCluster, future: impl Future<Output = T>) -> Result<(T, usize)> {
+    const MAX_RESTART_COUNT: usize = 8;
+    let (mut future, mut restart_count) = (std::pin::pin!(future), 0);
+    while restart_count < MAX_RESTART_COUNT {
+        if let Ok(output) = tokio::time::timeout(Duration::from_millis(50), &mut future).await {
+            return Ok((output, restart_count));
+        }
+        for name in cluster.take_exited_nodes().into_iter().map(|(name, _)| name) {
+            cluster.start_node(&name)?;
+            restart_count += 1;
+        }
+    }
+    bail!("the serving processes still crash after {MAX_RESTART_COUNT} restarts")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn workflow_that_ends_the_only_process_is_paused_after_its_restarts() -> Result<()> {
+    for (site, fault, expected_count) in [("start", "abort", 1), ("thread", "abort", 2), ("attempt", "kill", 3)] {
+        let mut cluster = start_faulty_servers(1).await?;
+        let session = cluster.client.session("acme");
+        let run = async {
+            session.start_workflow("faulty", "run_faulty_workflow", json!([site, fault])).await?;
+            session.signal_workflow("faulty", "proceed", Value::Null).await?;
+            anyhow::Ok(wait_for_status(&session, "faulty", "paused").await)
+        };
+        let (workflow, crash_count) = supervise_servers(&mut cluster, run).await?;
+        assert_eq!(crash_count, expected_count, "{site}: {}", workflow?.error);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn start_whose_input_ends_the_process_in_its_decoding_is_refused_in_every_session() -> Result<()> {
+    let cases = [("stack_overflow", "SIGSEGV", 1), ("kill_after_growth", "lost repeatedly", 2)];
+    for (fault, expected_cause, expected_count) in cases {
+        let mut cluster = start_faulty_cluster().await?;
+        let (client, path) = (cluster.client.clone(), cluster.directory().join("release"));
+        let session = client.session("acme");
+        let run = async {
+            session.start_workflow("bystander", "wait_for_file", json!(path)).await?;
+            for id in ["acme", "second", "third"] {
+                let error =
+                    client.session(id).start_workflow("faulty", "decode_input", json!(fault)).await.unwrap_err();
+                assert_eq!(error.code(), Some("invalid_request"), "{error}");
+                assert!(error.to_string().contains(expected_cause), "{error}");
+            }
+            std::fs::write(&path, "")?;
+            session.start_workflow("healthy", "decode_input", Value::Null).await?;
+            for id in ["bystander", "healthy"] {
+                assert_eq!(session.wait_for_workflow(id, TIMEOUT).await?.status, "completed");
+            }
+            anyhow::Ok(())
+        };
+        let (result, crash_count) = supervise_servers(&mut cluster, run).await?;
+        result?;
+        assert_eq!(crash_count, expected_count, "{fault}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_whose_replay_ends_the_process_is_refused_after_one_crash() -> Result<()> {
+    let mut cluster = start_faulty_cluster().await?;
+    let (session, path) = (cluster.client.session("acme"), cluster.directory().join("fault"));
+    session.start_workflow("faulty", "fail_in_replay", json!([path, "abort"])).await?;
+    wait_for_status(&session, "faulty", "failed").await;
+    std::fs::write(path, "")?;
+    let error = session.retry_workflow("faulty").await.unwrap_err().to_string();
+    assert!(error.contains("SIGABRT"), "{error}");
+    wait_until("the crash is seen", async || (count_stopped_servers(&mut cluster) >= 1).then_some(())).await;
+    assert_eq!(count_stopped_servers(&mut cluster), 1);
+    Ok(())
+}
+
+/// Returns the number of crashes until the migration has failed. The workflows are due throughout.
+async fn crash_in_thread_of_migration(has_bystander: bool) -> Result<usize> {
+    let mut cluster = start_faulty_servers(1).await?;
+    let ([session, other], path) =
+        (["acme", "other"].map(|id| cluster.client.session(id)), cluster.directory().join("release"));
+    execute_without_migration(&cluster, &session, "CREATE TABLE fatal_to_thread (id)").await?;
+    if has_bystander {
+        other.start_workflow("bystander", "make_slow_call", json!(5_000)).await?;
+    }
+    let run = async {
+        session.start_workflow("waiting", "wait_for_file", json!(path)).await?;
+        let error = session.transact(&[Statement::new("SELECT 1")]).await.unwrap_err();
+        assert!(error.to_string().contains("SIGABRT"), "{error}");
+        assert_ne!(session.get_workflow("waiting").await?.status, "paused");
+        if has_bystander {
+            assert_eq!(other.wait_for_workflow("bystander", TIMEOUT).await?.status, "completed");
+        }
+        anyhow::Ok(())
+    };
+    let (result, crash_count) = supervise_servers(&mut cluster, run).await?;
+    result.map(|()| crash_count)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn migration_whose_thread_aborts_is_told_from_the_workflow_that_waits_for_it() -> Result<()> {
+    assert_eq!(crash_in_thread_of_migration(false).await?, 2);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn migration_whose_thread_aborts_is_told_from_a_workflow_of_another_session() -> Result<()> {
+    assert_eq!(crash_in_thread_of_migration(true).await?, 3);
     Ok(())
 }
