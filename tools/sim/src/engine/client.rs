@@ -40,6 +40,12 @@ impl Failure {
         self.outcome.as_deref() == Some("not_committed")
     }
 
+    /// The value that the refusal of an unbound write after a delete names.
+    fn find_required_sequence(&self) -> Option<u64> {
+        let (_, rest) = self.detail.split_once("-H 'Quirelog-Bound-Sequence: ")?;
+        rest.split_once('\'')?.0.parse().ok()
+    }
+
     fn is_missing_table(&self) -> bool {
         self.code == "sql_error" && self.detail.ends_with("no such table: effects")
     }
@@ -50,11 +56,24 @@ pub type Reply = Result<Value, Failure>;
 impl Client {
     /// One attempt. `path` is under `/v1/sessions`.
     pub async fn send_request(&self, method: Method, path: &str, key: Option<&str>, body: &Value) -> Reply {
+        self.send_bound_request(method, path, key, None, body).await
+    }
+
+    async fn send_bound_request(
+        &self,
+        method: Method,
+        path: &str,
+        key: Option<&str>,
+        sequence: Option<u64>,
+        body: &Value,
+    ) -> Reply {
         let Scenario { world, .. } = &*self.scenario;
         let server = world.draw_item(&self.scenario.list_servers());
         let request =
             Request::builder().method(&method).uri(format!("{}/v1/sessions{path}", format_server_url(server)));
         let request = key.into_iter().fold(request, |request, key| request.header("idempotency-key", key));
+        let request =
+            sequence.into_iter().fold(request, |request, sequence| request.header("quirelog-bound-sequence", sequence));
         let request = request.body(if body.is_null() { Body::empty() } else { body.to_string().into() });
         let exchange = async {
             let transport = self.scenario.create_transport(self.host);
@@ -70,21 +89,22 @@ impl Client {
             return Ok(serde_json::from_slice(&body).expect("a reply is JSON"));
         }
         let failure: Failure = serde_json::from_slice(&body).expect("an error reply has the documented fields");
-        if !self.is_expected_failure(path, &failure) {
+        if !self.is_expected_failure(path, sequence, &failure) {
             world.record_violation(Check::ErrorClasses, format!("{method} {path} failed with {failure:?}"));
         }
         Err(failure)
     }
 
     /// Every request is valid, and no fault gets damaged data past the store.
-    fn is_expected_failure(&self, path: &str, failure: &Failure) -> bool {
+    fn is_expected_failure(&self, path: &str, sequence: Option<u64>, failure: &Failure) -> bool {
         match failure.code.as_str() {
             "unavailable" | "overloaded" | "hot_tier_full" | "bulk_unavailable" | "not_found" => true,
             // Only a write has an outcome.
             "session_deleted" => self.scenario.suite == crate::Suite::Deletes && failure.outcome.is_some(),
-            // These clients bind no sequence, so a retry after a delete is recognized by its key.
             "idempotency_conflict" => {
-                self.scenario.suite == crate::Suite::Deletes && failure.detail.contains("been used before session")
+                self.scenario.suite == crate::Suite::Deletes
+                    && sequence.is_none()
+                    && failure.find_required_sequence().is_some()
             }
             // `move_session` checks that another move was concurrent.
             "superseded" => path.ends_with("/move"),
@@ -119,22 +139,26 @@ impl Client {
         (method, path, body): (Method, &str, &Value),
     ) -> Reply {
         let Scenario { world, effects, .. } = &*self.scenario;
-        let (mut attempt_count, mut may_have_committed) = (0, false);
+        let (mut attempt_count, mut may_have_committed, mut sequence) = (0, false, None);
         loop {
             attempt_count += 1;
             effects.record_attempt(operation);
-            let reply = self.send_request(method.clone(), path, key, body).await;
+            let reply = self.send_bound_request(method.clone(), path, key, sequence, body).await;
             match &reply {
                 Ok(_) => world.count_event("requests.acknowledged"),
                 Err(failure) if failure.is_not_committed() => effects.record_not_committed(operation),
                 Err(_) => world.count_event("requests.unknown"),
             }
             if let Err(failure) = &reply {
-                if failure.code == "idempotency_conflict" && !may_have_committed {
-                    let detail = format!("no earlier attempt of {operation} can have committed, but got {failure:?}");
-                    world.record_violation(Check::ErrorClasses, detail);
-                }
                 may_have_committed |= !failure.is_not_committed();
+                // As the refusal advises, only a request that is known to be new is bound to the next incarnation.
+                if sequence.is_none()
+                    && !may_have_committed
+                    && let Some(required) = failure.find_required_sequence()
+                {
+                    (sequence, attempt_count) = (Some(required), attempt_count - 1);
+                    continue;
+                }
             }
             if attempt_count == max_attempt_count || !reply.as_ref().is_err_and(|failure| failure.retryable) {
                 return reply;
