@@ -55,3 +55,29 @@ during one step still pause that workflow, which costs a `resume` and never a re
 - Blaming a migration only in its session. One that is faulty by itself would end a process for each session, so the second session blocks it everywhere.
 - Letting a deployment resume the workflow, as after a panic. The replay that checks the new code would crash in the same way.
 - Leaving stack overflows to Rust's handler and catching its `abort`. Two signal frames do not reliably fit on the alternate stack.
+
+## Three crash loops that a model tester found
+
+Each went on for all 8 restarts that its test allows.
+
+| Case | Cause | Now |
+| --- | --- | --- |
+| A `Deserialize` overflows the stack on a start's input | It runs before the workflow exists, so no section named it, and the start was repeated at each next owner | The decoder is a third kind of code, named by a hash of the input and the build. It has no session, since peers decode too and the input is fatal in any session. Refused after 1 crash |
+| A migration's thread aborts, and a workflow waits for that migration | Both were tracked at every loss, so neither was ever the only suspect | A workflow migrates its session before it is tracked. 2 crashes |
+| The same beside an external call in another session | Workflows and migrations had separate isolation permits, so two isolated suspects ran at once, and each crash restarted the call | One permit, which the previous change makes possible. 3 crashes |
+
+The test of three crashes also counted two in some runs: a process treats its first slots as inherited, so a workflow that starts within its first second is tracked at once. The tests now wait for that second to pass.
+
+## Ordinary faults
+
+Four clients started short workflows on 100 sessions, beside 30 external calls that lasted for the whole run. The faults came 3 s apart.
+
+| Faults | Short workflows paused | Long calls paused |
+| --- | --- | --- |
+| 5 pauses of 7 s, of 3 processes in turn | 0 of 1,137 | 0 |
+| 4 pauses of 7 s of the only store node | 0 of 775 | 0 |
+| 3 kills of the only process | 0 of 682 | 0 |
+| 6 kills of the only process | 0 of 1,231 | 3 |
+| 9 kills, of 3 processes in turn | 0 of 2,213 | 4 |
+
+A process that was only paused or cut off reports that it has survived its code, which ends the suspicion. The last two rows are the stated assumption in `docs/guarantees.md`. [Two cases](bug-uncounted-crashes.md) remain open.

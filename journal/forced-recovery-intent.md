@@ -44,7 +44,10 @@ An earlier attempt swept unknown packs once the lost history had expired, and br
 | **One empty object for each shard and generation** | Written once, and found with one HEAD by both `recover-store` and the archiver, with no listing and no new command |
 
 Deleting at once was rejected, because the backup and snapshots of the lost history name those packs. Sweeping one generation at a time was rejected too: a lost history can name the packs of every generation before its own.
-A recovery that was requested before the discard and is started after it is not refused. Its sessions report `corrupt_data` for deleted packs, as those of any old disk do.
+
+At first, a recovery that was requested before the discard and started after it was not refused, and could name deleted packs. A store node never reads the bucket, and a serving process does not learn which generation a
+recovery started from. So the discard gives way instead: `recover-store` on a disk of an earlier generation writes an empty object named for the marker's generation, and the discard refuses while that exists. The recovery raises the generation,
+so nothing has to delete the object. Making the discard skip a generation number was rejected, because it would also void a recovery of current disks that is in progress. Two operators who run both commands in the same second can still pass each other.
 
 ## What stays
 

@@ -3,7 +3,8 @@
 use std::process::{Command, ExitCode};
 use std::time::Duration;
 
-use quirelog::{App, Context, Migration, Result};
+use clap::Parser;
+use quirelog::{App, Context, Migration, Result, ServeOptions};
 
 #[derive(Clone, Copy, serde::Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -92,9 +93,10 @@ impl From<Option<Fault>> for FaultyInput {
     }
 }
 
-/// Waits in an external call until the file at `path` exists.
+/// Waits in an external call until the file at `path` exists. Each attempt creates that path with the extension `started`.
 async fn wait_for_file(context: Context, path: std::path::PathBuf) -> Result<()> {
     let poll_file = async |_| {
+        std::fs::write(path.with_extension("started"), "")?;
         while !path.exists() {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
@@ -119,6 +121,27 @@ async fn fail_in_replay(context: Context, (path, fault): (std::path::PathBuf, Fa
     context.transact("fail", |db| Ok(db.execute_batch("SELECT * FROM absent_table")?)).await
 }
 
+/// Panics, which pauses it until another release is deployed. A replay meets `fault` once the file at `path` exists.
+async fn panic_in_replay(_: Context, (path, fault): (std::path::PathBuf, Fault)) -> Result<()> {
+    assert!(path.exists(), "{} is absent", path.display());
+    meet_fault(fault);
+    Ok(())
+}
+
+#[derive(Parser)]
+struct CommandLine {
+    #[command(flatten)]
+    options: ServeOptions,
+}
+
+#[tokio::main]
+async fn run_embedded(app: App) -> ExitCode {
+    app.run(CommandLine::parse().options, std::future::pending())
+        .await
+        .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
+}
+
+/// The environment variable `IS_EMBEDDED` selects `App::run`, and `RELEASE` is the application's version.
 fn main() -> ExitCode {
     let migration = Migration::new(|db| {
         if db.prepare("SELECT 1 FROM sqlite_schema WHERE name = 'damaged'")?.exists([])? {
@@ -129,12 +152,14 @@ fn main() -> ExitCode {
         }
         Ok(())
     });
-    App::new()
+    let app = App::new()
+        .version(&std::env::var("RELEASE").unwrap_or_default())
         .migration(1, migration)
         .workflow("run_faulty_workflow", run_faulty_workflow)
         .workflow("wait_for_file", wait_for_file)
         .workflow("make_slow_call", make_slow_call)
         .workflow("fail_in_replay", fail_in_replay)
         .workflow("decode_input", async |_: Context, _: FaultyInput| Result::<()>::Ok(()))
-        .serve()
+        .workflow("panic_in_replay", panic_in_replay);
+    if std::env::var_os("IS_EMBEDDED").is_some() { run_embedded(app) } else { app.serve() }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use quirelog_client::{Method, Request, Session, Statement};
+use quirelog_client::{Client, ClientOptions, Method, Request, Session, Statement, Workflow};
 use quirelog_testkit::{Role, TestCluster, wait_until};
 use serde_json::{Value, json};
 
@@ -33,6 +33,23 @@ fn count_stopped_servers(cluster: &mut TestCluster) -> usize {
     cluster.list_nodes(Role::Server).iter().filter(|node| !cluster.is_running(&node.name)).count()
 }
 
+/// `assignment` sets an environment variable.
+fn restart_servers(cluster: &mut TestCluster, assignment: &str) -> Result<()> {
+    for mut node in cluster.list_nodes(Role::Server) {
+        cluster.kill_node(&node.name)?;
+        node.command.splice(0..0, ["env", assignment].map(String::from));
+        cluster.define_node(node);
+    }
+    cluster.start_stopped_nodes()
+}
+
+/// Returns the workflow `faulty` once it is paused.
+async fn run_faulty_workflow(session: &Session, site: &str, fault: &str) -> Result<Workflow> {
+    session.start_workflow("faulty", "run_faulty_workflow", json!([site, fault])).await?;
+    session.signal_workflow("faulty", "proceed", Value::Null).await?;
+    Ok(wait_for_status(session, "faulty", "paused").await)
+}
+
 /// Workflows in the faulty one's session are in external calls throughout. Returns the pause's reason and the crash count.
 async fn run_until_paused(site: &str, fault: &str, bystander_count: usize) -> Result<(String, usize)> {
     let mut cluster = start_faulty_cluster().await?;
@@ -41,9 +58,7 @@ async fn run_until_paused(site: &str, fault: &str, bystander_count: usize) -> Re
     for id in &bystander_ids {
         session.start_workflow(id, "wait_for_file", json!(path)).await?;
     }
-    session.start_workflow("faulty", "run_faulty_workflow", json!([site, fault])).await?;
-    session.signal_workflow("faulty", "proceed", Value::Null).await?;
-    let reason = wait_for_status(&session, "faulty", "paused").await.error.to_string();
+    let reason = run_faulty_workflow(&session, site, fault).await?.error.to_string();
 
     std::fs::write(path, "")?;
     for id in &bystander_ids {
@@ -51,12 +66,7 @@ async fn run_until_paused(site: &str, fault: &str, bystander_count: usize) -> Re
     }
     let crash_count = count_stopped_servers(&mut cluster);
 
-    for mut node in cluster.list_nodes(Role::Server) {
-        cluster.kill_node(&node.name)?;
-        node.command.splice(0..0, ["env", "IS_FIXED=1"].map(String::from));
-        cluster.define_node(node);
-    }
-    cluster.start_stopped_nodes()?;
+    restart_servers(&mut cluster, "IS_FIXED=1")?;
     cluster.wait_until_ready().await?;
     assert_eq!(session.get_workflow("faulty").await?.status, "paused");
     session.resume_workflow("faulty").await?;
@@ -153,12 +163,8 @@ async fn workflow_that_ends_the_only_process_is_paused_after_its_restarts() -> R
     for (site, fault, expected_count) in [("start", "abort", 1), ("thread", "abort", 2), ("attempt", "kill", 3)] {
         let mut cluster = start_faulty_servers(1).await?;
         let session = cluster.client.session("acme");
-        let run = async {
-            session.start_workflow("faulty", "run_faulty_workflow", json!([site, fault])).await?;
-            session.signal_workflow("faulty", "proceed", Value::Null).await?;
-            anyhow::Ok(wait_for_status(&session, "faulty", "paused").await)
-        };
-        let (workflow, crash_count) = supervise_servers(&mut cluster, run).await?;
+        let (workflow, crash_count) =
+            supervise_servers(&mut cluster, run_faulty_workflow(&session, site, fault)).await?;
         assert_eq!(crash_count, expected_count, "{site}: {}", workflow?.error);
     }
     Ok(())
@@ -240,4 +246,85 @@ async fn migration_whose_thread_aborts_is_told_from_the_workflow_that_waits_for_
 async fn migration_whose_thread_aborts_is_told_from_a_workflow_of_another_session() -> Result<()> {
     assert_eq!(crash_in_thread_of_migration(true).await?, 3);
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn workflow_that_ends_an_embedding_program_is_paused_after_one_crash() -> Result<()> {
+    for (site, fault) in [("transact", "stack_overflow"), ("attempt", "exit")] {
+        let mut cluster = start_faulty_servers(1).await?;
+        restart_servers(&mut cluster, "IS_EMBEDDED=1")?;
+        let session = cluster.client.session("acme");
+        let (workflow, crash_count) =
+            supervise_servers(&mut cluster, run_faulty_workflow(&session, site, fault)).await?;
+        assert_eq!(crash_count, 1, "{site}: {}", workflow?.error);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replay_that_checks_a_new_release_ends_one_process() -> Result<()> {
+    let mut cluster = start_faulty_servers(1).await?;
+    let (session, path) = (cluster.client.session("acme"), cluster.directory().join("fault"));
+    session.start_workflow("faulty", "panic_in_replay", json!([path, "abort"])).await?;
+    wait_for_status(&session, "faulty", "paused").await;
+    std::fs::write(path, "")?;
+    restart_servers(&mut cluster, "RELEASE=2")?;
+    let find_cause = async || session.get_workflow("faulty").await.ok()?.error.to_string().find("SIGABRT");
+    let (_, crash_count) = supervise_servers(&mut cluster, wait_until("the crash is named", find_cause)).await?;
+    assert_eq!(crash_count, 1);
+    Ok(())
+}
+
+/// The limit of "A process is not lost three times during one step" in docs/guarantees.md.
+#[tokio::test(flavor = "multi_thread")]
+async fn third_kill_during_one_external_call_pauses_its_workflow_until_it_is_resumed() -> Result<()> {
+    let mut cluster = start_faulty_servers(1).await?;
+    let (session, path) = (cluster.client.session("acme"), cluster.directory().join("release"));
+    let call_marker = path.with_extension("started");
+    session.start_workflow("innocent", "wait_for_file", json!(path)).await?;
+    for _ in 0..3 {
+        wait_until("the call has started", async || std::fs::remove_file(&call_marker).ok()).await;
+        cluster.kill_node("server-0")?;
+        cluster.start_node("server-0")?;
+    }
+    wait_for_status(&session, "innocent", "paused").await;
+    std::fs::write(path, "")?;
+    session.resume_workflow("innocent").await?;
+    assert_eq!(session.wait_for_workflow("innocent", TIMEOUT).await?.status, "completed");
+    Ok(())
+}
+
+/// See journal/bug-uncounted-crashes.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the migration ended a third process")]
+async fn known_issue_migration_whose_thread_aborts_fails_although_its_requests_come_late() {
+    let mut cluster = start_faulty_servers(1).await.unwrap();
+    execute_without_migration(&cluster, &cluster.client.session("acme"), "CREATE TABLE fatal_to_thread (id)")
+        .await
+        .unwrap();
+    let options = ClientOptions { retry_timeout: Duration::ZERO, ..ClientOptions::default() };
+    let session = Client::with_options([&cluster.find_node("server-0").unwrap().url], options).unwrap().session("acme");
+    for _ in 0..3 {
+        let error = session.transact(&[Statement::new("SELECT 1")]).await.unwrap_err();
+        if error.code() == Some("migration_failed") {
+            return;
+        }
+        wait_until("the process has ended", async || cluster.take_exited_nodes().pop()).await;
+        cluster.start_node("server-0").unwrap();
+        cluster.wait_until_ready().await.unwrap();
+        tokio::time::sleep(STARTUP_TRACKING_PERIOD).await;
+    }
+    panic!("the migration ended a third process");
+}
+
+/// See journal/bug-uncounted-crashes.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the pause took 3 crashes")]
+async fn known_issue_workflow_whose_thread_aborts_beside_another_is_paused_after_two_crashes() {
+    let mut cluster = start_faulty_servers(1).await.unwrap();
+    let session = cluster.client.session("acme");
+    session.start_workflow("bystander", "make_slow_call", json!(5_000)).await.unwrap();
+    let (_, crash_count) =
+        supervise_servers(&mut cluster, run_faulty_workflow(&session, "thread", "abort")).await.unwrap();
+    assert!(crash_count <= 2, "the pause took {crash_count} crashes");
 }
