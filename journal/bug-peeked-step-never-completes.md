@@ -1,3 +1,5 @@
+**Status.** Ended by [engine-owned branches](engine-owned-branches.md). What a run of journal version 1 can still meet is in `docs/upgrades.md`.
+
 # A step that the code polled between its other steps never completed
 
 **Found by** an independent model tester of workflows and clients. It was a regression from acb5a70, caused by the fix in `bug-wake-order-swaps-steps.md`.

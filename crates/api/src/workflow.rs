@@ -98,6 +98,10 @@ pub struct WorkflowInfo {
     /// The next deadline of a waiting workflow.
     #[schemars(with = "Option<String>", extend("format" = "date-time"))]
     pub wake_at: Option<Timestamp>,
+    /// That of its current run: 1 if a release up to 0.3.0 began that run, and otherwise 2.
+    pub journal_version: u32,
+    /// Why the code of a run of journal version 1 would pause the next run.
+    pub warning: Option<String>,
     /// Only in the reply to a start: whether this request, or an earlier one with its idempotency key, started the workflow.
     /// If false, the id was in use and nothing was started.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -150,6 +154,8 @@ impl fmt::Display for EntryKind {
 pub struct JournalEntry {
     /// The position in the journal, from 0.
     pub index: u32,
+    /// The path of the step's branch, such as `0.1`. It is empty outside a combinator, and in journal version 1.
+    pub branch: String,
     /// The step's name.
     pub name: String,
     /// What the entry records.
@@ -218,6 +224,8 @@ pub struct WorkflowListOptions {
     /// Empty for any name.
     #[serde(default)]
     pub name: String,
+    /// Only the workflows whose run has this journal version, 1 or 2, and that are neither completed nor cancelled.
+    pub journal_version: Option<u32>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
@@ -234,6 +242,8 @@ pub struct SearchOptions {
     #[serde(default)]
     pub cursor: String,
     pub limit: Option<u32>,
+    /// Only the workflows whose run has this journal version, 1 or 2, and that are neither completed nor cancelled.
+    pub journal_version: Option<u32>,
 }
 
 /// A page can be empty before the last one.

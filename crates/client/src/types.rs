@@ -59,6 +59,10 @@ pub struct Workflow {
     pub output_json: String,
     pub error: Value,
     pub waiting_for: Vec<Wait>,
+    /// That of its current run: 1 if a release up to 0.3.0 began that run, and otherwise 2.
+    pub journal_version: Option<u32>,
+    /// Why the code of a run of journal version 1 would pause the next run.
+    pub warning: Option<String>,
     /// Only from `start_workflow`: whether that call started it. If false, the id was in use and nothing was started.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub is_started: Option<bool>,
@@ -82,13 +86,28 @@ struct WorkflowReply {
     error: Value,
     #[serde(default)]
     waiting_for: Vec<Wait>,
+    journal_version: Option<u32>,
+    warning: Option<String>,
     is_started: Option<bool>,
 }
 
 impl From<WorkflowReply> for Workflow {
-    fn from(WorkflowReply { id, name, status, output, error, waiting_for, is_started }: WorkflowReply) -> Self {
+    fn from(reply: WorkflowReply) -> Self {
+        let WorkflowReply { id, name, status, output, error, waiting_for, journal_version, warning, is_started } =
+            reply;
         let output_json = output.as_deref().map_or("null", RawValue::get).to_owned();
-        Self { id, name, status, output: parse_output(&output_json, 0), output_json, error, waiting_for, is_started }
+        Self {
+            id,
+            name,
+            status,
+            output: parse_output(&output_json, 0),
+            output_json,
+            error,
+            waiting_for,
+            journal_version,
+            warning,
+            is_started,
+        }
     }
 }
 

@@ -14,6 +14,8 @@ pub struct WorkflowFilter {
     pub name: Option<String>,
     /// The start of the session's id.
     pub prefix: Option<String>,
+    /// Only workflows whose run has this journal version, and that are neither completed nor cancelled.
+    pub journal_version: Option<u32>,
 }
 
 /// A page can be empty before the last one.
@@ -49,7 +51,15 @@ impl WorkflowFilter {
 
     fn build_page_request(&self, cursor: Option<&str>) -> Request {
         let (status, name, prefix) = (self.status.as_deref(), self.name.as_deref(), self.prefix.as_deref());
-        let parameters = [("status", status), ("name", name), ("prefix", prefix), ("cursor", cursor)].into_iter();
+        let journal_version = self.journal_version.map(|version| version.to_string());
+        let parameters = [
+            ("status", status),
+            ("name", name),
+            ("prefix", prefix),
+            ("journal_version", journal_version.as_deref()),
+            ("cursor", cursor),
+        ]
+        .into_iter();
         let query: Vec<_> =
             parameters.filter_map(|(key, value)| Some(format!("{key}={}", encode_path_segment(value?)))).collect();
         Request::new(Method::GET, format!("/v1/workflows?{}", query.join("&"))).without_timeout()

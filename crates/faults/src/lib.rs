@@ -120,6 +120,16 @@ pub enum Defect {
     CleanupIgnoresArchive,
     /// A message crosses shards without ordering their cuts.
     NoCutOrder,
+    /// The loser of a race takes its signal or expires although the code only holds it.
+    HeldStepStaysActive,
+    /// Steps of one name in two branches get the same idempotency key.
+    KeyIgnoresBranch,
+    /// A version marker that a workflow has already passed returns its current version.
+    MarkerIgnoresReplay,
+    /// A message is recorded although an awaited timer or signal is due.
+    MessagePrecedesDueWait,
+    /// The branches of a combinator begin in another order in each replay.
+    RandomBranchOrder,
 }
 
 static PROCESS_DEFECT: LazyLock<Option<Defect>> = LazyLock::new(|| {
@@ -139,4 +149,28 @@ pub fn set_thread_defect(defect: Option<Defect>) {
 #[inline]
 pub fn has_defect(defect: Defect) -> bool {
     IS_ENABLED && THREAD_DEFECT.get().or(*PROCESS_DEFECT) == Some(defect)
+}
+
+/// A correct behaviour that only tests can select.
+#[derive(Clone, Copy)]
+pub enum Switch {
+    /// New runs of workflows get journal version 1, as if an earlier release had begun them.
+    Version1Runs,
+    /// Each entry of a workflow's journal is committed by itself, so that a crash can follow any of them.
+    UnbufferedJournal,
+}
+
+thread_local! {
+    /// One bit for each `Switch`.
+    static THREAD_SWITCHES: Cell<u8> = const { Cell::new(0) };
+}
+
+/// For a single-threaded test.
+pub fn set_thread_switch(switch: Switch, is_on: bool) {
+    THREAD_SWITCHES.set(THREAD_SWITCHES.get() & !(1 << switch as u8) | u8::from(is_on) << switch as u8);
+}
+
+#[inline]
+pub fn has_switch(switch: Switch) -> bool {
+    IS_ENABLED && THREAD_SWITCHES.get() & (1 << switch as u8) != 0
 }

@@ -160,6 +160,7 @@ pub const METRIC_DESCRIPTIONS: &[(&str, &str)] = &[
     ("quirelog_workflow_dropped_messages_total", "Messages dropped because their target session was deleted"),
     ("quirelog_workflow_failures_total", "Workflows that returned an error"),
     ("quirelog_workflow_messages_total", "Messages delivered between sessions"),
+    ("quirelog_workflow_concurrency_warnings_total", "Runs of journal version 1 whose code would pause a later run"),
     ("quirelog_workflow_pauses_total", "Workflows paused by a panic, a hang or mismatched code"),
     ("quirelog_workflow_replayed_entries_total", "Journal entries replayed"),
     ("quirelog_workflow_retries_total", "Workflow runtime tasks repeated after an infrastructure error"),

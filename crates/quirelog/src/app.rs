@@ -10,7 +10,8 @@ use quirelog_engine::clock::CheckedClock;
 use quirelog_http::security::Security;
 use quirelog_protocol::net::TcpTransport;
 use quirelog_protocol::{StoreClient, StoreClientConfig};
-use quirelog_workflow::{Context, Registry};
+use quirelog_workflow::Registry;
+use quirelog_workflow_rust::{Context, add_workflow, create_registry};
 use rand::seq::SliceRandom;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -32,9 +33,14 @@ const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_millis(20);
 const BUILD_ID_SOURCE_BYTES: u64 = 1 << 20;
 
 /// A serving process, with the workflows that it can run and the migrations of its sessions.
-#[derive(Default)]
 pub struct App {
     pub(crate) registry: Registry,
+}
+
+impl Default for App {
+    fn default() -> Self {
+        Self { registry: create_registry() }
+    }
 }
 
 /// Runs a Quirelog serving process with this application's workflows.
@@ -64,7 +70,7 @@ impl App {
         O: Serialize,
         F: Future<Output = crate::Result<O>> + Send,
     {
-        self.registry.add_workflow(name, function);
+        add_workflow(&mut self.registry, name, function);
         self
     }
 

@@ -22,7 +22,10 @@ pub mod security {
 #[doc = include_str!("../../../docs/workflows.md")]
 pub mod workflow {
     pub use quirelog_workflow::{
-        Attempt, Context, EntryKind, Error, JournalEntry, Result, RetryPolicy, Schedule, Status, Wait, WaitKind,
-        Winner, WorkflowInfo, join, join_all, race,
+        EntryKind, Error, JournalEntry, Result, Schedule, Status, Wait, WaitKind, WorkflowInfo,
+    };
+    pub use quirelog_workflow_rust::{
+        Attempt, Context, Join, JoinAll, Race, RaceAll, RetryPolicy, TryJoin, TryJoinAll, Winner, join, join_all,
+        map_concurrent, race, race_all, try_join, try_join_all, try_map_concurrent,
     };
 }

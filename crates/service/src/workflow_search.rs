@@ -119,8 +119,9 @@ async fn fetch_listing(
     cursor: &str,
     limit: usize,
 ) -> Result<(WorkflowPage, usize)> {
-    let (status, name) = (options.status, options.name.clone());
-    let listing = WorkflowListOptions { status, name, cursor: cursor.into(), limit: Some(limit as u32) };
+    let (status, name, journal_version) = (options.status, options.name.clone(), options.journal_version);
+    let listing =
+        WorkflowListOptions { status, name, journal_version, cursor: cursor.into(), limit: Some(limit as u32) };
     let reply = match service.list_workflows(&service.create_internal_context(session.clone()), &listing).await {
         Ok(reply) => reply,
         // The session was deleted after the shard listed it.

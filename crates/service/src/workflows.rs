@@ -111,10 +111,7 @@ impl SessionService {
         context: &RequestContext,
         options: &WorkflowListOptions,
     ) -> Result<Reply<WorkflowPage>> {
-        let serve = || async {
-            let range = PageRange { cursor: &options.cursor, limit: options.limit };
-            self.select_for_read(context).list_workflows(options.status, &options.name, range).await.map(Reply::Value)
-        };
+        let serve = || async { self.select_for_read(context).list_workflows(options).await.map(Reply::Value) };
         self.router.route_to_owner(context, OwnerRequest::ListWorkflows(options), serve).await
     }
 

@@ -48,6 +48,11 @@ pub struct StepId {
 }
 
 impl StepId {
+    /// Whether [`Job::Cancel`](crate::Job::Cancel) ends the step.
+    pub fn is_cancellable(&self) -> bool {
+        !matches!(self.kind, EntryKind::Time | EntryKind::Random | EntryKind::Version)
+    }
+
     /// The id of another entry of the same step, such as the `timer` entry of a `sleep`.
     pub fn replace_kind(&self, kind: EntryKind) -> Self {
         Self { kind, ..self.clone() }

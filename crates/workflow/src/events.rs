@@ -28,6 +28,12 @@ pub fn report_finish(session: &SessionId, workflow_id: &str, error: Option<&Erro
     }
 }
 
+/// For a run of journal version 1 whose code would pause any later run.
+pub fn report_violation(session: &SessionId, workflow_id: &str, violation: &str) {
+    counter!("quirelog_workflow_concurrency_warnings_total").increment(1);
+    tracing::warn!(%session, workflow_id, violation, "the next run of this workflow will pause");
+}
+
 pub fn report_pause(session: &SessionId, workflow_id: &str, reason: &str) {
     counter!("quirelog_workflow_pauses_total").increment(1);
     tracing::warn!(%session, workflow_id, reason, "workflow paused");

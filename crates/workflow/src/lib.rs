@@ -1,52 +1,47 @@
-//! Durable workflows on the engine's sessions: replay, timers, signals and messages between sessions.
+//! The workflow core, which knows no language: journals, timers, signals, messages, retries, keys and cancellation.
 //!
-//! Applications use it through the `quirelog` crate, whose `workflow` module has the guide.
+//! An SDK runs the workflows' code behind [`Definition`] and [`Instance`]. [`Run`] and [`Operations`] are public only for the
+//! replay of journal version 1. See journal/engine-owned-branches.md.
 
-mod application_runtime;
-mod concurrency;
-mod context;
 mod engine_state;
 mod entry;
 mod events;
 mod instance;
-mod markers;
 mod message;
-mod null_markers;
 mod operations;
-mod peeks;
-mod poll_links;
 mod registry;
 mod release;
 mod request_hash;
 mod requests;
 mod run;
+mod run_identity;
 mod runtime;
 mod schedule;
-mod sharing;
-mod sql_script;
-mod status;
-mod step;
+mod sdk_run;
 mod tables;
-mod wake;
+mod time;
+pub mod version_1;
+mod work;
 
-pub use concurrency::{Winner, join, join_all, race};
-pub use context::Context;
-pub use context::{convert_to_ms, convert_to_timestamp};
 pub use engine_state::{EngineState, import_engine_state};
-pub use entry::{EntryKind, check_plain_json};
-pub use message::{MAX_BATCH_BYTES, MessageBatch};
+pub use entry::{Defect, Entry, EntryKind};
+pub use instance::{Definition, Instance};
+pub use message::{MAX_BATCH_BYTES, MessageBatch, check_message};
+pub use operations::{Exit, OperationId, Operations};
+pub use quirelog_api::workflow::{JournalEntry, JournalPage, Status, Wait, WaitKind, WorkflowInfo, WorkflowPage};
 pub use quirelog_workflow_protocol::{Error, Result};
 pub use registry::{Registry, Release};
 pub use requests::{PageRange, SessionWorkflows};
-pub use run::{Attempt, RetryPolicy};
-pub use runtime::{Peer, Runtime};
+pub use run::{ReplayEnd, Run};
+pub use runtime::{HangGuard, Peer, Runtime};
 pub use schedule::Schedule;
-pub use status::{JournalEntry, Status, Wait, WaitKind, WorkflowInfo};
-pub use status::{JournalPage, WorkflowPage};
+pub use tables::journal::StoredEntry;
+pub use time::{convert_to_ms, convert_to_timestamp};
+pub use work::{AttemptStage, Continuation, Queue, Work};
 
 const MAX_NAME_BYTES: usize = 256;
 
-fn check_name(description: &str, name: &str) -> quirelog_engine::error::Result<()> {
+pub fn check_name(description: &str, name: &str) -> quirelog_engine::error::Result<()> {
     if (1..=MAX_NAME_BYTES).contains(&name.len()) {
         return Ok(());
     }

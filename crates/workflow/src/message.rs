@@ -3,10 +3,11 @@
 use quirelog_faults::{Defect, has_defect};
 use quirelog_format::SessionId;
 use quirelog_protocol::shard::{ShardSequence, Tombstone};
+use quirelog_workflow_protocol::MessageRequest;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3;
 
 use super::entry::{Outcome, StepId};
+use super::run_identity::hash_parts;
 
 /// The limit on a message's input or result.
 pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
@@ -177,16 +178,25 @@ impl MessageSeed {
     /// `input` derives the same id, which the receiver takes for a duplicate. A copy in another `session` does not.
     pub fn derive_callee_id(&self, session: &SessionId, step: &StepId, target: &SessionId, input: &str) -> String {
         let Self { origin, journal_key, created_at_ms } = self;
-        let mut hasher = Xxh3::new();
-        let StepId { kind, name, occurrence } = step;
-        for part in
-            [&format!("{origin} {journal_key} {kind} {occurrence}"), session.as_str(), &**name, target.as_str(), input]
-        {
-            hasher.update(&(part.len() as u64).to_le_bytes());
-            hasher.update(part.as_bytes());
-        }
-        let [bytes @ .., _, _, _, _, _, _] = hasher.digest128().to_le_bytes();
+        let StepId { branch, kind, name, occurrence } = step;
+        let run_and_step = format!("{origin} {journal_key} {kind} {occurrence}");
+        // The root branch adds nothing, so a sequential workflow derives the same ids in both journal versions.
+        let parts = [&run_and_step, session.as_str(), name, target.as_str(), input];
+        let [bytes @ .., _, _, _, _, _, _] =
+            hash_parts(parts.into_iter().chain((!branch.is_root()).then(|| branch.as_str())));
         uuid::Builder::from_unix_timestamp_millis(*created_at_ms, &bytes).into_uuid().to_string()
+    }
+}
+
+/// Returns the target of a message that starts the workflow `workflow_name`, or the error of its step.
+pub fn check_message(workflow_name: &str, message: &MessageRequest) -> crate::Result<SessionId> {
+    let target = SessionId::new(&message.session_id)?;
+    crate::check_name("workflow name", workflow_name)?;
+    match message.input.len() {
+        0..=MAX_PAYLOAD_BYTES => Ok(target),
+        size_bytes => {
+            Err(crate::Error::new(format!("input has {size_bytes} bytes, over the limit of {MAX_PAYLOAD_BYTES}")))
+        }
     }
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use quirelog_api::workflow::WorkflowListOptions;
 use quirelog_engine::BoundSession;
 use quirelog_engine::error::{Error, ErrorCode, Outcome, Result};
 use quirelog_engine::idempotency_key::canonicalize_key;
@@ -11,15 +12,15 @@ use quirelog_engine::session::{Session, Step};
 use rusqlite::Connection;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::context::convert_to_ms;
 use super::entry::MAX_VALUE_BYTES;
 use super::message::{MAX_PAYLOAD_BYTES, format_signal_inbox_name};
 use super::request_hash::hash_request;
 use super::runtime::{Runtime, Task, WakeGuard, WorkflowSession};
-use super::status::{JournalPage, WorkflowPage};
 use super::tables::lifecycle::{self, NewWorkflow, WorkflowRow};
 use super::tables::{self, import_marks, inbox, listing};
+use super::time::convert_to_ms;
 use super::{Status, WorkflowInfo, check_name, events};
+use crate::{JournalPage, WorkflowPage};
 
 const MAX_WAIT: Duration = Duration::from_secs(600);
 const MAX_BUFFERED_SIGNAL_COUNT: u32 = 10_000;
@@ -232,17 +233,14 @@ impl SessionWorkflows<'_> {
         }
     }
 
-    /// An empty `name` matches all.
-    pub async fn list_workflows(
-        &self,
-        status: Option<Status>,
-        name: &str,
-        range: PageRange<'_>,
-    ) -> Result<WorkflowPage> {
-        let (after_key, limit) = range.parse()?;
+    pub async fn list_workflows(&self, options: &WorkflowListOptions) -> Result<WorkflowPage> {
+        if let Some(version @ (0 | 3..)) = options.journal_version {
+            return Err(Error::invalid_request(format!("journal_version must be 1 or 2, but is {version}")));
+        }
+        let (after_key, limit) = PageRange { cursor: &options.cursor, limit: options.limit }.parse()?;
         let session = self.open_session().await?;
         let read = session.read(|step| match tables::has_tables(step.get_engine_connection())? {
-            true => listing::list_workflows(step, status, name, after_key, limit),
+            true => listing::list_workflows(step, options, after_key, limit),
             false => Ok(WorkflowPage { workflows: Vec::new(), next_cursor: None }),
         });
         read.await?.wait().await?

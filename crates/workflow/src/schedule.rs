@@ -6,12 +6,13 @@ use croner::Cron;
 use croner::parser::{CronParser, FixedTimeRule};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
+use quirelog_workflow_protocol::Timer;
 use serde::{Deserialize, Serialize};
 
-use super::context::convert_to_ms;
+use super::time::convert_to_ms;
 use super::{Error, Result};
 
-/// A cron expression in a time zone, for [`Context::sleep_until_next`](super::Context::sleep_until_next).
+/// A cron expression in a time zone, for `Context::sleep_until_next`.
 ///
 /// A fixed time that a daylight saving change skips occurs right after the change; one that it repeats occurs once.
 /// Lists and ranges are fixed times. A pattern with `*` or `/` in its second, minute or hour follows real time instead.
@@ -19,6 +20,8 @@ use super::{Error, Result};
 pub struct Schedule {
     cron: Cron,
     time_zone: TimeZone,
+    /// As `new` received them.
+    source: (String, String),
     jitter: Duration,
 }
 
@@ -38,9 +41,10 @@ impl Schedule {
             .build()
             .parse(expression)
             .map_err(|error| Error::terminal(format!("invalid cron expression {expression:?}: {error}")))?;
+        let source = (expression.into(), time_zone.into());
         let time_zone = TimeZone::get(time_zone)
             .map_err(|error| Error::terminal(format!("invalid time zone {time_zone:?}: {error}")))?;
-        Ok(Self { cron, time_zone, jitter: Duration::ZERO })
+        Ok(Self { cron, time_zone, source, jitter: Duration::ZERO })
     }
 
     /// Delays each wake-up by a random time of at most `jitter`, so that many sessions do not wake at once.
@@ -60,7 +64,15 @@ impl Schedule {
         Ok(occurrence.timestamp())
     }
 
-    pub(super) fn create_timer(&self, after: Timestamp) -> Result<ScheduledTimer> {
+    /// Fails if there is no occurrence after `after`.
+    #[doc(hidden)]
+    pub fn create_timer(&self, after: Timestamp) -> Result<Timer> {
+        self.find_next_occurrence(after)?;
+        let (expression, time_zone) = self.source.clone();
+        Ok(Timer::Schedule { expression, time_zone, jitter_ms: convert_to_ms(self.jitter), after })
+    }
+
+    pub(crate) fn draw_deadline(&self, after: Timestamp) -> Result<ScheduledTimer> {
         let occurrence = self.find_next_occurrence(after)?;
         let delay = Duration::from_millis(quirelog_random::draw_up_to(convert_to_ms(self.jitter)));
         Ok(ScheduledTimer { occurrence, deadline: occurrence.checked_add(delay)? })

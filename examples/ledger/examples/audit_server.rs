@@ -58,7 +58,7 @@ async fn make_payments(context: Context, payments: Payments) -> Result<()> {
         .await?;
     for notice_index in 0..payments.notices_per_payment {
         let notice = (workflow_id, payment_index, notice_index, &receipt);
-        context.send(&payments.target_ledger, "record_notice", &notice).await?;
+        context.with_session_creation().send(&payments.target_ledger, "record_notice", &notice).await?;
     }
     if payment_index + 1 == payments.payment_count {
         return Ok(());
@@ -82,7 +82,7 @@ async fn record_notice(context: Context, notice: (String, u32, u32, String)) -> 
 
 /// Starts `sql_script` with the input `script` in the session `target`, without waiting for it.
 async fn send_script(context: Context, (target, script): (String, Value)) -> Result<()> {
-    context.send(&target, "sql_script", &script).await.map(drop)
+    context.with_session_creation().send(&target, "sql_script", &script).await.map(drop)
 }
 
 #[derive(Serialize, Deserialize)]

@@ -106,7 +106,7 @@ async fn hold_thread(context: Context, (code, duration): (StuckCode, Duration)) 
 }
 
 async fn call_peer(context: &Context, peer_session: &str, value: i64) -> Result<i64> {
-    context.call(peer_session, "echo", &value).await
+    context.with_session_creation().call(peer_session, "echo", &value).await
 }
 
 async fn run_segments(context: Context, plan: LongWorkflowPlan) -> Result<i64> {
@@ -152,7 +152,9 @@ async fn run_operation(context: &Context, plan: &TimingPlan, id: i64) -> Result<
         LibraryOperation::TenTransactions => run_counting_steps(context, 10).await? > 0,
         LibraryOperation::ExternalCall => context.run("echo", async |_| Ok(id)).await? == id,
         LibraryOperation::Signal => context.wait_for_signal::<i64>("go").await? == id,
-        LibraryOperation::Send => !context.send(&plan.peer_session, "count", &1).await?.is_empty(),
+        LibraryOperation::Send => {
+            !context.with_session_creation().send(&plan.peer_session, "count", &1).await?.is_empty()
+        }
         LibraryOperation::Call => call_peer(context, &plan.peer_session, id).await? == id,
         LibraryOperation::HundredCalls => {
             let values = id..id + FAN_OUT_COUNT;

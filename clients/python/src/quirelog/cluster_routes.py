@@ -83,10 +83,12 @@ class ClusterRoutes(Generic[TransportT]):
         return Listing("/v1/sessions", "sessions", dict, {"prefix": prefix})
 
     @declare_listing
-    def search_workflows(self, *, status: str = "", name: str = "", prefix: str = "") -> Listing[tuple[str, Workflow]]:
+    def search_workflows(
+        self, *, status: str = "", name: str = "", prefix: str = "", journal_version: int | None = None
+    ) -> Listing[tuple[str, Workflow]]:
         """Yields the matching workflows of all sessions whose id starts with `prefix`, each after its session's id.
 
         If a session cannot be read, it yields those of the others and then raises that error.
         """
-        query = {"status": status, "name": name, "prefix": prefix}
+        query = {"status": status, "name": name, "prefix": prefix, "journal_version": str(journal_version or "")}
         return Listing("/v1/workflows", "workflows", decode_match, query, is_long_running=True)

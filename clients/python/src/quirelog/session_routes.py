@@ -206,9 +206,12 @@ class SessionRoutes:
         return Operation("GET", path, self._decode_workflow, wait_s=wait_s)
 
     @declare_listing
-    def list_workflows(self, *, status: str = "", name: str = "") -> Listing[Workflow]:
+    def list_workflows(
+        self, *, status: str = "", name: str = "", journal_version: int | None = None
+    ) -> Listing[Workflow]:
         """Yields the session's workflows, oldest first, without their outputs."""
-        return Listing(f"{self._path}/workflows", "workflows", decode_workflow, {"status": status, "name": name})
+        query = {"status": status, "name": name, "journal_version": str(journal_version or "")}
+        return Listing(f"{self._path}/workflows", "workflows", decode_workflow, query)
 
     @declare_listing
     def list_workflow_journal(self, workflow_id: str) -> Listing[dict[str, Any]]:

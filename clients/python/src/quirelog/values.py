@@ -51,6 +51,8 @@ class Workflow:
     waiting_for: list[dict[str, str]] = field(default_factory=list)
     is_started: bool | None = None
     """Only from `start_workflow`: whether that call started it."""
+    journal_version: int | None = None
+    warning: str | None = None
 
 
 def parse_real(text: str) -> float | Decimal:
@@ -142,4 +144,6 @@ def decode_workflow(body: dict[str, Any]) -> Workflow:
         body.get("error"),
         body.get("waiting_for", []),
         body.get("is_started"),
+        body.get("journal_version"),
+        body.get("warning"),
     )

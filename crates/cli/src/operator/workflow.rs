@@ -13,9 +13,10 @@ use serde_json::value::{RawValue, to_raw_value};
 use super::connection::{Connection, ListLimit};
 use super::output::{RawObject, run_with_spinner};
 
-const STATUS_FIELDS: &[&str] = &["id", "name", "status", "created_at", "waiting_for", "wake_at", "output", "error"];
-const LIST_FIELDS: &[&str] = &["id", "name", "status", "created_at", "waiting_for", "wake_at", "error"];
-const SEARCH_FIELDS: &[&str] = &["session", "id", "name", "status", "waiting_for", "wake_at", "error"];
+const STATUS_FIELDS: &[&str] =
+    &["id", "name", "status", "created_at", "waiting_for", "wake_at", "output", "error", "warning"];
+const LIST_FIELDS: &[&str] = &["id", "name", "status", "created_at", "waiting_for", "wake_at", "error", "warning"];
+const SEARCH_FIELDS: &[&str] = &["session", "id", "name", "status", "waiting_for", "wake_at", "error", "warning"];
 const STATUSES: [&str; 6] = ["running", "waiting", "paused", "completed", "failed", "cancelled"];
 const JOURNAL_FIELDS: &[&str] = &["index", "name", "kind", "committed_at", "output", "error"];
 
@@ -52,6 +53,9 @@ pub enum WorkflowCommand {
         session: String,
         #[arg(long, value_parser = STATUSES)]
         status: Option<String>,
+        /// Only workflows whose run has this journal version and can still take steps
+        #[arg(long, value_name = "VERSION", value_parser = clap::value_parser!(u32).range(1..=2))]
+        journal_version: Option<u32>,
         #[command(flatten)]
         limit: ListLimit,
     },
@@ -126,8 +130,12 @@ pub enum WorkflowCommand {
 pub async fn run_command(command: WorkflowCommand, connection: &Connection) -> anyhow::Result<()> {
     let Connection { client, output } = connection;
     let request = match command {
-        WorkflowCommand::List { session, status, limit } => {
-            let filter = status.map(|status| format!("?status={status}")).unwrap_or_default();
+        WorkflowCommand::List { session, status, journal_version, limit } => {
+            let status = status.map(|status| format!("status={status}"));
+            let parameters =
+                status.into_iter().chain(journal_version.map(|version| format!("journal_version={version}")));
+            let query = parameters.reduce(|query, parameter| format!("{query}&{parameter}"));
+            let filter = query.map(|query| format!("?{query}")).unwrap_or_default();
             let request = client.session(session).build_request(Method::GET, &format!("/workflows{filter}"))?;
             return output.print_items(&connection.fetch_items(request, "workflows", limit).await?, LIST_FIELDS);
         }

@@ -27,7 +27,9 @@
 mod clock;
 mod crash;
 mod requests;
+mod violations;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -66,6 +68,7 @@ pub struct TestEngine {
     clock: Arc<ManualClock>,
     registry: Arc<Registry>,
     process: Option<Process>,
+    reported_violations: BTreeSet<String>,
 }
 
 struct Process {
@@ -91,6 +94,7 @@ impl TestEngine {
             clock: Arc::new(ManualClock::new(START_TIME_MS)),
             registry: Arc::new(app.registry),
             process: None,
+            reported_violations: BTreeSet::new(),
         };
         test_engine.ensure_process().await?;
         Ok(test_engine)
@@ -125,6 +129,9 @@ impl TestEngine {
 
     /// Returns once no workflow can progress without a signal or a later time, and all messages are delivered. An
     /// external call in progress is waited for: its timeout runs on real time.
+    ///
+    /// It fails, once for each, if a workflow has paused because it made steps concurrent without the combinators of
+    /// [`workflow`](crate::workflow). So do the methods that run until idle.
     pub async fn run_until_idle(&mut self) -> Result<()> {
         let durable = self.durable.clone();
         let run = async {
@@ -133,7 +140,7 @@ impl TestEngine {
                 self.call_process(async |service| service.engine.wake_due_sessions().await).await??;
                 let _ = tokio::time::timeout(POLL_INTERVAL, progress).await;
             }
-            Ok(())
+            self.check_violations().await
         };
         let result = tokio::time::timeout(IDLE_TIMEOUT, run).await;
         result.with_context(|| format!("workflows are still running after {IDLE_TIMEOUT:?}"))?

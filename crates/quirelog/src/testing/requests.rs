@@ -8,7 +8,8 @@ use quirelog_engine::error::Result as ServiceResult;
 use quirelog_format::SessionId;
 use quirelog_http::call_session_route;
 use quirelog_service::{Grant, RequestContext, RequestOptions, SessionService, StatementRequest, Statements};
-use quirelog_workflow::{JournalEntry, Status, WorkflowInfo, check_plain_json};
+use quirelog_workflow::{JournalEntry, Status, WorkflowInfo};
+use quirelog_workflow_rust::check_plain_json;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::to_raw_value;
@@ -170,6 +171,7 @@ impl TestEngine {
 
     /// Runs until idle, and returns the workflow's whole journal.
     pub async fn get_journal(&mut self, session: &str, id: &str) -> Result<Vec<JournalEntry>> {
+        self.run_until_idle().await?;
         let read_page = async |service: &SessionService, context: &RequestContext, cursor: String| {
             let page = service.list_workflow_journal(context, id, &PageOptions { cursor, limit: None }).await?;
             page.into_value().map(|page| (page.entries, page.next_cursor))
@@ -179,6 +181,11 @@ impl TestEngine {
 
     /// Runs until idle, and returns the session's workflows that have `status`, or all of them, oldest first.
     pub async fn list_workflows(&mut self, session: &str, status: Option<Status>) -> Result<Vec<WorkflowInfo>> {
+        self.run_until_idle().await?;
+        self.read_workflows(session, status).await
+    }
+
+    pub(super) async fn read_workflows(&mut self, session: &str, status: Option<Status>) -> Result<Vec<WorkflowInfo>> {
         let read_page = async |service: &SessionService, context: &RequestContext, cursor: String| {
             let options = WorkflowListOptions { status, cursor, ..WorkflowListOptions::default() };
             service.list_workflows(context, &options).await?.into_value().map(|page| (page.workflows, page.next_cursor))
@@ -192,7 +199,6 @@ impl TestEngine {
         session: &str,
         read_page: impl AsyncFn(&SessionService, &RequestContext, String) -> ServiceResult<(Vec<Item>, Option<String>)>,
     ) -> Result<Vec<Item>> {
-        self.run_until_idle().await?;
         let (mut items, mut next_cursor) = (Vec::new(), Some(String::new()));
         while let Some(cursor) = next_cursor {
             let page =

@@ -45,8 +45,10 @@ fn create_app() -> App {
         post_item(&context, format!("debit {}", transfer.id)).await?;
         context.sleep_until("send", transfer.send_at).await?;
         match transfer.awaits_reply {
-            true => context.call::<usize>(&transfer.target, "credit", &transfer).await.map(drop),
-            false => context.send(&transfer.target, "credit", &transfer).await.map(drop),
+            true => {
+                context.with_session_creation().call::<usize>(&transfer.target, "credit", &transfer).await.map(drop)
+            }
+            false => context.with_session_creation().send(&transfer.target, "credit", &transfer).await.map(drop),
         }
     };
     let credit = async |context: Context, transfer: Transfer| {

@@ -26,7 +26,8 @@ async fn file_with_only_the_key_of_a_workflow_start_needs_a_choice() {
 async fn file_with_only_a_finished_workflow_or_the_receipt_of_a_message_needs_a_choice() {
     let create_app = || {
         let fail = async |_: Context, (): ()| Err::<(), _>(quirelog::Error::new("declined"));
-        let call = async |context: Context, (): ()| context.call::<()>("target", "fail", &()).await;
+        let call =
+            async |context: Context, (): ()| context.with_session_creation().call::<()>("target", "fail", &()).await;
         App::new().workflow("fail", fail).workflow("call", call)
     };
     let cluster = Cluster::start_app(1, create_app, |_| {}).await;

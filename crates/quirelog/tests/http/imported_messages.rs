@@ -21,17 +21,23 @@ fn create_app() -> App {
     let record = async |context: Context, (): ()| {
         context.transact("record", |db| Ok(db.execute("INSERT INTO items VALUES (1)", [])?)).await
     };
-    let send = async |context: Context, name: String| context.send("target", &name, &()).await;
+    let send = async |context: Context, name: String| context.with_session_creation().send("target", &name, &()).await;
     let call = async |context: Context, name: String| {
-        Ok(context.call::<Value>("target", &name, &()).await.map_err(|error| error.is_outcome_unknown()))
+        Ok(context
+            .with_session_creation()
+            .call::<Value>("target", &name, &())
+            .await
+            .map_err(|error| error.is_outcome_unknown()))
     };
-    let relay = async |context: Context, (): ()| context.send("ledger", "record", &()).await;
+    let relay = async |context: Context, (): ()| context.with_session_creation().send("ledger", "record", &()).await;
     let send_later = async |context: Context, name: String| {
         context.sleep("term", Duration::from_millis(HOUR_MS)).await?;
-        context.send("target", &name, &()).await
+        context.with_session_creation().send("target", &name, &()).await
     };
-    let relay_call = async |context: Context, (): ()| context.call::<usize>("ledger", "record", &()).await;
+    let relay_call =
+        async |context: Context, (): ()| context.with_session_creation().call::<usize>("ledger", "record", &()).await;
     let call_many = async |context: Context, name: String| {
+        let context = context.with_session_creation();
         let calls = (0..CALL_COUNT).map(|_| context.call::<Value>("target", &name, &()));
         let results = quirelog::workflow::join_all(calls).await;
         Ok(results.iter().filter(|result| result.as_ref().is_err_and(|error| error.is_outcome_unknown())).count())

@@ -197,7 +197,7 @@ async fn delete_that_its_client_gave_up_on_spares_a_later_incarnation() {
 #[tokio::test(flavor = "multi_thread")]
 async fn send_does_not_complete_before_its_message_is_bound_to_an_incarnation() {
     async fn send_insert(context: Context, (): ()) -> quirelog::Result<String> {
-        context.send("b", "sql_script", &json!({"steps": [build_statements(&[INSERT])]})).await
+        context.with_session_creation().send("b", "sql_script", &json!({"steps": [build_statements(&[INSERT])]})).await
     }
     let cluster = Cluster::start_app(1, || App::new().workflow("send_insert", send_insert), |_| {}).await;
     let (api, link) = (cluster.api(0), &cluster.nodes[0].link);

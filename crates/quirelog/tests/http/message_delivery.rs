@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use quirelog::workflow::{Winner, race};
 use quirelog::{App, Context};
 use quirelog_protocol::shard::{ArchiveQuery, Query, Rejection};
 use serde_json::{Value, json};
@@ -19,12 +20,20 @@ fn create_app() -> App {
     let record = async |context: Context, (): ()| {
         context.transact("record", |db| Ok(db.execute("INSERT INTO items VALUES (1)", [])?)).await
     };
-    let send = async |context: Context, (): ()| context.send("target", "record", &()).await;
+    let send = async |context: Context, (): ()| context.with_session_creation().send("target", "record", &()).await;
     let call = async |context: Context, (): ()| {
-        Ok(context.call::<usize>("target", "record", &()).await.map_err(|error| error.is_outcome_unknown()))
+        Ok(context
+            .with_session_creation()
+            .call::<usize>("target", "record", &())
+            .await
+            .map_err(|error| error.is_outcome_unknown()))
     };
     let call_missing = async |context: Context, (): ()| {
-        Ok(context.call::<()>("target", "missing", &()).await.map_err(|error| error.is_outcome_unknown()))
+        Ok(context
+            .with_session_creation()
+            .call::<()>("target", "missing", &())
+            .await
+            .map_err(|error| error.is_outcome_unknown()))
     };
     let app = App::new().workflow("record", record).workflow("send", send);
     app.workflow("call", call).workflow("call_missing", call_missing)
@@ -149,10 +158,9 @@ async fn signal_wakes_a_resident_workflow_although_its_request_is_dropped_during
             ATTEMPT_STARTED.notify_one();
             std::future::pending::<quirelog::Result<usize>>().await
         });
-        tokio::select! {
-            biased;
-            payload = context.wait_for_signal::<String>("paid") => Ok(payload?.len()),
-            result = attempt => result,
+        match race(context.wait_for_signal::<String>("paid"), attempt).await {
+            Winner::First(payload) => Ok(payload?.len()),
+            Winner::Second(result) => result,
         }
     }
     const PAYLOAD_BYTES: usize = 1_048_000;

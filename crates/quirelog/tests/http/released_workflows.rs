@@ -333,6 +333,7 @@ async fn released_stream_with_a_consumer_posts_each_item_once_or_pauses() {
     api.send("PUT", &format_path("/w"), None, json!({"name": "main"}).to_string()).await.expect_ok();
     wait_until(async || list_workflows(&api).await[0]["status"] == "waiting").await;
     let sql = r#"
+        UPDATE _quirelog_workflow_state SET last_version_1_key = last_key;
         DELETE FROM _quirelog_workflow_inputs WHERE key < -(1 << 48);
         INSERT INTO _quirelog_workflow_journal(position, kind, name, occurrence, committed_at_ms, error, output)
             SELECT journal_key << 24 | column1, column2, column3, column4, 0, NULL, column5 FROM _quirelog_workflows, (VALUES

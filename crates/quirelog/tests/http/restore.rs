@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
 use quirelog::{App, Context};
+use quirelog_faults::{Switch, set_thread_switch};
 use rusqlite::Connection;
 use serde_json::{Value, json};
 
@@ -171,8 +172,12 @@ fn create_messaging_app() -> App {
     let record = |context: Context, text: String| async move {
         context.transact("record", move |db| Ok(db.execute("INSERT INTO items VALUES (?1)", [&text])?)).await
     };
-    let send = |context: Context, text: String| async move { context.send("target", "record", &text).await.map(drop) };
-    let call = |context: Context, text: String| async move { context.call::<usize>("target", "record", &text).await };
+    let send = |context: Context, text: String| async move {
+        context.with_session_creation().send("target", "record", &text).await.map(drop)
+    };
+    let call = |context: Context, text: String| async move {
+        context.with_session_creation().call::<usize>("target", "record", &text).await
+    };
     App::new().workflow("record", record).workflow("send", send).workflow("call", call)
 }
 
@@ -206,7 +211,9 @@ async fn call_within_the_session_survives_its_deletion_and_restore() {
     let create_app = || {
         let sleep =
             |context: Context, (): ()| async move { context.sleep("wait", Duration::from_millis(HOUR_MS)).await };
-        let call = |context: Context, (): ()| async move { context.call::<()>("a", "sleep", &()).await };
+        let call = |context: Context, (): ()| async move {
+            context.with_session_creation().call::<()>("a", "sleep", &()).await
+        };
         App::new().workflow("sleep", sleep).workflow("call", call)
     };
     let cluster = Cluster::start_app(1, create_app, |_| {}).await;
@@ -233,7 +240,7 @@ async fn restored_call_ends_although_its_reply_arrived_after_the_export() {
             if context.wait_for_signal("decision").await? { Ok(7) } else { Err(quirelog::Error::new("rejected")) }
         };
         let call = |context: Context, target: String| async move {
-            let result = context.call::<u32>(&target, "approve", &()).await;
+            let result = context.with_session_creation().call::<u32>(&target, "approve", &()).await;
             Ok(result.map_err(|error| (error.is_outcome_unknown(), error.message().contains("rejected"))))
         };
         App::new().workflow("approve", approve).workflow("call", call)
@@ -293,7 +300,9 @@ async fn call_that_an_earlier_release_stored_without_resolving_its_binding_compl
 
 /// Imports a session whose call is still in the outbox, unresolved, after applying the SQL `downgrade` to it.
 async fn check_undelivered_call(downgrade: &str) {
-    let call = |context: Context, text: String| async move { context.call::<usize>("target", "record", &text).await };
+    let call = |context: Context, text: String| async move {
+        context.with_session_creation().call::<usize>("target", "record", &text).await
+    };
     let mut source = Cluster::start(0).await;
     source.add_node("server", App::new().workflow("call", call), |_| {}).await;
     run_workflow(&source.api(0), "a", "w", "call", json!("old"), "waiting").await;
@@ -316,9 +325,9 @@ async fn restored_workflow_does_not_repeat_the_messages_that_it_sent_after_the_e
     async fn transfer(context: Context, (): ()) -> quirelog::Result<usize> {
         let last_text: String = context.wait_for_signal("approval").await?;
         for text in ["fee", "fee", &last_text] {
-            context.send("target", "record", &text).await?;
+            context.with_session_creation().send("target", "record", &text).await?;
         }
-        context.call("target", "record", &"credit").await
+        context.with_session_creation().call("target", "record", &"credit").await
     }
     let cluster = Cluster::start_app(1, || create_messaging_app().workflow("transfer", transfer), |_| {}).await;
     let api = cluster.api(0);
@@ -365,7 +374,7 @@ async fn paused_workflow_resumes_by_itself_after_each_import_under_one_id() {
 
 async fn send_after_approval(context: Context, (): ()) -> quirelog::Result<usize> {
     context.wait_for_signal::<()>("approval").await?;
-    context.call("target", "record", &"charge").await
+    context.with_session_creation().call("target", "record", &"charge").await
 }
 
 /// Sends `action` to the workflow `id` of `session`, and returns the status that it reaches.
@@ -391,7 +400,8 @@ async fn released_copy_sends_its_own_message_although_the_input_equals_that_of_i
 async fn copy_of_a_called_workflow_does_not_answer_the_caller_of_its_source() {
     let create_app = || {
         let callee = async |context: Context, (): ()| context.wait_for_signal::<()>("approval").await;
-        let caller = async |context: Context, (): ()| context.call::<()>("payee", "callee", &()).await;
+        let caller =
+            async |context: Context, (): ()| context.with_session_creation().call::<()>("payee", "callee", &()).await;
         App::new().workflow("callee", callee).workflow("caller", caller)
     };
     let cluster = Cluster::start_app(1, create_app, |_| {}).await;
@@ -415,7 +425,9 @@ async fn retry_of_a_copy_does_not_continue_the_callee_of_its_source() {
         let callee = async |context: Context, (): ()| {
             context.transact("credit", |db| Ok(db.execute("INSERT INTO credits VALUES (1)", [])?)).await
         };
-        let caller = async |context: Context, (): ()| context.call::<usize>("payee", "callee", &()).await;
+        let caller = async |context: Context, (): ()| {
+            context.with_session_creation().call::<usize>("payee", "callee", &()).await
+        };
         App::new().workflow("callee", callee).workflow("caller", caller)
     };
     let cluster = Cluster::start_app(1, create_app, |_| {}).await;
@@ -481,6 +493,8 @@ async fn post_after_shared_step(context: Context, combinator: String) -> quirelo
 /// Replays `post_after_shared_step` before each of its signals. Before `stripped_signal`, its journal loses the rows that
 /// only cluster version 4 writes.
 async fn replay_without_poll_counts(combinator: &str, stripped_signal: &str) -> Value {
+    // It applies to this thread, so the runtime must have no other.
+    set_thread_switch(Switch::Version1Runs, true);
     let cluster = Cluster::start_app(1, || App::new().workflow("main", post_after_shared_step), |_| {}).await;
     let (api, mut source) = (cluster.api(0), "a");
     run_workflow(&api, source, "w", "main", combinator.into(), "waiting").await;
@@ -512,14 +526,14 @@ async fn check_replay_without_poll_counts(combinator: &str, stripped_signal: &st
 
 const ROTATING_COMBINATORS: [&str; 3] = ["tokio_join", "select", "select_with_consumer"];
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn journal_that_began_before_version_4_records_the_order_of_a_later_rotating_join() {
     for combinator in ROTATING_COMBINATORS {
         check_replay_without_poll_counts(combinator, "start", "completed").await;
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn rotating_join_that_ran_before_version_4_pauses_until_resumed() {
     for combinator in ROTATING_COMBINATORS {
         check_replay_without_poll_counts(combinator, "finish", "paused").await;
@@ -527,7 +541,7 @@ async fn rotating_join_that_ran_before_version_4_pauses_until_resumed() {
 }
 
 /// A known issue: see journal/bug-poll-count-swaps-steps.md.
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 #[should_panic(expected = "the steps exchanged their results")]
 async fn rotating_stream_with_a_joining_consumer_that_ran_before_version_4_pauses() {
     // The first execution's poll count depends on timing. In about 1% of runs it equals the replay's, which hides the bug.
@@ -538,19 +552,19 @@ async fn rotating_stream_with_a_joining_consumer_that_ran_before_version_4_pause
     assert_eq!(statuses, ["paused"; 6]);
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn rotating_join_of_a_shared_stream_that_ran_before_version_4_pauses_until_resumed() {
     check_replay_without_poll_counts("shared_stream", "finish", "paused").await;
 }
 
 /// A known issue: see journal/bug-semaphore-pauses-earlier-workflow.md.
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 #[should_panic(expected = "semaphore: unexpected status")]
 async fn join_after_a_semaphore_that_ran_before_version_4_replays_without_a_pause() {
     check_replay_without_poll_counts("semaphore", "finish", "completed").await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn other_joins_of_a_shared_step_that_ran_before_version_4_replay_without_a_pause() {
     for combinator in ["join_all", "futures_unordered"] {
         check_replay_without_poll_counts(combinator, "finish", "completed").await;

@@ -10,8 +10,12 @@ use crate::harness::{Api, Cluster, build_statements, wait_until};
 const MAX_DATABASE_SIZE_BYTES: u64 = 256 << 10;
 
 fn create_app() -> App {
-    let call = async |context: Context, script: Value| context.call::<Value>("callee", "sql_script", &script).await;
-    let send = async |context: Context, script: Value| context.send("caller", "sql_script", &script).await;
+    let call = async |context: Context, script: Value| {
+        context.with_session_creation().call::<Value>("callee", "sql_script", &script).await
+    };
+    let send = async |context: Context, script: Value| {
+        context.with_session_creation().send("caller", "sql_script", &script).await
+    };
     App::new().workflow("call", call).workflow("send", send)
 }
 

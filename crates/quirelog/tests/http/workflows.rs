@@ -52,7 +52,8 @@ async fn fast_clock_refuses_no_retry_of_a_caller_or_its_callee() {
     const DAY_MS: i64 = 86_400_000;
     let create_app = || {
         let callee = async |context: Context, (): ()| context.transact("post", |db| Ok(db.execute(INSERT, [])?)).await;
-        let caller = async |context: Context, (): ()| context.call::<usize>("b", "callee", &()).await;
+        let caller =
+            async |context: Context, (): ()| context.with_session_creation().call::<usize>("b", "callee", &()).await;
         App::new().workflow("callee", callee).workflow("caller", caller)
     };
     let cluster = Cluster::start_app(1, create_app, |_| {}).await;
@@ -145,7 +146,7 @@ async fn sessions_with_failed_workflows_are_listed() {
 #[tokio::test(flavor = "multi_thread")]
 async fn message_leaves_only_once_its_sender_is_durable() {
     async fn send_insert(context: Context, (): ()) -> quirelog::Result<String> {
-        context.send("b", "sql_script", &json!({"steps": [build_statements(&[INSERT])]})).await
+        context.with_session_creation().send("b", "sql_script", &json!({"steps": [build_statements(&[INSERT])]})).await
     }
     let cluster = Cluster::start_app(2, || App::new().workflow("send_insert", send_insert), |_| {}).await;
     cluster.create_ledger("a", 0).await;
@@ -168,7 +169,10 @@ async fn message_leaves_only_once_its_sender_is_durable() {
 #[tokio::test(flavor = "multi_thread")]
 async fn messages_after_a_forced_recovery_of_their_sender_are_not_taken_for_duplicates() {
     async fn send_insert(context: Context, target: String) -> quirelog::Result<String> {
-        context.send(&target, "sql_script", &json!({"steps": [build_statements(&[INSERT])]})).await
+        context
+            .with_session_creation()
+            .send(&target, "sql_script", &json!({"steps": [build_statements(&[INSERT])]}))
+            .await
     }
     let cluster = Cluster::start_app(1, || App::new().workflow("send_insert", send_insert), |_| {}).await;
     let find_shard = |id: &str| SessionId::new(id).unwrap().slot().shard(cluster.store.get_settings().shard_count);
@@ -194,6 +198,7 @@ async fn largest_messages_are_delivered_under_a_small_request_limit() {
     async fn call_echo(context: Context, (): ()) -> quirelog::Result<bool> {
         // Quotes double in size each time that they are encoded. The first message almost fills a batch.
         let texts = [250_000, (1 << 19) - 1].map(|length| "\"".repeat(length));
+        let context = context.with_session_creation();
         let replies = join_all(texts.iter().map(|text| context.call::<String>("b", "echo", text))).await;
         Ok(replies.into_iter().collect::<quirelog::Result<Vec<_>>>()? == texts)
     }
@@ -288,7 +293,7 @@ async fn replays_of_large_journals_take_turns_within_their_memory() {
 async fn retried_call_ignores_the_resent_reply_to_its_earlier_failure() {
     async fn call_script(context: Context, (): ()) -> quirelog::Result<Value> {
         let script = json!({"steps": [{"signal": "go", "statements": [{"sql": INSERT}]}]});
-        context.call("callee", "sql_script", &script).await
+        context.with_session_creation().call("callee", "sql_script", &script).await
     }
     let cluster = Cluster::start_app(2, || App::new().workflow("main", call_script), |_| {}).await;
     let api = cluster.api(0);

@@ -2,7 +2,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::future::select;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use quirelog::testing::TestEngine;
@@ -39,6 +38,7 @@ async fn joined_branches_with_the_same_step_names_replay_their_own_results() {
 
 #[tokio::test]
 async fn replay_repeats_the_order_in_which_external_calls_finished() {
+    start_version_1_runs();
     async fn record_order(context: Context, (): ()) -> quirelog::Result<String> {
         let context = &context;
         let call_with_delay = async |index: u64| {
@@ -92,7 +92,7 @@ async fn losing_transaction_runs_only_if_it_is_awaited_later() {
     async fn race_transactions(context: Context, (): ()) -> quirelog::Result<()> {
         race(post_event(&context, "winner"), post_event(&context, "dropped")).await;
         let mut loser = Box::pin(post_event(&context, "postponed"));
-        select(Box::pin(context.now()), &mut loser).await;
+        race(context.now(), &mut loser).await;
         post_event(&context, "between").await?;
         loser.await?;
         context.sleep("force_replay", DAY).await

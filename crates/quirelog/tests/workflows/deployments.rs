@@ -129,7 +129,8 @@ async fn every_kind_of_difference_pauses_with_its_cause() -> Result<()> {
     ];
     for (app, expected_cause) in cases {
         let mut engine = TestEngine::start(create_original_app()).await?;
-        sleep_through_deployment(&mut engine, app).await?;
+        let is_violation = expected_cause.starts_with("awaits");
+        assert_eq!(sleep_through_deployment(&mut engine, app).await.is_err(), is_violation, "{expected_cause}");
         assert_eq!(get_status(&mut engine).await?, Status::Paused);
         let message = get_error_message(&mut engine).await?;
         assert!(message.contains(expected_cause), "{message}");

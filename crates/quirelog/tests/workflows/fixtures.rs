@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::Either;
 use quirelog::rusqlite::Connection;
 use quirelog::testing::{CrashPlan, ErrorCode, RequestError, TestEngine, TestRequest};
-use quirelog::workflow::Status;
+use quirelog::workflow::{Status, Winner, race};
 use quirelog::{App, Context};
 
 pub const SESSION: &str = "ledger";
@@ -75,4 +76,20 @@ pub async fn call_route(
     body: &str,
 ) -> Result<serde_json::Value> {
     engine.send_request(SESSION, TestRequest { method, segments, body: body.into(), ..TestRequest::default() }).await
+}
+
+/// The runs that this test starts from now on get journal version 1, whose code may use any combinator.
+pub fn start_version_1_runs() {
+    quirelog_faults::set_thread_switch(quirelog_faults::Switch::Version1Runs, true);
+}
+
+/// Races two futures, and returns the winner's output with the loser.
+pub async fn race_and_keep_loser<A: Future + Unpin, B: Future + Unpin>(
+    mut first: A,
+    mut second: B,
+) -> Either<(A::Output, B), (B::Output, A)> {
+    match race(&mut first, &mut second).await {
+        Winner::First(output) => Either::Left((output, second)),
+        Winner::Second(output) => Either::Right((output, first)),
+    }
 }

@@ -1,4 +1,4 @@
-//! Steps whose futures the code holds while it waits for another step.
+//! Steps whose futures the code holds while it waits for another step, in runs of journal version 1.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -59,6 +59,7 @@ fn wait_for_stop(context: &Context) -> BoxFuture<'_, ()> {
 
 #[tokio::test]
 async fn peeked_signal_is_seen_by_the_next_peek() {
+    start_version_1_runs();
     for style in ["select", "poll", "take_until", "now_or_never"] {
         check_batch_count(|context, style| post_batches(context, wait_for_stop(context), style).boxed(), style, 3)
             .await;
@@ -67,6 +68,7 @@ async fn peeked_signal_is_seen_by_the_next_peek() {
 
 #[tokio::test]
 async fn peeked_timer_is_seen_by_the_first_peek_after_its_deadline() {
+    start_version_1_runs();
     fn post_until_cutoff<'a>(context: &'a Context, style: &'a str) -> BoxFuture<'a, quirelog::Result<u32>> {
         post_batches(context, context.sleep("cutoff", 3 * DAY + DAY / 2).map(drop).boxed(), style).boxed()
     }
@@ -77,6 +79,7 @@ async fn peeked_timer_is_seen_by_the_first_peek_after_its_deadline() {
 
 #[tokio::test]
 async fn signal_that_an_item_of_a_stream_peeks_at_is_seen_by_the_next_peek() {
+    start_version_1_runs();
     fn post_in_stream<'a>(context: &'a Context, style: &'a str) -> BoxFuture<'a, quirelog::Result<u32>> {
         let items = FuturesUnordered::from_iter([post_batches(context, wait_for_stop(context), style)]);
         StreamExt::into_future(items).map(|(item, _)| item.expect("the stream has one item")).boxed()
@@ -87,6 +90,7 @@ async fn signal_that_an_item_of_a_stream_peeks_at_is_seen_by_the_next_peek() {
 /// The first peek after the signal is what tells this stream from one with a busy consumer.
 #[tokio::test]
 async fn signal_in_a_peeked_stream_is_seen_by_the_second_peek() {
+    start_version_1_runs();
     fn peek_at_stream<'a>(context: &'a Context, style: &'a str) -> BoxFuture<'a, quirelog::Result<u32>> {
         let stop = StreamExt::into_future(FuturesUnordered::from_iter([wait_for_stop(context)]));
         post_batches(context, stop.map(drop).boxed(), style).boxed()
@@ -125,19 +129,22 @@ async fn check_stop_before_payment(has_shared_wait: bool, is_peek: bool) {
 /// A known issue: see journal/bug-peeked-step-never-completes.md.
 #[tokio::test]
 #[should_panic(expected = "the check missed an acknowledged signal")]
-async fn first_peek_after_a_race_sees_the_signal() {
+async fn known_issue_first_peek_after_a_race_sees_the_signal() {
+    start_version_1_runs();
     check_stop_before_payment(false, true).await;
 }
 
 /// A known issue: see journal/bug-peeked-step-never-completes.md.
 #[tokio::test]
 #[should_panic(expected = "the check missed an acknowledged signal")]
-async fn peek_through_shared_sees_the_signal() {
+async fn known_issue_peek_through_shared_sees_the_signal() {
+    start_version_1_runs();
     check_stop_before_payment(true, true).await;
 }
 
 #[tokio::test]
 async fn race_with_a_zero_sleep_sees_the_signal_that_a_peek_misses() {
+    start_version_1_runs();
     for has_shared_wait in [false, true] {
         check_stop_before_payment(has_shared_wait, false).await;
     }
@@ -145,6 +152,7 @@ async fn race_with_a_zero_sleep_sees_the_signal_that_a_peek_misses() {
 
 #[tokio::test]
 async fn peeked_external_call_completes() -> Result<()> {
+    start_version_1_runs();
     async fn post_during_call(context: Context, (): ()) -> quirelog::Result<u32> {
         let mut call = pin!(context.run("export", async |_| Ok(())));
         for batch_index in 0..BATCH_COUNT {
@@ -164,6 +172,7 @@ async fn peeked_external_call_completes() -> Result<()> {
 
 #[tokio::test]
 async fn held_loser_of_a_select_leaves_its_signal_buffered() {
+    start_version_1_runs();
     async fn remind_and_wait_again(context: Context, (): ()) -> quirelog::Result<u32> {
         let reminder = async { context.sleep("reminder", DAY).await.and(Ok(context.now().await)) };
         match select(context.wait_for_signal("paid").boxed(), reminder.boxed()).await {
@@ -271,6 +280,7 @@ async fn check_stop_after_second_payment(engine: &mut TestEngine, run: PaymentRu
 
 #[tokio::test]
 async fn stop_that_became_due_while_it_was_held_wins_the_next_race() -> Result<()> {
+    start_version_1_runs();
     for stop_kind in ["signal", "timer"] {
         for step_kind in ["send", "call", "run"] {
             for combinator in RACE_COMBINATORS {
@@ -290,6 +300,7 @@ async fn stop_that_became_due_while_it_was_held_wins_the_next_race() -> Result<(
 
 #[tokio::test]
 async fn held_stop_prevents_the_next_call_after_a_crash_at_any_commit() {
+    start_version_1_runs();
     for stop_kind in ["signal", "timer", "timeout"] {
         let run =
             PaymentRun { stop_kind, step_kind: "call", combinator: "race", is_stop_first: true, is_in_stream: false };
@@ -298,10 +309,9 @@ async fn held_stop_prevents_the_next_call_after_a_crash_at_any_commit() {
     }
 }
 
-/// See `journal/bug-held-stop-sends-one-more.md`.
 #[tokio::test]
-#[should_panic(expected = "a signal that arrived after its timeout won")]
 async fn late_signal_loses_against_a_timeout_that_is_held_between_sends() {
+    start_version_1_runs();
     let run = PaymentRun {
         stop_kind: "timeout",
         step_kind: "send",
@@ -315,6 +325,7 @@ async fn late_signal_loses_against_a_timeout_that_is_held_between_sends() {
 
 #[tokio::test]
 async fn timely_signal_wins_against_a_held_deadline_beside_a_send() {
+    start_version_1_runs();
     async fn wait_beside_send(context: Context, (): ()) -> quirelog::Result<bool> {
         let mut deadline = pin!(context.sleep("deadline", 2 * DAY));
         race(&mut deadline, context.sleep("first", DAY)).await;
@@ -362,6 +373,7 @@ async fn consume_stream(context: Context, kinds: [String; 3], item_count: u32) -
 
 #[tokio::test]
 async fn journal_of_a_stream_with_a_consumer_is_linear() -> Result<()> {
+    start_version_1_runs();
     const ITEM_COUNT: u32 = 200;
     let shapes = [
         ["unordered", "run", "transact"],

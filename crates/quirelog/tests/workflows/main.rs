@@ -1,5 +1,6 @@
 //! Workflow behaviour, through `quirelog::testing`.
 
+mod branches;
 mod call_deadlines;
 mod cancellation;
 mod concurrency;
@@ -10,6 +11,7 @@ mod held_steps;
 mod late_copies;
 mod messages;
 mod migrations;
+mod random_branches;
 mod random_programs;
 mod replay_order;
 mod residency;

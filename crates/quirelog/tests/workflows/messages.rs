@@ -9,7 +9,7 @@ const TARGET: &str = "target";
 
 async fn send_all(context: Context, events: Vec<String>) -> quirelog::Result<()> {
     for event in events {
-        context.send(TARGET, "receive", &event).await?;
+        context.with_session_creation().send(TARGET, "receive", &event).await?;
     }
     Ok(())
 }
@@ -29,13 +29,14 @@ async fn call_all(
     context: Context,
     (target, numbers): (String, Vec<u32>),
 ) -> quirelog::Result<Vec<Result<u32, String>>> {
+    let context = context.with_session_creation();
     let results = join_all(numbers.iter().map(|number| context.call(&target, "halve_later", number))).await;
     Ok(results.into_iter().map(|result| result.map_err(|error| error.to_string())).collect())
 }
 
 /// Calls `workflow_name` in `target`, and returns what the result says about whether it ran.
 async fn classify_call(context: Context, (target, workflow_name): (String, String)) -> quirelog::Result<String> {
-    let class = match context.call::<u32>(&target, &workflow_name, &8).await {
+    let class = match context.with_session_creation().call::<u32>(&target, &workflow_name, &8).await {
         Ok(_) => "completed",
         Err(error) if error.is_not_run() => "not run",
         Err(error) if error.is_outcome_unknown() => "unknown",
@@ -45,7 +46,7 @@ async fn classify_call(context: Context, (target, workflow_name): (String, Strin
 }
 
 async fn relay_call(context: Context, number: u32) -> quirelog::Result<u32> {
-    context.call(TARGET, "halve_later", &number).await
+    context.with_session_creation().call(TARGET, "halve_later", &number).await
 }
 
 async fn start_classified_call(engine: &mut TestEngine, id: &str, target: &str, workflow_name: &str) -> Result<()> {
@@ -245,6 +246,7 @@ async fn echo(_: Context, number: u32) -> quirelog::Result<u32> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn replies_to_lost_races_do_not_displace_signals() -> Result<()> {
     async fn abandon_calls(context: Context, call_count: u32) -> quirelog::Result<()> {
+        let context = context.with_session_creation();
         let numbers: Vec<_> = (0..call_count).collect();
         // Messages precede transactions, so each call is sent before the transaction wins.
         for chunk in numbers.chunks(100) {
@@ -271,6 +273,7 @@ async fn continue_as_new_keeps_no_reply_of_the_previous_run() -> Result<()> {
         }
         // One reply arrives before the restart, and one after it.
         for workflow_name in ["echo", "halve_later"] {
+            let context = context.with_session_creation();
             race(context.call::<u32>(TARGET, workflow_name, &8), post_event(&context, "abandon")).await;
         }
         context.sleep("wait", DAY / 2).await?;
@@ -292,8 +295,8 @@ async fn continue_as_new_does_not_let_the_next_workflow_begin() -> Result<()> {
         if remaining_count > 1 { context.continue_as_new(&(remaining_count - 1)).await } else { Ok(()) }
     }
     let send_both = async |context: Context, (): ()| {
-        context.send(TARGET, "post_batches", &20).await?;
-        context.send(TARGET, "receive", &"close").await
+        context.with_session_creation().send(TARGET, "post_batches", &20).await?;
+        context.with_session_creation().send(TARGET, "receive", &"close").await
     };
     let mut engine =
         TestEngine::start(create_app().workflow("main", send_both).workflow("post_batches", post_batches)).await?;

@@ -1,4 +1,4 @@
-//! Seeded random programs whose steps all have one name. Each step must get its own result and idempotency key under
+//! Seeded random programs of journal version 1, whose steps all have one name. Each step must get its own result and idempotency key under
 //! any nesting of combinators, and across added markers, cancellation, eviction, crashes and retries.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -507,6 +507,7 @@ async fn read_labels(engine: &mut TestEngine) -> Result<Vec<Label>> {
 }
 
 async fn check_seed(seed: u64, max_label: Label, crash_plan: CrashPlan) -> Result<()> {
+    start_version_1_runs();
     let mut generator = Generator {
         random: StdRng::seed_from_u64(seed),
         next_label: 0,

@@ -49,6 +49,7 @@ async fn check_replay(program: fn(&Context) -> BoxFuture<'_, ()>) -> Result<()> 
 
 #[tokio::test]
 async fn join_of_thousands_of_streams_replays_in_its_first_order() -> Result<()> {
+    start_version_1_runs();
     check_replay(|context| {
         let streams = join_all((0..2_200).map(|index| nest_in_stream(post_index(context, index))));
         let sibling = context.now().then(|_| post_index(context, u32::MAX));
@@ -59,6 +60,7 @@ async fn join_of_thousands_of_streams_replays_in_its_first_order() -> Result<()>
 
 #[tokio::test]
 async fn nested_streams_with_an_overlapping_consumer_replay_in_their_first_order() -> Result<()> {
+    start_version_1_runs();
     check_replay(|context| {
         Box::pin(async move {
             let batches: Vec<_> =
@@ -75,6 +77,7 @@ async fn nested_streams_with_an_overlapping_consumer_replay_in_their_first_order
 
 #[tokio::test]
 async fn branches_that_await_shared_steps_replay_in_their_first_order() -> Result<()> {
+    start_version_1_runs();
     check_replay(|context| {
         Box::pin(async move {
             // The lookups start in the order 0, 1 and end in the order 1, 0.
@@ -105,6 +108,7 @@ async fn branches_that_await_shared_steps_replay_in_their_first_order() -> Resul
 /// `tokio::join!` and `stream::select` begin each poll with another branch, so the order depends on the number of polls.
 #[tokio::test]
 async fn rotating_combinators_over_a_shared_step_replay_in_their_first_order() -> Result<()> {
+    start_version_1_runs();
     check_replay(|context| {
         Box::pin(async move {
             for variant in 0..12 {
@@ -152,6 +156,7 @@ async fn post_beside_check(
 
 #[tokio::test]
 async fn retry_exchanges_no_results_of_one_name_in_a_rotating_join() -> Result<()> {
+    start_version_1_runs();
     for padding_count in 1..=3 {
         let app = App::new().workflow("main", post_beside_check);
         assert_retry_keeps_results(app, serde_json::json!([padding_count, true])).await?;
@@ -193,6 +198,7 @@ async fn post_beside_reordering_check(context: Context, variant: u32) -> quirelo
 
 #[tokio::test]
 async fn retry_is_refused_if_branches_of_a_shared_step_may_resume_in_another_order() -> Result<()> {
+    start_version_1_runs();
     for variant in 0..3 {
         let mut engine = TestEngine::start(App::new().workflow("main", post_beside_reordering_check)).await?;
         engine.start_workflow(SESSION, ID, "main", &variant).await?;
@@ -275,6 +281,7 @@ async fn assert_retry_keeps_results(app: App, input: serde_json::Value) -> Resul
 
 #[tokio::test]
 async fn retry_exchanges_no_results_after_a_shared_stream() -> Result<()> {
+    start_version_1_runs();
     assert_retry_keeps_results(
         App::new().workflow("main", post_after_shared_stream),
         serde_json::json!(["none", false]),
@@ -284,6 +291,7 @@ async fn retry_exchanges_no_results_after_a_shared_stream() -> Result<()> {
 
 #[tokio::test]
 async fn retry_exchanges_no_results_after_a_shared_stream_within_another() -> Result<()> {
+    start_version_1_runs();
     for enclosure in ["futures_unordered", "flatten_unordered", "none"] {
         for polls_other_step in [false, true] {
             let app = App::new().workflow("main", post_after_shared_stream);
@@ -295,6 +303,7 @@ async fn retry_exchanges_no_results_after_a_shared_stream_within_another() -> Re
 
 #[tokio::test]
 async fn retry_exchanges_no_results_of_streams_after_a_shared_stream_within_flatten_unordered() {
+    start_version_1_runs();
     async fn post_in_streams(context: Context, (): ()) -> quirelog::Result<Vec<(u32, u32)>> {
         let context = &context;
         let opening = FuturesUnordered::from_iter([context.transact("open", |_| Ok(())).boxed()]).count().shared();
@@ -313,6 +322,7 @@ async fn retry_exchanges_no_results_of_streams_after_a_shared_stream_within_flat
 
 #[tokio::test]
 async fn retry_exchanges_no_result_of_a_single_step_after_a_shared_step() -> Result<()> {
+    start_version_1_runs();
     async fn post_first_result(context: Context, (): ()) -> quirelog::Result<[(u32, u32); 1]> {
         let opening = context.transact("open", |_| Ok(())).boxed().shared();
         let [first, second] = [1, 2].map(|index| opening.clone().map(move |_| Ok(index)).boxed());
@@ -331,6 +341,7 @@ async fn retry_exchanges_no_result_of_a_single_step_after_a_shared_step() -> Res
 
 #[tokio::test]
 async fn retry_exchanges_no_results_of_steps_that_capture_the_order_of_completion() {
+    start_version_1_runs();
     async fn post_item_indexes(context: Context, (): ()) -> quirelog::Result<Vec<(usize, usize)>> {
         let check = context.transact("check", |db| Ok(db.execute_batch("DELETE FROM problems")?)).boxed();
         let mut items = FuturesUnordered::from_iter([check, context.transact("open", |_| Ok(())).boxed()]);
@@ -349,6 +360,7 @@ async fn retry_exchanges_no_results_of_steps_that_capture_the_order_of_completio
 
 #[tokio::test]
 async fn retry_exchanges_no_results_of_branches_that_share_a_counter() {
+    start_version_1_runs();
     async fn post_item_indexes(context: Context, (): ()) -> quirelog::Result<Vec<(u32, u32)>> {
         let (context, item_count) = (&context, &AtomicU32::new(0));
         let post_item = |sql: &'static str| async move {
@@ -364,6 +376,7 @@ async fn retry_exchanges_no_results_of_branches_that_share_a_counter() {
 
 #[tokio::test]
 async fn retry_exchanges_no_results_of_a_select_all_loop_that_counts_its_items() -> Result<()> {
+    start_version_1_runs();
     async fn post_item_indexes(context: Context, is_in_stream: bool) -> quirelog::Result<Vec<(u32, u32)>> {
         let context = &context;
         let check = context.transact("check", |db| Ok(db.execute_batch("DELETE FROM problems")?)).boxed();
@@ -383,12 +396,14 @@ async fn retry_exchanges_no_results_of_a_select_all_loop_that_counts_its_items()
 
 #[tokio::test]
 async fn retry_exchanges_no_results_of_sequential_steps_after_a_shared_step() -> Result<()> {
+    start_version_1_runs();
     assert_retry_keeps_results(App::new().workflow("main", post_each_shared_result), ().into()).await
 }
 
 /// `tokio::select!` polls no branch while its task's cooperative budget is exhausted.
 #[tokio::test]
 async fn loop_of_steps_in_tokio_select_completes() -> Result<()> {
+    start_version_1_runs();
     async fn draw_until_stopped(context: Context, (): ()) -> quirelog::Result<()> {
         let draw_values = async {
             for _ in 0..1_000 {

@@ -7,6 +7,7 @@ use crate::fixtures::*;
 
 #[tokio::test]
 async fn finished_workflows_are_pruned_after_45_days_and_others_are_kept() -> Result<()> {
+    start_version_1_runs();
     async fn fail_after_many_steps(context: Context, (): ()) -> quirelog::Result<()> {
         context.wait_for_signal::<()>("go").await?;
         for _ in 0..1_000 {

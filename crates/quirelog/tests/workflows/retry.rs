@@ -4,9 +4,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use futures::future::{Either, select, try_join};
+use futures::future::Either;
 use futures::{FutureExt, TryFutureExt};
 use quirelog::testing::{TestEngine, TestRequest};
+use quirelog::workflow::try_join;
 use quirelog::workflow::{RetryPolicy, Status, Winner, WorkflowInfo, join, race};
 use quirelog::{App, Context};
 
@@ -108,7 +109,7 @@ async fn retry_of_a_caller_continues_the_chain_of_failed_calls() {
     async fn relay(context: Context, sessions: Vec<String>) -> quirelog::Result<i64> {
         post_event(&context, "before").await?;
         match sessions.split_first() {
-            Some((next, rest)) => context.call(next, "main", &rest).await?,
+            Some((next, rest)) => context.with_session_creation().call(next, "main", &rest).await?,
             None => post_if_repaired(&context, "credit", "credit").await?,
         };
         post_event(&context, "after").await
@@ -138,7 +139,7 @@ async fn call_is_not_retried_after_a_compensation_at_either_end_or_a_delete() ->
     async fn transfer(context: Context, compensating_session: String) -> quirelog::Result<i64> {
         let result = match context.session_id() {
             "other" => post_if_repaired(&context, "credit", "credit").await,
-            _ => context.call("other", "main", &compensating_session).await,
+            _ => context.with_session_creation().call("other", "main", &compensating_session).await,
         };
         if result.is_err() && context.session_id() == compensating_session {
             post_event(&context, "refund").await?;
@@ -166,6 +167,7 @@ async fn call_is_not_retried_after_a_compensation_at_either_end_or_a_delete() ->
 #[tokio::test]
 async fn retry_gets_the_reply_that_arrived_after_the_failure() -> Result<()> {
     async fn caller(context: Context, (): ()) -> quirelog::Result<(u8, i64)> {
+        let context = context.with_session_creation();
         try_join(context.call("other", "callee", &()), post_if_repaired(&context, "post", "post")).await
     }
     let callee = async |context: Context, (): ()| context.sleep("work", DAY).await.map(|()| 7);
@@ -240,7 +242,7 @@ async fn wait_until_overdue(
     context: &Context,
     step: impl Future<Output = quirelog::Result<i64>>,
 ) -> quirelog::Result<i64> {
-    match select(Box::pin(step), Box::pin(context.sleep("deadline", DAY))).await {
+    match race_and_keep_loser(Box::pin(step), Box::pin(context.sleep("deadline", DAY))).await {
         Either::Left((result, _)) => result,
         Either::Right((_, step)) => match context.transact("is_overdue", |_| Ok(true)).await? {
             true => post_event(context, "refund").await,
@@ -256,7 +258,7 @@ async fn transfer_with_deadline(context: Context, shape: String) -> quirelog::Re
     let debit = post_if_repaired(context, "debit", "debit").boxed();
     let deadline = context.sleep("deadline", DAY).boxed();
     match shape.as_str() {
-        "select" => select(call, deadline.map_ok(|()| 0).boxed()).await.factor_first().0,
+        "select" => race_and_keep_loser(call, deadline.map_ok(|()| 0).boxed()).await.factor_first().0,
         "race" => match race(call, deadline.and_then(|()| post_event(context, "refund")).boxed()).await {
             Winner::First(result) | Winner::Second(result) => result,
         },
@@ -288,7 +290,7 @@ async fn transfer_with_deadline(context: Context, shape: String) -> quirelog::Re
         // The timer is not polled during the debit.
         "suspended_timer" => {
             let check = context.transact("check", |_| Ok(())).boxed();
-            let Either::Left((_, deadline)) = select(check, deadline).await else { return Ok(0) };
+            let Either::Left((_, deadline)) = race_and_keep_loser(check, deadline).await else { return Ok(0) };
             debit.await?;
             match race(call, deadline).await {
                 Winner::First(result) => result,
@@ -298,8 +300,8 @@ async fn transfer_with_deadline(context: Context, shape: String) -> quirelog::Re
         // The timer starts no step, but the call is no longer polled.
         "suspended_call" => {
             let mut decision = context.wait_for_signal::<i64>("decision").boxed();
-            assert!(futures::poll!(&mut decision).is_pending());
-            match select(call, deadline).await {
+            assert!(matches!(race(&mut decision, std::future::ready(())).await, Winner::Second(())));
+            match race_and_keep_loser(call, deadline).await {
                 Either::Left((result, _)) => result,
                 Either::Right((_, _call)) => decision.await,
             }
@@ -332,6 +334,7 @@ pub fn create_credit_app() -> App {
 
 /// Lets the transfer fail, and repairs both sessions after `delay`.
 pub async fn fail_transfer(engine: &mut TestEngine, shape: &str, delay: Duration) -> Result<()> {
+    engine.execute("other", &["CREATE TABLE accounts(n)"]).await?;
     engine.start_workflow(SESSION, ID, "main", &shape).await?;
     engine.advance_clock(delay).await?;
     repair_session(engine).await?;
@@ -369,6 +372,7 @@ async fn retry_after_the_deadline_takes_the_timeout_and_continues_no_call() -> R
 
 #[tokio::test]
 async fn deadline_that_passes_between_a_retry_and_the_resumed_run_continues_no_call() -> Result<()> {
+    start_version_1_runs();
     let create_app = || create_credit_app().workflow("main", transfer_with_deadline);
     let mut engine = start_failed_transfer(create_app(), "race", DAY / 2).await?;
     // This code passes the dry run of the retry, and pauses the resumed run.
@@ -455,7 +459,7 @@ async fn timely_signal_starts_no_call_after_a_past_deadline() -> Result<()> {
     async fn transfer_after_approval(context: Context, (): ()) -> quirelog::Result<i64> {
         context.wait_for_signal::<()>("start").await?;
         let approval = context.wait_for_signal::<()>("approval");
-        wait_until_overdue(&context, approval.and_then(|()| context.call("other", "credit", &()))).await
+        wait_until_overdue(&context, approval.and_then(|()| context.call("other", "credit", &())).boxed()).await
     }
     for has_second_signal in [false, true] {
         let mut engine = TestEngine::start(create_credit_app().workflow("main", transfer_after_approval)).await?;

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use futures::FutureExt;
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::BoxFuture;
 use jiff::Timestamp;
 use quirelog::testing::TestEngine;
+use quirelog::workflow::try_join_all;
 use quirelog::workflow::{EntryKind, JournalEntry, Status, Winner, race};
 use quirelog::{App, Context, Error};
 use rand::rngs::StdRng;

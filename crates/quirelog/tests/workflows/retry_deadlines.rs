@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::FutureExt;
-use futures::future::{Either, select, try_join, try_join_all};
+use futures::future::Either;
 use jiff::Timestamp;
 use quirelog::testing::TestEngine;
 use quirelog::workflow::{Status, Winner, race};
+use quirelog::workflow::{try_join, try_join_all};
 use quirelog::{App, Context};
 
 use crate::fixtures::*;
@@ -71,7 +72,7 @@ async fn transfer(context: Context, (shape, deadline): (String, Timestamp)) -> q
         "held_timer" => {
             let timer = timer.boxed();
             let start = context.wait_for_signal::<()>("start").boxed();
-            let Either::Right((_, mut timer)) = select(timer, std::future::ready(())).await else {
+            let Either::Right((_, mut timer)) = race_and_keep_loser(timer, std::future::ready(())).await else {
                 unreachable!("a timer is recorded before it expires")
             };
             start.await?;

@@ -52,6 +52,7 @@ async fn retry_after_repair(app: App, input: &impl Serialize) -> Result<bool> {
 /// The failure of `check` changes the order in which the two branches resume, and each of them starts a wide join.
 #[tokio::test]
 async fn retry_exchanges_no_results_of_wide_joins_after_a_shared_stream() -> Result<()> {
+    start_version_1_runs();
     async fn post_after_shared_stream(context: Context, enclosure: String) -> quirelog::Result<Vec<ResultPair>> {
         let context = &context;
         let opening = FuturesUnordered::from_iter([post_index(context, "open", 0, false)]).count();
@@ -83,6 +84,7 @@ async fn retry_exchanges_no_results_of_wide_joins_after_a_shared_stream() -> Res
 /// The consumer and the second item have the waker of a branch of `join_all`. The failed step has that of an inner stream.
 #[tokio::test]
 async fn retry_exchanges_no_results_of_a_counting_consumer_inside_a_wide_join() -> Result<()> {
+    start_version_1_runs();
     async fn post_item_indexes(context: &Context, is_delayed: bool) -> quirelog::Result<Vec<ResultPair>> {
         let first = try_join_all((0..40).map(|index| post_index(context, "check", index, index == 39)));
         let second = async {
@@ -170,6 +172,7 @@ async fn retry_beside_channels(shape: &'static str, is_check_blocked: bool) -> R
 
 #[tokio::test]
 async fn retry_of_a_step_that_follows_all_receivers_of_channels_is_accepted() -> Result<()> {
+    start_version_1_runs();
     for shape in ["plain", "sender_in_stream", "receivers_in_streams", "loop_in_stream", "send_after_wide_join"] {
         assert!(retry_beside_channels(shape, false).await?, "{shape}");
     }
@@ -178,30 +181,36 @@ async fn retry_of_a_step_that_follows_all_receivers_of_channels_is_accepted() ->
 
 #[tokio::test]
 async fn retry_exchanges_no_results_of_receivers_whose_sender_follows_a_stream() {
+    start_version_1_runs();
     retry_beside_channels("sender_in_stream", true).await.unwrap();
 }
 
 #[tokio::test]
 async fn retry_exchanges_no_results_of_receivers_whose_sender_follows_a_plain_step() {
+    start_version_1_runs();
     retry_beside_channels("plain", true).await.unwrap();
 }
 
 #[tokio::test]
 async fn retry_exchanges_no_results_of_receivers_that_start_streams() {
+    start_version_1_runs();
     retry_beside_channels("receivers_in_streams", true).await.unwrap();
 }
 
 #[tokio::test]
 async fn retry_exchanges_no_results_of_receivers_inside_one_stream_item() {
+    start_version_1_runs();
     retry_beside_channels("loop_in_stream", true).await.unwrap();
 }
 
 #[tokio::test]
 async fn retry_exchanges_no_results_of_receivers_whose_sender_starts_a_wide_join() {
+    start_version_1_runs();
     retry_beside_channels("send_after_wide_join", true).await.unwrap();
 }
 
 #[tokio::test]
 async fn retry_exchanges_no_results_of_receivers_whose_sender_starts_a_wide_join_inside_a_stream_item() {
+    start_version_1_runs();
     retry_beside_channels("wide_join_in_stream", true).await.unwrap();
 }

@@ -7,9 +7,10 @@ use std::task::Poll;
 
 use anyhow::Result;
 use futures::StreamExt;
-use futures::future::{select, try_join};
+use futures::future::select;
 use futures::stream::FuturesUnordered;
 use quirelog::testing::TestEngine;
+use quirelog::workflow::try_join;
 use quirelog::workflow::{Status, join, join_all, race};
 use quirelog::{App, Context, Error};
 use tokio::sync::Notify;
@@ -89,6 +90,7 @@ async fn cancelled_branches_of_a_wide_join_replay_in_their_first_order() -> Resu
 
 #[tokio::test]
 async fn branches_of_a_stream_that_is_not_polled_replay_in_their_first_order() -> Result<()> {
+    start_version_1_runs();
     // The attempt of branch 1 wakes it while the consumer takes steps, and then the signals arrive in branch order.
     async fn consume_stream(context: Context, (): ()) -> quirelog::Result<Vec<u32>> {
         let (context, wake_up) = (&context, &Arc::new(Notify::new()));
@@ -264,6 +266,7 @@ async fn marker_in_a_loop_keeps_its_first_version() {
 
 #[tokio::test]
 async fn retry_keeps_a_failure_that_was_compensated_after_waiting_in_a_buffer() -> Result<()> {
+    start_version_1_runs();
     // Without the failure of item 1, item 2 starts at the point at which the compensation did, under the same name.
     async fn post_items(context: Context, (): ()) -> quirelog::Result<()> {
         let context = &context;

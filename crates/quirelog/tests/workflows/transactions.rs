@@ -227,7 +227,7 @@ async fn patch_field_does_not_pause_continue_as_new() {
 #[tokio::test]
 async fn patch_field_reaches_a_typed_callee_without_a_pause() {
     async fn clear_limit(context: Context, (): ()) -> quirelog::Result<String> {
-        let description = context.call("other", "describe", &CLEAR_LIMIT).await?;
+        let description = context.with_session_creation().call("other", "describe", &CLEAR_LIMIT).await?;
         context.sleep("wait", DAY).await?;
         Ok(description)
     }
@@ -246,7 +246,9 @@ async fn patch_field_reaches_a_typed_callee_without_a_pause() {
 
 #[tokio::test]
 async fn input_that_loses_a_value_beside_a_patch_field_pauses_the_workflow() -> Result<()> {
-    let main = async |context: Context, (): ()| context.send("other", "callee", &(CLEAR_LIMIT, Some(()))).await;
+    let main = async |context: Context, (): ()| {
+        context.with_session_creation().send("other", "callee", &(CLEAR_LIMIT, Some(()))).await
+    };
     let callee = async |_: Context, _: (LimitPatch, Option<()>)| Ok(());
     let mut engine = TestEngine::start(App::new().workflow("main", main).workflow("callee", callee)).await?;
     start_main(&mut engine).await?;
@@ -258,7 +260,8 @@ async fn input_that_loses_a_value_beside_a_patch_field_pauses_the_workflow() -> 
 #[tokio::test]
 async fn raw_value_passes_an_intended_null_as_an_input_and_an_output() -> Result<()> {
     let main = async |context: Context, (): ()| {
-        let patch: LimitPatch = context.call("other", "echo", &to_raw_value(&CLEAR_LIMIT)?).await?;
+        let patch: LimitPatch =
+            context.with_session_creation().call("other", "echo", &to_raw_value(&CLEAR_LIMIT)?).await?;
         Ok(to_raw_value(&(format!("{:?}", patch.limit), patch, Some(Value::Null), f64::NAN))?)
     };
     let echo = async |_: Context, patch: LimitPatch| Ok(to_raw_value(&patch)?);
@@ -277,8 +280,8 @@ async fn pass_value<T: Serialize + Copy + Send + Sync + 'static>(
     let main = move |context: Context, destination: Value| async move {
         match destination.as_str() {
             Some("output") => return Ok(vec![value]),
-            Some("send") => drop(context.send("other", "callee", &[value]).await?),
-            Some("call") => context.call("other", "callee", &[value]).await?,
+            Some("send") => drop(context.with_session_creation().send("other", "callee", &[value]).await?),
+            Some("call") => context.with_session_creation().call("other", "callee", &[value]).await?,
             Some("continue_as_new") => context.continue_as_new(&[value]).await?,
             _ => {}
         }
@@ -314,8 +317,9 @@ async fn input_or_output_that_would_become_null_pauses_the_workflow() -> Result<
 /// Release 0.2.0 sent such an input as `null`, as the first deployment does here.
 #[tokio::test]
 async fn recorded_message_whose_input_became_null_still_replays() -> Result<()> {
+    start_version_1_runs();
     async fn send_ratio(context: Context, ratio: Option<f64>) -> quirelog::Result<()> {
-        context.send("other", "callee", &ratio).await?;
+        context.with_session_creation().send("other", "callee", &ratio).await?;
         context.sleep("wait", DAY).await
     }
     let create_app = |ratio| {

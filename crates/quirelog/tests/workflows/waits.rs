@@ -10,8 +10,8 @@ use crate::fixtures::*;
 async fn wait_for_each_kind(context: Context, (): ()) -> quirelog::Result<()> {
     context.wait_for_signal_with_timeout::<()>("approval", DAY).await?;
     _ = context.run("charge", async |_| Err::<(), _>(Error::new("the bank is down"))).await;
-    context.send("other", "absent", &()).await?;
-    context.call("other", "report", &()).await
+    context.with_session_creation().send("other", "absent", &()).await?;
+    context.with_session_creation().call("other", "report", &()).await
 }
 
 async fn list_waits(engine: &mut TestEngine, session: &str) -> Result<Vec<(WaitKind, String)>> {

@@ -15,12 +15,12 @@ use rusqlite::Connection;
 use super::binding::{build_deleted_target_error, fetch_binding, get_own_binding};
 use super::retry::{CalleePlans, retry_callee};
 use super::{Runtime, Task, WakeGuard, WorkflowSession, wake_task};
-use crate::context::convert_to_ms;
 use crate::entry::Outcome;
 use crate::message::{Binding, Message, MessageBatch, format_reply_inbox_name};
 use crate::tables::calls::{self, Call};
 use crate::tables::lifecycle::{self, MESSAGE_START_HASH, NewWorkflow};
 use crate::tables::{self, deadlines, holds, inbox, outbox};
+use crate::time::convert_to_ms;
 use crate::{Status, events};
 
 pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, target: &SessionId) -> Result<()> {

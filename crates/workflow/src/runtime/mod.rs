@@ -15,6 +15,7 @@ mod hang;
 mod import_pause;
 mod inbox_index;
 mod loader;
+mod recorder;
 mod resumption;
 mod retry;
 mod writer;

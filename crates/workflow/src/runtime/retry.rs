@@ -18,10 +18,11 @@ use super::{Runtime, Task};
 use crate::Status;
 use crate::entry::Defect;
 use crate::message::{Binding, Caller};
-use crate::operations::{Exit, FailedCall};
+use crate::operations::Exit;
 use crate::tables::calls::{self, CalleeRetry};
 use crate::tables::lifecycle::{self, WorkflowRow};
 use crate::tables::{self, journal, progress};
+use crate::work::SentCall;
 
 const REFUSAL_ADVICE: &str = "read the workflow's journal and start a new workflow for the steps that have not committed; \
     its `run` steps get new idempotency keys, so first check the effect of each `run` and `call` that began and did not succeed";
@@ -70,7 +71,7 @@ impl Runtime {
             _ => {}
         }
         let mut callee_retries = Vec::new();
-        for FailedCall { target, callee_id, deadline_ms } in failures.into_iter().filter_map(|failure| failure.callee) {
+        for SentCall { target, callee_id, deadline_ms } in failures.into_iter().filter_map(|failure| failure.callee) {
             let binding = fetch_binding(&self.engine, session, &target).await?;
             if binding == Binding::Deleted {
                 let detail =

@@ -8,33 +8,32 @@ use std::sync::Arc;
 
 use quirelog_engine::error::Result;
 use quirelog_engine::session::{BodyError, Gated, Session, Step};
+use quirelog_faults::{Switch, has_switch};
 use rusqlite::Connection;
 
 use super::binding::bind_messages;
 use super::{RETRY_BACKOFF, Runtime, Task, WorkflowSession, wait_for_retry, wake_task};
 use crate::entry::Entry;
 use crate::message::OutgoingMessage;
+use crate::tables::journal::{Journal, JournalVersion};
 use crate::tables::lifecycle::{self, Cancellation, WorkflowRow};
 use crate::tables::{self, journal, ordering, outbox, progress};
 
 const MAX_BUFFERED_ENTRY_COUNT: usize = 256;
 const MAX_BUFFERED_BYTES: usize = 1 << 20;
-/// Below this cluster version, a release that ignores trial polls may replay the journal.
-const MIN_EXACT_JOURNAL_VERSION: u32 = 4;
 
 pub struct Writer<'a> {
     runtime: &'a Arc<Runtime>,
     session: &'a Arc<Session>,
     key: i64,
+    journal: Journal,
     stored_entry_count: u32,
     buffer: Vec<(Entry, Option<OutgoingMessage>)>,
     buffered_bytes: usize,
     /// A copy of `Operations::min_time_ms`.
     pub min_time_ms: u64,
-    /// A copy of `Operations::has_name_collision`. Only then does the order after a marker matter.
+    /// A copy of `version_1::Report::has_name_collision`.
     pub has_name_collision: bool,
-    /// As of the load. Exact poll counts would not describe an instance whose earlier polls were not recorded.
-    is_rollback_possible: bool,
 }
 
 /// One run of a transaction on an active workflow, with the buffered entries already written.
@@ -47,28 +46,27 @@ pub struct Transaction<'a, 'step> {
     pub tasks: Vec<Task>,
     pub is_summary_stale: bool,
     entry_count: u32,
-    is_rollback_possible: bool,
-}
-
-impl Runtime {
-    /// Whether an earlier release may still replay the entries that are written now.
-    pub(crate) fn is_rollback_possible(&self) -> bool {
-        self.engine.membership.get_routes().map.cluster_version < MIN_EXACT_JOURNAL_VERSION
-    }
+    journal: Journal,
 }
 
 impl<'a> Writer<'a> {
-    pub fn new(runtime: &'a Arc<Runtime>, session: &'a Arc<Session>, key: i64, stored_entry_count: u32) -> Self {
+    pub fn new(
+        runtime: &'a Arc<Runtime>,
+        session: &'a Arc<Session>,
+        key: i64,
+        journal: Journal,
+        stored_entry_count: u32,
+    ) -> Self {
         Self {
             runtime,
             session,
             key,
+            journal,
             stored_entry_count,
             buffer: Vec::new(),
             buffered_bytes: 0,
             min_time_ms: 0,
             has_name_collision: false,
-            is_rollback_possible: runtime.is_rollback_possible(),
         }
     }
 
@@ -83,7 +81,9 @@ impl<'a> Writer<'a> {
     }
 
     pub fn is_buffer_full(&self) -> bool {
-        self.buffer.len() >= MAX_BUFFERED_ENTRY_COUNT || self.buffered_bytes >= MAX_BUFFERED_BYTES
+        self.buffer.len() >= MAX_BUFFERED_ENTRY_COUNT
+            || self.buffered_bytes >= MAX_BUFFERED_BYTES
+            || has_switch(Switch::UnbufferedJournal)
     }
 
     pub fn has_buffered_entries(&self) -> bool {
@@ -152,8 +152,7 @@ impl<'a> Writer<'a> {
         let Some(row) = row.filter(|row| row.status.is_active()) else { return Ok(None) };
         let (entry_count, time_ms) = (self.stored_entry_count, step.now_ms().max(self.min_time_ms));
         step.set_sql_time(time_ms);
-        let is_rollback_possible = self.is_rollback_possible;
-        if entry_count == 0 && !is_rollback_possible {
+        if entry_count == 0 && self.journal.version == JournalVersion::One {
             ordering::mark_exact(step.get_engine_connection(), row.journal_key)?;
         }
         if self.has_name_collision {
@@ -166,7 +165,7 @@ impl<'a> Writer<'a> {
             tasks: Vec::new(),
             is_summary_stale: false,
             entry_count,
-            is_rollback_possible,
+            journal: self.journal,
         };
         for (entry, outgoing) in &self.buffer {
             transaction.append_entry(entry)?;
@@ -198,8 +197,7 @@ impl Transaction<'_, '_> {
     }
 
     pub fn append_entry(&mut self, entry: &Entry) -> Result<()> {
-        let (db, journal_key) = (self.get_connection(), self.row.journal_key);
-        journal::append_entry(db, journal_key, self.entry_count, entry, self.time_ms, self.is_rollback_possible)?;
+        journal::append_entry(self.get_connection(), self.journal, self.entry_count, entry, self.time_ms)?;
         self.entry_count += 1;
         Ok(())
     }

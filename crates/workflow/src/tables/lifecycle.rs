@@ -2,14 +2,17 @@
 
 use quirelog_engine::error::Result;
 use quirelog_engine::session::Step;
+use quirelog_faults::{Switch, has_switch};
 use rusqlite::{Connection, OptionalExtension, Params};
 
+use super::journal::{Journal, JournalVersion};
 use super::{
     Json, Millis, build_corruption_error, calls, deadlines, execute, import_marks, inbox, journal, outbox, progress,
     query_page, query_value, schema,
 };
 use crate::entry::Outcome;
 use crate::message::{Caller, MAX_PAYLOAD_BYTES, Message, MessageSeed, OutgoingMessage};
+use crate::run_identity::{RunIdentity, RunNumber};
 use crate::runtime::Task;
 use crate::{Error, Release, Status, Wait};
 
@@ -55,6 +58,8 @@ pub struct Source {
     pub id: String,
     pub name: String,
     pub input: String,
+    pub journal: Journal,
+    pub identity: RunIdentity,
     pub message_seed: MessageSeed,
     pub has_import_mark: bool,
 }
@@ -112,12 +117,27 @@ pub fn read_source(db: &Connection, key: i64) -> Result<Source> {
         FROM _quirelog_workflows JOIN _quirelog_workflow_inputs USING (key) WHERE key = ?1";
     let (id, name, input, journal_key, Millis(created_at_ms), start_hash): (String, _, _, _, _, i64) =
         db.prepare_cached(sql)?.query_row([key], |row| row.try_into())?;
-    let origin = outbox::find_key_origin(db, journal_key)?;
-    let message_seed = match start_hash == MESSAGE_START_HASH && journal_key == key {
+    let (journal, origin) = (journal::find_journal(db, journal_key)?, outbox::find_key_origin(db, journal_key)?);
+    let is_first_run = journal_key == key;
+    let number = match journal.version {
+        JournalVersion::One => RunNumber::Version1 { journal_key },
+        JournalVersion::Two if is_first_run => RunNumber::Version2(0),
+        JournalVersion::Two => RunNumber::Version2(query_value(
+            db,
+            "SELECT coalesce(run_number, 0) FROM _quirelog_workflows WHERE key = ?1",
+            [key],
+        )?),
+    };
+    let start = match start_hash == MESSAGE_START_HASH {
+        true => None,
+        false => Some((if is_first_run { origin.clone() } else { outbox::find_key_origin(db, key)? }, created_at_ms)),
+    };
+    let message_seed = match start.is_none() && is_first_run {
         true => MessageSeed::from_workflow_id(&id),
         false => MessageSeed { origin, journal_key, created_at_ms },
     };
-    Ok(Source { id, name, input, message_seed, has_import_mark: import_marks::has_mark(db, key)? })
+    let identity = RunIdentity { workflow_id: id.clone(), start, number };
+    Ok(Source { id, name, input, journal, identity, message_seed, has_import_mark: import_marks::has_mark(db, key)? })
 }
 
 pub fn find_caller(db: &Connection, key: i64) -> Result<Option<Caller>> {
@@ -156,11 +176,20 @@ pub fn allocate_key(db: &Connection) -> Result<i64> {
     query_value(db, "SELECT last_key FROM _quirelog_workflow_state", [])
 }
 
+/// The key of a new journal, which has version 2.
+fn allocate_journal_key(db: &Connection) -> Result<i64> {
+    schema::ensure_added_columns(db)?;
+    let key = allocate_key(db)?;
+    if has_switch(Switch::Version1Runs) {
+        execute(db, "UPDATE _quirelog_workflow_state SET last_version_1_key = ?1", [key])?;
+    }
+    Ok(key)
+}
+
 /// Returns the task that runs the workflow, unless an earlier workflow from the same sender holds it back.
 pub fn insert_workflow(db: &Connection, workflow: &NewWorkflow<'_>, now_ms: u64) -> Result<Option<Task>> {
     let NewWorkflow { id, name, input, start_hash, start_key_hash, sender, caller } = *workflow;
-    schema::ensure_added_columns(db)?;
-    let key = allocate_key(db)?;
+    let key = allocate_journal_key(db)?;
     let is_runnable = sender.map_or(Ok(None), |sender| find_first_from_sender(db, sender))?.is_none();
     let wake_at = is_runnable.then_some(Millis(now_ms));
     let sql = "INSERT INTO _quirelog_workflows \
@@ -355,11 +384,13 @@ impl WorkflowRow {
     /// Gives the workflow a new input and an empty journal, and runs it from `start_ms`. The old journal is left to
     /// the pruner.
     pub fn restart(&self, db: &Connection, input: &str, start_ms: u64) -> Result<()> {
-        let journal_key = allocate_key(db)?;
+        let journal_key = allocate_journal_key(db)?;
         let sql = "INSERT INTO _quirelog_workflows(key, status, wake_at_ms, cancellation, journal_key, start_hash) \
             VALUES (?1, 'completed', ?2, 0, ?3, 0)";
         execute(db, sql, (journal_key, Millis(start_ms), self.journal_key))?;
-        execute(db, "UPDATE _quirelog_workflows SET journal_key = ?2 WHERE key = ?1", (self.key, journal_key))?;
+        let sql =
+            "UPDATE _quirelog_workflows SET journal_key = ?2, run_number = coalesce(run_number, 0) + 1 WHERE key = ?1";
+        execute(db, sql, (self.key, journal_key))?;
         execute(db, "UPDATE _quirelog_workflow_inputs SET input = ?2 WHERE key = ?1", (self.key, input))?;
         calls::delete_all(db, self.key)?;
         inbox::delete_replies(db, self.key)?;

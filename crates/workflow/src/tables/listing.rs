@@ -1,29 +1,33 @@
 //! Reads of the workflow tables for clients.
 
+use quirelog_api::workflow::WorkflowListOptions;
 use quirelog_engine::error::Result;
 use quirelog_engine::session::Step;
 use rusqlite::{Connection, Row};
 use serde_json::value::RawValue;
 
-use super::{Json, Millis, build_corruption_error, journal, query_page};
-use crate::context::convert_to_timestamp;
-use crate::status::{JournalPage, WorkflowPage};
+use super::{Json, Millis, build_corruption_error, journal, ordering, query_page};
+use crate::time::convert_to_timestamp;
 use crate::{JournalEntry, Status, Wait, WaitKind, WorkflowInfo};
+use crate::{JournalPage, WorkflowPage};
 
+/// `?1` is the last key of journal version 1.
 macro_rules! select_info {
-    ($output:literal, $condition:literal) => {
+    ($output:literal, $condition:expr) => {
         concat!(
             "SELECT id, name, status, error, cancellation > 0, created_at_ms, wake_at_ms, key, ",
             $output,
             // The index of statuses lacks these columns, so they are read only where they can be set.
             ", CASE status WHEN 'waiting' THEN output END, CASE status WHEN 'waiting' THEN deferred_at_ms END",
+            ", CASE WHEN key <= ?1 AND journal_key <= ?1 THEN journal_key END AS version_1_key",
             " FROM _quirelog_workflows WHERE ",
             $condition
         )
     };
 }
 
-fn convert_row(row: &Row<'_>, is_held: bool) -> rusqlite::Result<WorkflowInfo> {
+/// Returns the journal's key too, if it has version 1.
+fn convert_row(row: &Row<'_>, is_held: bool) -> rusqlite::Result<(WorkflowInfo, Option<i64>)> {
     let status: Status = row.get(2)?;
     let (wake_at, deferred_at): (Option<Millis>, Option<Millis>) = (row.get(6)?, row.get(10)?);
     let waiting_for = match status {
@@ -35,7 +39,8 @@ fn convert_row(row: &Row<'_>, is_held: bool) -> rusqlite::Result<WorkflowInfo> {
         _ => Vec::new(),
     };
     let wake_at = wake_at.filter(|_| status == Status::Waiting);
-    Ok(WorkflowInfo {
+    let version_1_key: Option<i64> = row.get(11)?;
+    let workflow = WorkflowInfo {
         id: row.get(0)?,
         name: row.get(1)?,
         status,
@@ -45,64 +50,84 @@ fn convert_row(row: &Row<'_>, is_held: bool) -> rusqlite::Result<WorkflowInfo> {
         is_cancel_requested: row.get(4)?,
         created_at: convert_to_timestamp(row.get::<_, Millis>(5)?.0),
         wake_at: wake_at.map(|time| convert_to_timestamp(time.0)),
+        journal_version: if version_1_key.is_some() { 1 } else { 2 },
+        warning: None,
         is_started: None,
-    })
+    };
+    Ok((workflow, version_1_key))
+}
+
+fn add_warning(db: &Connection, (workflow, version_1_key): (WorkflowInfo, Option<i64>)) -> Result<WorkflowInfo> {
+    let warning = version_1_key.map_or(Ok(None), |key| ordering::find_violation(db, key))?;
+    Ok(WorkflowInfo { warning, ..workflow })
 }
 
 pub fn read_workflow(step: &Step<'_>, key: i64) -> Result<WorkflowInfo> {
-    Ok(step
-        .get_engine_connection()
-        .prepare_cached(select_info!("CASE status WHEN 'completed' THEN output END", "key = ?1"))?
-        .query_row([key], |row| convert_row(row, step.summary().is_held()))?)
+    let (db, is_held) = (step.get_engine_connection(), step.summary().is_held());
+    let mut statement = db.prepare_cached(select_info!("CASE status WHEN 'completed' THEN output END", "key = ?2"))?;
+    add_warning(db, statement.query_row([journal::read_last_version_1_key(db)?, key], |row| convert_row(row, is_held))?)
 }
 
-/// Lists workflows in the order in which they were started. An empty `name` matches all.
+/// Lists the workflows that match `filter`, in the order in which they were started.
 pub fn list_workflows(
     step: &Step<'_>,
-    status: Option<Status>,
-    name: &str,
+    filter: &WorkflowListOptions,
     after_key: i64,
     limit: u32,
 ) -> Result<WorkflowPage> {
-    let sql = match status {
-        // The literal conditions select the partial indexes.
-        Some(Status::Completed) => {
+    macro_rules! select_page {
+        ($status_condition:literal) => {
             select_info!(
                 "NULL",
-                "status = 'completed' AND key > ?2 AND +id IS NOT NULL AND ?4 IN ('', name) ORDER BY key LIMIT ?3"
+                concat!(
+                    $status_condition,
+                    " AND key > ?3 AND +id IS NOT NULL AND ?4 IN ('', name) AND (?5 IS NULL OR \
+                     (+status NOT IN ('completed', 'cancelled') AND ?5 = iif(version_1_key IS NULL, 2, 1))) ORDER BY key LIMIT ?6"
+                )
             )
-        }
-        Some(_) => select_info!(
-            "NULL",
-            "status != 'completed' AND status = ?1 AND key > ?2 AND +id IS NOT NULL AND ?4 IN ('', name) ORDER BY key LIMIT ?3"
-        ),
-        None => select_info!(
-            "NULL",
-            "?1 IS NULL AND key > ?2 AND +id IS NOT NULL AND ?4 IN ('', name) ORDER BY key LIMIT ?3"
-        ),
+        };
+    }
+    let sql = match filter.status {
+        // The literal conditions select the partial indexes.
+        Some(Status::Completed) => select_page!("status = 'completed'"),
+        Some(_) => select_page!("status != 'completed' AND status = ?2"),
+        None => select_page!("?2 IS NULL"),
     };
     let (db, is_held) = (step.get_engine_connection(), step.summary().is_held());
+    let last_version_1_key = journal::read_last_version_1_key(db)?;
     let list_after = |key: i64, limit| {
-        query_page(db, sql, (status, key, limit, name), |row| Ok((row.get(7)?, convert_row(row, is_held)?)))
+        let parameters = (last_version_1_key, filter.status, key, &filter.name, filter.journal_version, limit);
+        query_page(db, sql, parameters, |row| Ok((row.get::<_, i64>(7)?, convert_row(row, is_held)?)))
     };
-    let rows: Vec<(i64, WorkflowInfo)> = list_after(after_key, limit)?;
+    let rows = list_after(after_key, limit)?;
     let next_cursor = match rows.last() {
         Some(&(last_key, _)) if !list_after(last_key, 1)?.is_empty() => Some(last_key.to_string()),
         _ => None,
     };
-    Ok(WorkflowPage { workflows: rows.into_iter().map(|(_, workflow)| workflow).collect(), next_cursor })
+    Ok(WorkflowPage {
+        workflows: rows.into_iter().map(|(_, row)| add_warning(db, row)).collect::<Result<_>>()?,
+        next_cursor,
+    })
 }
 
 pub fn list_journal(db: &Connection, journal_key: i64, first_index: u32, limit: u32) -> Result<JournalPage> {
     let mut entries = Vec::new();
-    for stored in journal::read_entries(db, journal_key, first_index, limit)? {
+    for stored in journal::read_entries(db, journal::find_journal(db, journal_key)?, first_index, limit)? {
         let (output, error) = match stored.entry.outcome {
             Ok(json) => (Some(RawValue::from_string(json).map_err(build_corruption_error)?), None),
             Err(error) => (None, Some(error.to_string())),
         };
         let (name, kind) = (stored.entry.step.name.to_string(), stored.entry.step.kind);
         let committed_at = convert_to_timestamp(stored.committed_at_ms);
-        entries.push(JournalEntry { index: stored.index, name, kind, output, error, committed_at });
+        entries.push(JournalEntry {
+            index: stored.index,
+            branch: stored.entry.step.branch.as_str().into(),
+            name,
+            kind,
+            output,
+            error,
+            committed_at,
+        });
     }
     let next_index = first_index + entries.len() as u32;
     let next_cursor = (next_index < journal::count_entries(db, journal_key)?).then(|| next_index.to_string());

@@ -1,4 +1,4 @@
-//! What a replay needs, besides the entries, to poll concurrent branches in their first order.
+//! What a replay of journal version 1 needs, besides the entries, to poll concurrent branches in their first order.
 //!
 //! The rows are in the table of inputs, where earlier releases ignore them. A row's key is `FIRST_KEY` minus a journal
 //! position. It holds the trial polls of the entry at that position, with that entry's commit time, which voids the row
@@ -16,20 +16,22 @@ use quirelog_engine::error::Result;
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
-use super::journal::{MAX_ENTRY_COUNT, compute_position};
+use super::journal::{MAX_ENTRY_COUNT, compute_position, count_entries};
 use super::{Json, execute};
-use crate::entry::{Entry, StepId, TrialPoll};
-use crate::peeks::needs_trial_poll;
+use crate::entry::{Entry, StepId};
+use crate::version_1::{AMBIGUOUS_ORDER_REASON, JournalOrder, TrialPoll, UNKNOWN_POLL_COUNT_REASON, needs_trial_poll};
 
 const FIRST_KEY: i64 = -(1 << 48);
 const EXACT_JOURNAL: &str = r#""exact""#;
 
-/// What a pause has decided for the later runs of a journal. Release 0.3.0 stored further fields, which are ignored.
+/// What the executions of a run have found. Release 0.3.0 stored further fields, which are ignored.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
-pub struct Overrides {
+struct Overrides {
     /// The number of entries at the last pause with `UNKNOWN_POLL_COUNT_REASON`. A `resume` accepts their replay order.
-    pub confirmed_entry_count: u32,
+    confirmed_entry_count: u32,
+    /// Why the code would pause a run of journal version 2.
+    violation: Option<String>,
 }
 
 fn compute_key(journal_key: i64, index: u32) -> i64 {
@@ -42,36 +44,12 @@ fn list_implied_polls(step: &StepId, is_exact: bool) -> Vec<TrialPoll> {
     Vec::from_iter(is_polled.then(|| step.clone().into()))
 }
 
-/// Stores the trial polls of the new `entry`, which must exist at `index`. If `is_rollback_possible`, it omits those that
-/// change only the number of polls, so that an earlier release replays a cancellation in the same order.
-pub fn record_trial_polls(
-    db: &Connection,
-    journal_key: i64,
-    index: u32,
-    entry: &Entry,
-    is_rollback_possible: bool,
-) -> Result<()> {
-    if entry.trial_polls.is_empty() && list_implied_polls(&entry.step, true).is_empty() {
-        return Ok(());
-    }
-    let (is_exact, mut polls) = (is_exact(db, journal_key)?, entry.trial_polls.clone());
-    if is_rollback_possible && !is_exact {
-        polls.iter_mut().for_each(|poll| poll.repeat_count = 0);
-        polls.pop_if(|last| last.step == entry.step);
-    }
-    write_trial_polls(db, journal_key, index, &entry.step, &polls, is_exact)
-}
-
-/// The entry of `step` must exist at `index`.
-fn write_trial_polls(
-    db: &Connection,
-    journal_key: i64,
-    index: u32,
-    step: &StepId,
-    polls: &[TrialPoll],
-    is_exact: bool,
-) -> Result<()> {
-    if polls == list_implied_polls(step, is_exact) {
+/// Stores the trial polls of the new `entry`, which must exist at `index`.
+pub fn record_trial_polls(db: &Connection, journal_key: i64, index: u32, entry: &Entry) -> Result<()> {
+    let Entry { step, trial_polls: polls, .. } = entry;
+    if (polls.is_empty() && !needs_trial_poll(step.kind))
+        || *polls == list_implied_polls(step, is_exact(db, journal_key)?)
+    {
         return Ok(());
     }
     let sql = "INSERT OR REPLACE INTO _quirelog_workflow_inputs \
@@ -116,21 +94,43 @@ pub fn confirm_marker_order(db: &Connection, journal_key: i64) -> Result<()> {
     execute(db, sql, [compute_key(journal_key, MAX_ENTRY_COUNT)]).map(drop)
 }
 
-pub fn is_marker_order_confirmed(db: &Connection, journal_key: i64) -> Result<bool> {
+pub fn read_order(db: &Connection, journal_key: i64) -> Result<JournalOrder> {
     let sql = "SELECT 1 FROM _quirelog_workflow_inputs WHERE key = ?1";
-    Ok(db.prepare_cached(sql)?.exists([compute_key(journal_key, MAX_ENTRY_COUNT)])?)
+    Ok(JournalOrder {
+        is_exact: is_exact(db, journal_key)?,
+        is_marker_order_confirmed: db.prepare_cached(sql)?.exists([compute_key(journal_key, MAX_ENTRY_COUNT)])?,
+        confirmed_entry_count: read_overrides(db, journal_key)?.confirmed_entry_count,
+    })
 }
 
-pub fn read_overrides(db: &Connection, journal_key: i64) -> Result<Overrides> {
+/// Returns whether the pause with `reason` is for an order that the journal does not show. A `resume` then accepts that order.
+pub fn record_unknown_order(db: &Connection, journal_key: i64, reason: &str) -> Result<bool> {
+    if reason == UNKNOWN_POLL_COUNT_REASON {
+        let confirmed_entry_count = count_entries(db, journal_key)?;
+        write_overrides(db, journal_key, &Overrides { confirmed_entry_count, ..read_overrides(db, journal_key)? })?;
+    }
+    Ok([UNKNOWN_POLL_COUNT_REASON, AMBIGUOUS_ORDER_REASON].contains(&reason))
+}
+
+/// Returns whether it is the run's first.
+pub fn record_violation(db: &Connection, journal_key: i64, violation: &str) -> Result<bool> {
+    let mut overrides = read_overrides(db, journal_key)?;
+    let is_first = overrides.violation.replace(violation.into()).is_none();
+    write_overrides(db, journal_key, &overrides).map(|()| is_first)
+}
+
+pub fn find_violation(db: &Connection, journal_key: i64) -> Result<Option<String>> {
+    Ok(read_overrides(db, journal_key)?.violation)
+}
+
+fn read_overrides(db: &Connection, journal_key: i64) -> Result<Overrides> {
     let sql = "SELECT input FROM _quirelog_workflow_inputs WHERE key = ?1 AND json_type(input) = 'object'";
     let key = compute_key(journal_key, MAX_ENTRY_COUNT - 1);
     let overrides = db.prepare_cached(sql)?.query_row([key], |row| row.get(0)).optional()?;
     Ok(overrides.map_or_else(Overrides::default, |Json(overrides)| overrides))
 }
 
-pub fn update_overrides(db: &Connection, journal_key: i64, update: impl FnOnce(&mut Overrides)) -> Result<()> {
-    let mut overrides = read_overrides(db, journal_key)?;
-    update(&mut overrides);
+fn write_overrides(db: &Connection, journal_key: i64, overrides: &Overrides) -> Result<()> {
     let sql = "INSERT OR REPLACE INTO _quirelog_workflow_inputs VALUES (?1, ?2)";
-    execute(db, sql, (compute_key(journal_key, MAX_ENTRY_COUNT - 1), Json(&overrides))).map(drop)
+    execute(db, sql, (compute_key(journal_key, MAX_ENTRY_COUNT - 1), Json(overrides))).map(drop)
 }

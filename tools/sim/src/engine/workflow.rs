@@ -104,24 +104,28 @@ async fn run_action(
             });
             call.await?
         }
-        Action::Send { target, actions } => drop(context.send(target, WORKFLOW_NAME, actions).await?),
-        Action::Call { target, actions } => match context.call::<()>(target, WORKFLOW_NAME, actions).await {
-            Ok(()) => world.count_event("workflows.calls"),
-            Err(error) if !effects.has_delete_attempt(target) => return Err(error),
-            Err(error) if error.is_outcome_unknown() => world.count_event("workflows.calls_with_unknown_outcome"),
-            Err(error) if error.is_not_run() => {
-                let Some(Action::Insert { effect, .. }) = actions.first() else {
-                    panic!("a callee starts with Insert")
-                };
-                // An external call starts only once the error is durable.
-                let report = async |_| {
-                    effects.record_call_not_run(*effect);
-                    Ok(())
-                };
-                context.run("report", report).await?
+        Action::Send { target, actions } => {
+            drop(context.with_session_creation().send(target, WORKFLOW_NAME, actions).await?)
+        }
+        Action::Call { target, actions } => {
+            match context.with_session_creation().call::<()>(target, WORKFLOW_NAME, actions).await {
+                Ok(()) => world.count_event("workflows.calls"),
+                Err(error) if !effects.has_delete_attempt(target) => return Err(error),
+                Err(error) if error.is_outcome_unknown() => world.count_event("workflows.calls_with_unknown_outcome"),
+                Err(error) if error.is_not_run() => {
+                    let Some(Action::Insert { effect, .. }) = actions.first() else {
+                        panic!("a callee starts with Insert")
+                    };
+                    // An external call starts only once the error is durable.
+                    let report = async |_| {
+                        effects.record_call_not_run(*effect);
+                        Ok(())
+                    };
+                    context.run("report", report).await?
+                }
+                Err(error) => return Err(error),
             }
-            Err(error) => return Err(error),
-        },
+        }
     }
     Ok(())
 }

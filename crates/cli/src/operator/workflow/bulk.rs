@@ -17,11 +17,14 @@ pub struct Filter {
     /// Only sessions whose id starts with this
     #[arg(long, value_name = "TEXT")]
     prefix: Option<String>,
+    /// Only workflows whose run has this journal version and can still take steps
+    #[arg(long, value_name = "VERSION", value_parser = clap::value_parser!(u32).range(1..=2))]
+    journal_version: Option<u32>,
 }
 
 impl Filter {
     pub fn with_status(self, status: Option<String>) -> WorkflowFilter {
-        WorkflowFilter { status, name: self.name, prefix: self.prefix }
+        WorkflowFilter { status, name: self.name, prefix: self.prefix, journal_version: self.journal_version }
     }
 }
 

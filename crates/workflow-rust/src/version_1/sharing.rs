@@ -8,17 +8,11 @@
 use std::sync::Arc;
 use std::task::Waker;
 
+use quirelog_workflow::OperationId;
+use quirelog_workflow_protocol::{EntryKind, StepId};
 use rustc_hash::FxHashMap;
 
-use super::entry::{EntryKind, StepId};
-use super::operations::OperationId;
-use super::wake::WakeFlag;
-
-/// The reason of the pause of a workflow whose branches may have resumed in another order than in its replay.
-pub const UNKNOWN_POLL_COUNT_REASON: &str = "several branches may have awaited one `Shared` step before cluster version 4, \
-    and the journal does not show which of their steps of one name has which result and idempotency key; if `tokio::join!`, \
-    `tokio::try_join!` or `stream::select` combines such branches, check the workflow's effects and cancel it by force, and \
-    otherwise resume it";
+use crate::wake::WakeFlag;
 
 /// What the code does between the delivery of one entry and its next wait.
 #[derive(Default)]

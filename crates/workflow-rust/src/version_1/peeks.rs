@@ -6,9 +6,9 @@
 
 use std::task::Waker;
 
+use quirelog_workflow::version_1::needs_trial_poll;
+use quirelog_workflow_protocol::EntryKind;
 use rustc_hash::FxHashSet;
-
-use super::entry::EntryKind;
 
 /// The polls of one pending operation. Each epoch is a value of `PeekTracker::epoch`.
 #[derive(Default)]
@@ -28,11 +28,6 @@ pub struct PeekTracker {
     pub epoch: u64,
     /// The combinators' wakers of the steps that the trial polls of this epoch have reached.
     awaited_waker_addresses: FxHashSet<usize>,
-}
-
-/// Whether the executor completes a step of `kind` after a trial poll, and not right after its registration.
-pub fn needs_trial_poll(kind: EntryKind) -> bool {
-    matches!(kind, EntryKind::Transact | EntryKind::Run | EntryKind::Sleep | EntryKind::Signal | EntryKind::Reply)
 }
 
 impl PollHistory {

@@ -4,9 +4,9 @@
 //! each item. So a poll can link its step to the step that was polled before it, and a later poll stands for a chain of
 //! linked steps.
 
+use quirelog_workflow::version_1::TrialPoll;
+use quirelog_workflow_protocol::StepId;
 use rustc_hash::FxHashMap;
-
-use super::entry::{StepId, TrialPoll};
 
 /// The links of the entries that have been delivered.
 #[derive(Default)]
@@ -49,11 +49,12 @@ impl PollLinks {
 
 #[cfg(test)]
 mod tests {
+    use quirelog_workflow_protocol::EntryKind;
+
     use super::*;
-    use crate::EntryKind;
 
     fn create_step(occurrence: u32) -> StepId {
-        StepId { kind: EntryKind::Run, name: "pay".into(), occurrence }
+        StepId { branch: Default::default(), kind: EntryKind::Run, name: "pay".into(), occurrence }
     }
 
     #[test]

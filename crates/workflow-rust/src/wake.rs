@@ -1,8 +1,7 @@
 //! The wake-ups of a workflow in memory.
 //!
-//! Sockets and timers wake an attempt at times that the journal does not record, and combinators such as
-//! `FuturesUnordered` poll their futures in the order of their wake-ups. So an attempt never gets its branch's waker.
-//! Its wake-up is queued here, and the executor passes it on between two journal entries.
+//! Sockets and timers wake an attempt at times that the journal does not record, also while a transaction is open. So an
+//! attempt never gets its branch's waker. Its wake-up is queued here, and passed on between two journal entries.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,19 +11,19 @@ use std::task::{Wake, Waker};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::operations::OperationId;
+use crate::branch_tree::NodeId;
 
 #[derive(Default)]
 pub struct WakeFlag {
     is_set: AtomicBool,
     wake_up_count: AtomicU64,
-    woken_attempts: Mutex<BTreeSet<OperationId>>,
+    woken_attempts: Mutex<BTreeSet<NodeId>>,
     notify: Notify,
 }
 
 struct AttemptWaker {
     flag: Arc<WakeFlag>,
-    id: OperationId,
+    id: NodeId,
 }
 
 impl Wake for WakeFlag {
@@ -61,17 +60,28 @@ impl WakeFlag {
         waker.data() == Arc::as_ptr(self).cast()
     }
 
-    pub fn wake_attempt(&self, id: OperationId) {
+    pub fn wake_attempt(&self, id: NodeId) {
         self.woken_attempts.lock().insert(id);
         self.notify.notify_one();
     }
 
-    pub fn take_woken_attempts(&self) -> BTreeSet<OperationId> {
+    pub fn take_woken_attempts(&self) -> BTreeSet<NodeId> {
         std::mem::take(&mut self.woken_attempts.lock())
     }
 
-    pub fn create_attempt_waker(self: &Arc<Self>, id: OperationId) -> Waker {
+    pub fn create_attempt_waker(self: &Arc<Self>, id: NodeId) -> Waker {
         Arc::new(AttemptWaker { flag: self.clone(), id }).into()
+    }
+
+    /// Takes the woken attempts, once there is one. It may be cancelled.
+    pub async fn wait_for_attempts(&self) -> BTreeSet<NodeId> {
+        loop {
+            let attempts = self.take_woken_attempts();
+            if !attempts.is_empty() {
+                return attempts;
+            }
+            self.notify.notified().await;
+        }
     }
 
     /// Resolves once the workflow or one of its attempts must be polled again.

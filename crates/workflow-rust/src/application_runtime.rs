@@ -17,13 +17,14 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     runtime.expect("cannot start the runtime for external calls")
 });
 
-/// Runs the attempt that `start` returns. One poll of it may block for `timeout` before its workflow counts as hung.
-pub async fn run_attempt<F: Future>(timeout: Duration, start: impl FnOnce() -> F) -> F::Output {
-    let mut attempt = pin!(async { start().await });
-    poll_fn(|context| {
-        // A current-thread runtime keeps everything, so that the order repeats.
-        let _runtime_context = can_block().then(|| RUNTIME.enter());
-        extend_hang_timeout(timeout, || attempt.as_mut().poll(context))
-    })
-    .await
+/// Runs `code`, which is part of an attempt. It may block for `timeout` before its workflow counts as hung.
+pub fn run_attempt_code<T>(timeout: Duration, code: impl FnOnce() -> T) -> T {
+    // A current-thread runtime keeps everything, so that the order repeats.
+    let _runtime_context = can_block().then(|| RUNTIME.enter());
+    extend_hang_timeout(timeout, code)
+}
+
+pub async fn run_attempt<F: Future>(timeout: Duration, attempt: F) -> F::Output {
+    let mut attempt = pin!(attempt);
+    poll_fn(|context| run_attempt_code(timeout, || attempt.as_mut().poll(context))).await
 }

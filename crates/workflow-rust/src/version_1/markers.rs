@@ -5,17 +5,11 @@
 
 use std::sync::Arc;
 
+use quirelog_workflow_protocol::{EntryKind, StepId};
 use rustc_hash::{FxHashMap, FxHashSet};
-
-use super::entry::{EntryKind, StepId};
 
 /// The JSON text of the version of a marker that is newer than the journal.
 pub const UNRECORDED_VERSION: &str = "0";
-
-/// The reason of the pause of a workflow for which `Markers::list_exchanged_steps` finds a step with an entry.
-pub const AMBIGUOUS_ORDER_REASON: &str = "an earlier release of Quirelog wrote this journal, and a version marker that it \
-    lacks decides which of several concurrent steps of one name has which result and idempotency key; resume the workflow \
-    if that release never ran it with the marker, and otherwise check its effects and cancel it by force";
 
 /// What happens at a marker without an entry.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -37,8 +31,8 @@ pub struct Markers {
     pub recorded: FxHashSet<StepId>,
     /// Whether any marker has returned under `MarkerMode::Skip`.
     pub has_skipped: bool,
-    /// The version that a marker has returned, by its name and its current version. Versions are JSON text.
-    versions: FxHashMap<(Arc<str>, String), String>,
+    /// The version that a marker has returned, by its name and its current version. The values are JSON text.
+    versions: FxHashMap<(Arc<str>, u32), String>,
     /// By unrecorded marker, the steps that were registered between its return and the next completion.
     successors: FxHashMap<StepId, Vec<StepId>>,
     /// The operation that was completed last, if it was an unrecorded marker.
@@ -68,13 +62,15 @@ impl Markers {
     }
 
     /// The version to record for `marker`: the one that it returned when the workflow last passed it.
-    pub fn choose_version(&self, marker: &StepId, current_version: &str) -> String {
-        let version = self.versions.get(&(marker.name.clone(), current_version.to_owned()));
-        version.map_or(current_version, String::as_str).to_owned()
+    pub fn choose_version(&self, marker: &StepId, current_version: u32) -> String {
+        self.versions
+            .get(&(marker.name.clone(), current_version))
+            .cloned()
+            .unwrap_or_else(|| current_version.to_string())
     }
 
-    pub fn set_version(&mut self, marker: &StepId, current_version: &str, version: &str) {
-        let (is_unrecorded, key) = (self.is_unrecorded(marker), (marker.name.clone(), current_version.to_owned()));
+    pub fn set_version(&mut self, marker: &StepId, current_version: u32, version: &str) {
+        let (is_unrecorded, key) = (self.is_unrecorded(marker), (marker.name.clone(), current_version));
         if !is_unrecorded || !self.versions.contains_key(&key) {
             self.versions.insert(key, version.to_owned());
         }

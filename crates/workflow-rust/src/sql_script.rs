@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use quirelog_engine::sql::{Statement, execute_statements};
+use quirelog_workflow::check_name;
+use quirelog_workflow_protocol::MAX_VALUE_BYTES;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use super::entry::MAX_VALUE_BYTES;
-use super::registry::Definition;
-use super::{Context, Error, Result, check_name};
+use crate::definition::RustDefinition;
+use crate::{Context, Error, Result};
 
 pub const NAME: &str = "sql_script";
 
@@ -41,8 +42,10 @@ struct ScriptOutput {
     results: Vec<Box<RawValue>>,
 }
 
-pub fn create_definition() -> Definition {
-    Definition { validate_input: validate_script, ..Definition::new(run_script) }
+pub fn create_definition() -> RustDefinition {
+    let mut definition = RustDefinition::new(run_script);
+    definition.validate_input = validate_script;
+    definition
 }
 
 fn validate_script(input: &str) -> Result<(), String> {

@@ -1,0 +1,84 @@
+//! The future of a workflow's function. Every poll of it, and its drop, runs under the hang guard.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use quirelog_workflow::{Defect, Exit, HangGuard};
+use quirelog_workflow_protocol::Outcome;
+use tokio::task::unconstrained;
+
+use crate::branch_tree::{SharedTree, run_with_tree};
+use crate::wake::WakeFlag;
+
+/// Bounds the polls without progress, since a future that is not a step may wake itself forever.
+const MAX_POLL_COUNT: usize = 1_024;
+
+pub type WorkflowFuture = BoxFuture<'static, Result<Outcome, Defect>>;
+
+pub struct Function {
+    /// `None` once it has returned or panicked.
+    future: Option<WorkflowFuture>,
+    pub tree: SharedTree,
+    pub wake_flag: Arc<WakeFlag>,
+    waker: Waker,
+    hang_guard: Arc<HangGuard>,
+}
+
+/// Why `Function::poll_batch` has returned.
+pub enum BatchEnd {
+    /// Nothing has woken the function since its last poll, or it has stopped earlier.
+    Idle,
+    /// It was still awake after `MAX_POLL_COUNT` polls.
+    Awake,
+    Returned(Exit),
+    Panicked(Defect),
+}
+
+impl Function {
+    pub fn new(future: WorkflowFuture, tree: SharedTree, wake_flag: Arc<WakeFlag>, hang_guard: Arc<HangGuard>) -> Self {
+        let waker = Waker::from(wake_flag.clone());
+        waker.wake_by_ref();
+        Self { future: Some(future), tree, wake_flag, waker, hang_guard }
+    }
+
+    /// Polls the function for as long as it has been woken.
+    pub fn poll_batch(&mut self) -> BatchEnd {
+        for _ in 0..MAX_POLL_COUNT {
+            let Some(future) = &mut self.future else { return BatchEnd::Idle };
+            if !self.wake_flag.take_wake_up() {
+                return BatchEnd::Idle;
+            }
+            let mut context = Context::from_waker(&self.waker);
+            // `tokio::select!` polls no branch while the task's cooperative budget is exhausted.
+            let poll = AssertUnwindSafe(|| unconstrained(future).poll_unpin(&mut context));
+            let end = match self.hang_guard.run_code(|| run_with_tree(Some(self.tree.clone()), || catch_unwind(poll))) {
+                Ok(Poll::Pending) => {
+                    self.tree.lock().check_pending_branch();
+                    continue;
+                }
+                Ok(Poll::Ready(result)) => BatchEnd::Returned(result.map_or_else(Exit::Paused, Exit::Returned)),
+                Err(payload) => BatchEnd::Panicked(Defect::from_panic(payload)),
+            };
+            self.drop_future();
+            return end;
+        }
+        BatchEnd::Awake
+    }
+
+    /// The destructors of the function's variables are application code too.
+    fn drop_future(&mut self) {
+        self.tree.lock().mark_exit();
+        if let Some(future) = self.future.take() {
+            self.hang_guard.run_code(|| drop(future));
+        }
+    }
+}
+
+impl Drop for Function {
+    fn drop(&mut self) {
+        self.drop_future();
+    }
+}

@@ -1,0 +1,91 @@
+//! Commits a `transact` step: the application's SQL and the journal entry, in one transaction.
+
+use quirelog_engine::error::{Error, Result};
+use quirelog_engine::session::StepError;
+
+use super::{CONTINUE, Executor, Progress, STOP, build_entry};
+use crate::entry::Defect;
+use crate::operations::{Exit, OperationId};
+
+/// Why a `transact` step's transaction was rolled back.
+enum Rollback {
+    Engine(Error),
+    Application(crate::Error),
+    /// The step's failure, unless the engine's records that were written with it caused the growth.
+    DatabaseFull(crate::Error),
+    Defect(Defect),
+    NotPolled,
+}
+
+/// Whatever its code: an error of the engine's own SQL is not the step's.
+impl From<Error> for Rollback {
+    fn from(error: Error) -> Self {
+        Self::Engine(error)
+    }
+}
+
+impl From<StepError> for Rollback {
+    fn from(error: StepError) -> Self {
+        let create_rollback = if error.is_database_full() { Self::DatabaseFull } else { Self::Application };
+        create_rollback(Error::from(error).into())
+    }
+}
+
+/// For `Step::run_application_sql`, which checks the application's changes.
+impl From<rusqlite::Error> for Rollback {
+    fn from(error: rusqlite::Error) -> Self {
+        Self::Application(Error::from(error).into())
+    }
+}
+
+impl Executor<'_> {
+    pub(super) async fn transact(&mut self, id: OperationId) -> Result<Progress> {
+        let (run, is_near_size_limit) = (&mut *self.run, self.is_near_size_limit);
+        let size_limit_bytes = self.runtime.engine.config.limits.sqlite.max_database_size_bytes;
+        let write = self.writer.write_step(|transaction| {
+            if let Some(entry) = transaction.take_cancellation(run.get_operations().is_cancellable())? {
+                transaction.step.remove_size_limit();
+                return Ok(entry);
+            }
+            let initial_size_bytes = is_near_size_limit.then(|| transaction.read_database_size_bytes()).transpose()?;
+            let output = transaction.step.run_application_sql(|connection| {
+                let result = run.run_transaction(id, connection).ok_or(Rollback::NotPolled)?;
+                result.map_err(Rollback::Defect)?.map_err(Rollback::Application)
+            });
+            let output = output.map_err(|rollback| match rollback {
+                Rollback::Application(error) => {
+                    Rollback::Application(error.map_message(|message| transaction.step.add_denial_reason(message)))
+                }
+                rollback => rollback,
+            })?;
+            if let Some(initial_size_bytes) = initial_size_bytes
+                && transaction.read_database_size_bytes()? <= initial_size_bytes.max(size_limit_bytes)
+            {
+                transaction.step.remove_size_limit();
+            }
+            let entry = build_entry(run, id, Ok(output)).ok_or(Rollback::NotPolled)?;
+            transaction.append_entry(&entry)?;
+            transaction.mark_running()?;
+            transaction.step.append_journal("workflow_step", &entry.step.name)?;
+            Ok(entry)
+        });
+        match write.await.0 {
+            Ok(Some(entry)) => Ok(self.deliver(entry)),
+            Ok(None) => Ok(STOP),
+            Err(Rollback::DatabaseFull(_)) if self.writer.has_buffered_entries() => self.flush_buffer().await,
+            Err(Rollback::DatabaseFull(_)) if !is_near_size_limit => {
+                self.is_near_size_limit = true;
+                Ok(CONTINUE)
+            }
+            Err(Rollback::Application(error) | Rollback::DatabaseFull(error)) => {
+                self.buffer_and_deliver(id, Err(error), None).await
+            }
+            Err(Rollback::Defect(defect)) => self.exit(&Exit::Paused(defect)).await,
+            Err(Rollback::Engine(error)) => Err(error),
+            Err(Rollback::NotPolled) => {
+                self.run.get_operations().suspend(id);
+                Ok(CONTINUE)
+            }
+        }
+    }
+}

@@ -1,3 +1,0 @@
-//! Workflows and their journals as the API shows them.
-
-pub use quirelog_api::workflow::{JournalEntry, JournalPage, Status, Wait, WaitKind, WorkflowInfo, WorkflowPage};
