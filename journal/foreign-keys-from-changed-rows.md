@@ -45,7 +45,21 @@ migrations, and SQLite's result would empty their tables. The rows stay, and the
   to another column. And under `defer_foreign_keys`, SQLite adds two counts but reports whether either is positive, so a valid step was refused.
 - A negative count, as after the repair of several imported violations, shows only at `COMMIT`. The engine then resets it, because it has checked the rows.
 
-A rebuild or a rename of a child table can change both the names and the order of its columns. Its imported violations are then identified by their parent and values alone.
+## What an independent model tester found
+
+| Find | Cause | Fix |
+| --- | --- | --- |
+| A corrupt index and an orphan committed | In a trigger, `UPDATE OR REPLACE` deleted two rows of a `WITHOUT ROWID` table. All its rows have the rowid 0, so the second delete overwrote the depth of the first one's action | Deletes record no depth |
+| A `DELETE` did not cascade, and rows were doubled | The closure had ignored the error of `DROP TABLE` on a view. SQLite refuses that after the authorizer has turned enforcement off, and nothing turned it on again. A test even expected the `DELETE` to fail | `sqlite.c` makes SQLite's two checks first. Turning enforcement on at the `DELETE` is too late: SQLite has chosen its plan before it calls the authorizer |
+| An imported violation hid a new orphan in another table or column | All renamed, rebuilt and dropped tables formed one group, and so did the columns of a rebuilt table | A rename keeps the table's rowid in `sqlite_schema`, which identifies it exactly. A rebuilt table and its columns match by name first |
+| The orphan `'5'` hid a new orphan 5 | Values were compared as text | Types count too, unless the table was rebuilt. The random tests' oracle had the same flaw |
+| With enforcement off, a parent with the key `'Inf'`, or with malformed UTF-16, could be deleted | The lookup's value did not convert back to the child's | The lookup includes the infinities, and such text causes the full comparison |
+
+A rebuild that also renames leaves no record of where a row came from: a copy and a new row with the same value give the same file. So the dropped and the created tables, or columns, whose
+names match nothing still form one group. A violation can also move to another row with the same key value, which is equal to an update of that row's other columns.
+
+**Open.** The authorizer does not report the columns of `USING` or `NATURAL`. A join that reads no other column of a child table, between the `DROP` of its parent and its own, sees the rows that
+SQLite would have deleted. The statement's bytecode would show the table, at the cost of compiling it again.
 
 ## Tests
 

@@ -27,6 +27,7 @@ symbol. An application outside the workspace linked with GNU ld and reported the
 - A symbol that only the other copy has would load it. So ours includes the session extension, and `sqlite3_unlock_notify`, which rusqlite's `modern-full` enables. That function is written in
   four lines, because SQLite's version locks a global mutex at each commit.
 - With SQLCipher's source we would silently build a SQLite that ignores `PRAGMA key`, so the build script refuses it.
+- `libsqlite3-sys` is pinned, and `sqlite.c` does not compile with another version of SQLite. A patch release could otherwise change the internals or the order of callbacks in an application's build alone.
 - The engine's math functions are deleted.
 
 ## A table that is named like a shadow table

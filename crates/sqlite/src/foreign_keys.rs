@@ -13,6 +13,7 @@
 mod changed_keys;
 mod comparison;
 mod enforcement;
+mod key_identity;
 mod layout;
 mod parent_key;
 mod removed_parents;

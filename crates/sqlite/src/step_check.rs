@@ -167,7 +167,10 @@ impl StepRecord {
             changed_keys.find_suspect_keys(layout, connection, read_step_base)?
         };
         if !suspect_keys.is_empty() {
-            read_base_state(handle, |base| compare_violations(base, connection, &suspect_keys, schema_changes))?;
+            let dropped_rowids = skipped_actions.list_dropped_rowids();
+            read_base_state(handle, |base| {
+                compare_violations(base, connection, &suspect_keys, schema_changes, &dropped_rowids)
+            })?;
         }
         if schema_changes.has_bypassed_count() {
             connection.execute_batch(RESET_VIOLATION_COUNT_SQL)?;

@@ -25,6 +25,14 @@ fn bind_array(values: &[SqlValue<'_>], prepared: &mut Statement<'_>) -> Result<(
     let (mut has_unnamed_index, mut has_explicit_index, mut has_other_number) = (false, false, false);
     for (index, value) in (1..).zip(values) {
         let name = prepared.parameter_name(index);
+        // SQLite takes PostgreSQL's `$2::int` for one name, and casts nothing.
+        if let Some(name) =
+            name.filter(|name| name.split_once("::").is_some_and(|(start, _)| parse_number(start).is_some()))
+        {
+            return Err(create_error(format!(
+                "parameter {name} has a cast that SQLite lacks; use CAST(value AS type)"
+            )));
+        }
         has_unnamed_index |= name.is_none();
         has_explicit_index |= name.is_some_and(|name| name.starts_with('?'));
         has_other_number |= name.and_then(parse_number).is_some_and(|number| number != index);
@@ -63,7 +71,7 @@ fn bind_by_number(values: &[SqlValue<'_>], prepared: &mut Statement<'_>) -> Resu
 
 /// Returns the digits that follow the one-byte prefix of `name`.
 fn parse_number(name: &str) -> Option<usize> {
-    name[1..].parse().ok()
+    name.get(1..)?.parse().ok()
 }
 
 /// SQLite reports no name both for `?` and for an index that `?N` skips. Only the first shows in the expanded text.

@@ -65,6 +65,7 @@ async fn array_is_bound_by_number_and_has_no_unused_value() {
         ("SELECT ?2, '?' -- ?1", "no parameter for value 1"),
         ("SELECT $1, $3", "$3 does not fit"),
         ("SELECT $0, $1", "$0 does not fit"),
+        ("SELECT $2::int, $1::int", "$2::int has a cast"),
         ("SELECT $2, ?", "mixes ? with"),
         ("SELECT :a, $1", "mixes :a with"),
     ] {

@@ -23,6 +23,11 @@ const PROGRESS_INTERVAL: c_int = 1000;
 
 const AUTHORIZER_DATA_NAME: &CStr = c"quirelog_authorizer";
 
+unsafe extern "C" {
+    /// Defined in `sqlite.c`.
+    fn quirelog_is_droppable_table(database: *mut ffi::sqlite3, name: *const c_char) -> c_int;
+}
+
 /// The user data of the authorizer.
 struct Authorizer {
     database: *mut ffi::sqlite3,
@@ -221,6 +226,9 @@ unsafe extern "C" fn authorize_action(
         let authorizer = &*authorizer.cast::<Authorizer>();
         (authorizer.database, &*authorizer.context, authorizer.traced_handle.get())
     };
+    // SAFETY: the connection is open, and for this action `first` is a C string.
+    let is_failing_drop =
+        action == ffi::SQLITE_DROP_TABLE && unsafe { quirelog_is_droppable_table(database, first) } == 0;
     // SAFETY: each argument is null or a C string that is valid during this call.
     let [first, second, third] =
         [first, second, third].map(|text| (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }));
@@ -262,7 +270,8 @@ unsafe extern "C" fn authorize_action(
     if action == ffi::SQLITE_ANALYZE && is_reserved_name(first) {
         return ffi::SQLITE_IGNORE;
     }
-    if sandbox.is_active.get() {
+    // Enforcement is off until a DROP TABLE has compiled, so after one that fails it would be off for the next statement.
+    if sandbox.is_active.get() && !is_failing_drop {
         // SQLite empties a table page by page only if it compiles the DELETE without the hook, just after this call. The
         // trace callback installs the hook again, but after DDL SQLite may not call that for a statement.
         if starts_statement && !traced_handle.is_null() {

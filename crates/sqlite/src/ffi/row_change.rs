@@ -12,6 +12,12 @@ use rusqlite::types::{Assign, ValueRef};
 
 use super::call::Value;
 
+// The bindings omit SQLite's functions for UTF-16.
+unsafe extern "C" {
+    fn sqlite3_value_text16(value: *mut sqlite3_value) -> *const u8;
+    fn sqlite3_value_bytes16(value: *mut sqlite3_value) -> c_int;
+}
+
 type ValueReader = unsafe extern "C" fn(*mut sqlite3, c_int, *mut *mut sqlite3_value) -> c_int;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -108,8 +114,32 @@ impl<'a> RowChange<'a> {
     fn read_value(&self, reader: ValueReader, column: Column) -> Option<Value> {
         let (Column::Stored(index), mut raw) = (column, ptr::null_mut()) else { return None };
         // SAFETY: the hook is running, and SQLite checks `index`.
-        unsafe { (reader(self.database, index, &raw mut raw) == ffi::SQLITE_OK).then(|| Value::from_raw(raw)) }
+        unsafe {
+            let is_readable = reader(self.database, index, &raw mut raw) == ffi::SQLITE_OK && !is_malformed_utf16(raw);
+            is_readable.then(|| Value::from_raw(raw))
+        }
     }
+}
+
+/// Whether `value` is text that SQLite would change by converting it to UTF-8 and back.
+///
+/// # Safety
+/// `value` must be valid.
+unsafe fn is_malformed_utf16(value: *mut sqlite3_value) -> bool {
+    // SAFETY: guaranteed by the caller; the text is valid until the next call on `value`.
+    let units = unsafe {
+        if ffi::sqlite3_value_type(value) != ffi::SQLITE_TEXT || ffi::sqlite3_value_encoding(value) == ffi::SQLITE_UTF8
+        {
+            return false;
+        }
+        let (text, size_bytes) = (sqlite3_value_text16(value), sqlite3_value_bytes16(value));
+        if text.is_null() {
+            return true;
+        }
+        std::slice::from_raw_parts(text, size_bytes as usize).as_chunks().0
+    };
+    char::decode_utf16(units.iter().copied().map(u16::from_ne_bytes))
+        .any(|character| matches!(character, Err(_) | Ok('\u{fffe}' | '\u{ffff}')))
 }
 
 /// Unlike `rusqlite::types::Value`, it can hold text that is not UTF-8.

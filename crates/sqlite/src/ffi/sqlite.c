@@ -1,4 +1,4 @@
-/* Unmodified SQLite with Quirelog's compile options, and two added functions. See build.rs. */
+/* Unmodified SQLite with Quirelog's compile options, and three added functions. See build.rs. */
 
 /* The options of libsqlite3-sys. Sessions depend on them: an index or a trigger may use any of these features. */
 #define SQLITE_DEFAULT_FOREIGN_KEYS 1
@@ -31,6 +31,12 @@
 #define SQLITE_ENABLE_SESSION 1
 
 #include "sqlite3.c"
+
+/* The functions below use SQLite's internals, and the sandbox depends on the order of its callbacks. Before changing this
+ * number, run the tests of this crate with QUIRELOG_TEST_SEED_COUNT=200. */
+#if SQLITE_VERSION_NUMBER != 3055000
+#error "Quirelog needs SQLite 3.55.0, which libsqlite3-sys 0.41.0 bundles; remove any [patch] of that crate"
+#endif
 
 /* SQLITE_ENABLE_UNLOCK_NOTIFY would lock a global mutex at each commit. Only a shared cache can block a connection, and
  * for one that is not blocked, SQLite calls `notify` at once. */
@@ -78,4 +84,10 @@ void quirelog_unmark_external_content_tables(sqlite3 *database) {
             sqlite3_free(name);
         }
     }
+}
+
+/* Whether a `DROP TABLE main.name` that the authorizer allows will compile. SQLite makes these checks only afterwards. */
+int quirelog_is_droppable_table(sqlite3 *database, const char *name) {
+    Table *table = sqlite3FindTable(database, name, "main");
+    return table && !IsView(table) && !tableMayNotBeDropped(database, table);
 }

@@ -85,7 +85,7 @@ impl Layout {
             keys.push(KeyLayout { definition: key.clone(), parent_key, removed_parent_lookup: OnceCell::new() });
         }
         let tables = tables.into_values().map(|reader| reader.layout).collect();
-        Ok(Self { table_names: schema.tables, keys, tables })
+        Ok(Self { table_names: schema.table_rowids.into_keys().collect(), keys, tables })
     }
 
     /// Returns an index in `tables`.

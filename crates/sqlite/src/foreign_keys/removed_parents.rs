@@ -84,8 +84,9 @@ impl RemovedParentLookup {
                 (Conversion::ToNumber, OwnedValue::Integer(_) | OwnedValue::Real(_)) => {
                     format!(" AND {operand} = CAST(?{number} AS NUMERIC)")
                 }
+                // The text of an infinity does not convert back to it.
                 (Conversion::ToText, OwnedValue::Text(_)) => {
-                    format!(" AND {operand} IN (?{number}, +CAST(?{number} AS NUMERIC))")
+                    format!(" AND {operand} IN (?{number}, +CAST(?{number} AS NUMERIC), 9e999, -9e999)")
                 }
                 _ => format!(" AND {operand} = ?{number}"),
             };

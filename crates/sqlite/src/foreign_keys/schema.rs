@@ -1,6 +1,6 @@
 //! The foreign keys of a schema, and the SQL that finds their violations. All names are in lower case.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use rusqlite::Connection;
 
@@ -40,12 +40,17 @@ impl ForeignKey {
         format!("{} AND NOT {}", self.build_reference_condition(), self.build_parent_condition(parent_columns))
     }
 
-    /// Selects the key values of each row that violates the key, as one text.
+    /// Selects the key values of each row that violates the key, as one text, and then their types and lengths.
     pub(super) fn build_violation_query(&self, parent_key: &ParentKey) -> String {
-        let values: Vec<_> =
-            self.list_child_operands().iter().map(|column| format!("CAST({column} AS TEXT)")).collect();
-        let select =
-            format!("SELECT {} FROM main.{} AS child", values.join(" || ', ' || "), quote_identifier(&self.child));
+        let operands = self.list_child_operands();
+        let values: Vec<_> = operands.iter().map(|column| format!("CAST({column} AS TEXT)")).collect();
+        let types: Vec<_> = operands.iter().map(|column| format!("typeof({column}) || length({column})")).collect();
+        let select = format!(
+            "SELECT {}, {} FROM main.{} AS child",
+            values.join(" || ', ' || "),
+            types.join(" || "),
+            quote_identifier(&self.child)
+        );
         match parent_key {
             ParentKey::Missing => format!("{select} WHERE {}", self.build_reference_condition()),
             // SQLite builds an automatic index for a join, but not for a correlated subquery.
@@ -73,7 +78,8 @@ impl ForeignKey {
 
 pub(super) struct Schema<'a> {
     pub connection: &'a Connection,
-    pub tables: BTreeSet<String>,
+    /// The rowid of each table in `sqlite_schema`, which a rename keeps.
+    pub table_rowids: BTreeMap<String, i64>,
     pub keys: Vec<ForeignKey>,
 }
 
@@ -92,7 +98,7 @@ impl<'a> Schema<'a> {
     }
 
     pub fn resolve_parent_key(&self, key: &ForeignKey) -> rusqlite::Result<ParentKey> {
-        match self.tables.contains(&key.parent) {
+        match self.table_rowids.contains_key(&key.parent) {
             true => resolve_parent_key(self.connection, key),
             false => Ok(ParentKey::Missing),
         }
@@ -101,18 +107,18 @@ impl<'a> Schema<'a> {
     /// Reads the keys of the tables whose definition contains `text`.
     fn read_keys_containing(connection: &'a Connection, text: &str) -> rusqlite::Result<Self> {
         let mut statement = connection.prepare(
-            "SELECT name, (instr(lower(sql), 'references') AND instr(lower(sql), ?)) IS 1
+            "SELECT name, (instr(lower(sql), 'references') AND instr(lower(sql), ?)) IS 1, rowid
              FROM main.sqlite_schema WHERE lower(type) = 'table'",
         )?;
-        let (mut rows, mut tables, mut keys) = (statement.query([text])?, BTreeSet::new(), Vec::new());
+        let (mut rows, mut table_rowids, mut keys) = (statement.query([text])?, BTreeMap::new(), Vec::new());
         while let Some(row) = rows.next()? {
             let table = get_lossy_text(row, "name")?.to_ascii_lowercase();
             if row.get(1)? {
                 read_keys(connection, &table, &mut keys)?;
             }
-            tables.insert(table);
+            table_rowids.insert(table, row.get(2)?);
         }
-        Ok(Self { connection, tables, keys })
+        Ok(Self { connection, table_rowids, keys })
     }
 }
 

@@ -37,6 +37,8 @@ pub(crate) struct SkippedActions {
 
 struct TableDrop {
     table: String,
+    /// In `sqlite_schema`.
+    table_rowid: Option<i64>,
     /// Before the statement. Only a failure or a rollback leaves the database at this version or an earlier one.
     schema_version: i64,
     pragma_state: PragmaState,
@@ -96,10 +98,12 @@ impl SkippedActions {
         self.accessed_tables.clear();
         self.written_tables.clear();
         if let Some(table) = dropped_table {
-            let children = Schema::read_keys_to(connection, &table)?.keys.into_iter().map(|key| key.child);
+            let schema = Schema::read_keys_to(connection, &table)?;
+            let table_rowid = schema.table_rowids.get(&table).copied();
+            let children = schema.keys.into_iter().map(|key| key.child);
             self.orphaned_tables.extend(children.filter(|child| *child != table));
             let actions = if pragma_state == PragmaState::Off { Vec::new() } else { list_actions(connection, &table)? };
-            self.drops.push(TableDrop { table, schema_version, pragma_state, actions });
+            self.drops.push(TableDrop { table, table_rowid, schema_version, pragma_state, actions });
         }
         Ok(())
     }
@@ -110,6 +114,11 @@ impl SkippedActions {
             self.forget_undone_drops(connection)?;
         }
         self.check_actions(|_| true)
+    }
+
+    /// Returns the rowids that the dropped tables had in `sqlite_schema`. Must follow `finish_step`.
+    pub fn list_dropped_rowids(&self) -> BTreeSet<i64> {
+        self.drops.iter().filter_map(|drop| drop.table_rowid).collect()
     }
 
     /// Returns the current version of the schema.

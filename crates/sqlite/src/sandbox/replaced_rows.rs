@@ -27,7 +27,7 @@ pub(crate) struct ReplacedRows {
 struct TableWrites {
     /// The depths at which the last change of the table was a delete.
     delete_depths: BTreeSet<u32>,
-    /// The depth of the last change of each row, unless it is 0. All rows of a WITHOUT ROWID table have the rowid 0.
+    /// The depth of the last insert or update of each row, unless it is 0. All rows of a WITHOUT ROWID table have the rowid 0.
     depths_by_rowid: HashMap<i64, u32>,
 }
 
@@ -54,7 +54,8 @@ impl ReplacedRows {
         {
             self.suspect_tables.insert(String::from_utf8_lossy(change.table).to_ascii_lowercase());
         }
-        if depth > 0 && !is_full {
+        // The delete of a second conflicting row, which may also have the rowid 0, must not hide the action of the first.
+        if depth > 0 && !is_full && change.operation != Operation::Delete {
             writes.depths_by_rowid.extend([(change.old_rowid, depth), (change.new_rowid, depth)]);
         }
     }

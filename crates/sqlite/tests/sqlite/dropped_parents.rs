@@ -137,3 +137,12 @@ fn drop_after_a_failed_alter_and_a_rollback_commits() {
     });
     result.unwrap();
 }
+
+/// See `journal/foreign-keys-from-changed-rows.md`.
+#[test]
+#[should_panic(expected = "expected a SQL error")]
+fn known_issue_join_with_using_counts_as_a_use_of_the_child_table() {
+    let script = "DROP TABLE account;
+        CREATE TABLE total AS SELECT count(*) FROM posting JOIN (SELECT 1 AS account) USING (account); DROP TABLE posting";
+    expect_sql_error(create_ledger("CASCADE").execute(script), REFUSAL);
+}

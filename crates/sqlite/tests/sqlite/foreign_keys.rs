@@ -104,20 +104,29 @@ fn actions_run_again_after_a_drop_and_after_the_pragma() {
 }
 
 #[test]
-fn drop_whose_error_the_step_ignores_lets_no_violation_commit() {
-    let mut database = create_ledger("ON DELETE CASCADE");
-    database.execute("CREATE VIEW report AS SELECT 1").unwrap();
-    for sql in [
-        "DELETE FROM invoice",
-        "DELETE FROM invoice WHERE id = 1; DROP VIEW report",
-        "UPDATE invoice SET id = id + 10",
-        "INSERT INTO line VALUES (4, 9)",
-    ] {
-        let result = database.run_step(|db| {
-            db.execute("DROP TABLE IF EXISTS report", []).expect_err("report is a view");
-            db.execute_batch(sql)
-        });
-        expect_sql_error(result, "FOREIGN KEY");
+fn statement_after_a_drop_that_does_not_compile_is_enforced() {
+    for table in ["report", "search_data", "sqlite_sequence"] {
+        for (sql, expected_line_count) in [
+            ("DELETE FROM invoice", Some(1)),
+            ("DELETE FROM invoice WHERE id = 1; DROP VIEW report", Some(2)),
+            ("DELETE FROM invoice WHERE id = 1; INSERT INTO invoice (id) VALUES (1)", Some(2)),
+            ("UPDATE invoice SET id = id + 10", None),
+            ("INSERT INTO line VALUES (4, 9)", None),
+        ] {
+            let mut database = create_ledger("ON DELETE CASCADE");
+            let schema = "CREATE VIEW report AS SELECT 1; CREATE VIRTUAL TABLE search USING fts5(memo);
+                CREATE TABLE counter (id INTEGER PRIMARY KEY AUTOINCREMENT)";
+            database.execute(schema).unwrap();
+            let result = database.run_step(|db| {
+                db.execute(&format!("DROP TABLE IF EXISTS {table}"), []).unwrap_err();
+                db.execute_batch(sql)?;
+                query_value::<i64>(db, "SELECT count(*) FROM line")
+            });
+            match expected_line_count {
+                Some(line_count) => assert_eq!(result.unwrap(), line_count, "{table}: {sql}"),
+                None => expect_sql_error(result, "FOREIGN KEY"),
+            }
+        }
     }
 }
 

@@ -19,3 +19,4 @@ mod random_sql;
 mod retry_loops;
 mod sandbox;
 mod text_functions;
+mod violation_identity;

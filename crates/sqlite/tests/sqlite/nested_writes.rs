@@ -325,3 +325,21 @@ fn replace_that_runs_an_action_in_another_table_causes_no_scan() {
     let result = database.execute("REPLACE INTO entry VALUES (1, 2, ''), (2, 2, '')");
     assert!(result.is_ok(), "the step scanned a table: {result:?}");
 }
+
+#[test]
+fn replace_of_two_rows_in_a_trigger_corrupts_no_index() {
+    for table_option in ["", "WITHOUT ROWID"] {
+        for parent in [1, 2] {
+            let schema = format!(
+                "CREATE TABLE node (
+                     id INTEGER PRIMARY KEY, name UNIQUE, code UNIQUE, parent REFERENCES node ON DELETE SET NULL
+                 ) {table_option};
+                 CREATE INDEX node_parent ON node (parent); CREATE TABLE event (id);
+                 INSERT INTO node VALUES (1, 1, 1, NULL), (2, 2, 2, NULL), (3, 3, 3, {parent});
+                 CREATE TRIGGER t AFTER INSERT ON event BEGIN UPDATE OR REPLACE node SET name = 1, code = 2 WHERE id = 3; END"
+            );
+            let result = TestDatabase::create(&create_pool(), &schema).execute("INSERT INTO event VALUES (1)");
+            expect_sql_error(result, "REPLACE in table node");
+        }
+    }
+}

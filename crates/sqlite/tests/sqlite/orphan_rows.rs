@@ -337,3 +337,20 @@ fn before_trigger_that_changes_its_own_row_does_not_hide_a_new_violation() {
     expect_sql_error(result, "line(account) = (9)");
     database.execute("DELETE FROM entry").unwrap();
 }
+
+#[test]
+fn removed_parent_key_whose_text_does_not_convert_back_is_found() {
+    for (encoding, value) in [
+        ("UTF-8", "9e999"),
+        ("UTF-8", "-9e999"),
+        ("UTF-16le", "CAST(x'00d8' AS TEXT)"),
+        ("UTF-16be", "CAST(x'd8000041' AS TEXT)"),
+        ("UTF-16be", "CAST(x'0041ffff' AS TEXT)"),
+    ] {
+        let mut database = import_sql(&format!(
+            "PRAGMA encoding = '{encoding}'; CREATE TABLE parent (id TEXT PRIMARY KEY); INSERT INTO parent VALUES ({value});
+             CREATE TABLE child (parent REFERENCES parent); INSERT INTO child VALUES ({value})"
+        ));
+        expect_sql_error(database.execute("PRAGMA foreign_keys = OFF; DELETE FROM parent"), "has no row in parent");
+    }
+}

@@ -89,8 +89,12 @@ fn count_violations(db: &Connection, has_stable_names: bool) -> Option<Violation
                 "CREATE TABLE probe (value REFERENCES {parent}); INSERT INTO probe SELECT {column} FROM {table}"
             );
             db.execute_batch(&sql).ok()?;
-            let sql = "SELECT CAST(value AS TEXT) FROM probe WHERE rowid IN (SELECT rowid FROM pragma_foreign_key_check('probe'))";
-            for row in query_rows(db, sql).unwrap() {
+            // A rebuild may change the column's affinity.
+            let value = if has_stable_names { "value" } else { "CAST(value AS TEXT)" };
+            let sql = format!(
+                "SELECT {value} FROM probe WHERE rowid IN (SELECT rowid FROM pragma_foreign_key_check('probe'))"
+            );
+            for row in query_rows(db, &sql).unwrap() {
                 let key = if has_stable_names { format!("{table}.{column}") } else { String::new() };
                 *violations.entry((key, format!("{row:?}"))).or_default() += 1;
             }

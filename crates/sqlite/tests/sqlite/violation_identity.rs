@@ -1,0 +1,82 @@
+//! The removal of an imported violation allows no orphan in another table or column, or with a value of another type.
+
+use crate::fixture::*;
+use crate::orphan_rows::import_sql;
+
+const OFF: &str = "PRAGMA foreign_keys = OFF;";
+/// Bill 5 is an orphan, and invoice 5 is not.
+const TWO_LEDGERS: &str = "CREATE TABLE customer (id INTEGER PRIMARY KEY); INSERT INTO customer VALUES (5);
+    CREATE TABLE invoice (party REFERENCES customer); INSERT INTO invoice VALUES (5);
+    CREATE TABLE vendor (id INTEGER PRIMARY KEY); CREATE TABLE bill (party REFERENCES vendor); INSERT INTO bill VALUES (5);";
+const ENTRIES: &str = "CREATE TABLE account (id INTEGER PRIMARY KEY); INSERT INTO account VALUES (1);
+    CREATE TABLE entry (debit REFERENCES account, credit REFERENCES account); INSERT INTO entry VALUES (9, 1);";
+
+fn build_rebuild(columns: [&str; 2], values: &str) -> String {
+    let definitions = columns.map(|column| format!("{column} REFERENCES account")).join(", ");
+    format!(
+        "{OFF} CREATE TABLE new_entry ({definitions}); INSERT INTO new_entry SELECT {values} FROM entry;
+         DROP TABLE entry; ALTER TABLE new_entry RENAME TO entry;"
+    )
+}
+
+#[test]
+fn violation_of_another_table_hides_no_orphan_of_a_renamed_table() {
+    const RENAME: &str = "ALTER TABLE invoice RENAME TO sale; ALTER TABLE customer RENAME TO client;";
+    for script in [
+        "DROP TABLE bill; DROP TABLE vendor; ALTER TABLE invoice RENAME TO sale; DROP TABLE customer".to_owned(),
+        format!("{OFF} DROP TABLE bill; DROP TABLE vendor; {RENAME} DELETE FROM client"),
+        format!(
+            "{OFF} {RENAME} ALTER TABLE bill RENAME TO cost; ALTER TABLE vendor RENAME TO supplier;
+             INSERT INTO supplier VALUES (5); DELETE FROM client"
+        ),
+    ] {
+        expect_sql_error(import_sql(TWO_LEDGERS).execute(&script), "sale(party) = (5) has no row");
+    }
+}
+
+#[test]
+fn violation_remains_in_a_table_that_swaps_its_name() {
+    let script = format!(
+        "{OFF} ALTER TABLE bill RENAME TO swap; ALTER TABLE invoice RENAME TO bill; ALTER TABLE swap RENAME TO invoice"
+    );
+    import_sql(TWO_LEDGERS).execute(&script).unwrap();
+}
+
+#[test]
+fn rebuild_keeps_a_violation_only_in_its_column() {
+    for columns in [["debit", "credit"], ["debit", "target"], ["source", "credit"], ["debit TEXT", "credit"]] {
+        import_sql(ENTRIES).execute(&build_rebuild(columns, "debit, credit")).unwrap();
+        expect_sql_error(import_sql(ENTRIES).execute(&build_rebuild(columns, "1, 9")), "= (9) has no row");
+    }
+    import_sql(ENTRIES).execute(&build_rebuild(["credit", "debit"], "credit, debit")).unwrap();
+}
+
+#[test]
+fn rebuilt_table_may_reuse_the_schema_row_of_a_dropped_table() {
+    for definition in ["TABLE search (memo)", "VIRTUAL TABLE search USING fts5(memo)"] {
+        for filler in ["", "CREATE TABLE filler (memo);"] {
+            let script = format!("DROP TABLE search; {filler} {}", build_rebuild(["debit", "credit"], "*"));
+            import_sql(&format!("{ENTRIES} CREATE {definition}")).execute(&script).unwrap();
+        }
+    }
+}
+
+#[test]
+fn violation_hides_no_orphan_whose_key_has_only_the_same_text() {
+    for (valid_key, orphan_key) in [("5, 1", "'5', 1"), ("'5', 1", "x'35', 1"), ("'a, b', 'c'", "'a', 'b, c'")] {
+        let mut database = import_sql(&format!(
+            "CREATE TABLE parent (a, b, PRIMARY KEY (a, b)); CREATE TABLE child (a, b, FOREIGN KEY (a, b) REFERENCES parent);
+             INSERT INTO parent VALUES ({valid_key}); INSERT INTO child VALUES ({orphan_key}), ({valid_key})"
+        ));
+        let script = format!("{OFF} DELETE FROM child WHERE rowid = 1; DELETE FROM parent");
+        expect_sql_error(database.execute(&script), "has no row in parent");
+    }
+}
+
+/// The limit that `docs/sql.md` states.
+#[test]
+fn violation_may_move_to_another_row_with_the_same_key() {
+    let mut database = import_sql(ENTRIES);
+    expect_sql_error(database.execute(&format!("{OFF} INSERT INTO entry VALUES (9, NULL)")), "has no row");
+    database.execute(&format!("{OFF} INSERT INTO entry VALUES (9, NULL); DELETE FROM entry WHERE credit = 1")).unwrap();
+}
