@@ -1,5 +1,5 @@
 # Example Prometheus rules. They expect the scrape jobs `quirelog-store` and `quirelog-server`.
-# docs/operations.md says what to do on each alert.
+# docs/troubleshooting.md says what to do on each alert.
 #
 # A counter is exported from its first increment on, which `increase` does not see. Rules on rare events therefore also
 # match a series that did not exist at the start of the window.

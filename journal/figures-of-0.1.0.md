@@ -25,7 +25,7 @@ A miss is in bold. Each link leads to the figures, the command and what was scal
 | T12 | Storage cost | [Met](#storage-cost) |
 | T13 | Scan, export and import of 6 GiB at 70% of the link | [Met](#one-6-gib-ledger) |
 | T14 | A serving process within 1 GiB | [Met](#memory) |
-| T15 | 1,000 takeovers from a paused owner break no promise | [Met](../docs/guarantees.md#the-fault-harness) |
+| T15 | 1,000 takeovers from a paused owner break no promise | [Met](../docs/testing.md#the-fault-harness) |
 | T16 | A store node's rebuild is independent of bulk bytes | [Met](#rebuilding-a-store-node) |
 
 ## Post invoice

@@ -1,0 +1,542 @@
+# Journal
+
+<!-- Generated from the entries and docs/known-issues.md by tools/update-manual. Do not edit. -->
+
+Each entry records one design decision or one bug: the problem and how it was found, the options with their numbers, and what failed.
+An entry describes the code at the time of writing. The [manual](../docs/README.md) describes it today. Models wrote the entries,
+and the testers and reviewers that they name are models too.
+
+An entry's area follows from the words in its file name.
+
+## Decisions
+
+### Backup
+
+- [A backup without gaps under load](backup-backpressure.md)
+- [Reading one session's past without the others'](backup-digests.md)
+- [Backup](backup.md)
+- [Cuts get an upper bound of their time](cut-confirmations.md)
+- [Erasing overwritten rows when the retention is shortened](discarding-history.md)
+
+### Clients and the HTTP API
+
+- [Failover as a client sees it](client-failover.md)
+- [Securing the HTTP API](http-security.md)
+- [Two Python clients with one set of routes](python-clients.md)
+- [Forwarding takes one hop, and only the first process retries](request-forwarding.md)
+- [One session service](session-service.md)
+
+### Forced recovery and rollback detection
+
+- [The bucket's verification apart from rollback detection](bucket-verifier.md)
+- [Forced recovery takes the operator's intent as an input](forced-recovery-intent.md)
+- [One cluster and one history](history-and-identity.md)
+- [The marker's receipts rotate over keys](marker-versions.md)
+
+### Imports, exports and deleted sessions
+
+- [Holding an imported session](held-imports.md)
+- [A request or message belongs to one incarnation of its session](incarnations.md)
+- [Restoring an export](restoring-exports.md)
+- [Reusing a deleted id needs a sequence](reuse-of-deleted-ids.md)
+
+### SQL and migrations
+
+- [Statements that meant something else than they said](ambiguous-statement-input.md)
+- [Foreign keys from the rows that changed](foreign-keys-from-changed-rows.md)
+- [Layout of the journal and of idempotency keys](journal-table-layout.md)
+- [SQL math functions](math-functions.md) (see [one SQLite in every build](sqlite-build.md))
+- [Schema migrations](migrations.md)
+- [One SQLite in every build](sqlite-build.md)
+- [Sharing SQLite connections between sessions](sqlite-connection-pool.md)
+- [Capturing a SQLite transaction](sqlite-write-capture.md)
+- [Table rebuilds and foreign keys](table-rebuilds.md)
+
+### Serving processes
+
+- [One admission component](admission.md)
+- [Intermittent failures of the end-to-end tests](end-to-end-failures.md)
+- [Damage, engine faults and a step's own failures](error-classes.md)
+- [The timeline of a failover](failover-timeline.md)
+- [The latency of ordinary ledgers beside a heavy one](isolation-latency.md)
+- [One form for keys, exact numbers, and strict queries](keys-and-values.md)
+- [What a restore of the latest state may omit](omitted-changes.md)
+- [One ledger at its highest rate](one-busy-ledger.md)
+- [The slowest operations other than a step](other-operations.md)
+- [Refusing work under overload](overload.md)
+- [Memory that one client can take](resource-limits.md)
+- [From fifteen serving machines to sixty](scaling-out.md)
+- [The serving process's CPU time per step](serving-cpu.md)
+- [The memory of a serving process](serving-memory.md)
+- [Slot assignment and failure detection](slot-assignment.md)
+- [Comparing replicas by an incremental hash](state-hashes.md)
+- [Code that holds its thread](stuck-workers.md)
+- [Serving processes that are alive but hung or slow](unhealthy-servers.md)
+- [Retention under a wrong clock, and slow DNS](wrong-clocks.md)
+
+### Store nodes and upgrades
+
+- [The store for applied state](applied-store.md)
+- [Damaged replicas](damaged-replicas.md)
+- [Commits that go directly to a quorum](direct-commits.md)
+- [Error correction in a store's files](error-correction.md)
+- [A store node that is silent, slow or lossy](faulty-store-nodes.md)
+- [Replicas with old or empty disks](old-disks.md)
+- [One upgrade that stops all nodes](one-stop-upgrade.md)
+- [Many Raft groups on one log](raft-topology.md)
+- [Rolling upgrades](rolling-upgrades.md)
+- [How a shard keeps its state](shard-state-storage.md)
+- [Batching and failover in the store client](store-client.md)
+- [Store tail latency](store-tail-latency.md)
+- [What a step costs the store nodes](store-writes-and-packets.md)
+- [Write amplification with random keys](write-amplification.md)
+- [Write-back of the applied state](write-back-state.md)
+
+### Tests and benchmarks
+
+- [Review of the code that the simulator does not run](assumptions-review.md)
+- [The independent audit](audit.md)
+- [A review of the speed work and the backup for data loss](data-safety-review.md)
+- [Review of the changes since 626cd64](design-review.md)
+- [Review of direct commits](direct-commits-review.md)
+- [Checking histories on real processes](fault-harness.md)
+- [The figures of release 0.1.0](figures-of-0.1.0.md)
+- [Fuzzing the decoders and the API](fuzzing.md)
+- [Other systems' bugs as tests](known-bugs-as-tests.md)
+- [The known faults of 0.1.0, and the test of each](known-faults-and-their-tests.md)
+- [A benchmark that resembles real ledgers](realistic-benchmark.md)
+- [Faults on separate machines](separate-machines.md)
+- [The deterministic simulator](simulator.md)
+- [The fleet on sixty machines](sixty-machines.md)
+- [The roofline of a step](step-roofline.md)
+
+### Tiers and caches
+
+- [Three failures of the S3 client that were not the service's](bulk-client-failures.md)
+- [Bulk scheduler, read-ahead and caches](bulk-scheduler.md)
+- [2,000 steps a second on 2 GiB with random keys](busy-large-ledger.md)
+- [When to checkpoint](checkpoint-frequency.md)
+- [Cold open, and the first runs on large ledgers](cold-open.md)
+- [Cold reads of a ledger that grew by inserts](cold-reads.md)
+- [Commit encoding](commit-encoding.md)
+- [The owner's commit pipeline](commit-pipeline.md)
+- [Which packs to merge](compaction-policy.md)
+- [Accounting for the hot tier budget](hot-budget-accounting.md)
+- [Freeing space in a full hot tier](hot-tier-pressure.md)
+- [Import, export and scan at the speed of the link](large-transfers.md)
+- [The local copy of large ledgers](local-copy.md)
+- [One maintenance scheduler, paced for each shard](maintenance-scheduler.md)
+- [Pack format, block size and prior art](pack-format.md)
+- [A page miss reruns the step instead of blocking](page-miss-rerun.md)
+- [The warm set](warm-set.md)
+
+### Workflows
+
+- [Calls with a deadline](call-deadlines.md)
+- [Finding the code that ends a serving process](crash-attribution.md)
+- [Starts and pauses during a deployment](deployments.md)
+- [What a shard checks about a merge](merge-order-rule.md)
+- [Signals and starts for a workflow that has finished](requests-for-finished-workflows.md)
+- [A retry is a crash recovery, and due waits precede messages](retry-as-crash-recovery.md)
+- [When a waiting workflow leaves memory](workflow-eviction.md)
+- [Messages between sessions](workflow-outbox.md)
+- [Matching a replay to the journal](workflow-replay.md)
+- [Pruning, repeats and message sizes](workflow-retention.md)
+- [Retrying, finding and resuming workflows](workflow-retry.md)
+- [A workflow's time after a timer](workflow-time.md)
+
+## Open bugs
+
+[Known issues](../docs/known-issues.md) says who can meet each.
+
+- [An attempt with long polls overran its timeout many times](bug-attempt-timeout-overruns.md)
+- [A jump of the clock during a zone's outage stopped all workflows](bug-clock-check-asks-one-zone.md)
+- [A closure that ignores every SQL error never sees its interruption](bug-closure-ignores-interruption.md)
+- [A held stop signal let one more message go out](bug-held-stop-sends-one-more.md)
+- [A workflow pauses for a value that was meant to be `null`](bug-intended-null-pauses-workflow.md)
+- [The late copy of a call undid a later one](bug-late-copy-of-a-write.md)
+- [A step that the code polled between its other steps never completed](bug-peeked-step-never-completes.md)
+- [Branches of `tokio::join!` that awaited a shared step exchanged their keys](bug-poll-count-swaps-steps.md)
+- [A damaged session that kept committing could not be opened after a restore](bug-rebuilt-image-exceeds-a-frame.md)
+- [A restore could not be repeated if a forced recovery had undone it in one shard (partly open)](bug-recovered-shard-awaits-finished-restore.md)
+- [A large step blocked its session for ten minutes while its upload was refused](bug-refused-upload-blocks-session.md)
+- [A stream that ran on 0.2.0 can replay its items in another order](bug-released-stream-replays-in-another-order.md)
+- [A workflow of 0.2.0 that uses a `Semaphore` pauses needlessly (open)](bug-semaphore-pauses-earlier-workflow.md)
+- [A statement without a loop ignored the step timeout](bug-statement-without-loop-ignores-timeout.md)
+- [One unreadable file stopped a store node at every start](bug-unreadable-sector-stops-store.md)
+- [The upgrade exchanged keys in a journal that acb5a70 had continued behind an unrecorded marker](bug-upgrade-swaps-keys-behind-marker.md)
+- [A shard waits for its third node although two intact ones are up](bug-wait-for-a-third-node.md)
+
+## Ended bugs
+
+### Backup
+
+- [Statuses and listings reported absent sessions until a restore had finished](bug-absence-reported-during-a-restore.md)
+- [The backup's pins got steps refused](bug-backup-pins-refuse-steps.md)
+- [The archiver slept for minutes after a slow bucket had recovered](bug-backup-sleeps-after-slow-bucket.md)
+- [The backup's status left out a shard that did not answer](bug-backup-status-omits-silent-shard.md)
+- [The backup deleted its intact copy of a damaged session](bug-base-discards-intact-copy.md)
+- [A step right after a suspension was dated before it](bug-commit-time-after-a-suspension.md)
+- [After one fast clock, a past state omitted acknowledged steps](bug-commit-time-from-a-fast-clock.md) (see [the confirmation of cuts](cut-confirmations.md#wrong-clocks))
+- [A full database refused a step that added no data while clocks disagreed](bug-commit-times-at-size-limit.md)
+- [A pause during a clock check dated a cut early](bug-cut-after-a-pause.md)
+- [One wrong clock changed past states, restores and the retention](bug-cut-times-from-one-clock.md)
+- [One store node that was 4 s fast dated every cut late](bug-fast-store-node-dates-cuts-late.md) (see [the confirmation of cuts](cut-confirmations.md#wrong-clocks))
+- [An interrupted restore left copies of a purged session](bug-interrupted-restore-keeps-purged-packs.md)
+- [A burst of large steps caused a gap in the backup, with no fault](bug-large-step-burst-causes-backup-gap.md) (see [backpressure through credit](backup-backpressure.md))
+- [A base with a late time hid its period from lookups and restores by time](bug-late-base-hides-its-period.md)
+- [A cut that is marked late refuses the second before it](bug-late-mark-refuses-a-time.md) (see [the confirmation of cuts](cut-confirmations.md))
+- [A restore by time included steps from after an outage](bug-late-mark-restores-later-steps.md) (see [the confirmation of cuts](cut-confirmations.md))
+- [A late upload, or a paused archiver, undid a purge](bug-late-upload-undoes-purge.md)
+- [The log kept deleted data beyond a short erasure interval](bug-log-retention-exceeds-erasure-interval.md)
+- [After a shorter and then a longer retention, the status listed erased history](bug-longer-retention-lists-erased-history.md)
+- [One lost bulk object kept every session from being restored](bug-lost-object-defeats-restore.md)
+- [After a forced recovery, an LSN selected the lost history](bug-lsn-selects-lost-history.md)
+- [An LSN selected a lost step after a recovery that left a shard without a recording](bug-lsn-selects-lost-step.md)
+- [The parts of an interrupted upload outlived a purge](bug-multipart-parts-outlive-purge.md)
+- [One past snapshot stopped all expiry in its shard](bug-past-snapshot-stops-expiry.md)
+- [Queries of past snapshots held their images outside every memory budget](bug-past-snapshots-outside-the-budget.md)
+- [An intact past state answered `corrupt_data` if the shard had lost its hot pack](bug-past-state-of-a-damaged-pack.md)
+- [A time after a slow step's `committed_at` gave the state without it](bug-past-time-omits-slow-commit.md)
+- [One process without access to the bucket stopped the whole backup](bug-process-without-bucket-stops-backup.md)
+- [`pending purge count` was 0 while the bulk objects remained](bug-purge-completes-early.md)
+- [A purge completed while a replica was down](bug-purge-completes-without-a-replica.md) (see [the upgrade](../docs/upgrades.md))
+- [Clients repeated a purge that a process of the previous release could run late](bug-purge-copied-during-upgrade.md)
+- [A purge in the source made an interrupted restore impossible to finish](bug-purge-during-a-restore.md)
+- [A purge left the session's bulk objects](bug-purge-keeps-bulk-objects.md)
+- [A purge left the bulk objects of a lost history](bug-purge-keeps-packs-of-a-lost-history.md) (see [the operator's intent as an input](forced-recovery-intent.md))
+- [A purge that overlapped a query of a past snapshot made it report a damaged backup](bug-purge-makes-a-query-report-damage.md)
+- [A purge erased nothing from a backup that a lost history had started](bug-purge-misses-lost-segments.md) (see [the upgrade](../docs/upgrades.md))
+- [A purge trusted an incomplete listing, and stopped at one bad object](bug-purge-trusts-listing.md)
+- [A complete copy of the prefix was refused after a gap in the backup](bug-queued-base-counts-as-missing-segment.md)
+- [A repeated restore deleted the backup's only copy of lost sessions](bug-repeated-restore-deletes-lost-history.md)
+- [A replaced or moved replica outlived the erasure](bug-replaced-replica-outlives-erasure.md)
+- [A node that restarted often never erased deleted data](bug-restarts-postpone-erasure.md)
+- [A restore after a forced recovery deleted the backup of the lost steps](bug-restore-expires-lost-history.md)
+- [A restore never finished under `SlowDown`](bug-restore-fails-under-slow-down.md)
+- [A restore mixed two histories after a forced recovery](bug-restore-mixes-histories.md)
+- [A restore reported success with an older state](bug-restore-of-an-older-state.md)
+- [An interrupted restore did not name the sessions that it left out](bug-restore-omission-unreported.md)
+- [An interrupted restore opened some shards, and then could not finish](bug-restore-opens-some-shards.md)
+- [A restore failed with the default file limit, and on a slow link](bug-restore-overloads-its-link.md)
+- [A purge in a restored cluster erased a live session from the backup](bug-restore-starts-below-a-tombstone.md)
+- [Cuts with wrong times misled a restore to a time](bug-restore-trusts-wrong-cut-times.md) (see [the confirmation of cuts](cut-confirmations.md#wrong-clocks))
+- [A keyed step ran twice in the restored export of a clone](bug-restored-clone-repeats-a-step.md)
+- [A bound retry committed again in a restored cluster](bug-restored-delete-age.md)
+- [A restored message to the session itself repeated its workflow's external calls](bug-restored-own-message-repeats-external-call.md)
+- [A restored session refused every new key for the retention](bug-restored-session-refuses-new-keys.md)
+- [A restored session refused steps until it had been rewritten](bug-restored-tail-has-too-many-pages.md)
+- [The backup did not retain the packs of a restored session](bug-restored-uid-counts-as-deleted.md)
+- [Deleted data that recovery had revived survived every erasure](bug-revived-log-entries-outlive-erasure.md)
+- [A savepoint restored an orphan that no check covered](bug-savepoint-restores-unchecked-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
+- [A segment in flight outlived a backup that was turned off](bug-segment-outlives-a-disabled-backup.md)
+- [A shorter retention did not end the older history](bug-shorter-retention-keeps-history.md) (see [discarding history on request](discarding-history.md))
+- [While one shard was down, the others expired the last restorable cut](bug-silent-shard-expires-whole-backup.md)
+- [Steady large steps caused gaps in the backup, with no fault](bug-steady-large-steps-cause-backup-gaps.md)
+- [A clock that is set back refuses the times since an earlier outage](bug-step-back-refuses-history.md) (see [the confirmation of cuts](cut-confirmations.md#wrong-clocks))
+- [One lost response stopped the backup for minutes](bug-unanswered-upload-stalls-backup.md)
+- [A time between distant cuts can select a later vacuum (no wrong rows)](bug-vacuum-between-distant-cuts.md)
+- [`verify --all-history` reported a missing segment after the backup was turned off and on](bug-verify-after-backup-is-turned-on.md)
+- [`backup verify --at` failed on an intact copy of a live backup](bug-verify-fails-on-copy-of-live-backup.md)
+- [`backup verify` passed although the newest segments were lost](bug-verify-misses-lost-last-segments.md)
+- [`verify --all-history` passed although a segment was missing](bug-verify-misses-lost-segment.md)
+- [`backup verify` passed although the newest segment or catalog was lost](bug-verify-misses-newest-objects.md)
+- [`verify --all-history` passed although the oldest catalog was lost](bug-verify-misses-oldest-catalog.md) (see [the upgrade](../docs/upgrades.md))
+- [`backup verify --all-history` reported expired objects as missing](bug-verify-reports-expired-objects-as-missing.md) (see [the upgrade](../docs/upgrades.md))
+- [`backup verify` reported a purge as damage](bug-verify-reports-purge-as-damage.md)
+- [`verify` reported missing objects if the backup was turned off during it](bug-verify-while-backup-is-turned-off.md)
+- [A write before the restore blocked it](bug-write-before-restore.md) (see [stated assumption](../docs/guarantees.md#a-cluster-that-is-meant-for-a-restore-says-so))
+
+### Clients and the HTTP API
+
+- [During an upgrade, a client took processes of its cluster for another's](bug-client-rejects-members-during-upgrade.md)
+- [A successful command could die of SIGABRT as it exited](bug-command-aborts-at-exit.md)
+- [The command line waited without limit for a silent process](bug-command-waits-for-silent-process.md)
+- [A large signal lost against a later timeout after a disconnect](bug-dropped-request-skips-wake-up.md)
+- [A process forked during a TLS handshake hung](bug-fork-during-tls-handshake.md)
+- [A forked Python client returned other processes' replies](bug-forked-python-client.md)
+- [An `http://` URL in `AWS_ENDPOINT_URL` failed](bug-http-endpoint-variable.md)
+- [The copy of an ignored signal or cancellation acted after a retry](bug-ignored-request-acts-later.md)
+- [A 0.2.0 process that missed `set-version` still forwarded requests](bug-outdated-process-forwards-requests.md)
+- [A `QuirelogError` hung a `multiprocessing.Pool`](bug-python-error-hangs-process-pool.md)
+- [A committed step raised `RuntimeError`](bug-python-step-fails-without-threads.md)
+- [Steps were acknowledged by another cluster](bug-request-reaches-another-cluster.md)
+- [Deletes and large steps waited far over 30 s for a shard without a quorum](bug-requests-outwait-lost-quorum.md)
+- [The Rust client could not read a workflow whose output has `1e400`](bug-rust-client-cannot-read-output.md)
+- [Python bound a set of parameters in hash order](bug-set-of-parameters.md)
+- [An owner that had stopped failed a forwarded request](bug-stopped-owner-fails-forwarded-request.md)
+- [A redirect, a proxy's page or half a reply counted as success](bug-success-from-a-proxy-or-partial-reply.md)
+- [Python calls over TLS failed beside threads that compute](bug-tls-handshakes-share-one-lock.md)
+- [One slow reader stalled other sessions' forwarded steps](bug-waiting-replies-stall-forwarded-requests.md)
+
+### Forced recovery and rollback detection
+
+- [A cancelled search for a past state kept its hold](bug-cancelled-search-keeps-its-hold.md)
+- [A deleted marker beside a shard without a quorum closed the bucket for all shards](bug-deleted-marker-beside-a-silent-shard.md)
+- [A hold missed a receipt object that was replaced while it was read](bug-hold-misses-replaced-receipt.md)
+- [A bucket that failed some requests kept a rebooted cluster down](bug-hold-under-bucket-errors.md)
+- [Messages that are no repeats are held again and again after a move from 0.2.0](bug-holds-recur-after-a-move.md) (see [holding an imported session](held-imports.md))
+- [A purge of a lost history deleted packs that the new backup named](bug-late-purge-after-recovery.md) (see [the upgrade](../docs/upgrades.md))
+- [On SeaweedFS the backup could not be read](bug-listing-marker-outside-prefix.md)
+- [Lost nodes with a majority of only the control group acknowledged changes](bug-lost-control-majority-acknowledges-changes.md)
+- [Lost nodes acknowledged changes of the cluster](bug-lost-nodes-acknowledge-cluster-changes.md)
+- [Lost nodes served after a forced recovery while the bucket was down](bug-lost-nodes-during-an-outage.md) (see [stated assumption](../docs/guarantees.md#nodes-that-are-declared-lost-stay-off))
+- [Lost nodes reported a session of the recovered cluster as absent](bug-lost-nodes-report-a-session-as-absent.md)
+- [One lost reply from the bucket prolonged a hold by 30 s](bug-lost-reply-prolongs-a-hold.md)
+- [One lost reply from the bucket stalled the marker for 30 s](bug-lost-reply-stalls-the-marker.md)
+- [After two forced recoveries, an LSN selected the lost history](bug-lsn-after-two-recoveries.md)
+- [`migrate-all` skipped sessions whose migration a forced recovery had lost](bug-progress-file-outlives-recovery.md)
+- [Receipt objects accumulated in a slow bucket](bug-receipt-objects-accumulate.md)
+- [A forced recovery left rebooted majorities waiting for a lost node](bug-recovery-after-a-reboot.md)
+- [A forced recovery just after a replica move left a shard without a leader](bug-recovery-after-the-removal-of-a-voter.md)
+- [A forced recovery deleted a pack that the backup named](bug-recovery-deletes-reserved-pack.md)
+- [A forced recovery did nothing for a group in the middle of a replica move](bug-recovery-during-a-replica-move.md)
+- [A forced recovery let fresh history expire](bug-recovery-expires-lost-history.md) (see [the upgrade](../docs/upgrades.md))
+- [A forced recovery let a partly restored shard open](bug-recovery-finishes-partial-restore.md)
+- [Running processes failed after a recovery that undid `set-version` or a move](bug-recovery-lowers-cluster-version.md)
+- [`recover-store` refused a survivor although the quorum was lost](bug-recovery-refused-beside-an-old-disk.md)
+- [A recovery that leaves the backup off deleted packs that the lost backup named](bug-recovery-without-backup-deletes-packs.md) (see [the upgrade](../docs/upgrades.md))
+- [At cluster version 3, a refused rehearsal served small sessions](bug-refused-rehearsal-serves-at-version-3.md)
+- [A rehearsal with `--lost-nodes` deleted a pack of the live cluster](bug-rehearsal-continues-the-live-generation.md)
+- [A rehearsal took a fault of the bucket for a stop of the original](bug-rehearsal-during-a-bucket-fault.md) (see [the operator's intent as an input](forced-recovery-intent.md))
+- [A rehearsal took slots of the live cluster](bug-rehearsal-joins-the-original.md)
+- [A rehearsal on the live prefix stopped the live cluster](bug-rehearsal-on-the-live-prefix.md) (see [the operator's intent as an input](forced-recovery-intent.md))
+- [A rehearsal with `--lost-nodes` joined the live cluster](bug-rehearsal-with-lost-nodes.md)
+- [Restored disks served old state while the bucket was down](bug-restored-disks-during-an-outage.md) (see [the removal of cluster version 3](bucket-verifier.md))
+- [The restored disks of more than three nodes could not be recovered](bug-restored-disks-of-four-nodes.md)
+- [A second forced recovery of one backup must be repeated](bug-second-recovery-of-one-backup.md) (see [the operator's intent as an input](forced-recovery-intent.md))
+- [`set-version 4` cancelled a pending check for a stale copy](bug-set-version-skips-stale-copy-check.md) (see [the removal of cluster version 3](bucket-verifier.md))
+- [A pause of one second moved the cluster to a copy of its objects](bug-short-pause-moves-the-prefix.md)
+- [A slow or full cache disk made small sessions refuse steps during a fault of the bucket](bug-slow-receipts-count-as-overload.md)
+- [A stale copy of the prefix was accepted](bug-stale-copy-of-the-prefix.md) (see [stated assumption](../docs/guarantees.md#the-buckets-contents-are-not-replaced))
+- [A workflow that 0.2.0 resumed was held again in mid-run](bug-stale-hold-after-a-rollback.md)
+- [Lost nodes answered listings and status requests during an outage](bug-status-from-lost-nodes.md)
+- [Restored disks behind a lagging marker lost steps silently](bug-steps-behind-the-marker.md) (see [stated assumption](../docs/guarantees.md#restored-store-disks-are-declared))
+- [A survivor that the recovered map lacked never became a member](bug-survivor-missing-from-the-map.md)
+- [Two restored disks beside a lagging third skipped the hold](bug-two-restored-disks.md)
+- [A process that started during an outage hid a stale copy from its own check](bug-upload-hides-stale-copy.md) (see [the removal of cluster version 3](bucket-verifier.md))
+
+### Imports, exports and deleted sessions
+
+- [The async Python client could not export through a proxy that compresses](bug-async-export-behind-compressing-proxy.md)
+- [The callee of an imported sleeper created a session that awaited its import](bug-callee-of-imported-sleeper-creates-its-target.md)
+- [The copy of a called workflow answered its source's caller](bug-copy-of-callee-answers-caller.md)
+- [The retry of a copied workflow continued the callee of its source](bug-copy-retries-callee-of-source.md)
+- [A delayed retry ran in the next incarnation](bug-delayed-retry-reaches-next-incarnation.md)
+- [`--disk-cache=0` kept the packs of deleted sessions](bug-disabled-cache-keeps-deleted-sessions.md)
+- [An export opened as a state that never existed](bug-export-beside-stale-log.md)
+- [Exports and snapshots read the nodes that a forced recovery had declared lost](bug-export-from-lost-nodes.md)
+- [A DELETE that did not take effect made a recreated session refuse new keys](bug-failed-delete-refuses-new-keys.md)
+- [An import without `engine_state` dropped finished workflows and the receipts of messages](bug-import-drops-receipts.md)
+- [An import without `engine_state` dropped the keys of workflow starts](bug-import-drops-start-keys.md)
+- [An import that was progressing failed on a slow link](bug-import-fails-on-slow-link.md)
+- [An import grew a session until its export was refused](bug-import-grows-export-past-the-limit.md)
+- [An import that overlapped a delete got `unavailable`](bug-import-overlapping-a-delete.md)
+- [The import of a small file did not end](bug-import-runs-endless-view.md)
+- [An imported call waited without end for a target that a recovery had lost](bug-imported-call-outwaits-lost-target.md)
+- [A caller that was imported before its target waited up to a day](bug-imported-call-waits-for-its-age.md)
+- [Some imported files were accepted and then did not work as in SQLite](bug-imported-file-differs-from-sqlite.md)
+- [An imported message ran in the successor of a deleted target](bug-imported-message-keeps-delete-sequence.md)
+- [An exported message ran again in its imported receiver, without a pause](bug-imported-message-pays-again.md)
+- [An imported message ran in a successor that the old cluster created](bug-imported-message-runs-in-successor.md) (see [holding an imported session](held-imports.md))
+- [An imported outbox ran its message again in an empty target](bug-imported-outbox-creates-its-target.md)
+- [An imported paused workflow was not resumed](bug-imported-pause-not-resumed.md)
+- [A workflow that an imported message started again repeated its `send`](bug-imported-relay-repeats-its-send.md)
+- [The new messages of an imported sender overtook its earlier ones](bug-imported-sender-overtakes-its-messages.md)
+- [An imported sender reused sequence numbers after a forced recovery](bug-imported-sequence-defeats-generation-skip.md)
+- [A sleeping imported workflow created a target that awaited its import](bug-imported-sleeper-creates-its-target.md)
+- [Repairing an imported violation allowed a new one](bug-imported-violation-hides-new-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
+- [A resumed import repeats a message that 0.2.0 sent](bug-imported-workflow-repeats-message-of-0.2.0.md) (see [holding an imported session](held-imports.md))
+- [An interrupted export replaced a later one](bug-interrupted-export-replaces-later-one.md)
+- [A keyed retry ran again after a delete](bug-keyed-retry-after-delete.md) (see [a rule for reused ids](reuse-of-deleted-ids.md))
+- [An LSN selected an older session of the same id, or none](bug-lsn-selects-wrong-incarnation.md)
+- [A message from before a DELETE ran in the session's successor](bug-message-reaches-later-incarnation.md)
+- [A message to a session that had just been created again was dropped](bug-message-to-recreated-session-dropped.md)
+- [An import inherited the migration state of the absent session](bug-migration-state-outlives-import.md)
+- [A purge left an incarnation that only a lost history had](bug-purge-misses-lost-incarnation.md)
+- [A session that was created again refuses new keys without a sequence](bug-recreated-session-refuses-new-keys.md) (see [a rule for reused ids](reuse-of-deleted-ids.md))
+- [An imported message was lost if its target was deleted and imported again](bug-reimported-target-drops-message.md)
+- [A restored export credited a transfer twice](bug-restored-export-repeats-transfer.md)
+- [A rollback resumed an imported workflow that had paused](bug-rollback-resumes-imported-workflow.md) (see [holding an imported session](held-imports.md))
+- [A step that waited behind an import ignored the file's breaking migration](bug-step-behind-import-ignores-breaking-migration.md)
+- [A time during an outage selected a session that was imported later](bug-time-in-an-outage-selects-later-import.md)
+- [A client's write recreated, empty, a session that a restore had left out](bug-write-recreates-omitted-session.md) (see [the upgrade](../docs/upgrades.md))
+
+### SQL and migrations
+
+- [A BEFORE trigger that changes its own row hides a new orphan](bug-before-trigger-hides-new-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
+- [In a bulk outage, a closure that skipped failed rows waited once per statement](bug-closure-waits-for-each-failed-fetch.md)
+- [A posting scanned the ledger beside a key with two collations](bug-collated-key-scans-each-posting.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
+- [Dropping and adding columns committed orphan rows](bug-column-change-commits-orphan-rows.md)
+- [DDL reported changed rows](bug-ddl-reports-changed-rows.md)
+- [An UPDATE of a tree with an expression index committed an orphan](bug-expression-index-hides-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
+- [With rusqlite's `extra_check`, every DDL step failed](bug-extra-check-breaks-ddl.md)
+- [No FTS5 option could be set](bug-fts5-option-refused.md)
+- [Harmless steps scan the tables with foreign keys](bug-harmless-step-scans-tables.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
+- [A renamed or short-lived key let a step commit an orphan](bug-intermediate-key-hides-new-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
+- [A DELETE committed an orphan if the parent's `PRIMARY KEY` clause had its own collation](bug-key-collation-hides-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
+- [`migrate-all` ran during a mixed rollout](bug-migrate-all-ignores-silent-process.md)
+- [A migration that never returned held its session for ever](bug-migration-hangs.md)
+- [The check for nested writes scanned the ledger in ordinary steps](bug-nested-write-check-scans-ordinary-steps.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
+- [The list of imported violations refused valid files and slowed unrelated steps](bug-orphan-list-refuses-files-and-slows-steps.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
+- [Python's `migrate()` repeated a long migration and hid its failure](bug-python-migrate-times-out.md)
+- [An imported violation that was deleted and inserted again hid a new orphan](bug-reinserted-violation-hides-new-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
+- [A release without migrations ignored a breaking one](bug-release-without-migrations-ignores-breaking.md)
+- [An UPDATE that replaced its row's parent committed an orphan and a corrupt index](bug-replace-commits-orphan-and-corrupt-index.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
+- [A step with REPLACE got `invalid_database` on an intact session](bug-replace-reports-invalid-database.md)
+- [An imported violation that returned with a replaced parent table hid a new orphan](bug-replaced-parent-hides-new-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
+- [The check of written rows made a reload quadratic](bug-row-check-is-quadratic.md)
+- [`set_db_config` and `blob_open` bypassed the sandbox](bug-rusqlite-methods-bypass-the-sandbox.md)
+- [Schema changes committed orphan rows](bug-schema-change-commits-orphan-rows.md)
+- [`quirelog sql` committed half of a truncated script that began with SAVEPOINT](bug-script-with-open-savepoint.md)
+- [`quirelog sql` committed an unpaired BEGIN, and refused one kind of dump](bug-sql-command-misreads-scripts.md)
+- [Long or deep SQL overflowed the stack and ended serving processes](bug-sql-overflows-stack.md)
+- [The check of written rows missed a child that stores its key as text](bug-text-key-hides-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
+- [A save of one row scanned the ledger](bug-tree-save-scans-ledger.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
+- [A trigger that fired during COMMIT ran outside the sandbox and the timeout](bug-trigger-at-commit-escapes-sandbox.md)
+- [A delete that the update hook does not report hid a new orphan](bug-unreported-delete-hides-new-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
+- [An untraced INSTEAD OF trigger hid a new orphan](bug-untraced-trigger-hides-new-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
+- [An upsert committed an orphan beside a key with two collations](bug-upsert-hides-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
+
+### Serving processes
+
+- [Concurrent clones took memory outside every budget](bug-concurrent-clones-exceed-memory.md)
+- [A time omitted a correctly timed step that followed one from a fast clock](bug-corrected-clock-omits-steps.md)
+- [A delete during an outage of the bucket forgot the session's keys](bug-delete-in-an-outage-forgets-keys.md)
+- [After a delete under a fast clock, a time selected the deleted session](bug-delete-time-from-a-fast-clock.md)
+- [A delete timed out in the Rust client while the bucket was slow](bug-delete-times-out-on-slow-bucket.md)
+- [A drained serving process took slots again](bug-drain-forgotten.md)
+- [Equal concurrent changes failed with `superseded`](bug-equal-concurrent-changes-fail.md)
+- [A move did not finish while a tenth of the bucket's requests failed](bug-errors-restart-the-wait-for-a-move.md)
+- [A lost reply reported a live session as deleted](bug-live-session-reported-deleted.md) (see [a rule for reused ids](reuse-of-deleted-ids.md))
+- [A ledger that served normally dropped out of the backup](bug-lost-index-omits-session.md)
+- [A probe for the leader that got no response was never repeated](bug-lost-probe-is-never-repeated.md)
+- [A process that had missed its drain got the only serving process excluded](bug-missed-drain-excludes-the-only-server.md)
+- [A move that began during an outage made every process refuse the bucket](bug-move-during-an-outage.md)
+- [The check for a stale copy took a queue that had moved on for a gap](bug-moved-queue-taken-for-gap.md)
+- [A callee's output over 16 MiB looked like an ordinary failure](bug-oversized-result-is-plain-failure.md)
+- [`query-all` omitted live sessions without an error](bug-query-all-omits-live-session.md)
+- [The previous release took a recorded refusal for a success](bug-refusal-reads-as-success.md)
+- [A change that was refused with `not_committed` took effect later](bug-refused-change-takes-effect.md) (see [the upgrade that stops all nodes](one-stop-upgrade.md#a-sequenced-set-version))
+- [The status of a shard lacked a documented field](bug-shard-status-lacks-enforced-budget.md)
+- [A small skew put a later step into a past state](bug-skew-includes-later-step.md)
+- [A slow step ran twice, and its failure became an unknown outcome](bug-slow-step-ran-twice.md)
+- [A background task of a stopped engine could abort the process](bug-stopped-engine-aborts-the-process.md)
+- [A serving process at its limit on threads hung for good](bug-thread-limit-loses-workers.md)
+- [Unicode white space was cut from the end of a statement](bug-trailing-unicode-space-is-trimmed.md)
+- [A retained LSN was `not_found` while the listing lacked the session's delete](bug-unlisted-delete-counts-as-gap.md)
+- [Concurrent verifications of sessions had no memory limit](bug-verifications-exhaust-memory.md)
+- [A process that waited for a move got the only serving process excluded](bug-waiting-process-excludes-the-only-server.md)
+- [Imports, clones and replays waited for work memory without bound](bug-work-memory-starves-waiters.md)
+
+### Store nodes and upgrades
+
+- [A busy leader made the store client repeat a change that has no sequence](bug-busy-leader-repeats-a-change.md)
+- [Copied disks that had started once continued the generation of their original](bug-copied-disks-gain-a-witness.md)
+- [A cut log made a node delete a replica that had returned](bug-cut-log-deletes-returned-replica.md)
+- [The cluster status showed a dead store node as alive](bug-dead-store-shown-alive.md)
+- [A failed `stat` at a start overwrote the log](bug-failed-stat-overwrites-log.md)
+- [Founding nodes with different options lost acknowledged steps](bug-founders-with-different-options.md) (see [the comparison of replicas](state-hashes.md))
+- [A kill lost the last lines of a log file](bug-kill-loses-log-lines.md)
+- [A missing log file was not counted as a loss](bug-missing-log-file-is-no-loss.md)
+- [One machine's wrong clock pruned idempotency keys](bug-one-machine-outvotes-store-clocks.md)
+- [Parity turned read errors into damage](bug-parity-turns-read-errors-into-damage.md)
+- [A power loss during a rewrite of the log destroyed synced entries](bug-power-loss-during-log-rewrite.md)
+- [A power loss marked the replicas of a new node as lost](bug-power-loss-marks-new-node-as-lost.md)
+- [A redirected upload counted as stored](bug-redirected-upload-counts-as-stored.md)
+- [Short tails kept a shard full during an upgrade](bug-short-tails-block-promotions-during-upgrade.md)
+- [The offer of a snapshot deleted a map that was unreadable for a moment](bug-snapshot-offer-deletes-unreadable-map.md)
+- [A follower with a stalled log queued all traffic in memory](bug-stalled-follower-queues-without-bound.md)
+- [A leader with a stalled disk kept its shard down](bug-stalled-leader-keeps-leadership.md)
+- [A log reader that stopped reading hung the nodes](bug-stalled-log-reader-hangs-process.md)
+- [The key `""` of the first release was refused after the upgrade](bug-stored-empty-key-refused.md)
+- [A forced recovery made two sole voters of one group](bug-two-sole-voters.md)
+
+### Tests and benchmarks
+
+- [The test of a planted fencing defect failed now and then](bug-intermittent-test-of-missing-epoch-check.md)
+- [The overload benchmark panicked on a stalled machine](bug-overload-benchmark-measures-no-capacity.md)
+- [The test of damaged temporary files sometimes undid its damage](bug-test-flips-one-bit-twice.md)
+- [A test's lookup raced with the record of a forced recovery](bug-test-lookup-races-recovery-marker.md)
+- [The test of a listing that ends early raced an upload](bug-test-of-a-short-listing-races-an-upload.md)
+
+### Tiers and caches
+
+- [Damage to a temporary file was committed](bug-damaged-temporary-file-is-committed.md)
+- [Large steps failed after the cache directory was deleted](bug-deleted-cache-fails-large-steps.md)
+- [Large steps failed for good after the cache's disk had failed](bug-failed-cache-disk-fails-large-steps.md)
+- [Large steps failed while the cache's disk was full](bug-full-cache-fails-large-steps.md)
+- [A gateway's 404 counted as a missing object](bug-gateway-404-counts-as-absence.md)
+- [One clone kept all others waiting](bug-large-clone-takes-all-work-memory.md)
+- [Long queries of large snapshots got a small snapshot's queries refused](bug-large-snapshots-block-small-ones.md)
+- [Steps failed with "no credit within 2s" on a loaded machine](bug-late-credit-fails-steps.md)
+- [Queries of one ledger's snapshots stalled its shard](bug-many-snapshots-stall-shard.md)
+- [A command that was answered `not_committed` took effect](bug-not-committed-takes-effect.md)
+- [After an outage, a session stayed locked for as long again](bug-outage-doubles-upload-timeout.md)
+- [SIGTERM during a cold read logged a panic](bug-panic-at-exit-during-cold-read.md)
+- [Tails that snapshots pinned kept a shard full](bug-pinned-tails-keep-shard-full.md)
+- [Two of three ready nodes elected no leader after a crash that followed a growth](bug-restart-forgets-a-promotion.md)
+- [Short tails of many small ledgers kept a shard full](bug-short-tails-keep-shard-full.md)
+- [A small session never returned to the hot tier](bug-small-session-stays-in-bulk-storage.md)
+- [A snapshot expired while the leader held its renewal](bug-snapshot-expires-ahead-of-its-renewal.md)
+- [Each snapshot query loaded its own copy of the tail](bug-snapshot-queries-copy-the-tail.md)
+- [Snapshots of many sessions filled a shard](bug-snapshots-of-many-sessions-fill-shard.md)
+- [Steps of 1 to 8 MiB were packed outside every memory budget](bug-staged-hot-packs-exhaust-memory.md)
+- [Large steps took unbounded memory while bulk storage was slow](bug-staged-uploads-exhaust-memory.md)
+- [A step after each snapshot still kept a shard full](bug-steps-after-snapshots-keep-shard-full.md)
+- [Tails outgrew `--tail-memory` while bulk storage was slow](bug-tails-exceed-their-memory.md)
+- [A truncated bulk object was reported as an outage](bug-truncated-object-is-unavailable.md)
+- [One undeletable object stopped the deletion of all others](bug-undeletable-object-stops-cleanup.md)
+- [An upload that finished after a move left a hole in the backup](bug-upload-finishes-after-a-move.md)
+- [Warm sets kept a shard full](bug-warm-sets-keep-shard-full.md)
+
+### Workflows
+
+- [A buffered signal hid a timeout from the check of a retry](bug-buffered-signal-hides-timeout.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
+- [A raced call is sent before the pause for its missed deadline](bug-call-precedes-deadline-pause.md) (see [calls with a deadline](call-deadlines.md))
+- [A call waited without end for a target that had lost all its workflows](bug-call-waits-for-target-without-workflows.md)
+- [`continue_as_new` let the sender's next workflow begin](bug-continue-as-new-releases-successor.md)
+- [One fast clock refused the retry of a workflow that had just failed](bug-fast-clock-refuses-retry.md)
+- [A keyed start from before `set-version` runs again after a later delete](bug-keyed-start-before-set-version.md) (see [a rule for reused ids](reuse-of-deleted-ids.md))
+- [A listing that lagged refused the start of a serving process during an upgrade](bug-lagging-listing-refuses-start.md)
+- [A signal that was sent after its timeout was accepted](bug-late-signal-beats-timeout.md)
+- [A marker before an awaited signal returned the new version](bug-marker-before-awaited-signal.md)
+- [A version marker in one branch swapped the steps of two branches](bug-marker-swaps-steps.md)
+- [A retried schedule pauses for harmless missed deadlines](bug-needless-deadline-pause.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
+- [A delayed copy of a refused workflow request could still act](bug-refused-workflow-request-acts-later.md)
+- [A signal that was sent again after a retry was acknowledged and dropped](bug-resent-signal-dropped.md) (see [signals for finished workflows](requests-for-finished-workflows.md))
+- [One `resume` disables the deadline pause for later timers](bug-resume-disables-deadline-pause.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
+- [A resumed copy's messages were dropped as repeats](bug-resumed-copy-loses-its-messages.md)
+- [A past deadline abandoned the call after a retried step](bug-retry-abandons-next-call.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
+- [The advice of a refused retry was unsafe](bug-retry-advice-takes-timeout.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
+- [A retry after a race's deadline committed the callee and failed the caller](bug-retry-after-deadline.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
+- [A retry changes a variable that a committed step had captured](bug-retry-changes-captured-variable.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
+- [The retry's check for past deadlines refused unrelated timers, and missed `select`](bug-retry-deadline-check.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
+- [A retry delayed a deadline that had not passed](bug-retry-delays-later-deadline.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
+- [A retry after an absolute deadline refunded and credited](bug-retry-misses-absolute-deadline.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
+- [A retry exchanges the results of steps that a channel woke](bug-retry-misses-channel.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
+- [A retry missed a past deadline that applied under a condition](bug-retry-misses-conditional-deadline.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
+- [A sleep for the time until a missed deadline causes no pause](bug-retry-misses-remaining-time.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
+- [A retry still exchanged results after some shared steps](bug-retry-misses-shared-step.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
+- [A retry was refused although the raced reply had arrived in time](bug-retry-refuses-timely-reply.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
+- [A retry of joins with wide phases was refused](bug-retry-refuses-wide-joins.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
+- [A retry exchanged the results of branches that had awaited a shared step](bug-retry-reorders-shared-branches.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
+- [A retry ran a step again after its compensation](bug-retry-reruns-compensated-step.md)
+- [A retry missed a stream's consumer inside a wide join](bug-retry-skips-consumer-in-wide-join.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
+- [A rollback resumes a workflow that paused for a missed deadline](bug-rollback-resumes-deadline-pause.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
+- [`sql_script` waited for a signal that cannot be sent](bug-script-waits-for-invalid-signal.md)
+- [One unreadable session stopped every search and `retry-all`](bug-search-stops-at-unreadable-session.md)
+- [A second cancellation was lost at `continue_as_new`](bug-second-cancellation-lost.md)
+- [`tokio::select!` stalled a workflow in `TestEngine`](bug-select-stalls-in-test-engine.md)
+- [A retried call took the resent reply to its earlier failure](bug-stale-reply-fails-retried-call.md)
+- [A start with a random key read a cold page of the key index](bug-start-reads-cold-key-index.md)
+- [`Some(None)` and `Some(inf)` in a step's result became `None`](bug-step-result-becomes-null.md)
+- [A stream with a consumer stored a quadratic number of trial polls](bug-stream-journal-is-quadratic.md)
+- [A timeout passes during the pause for a missed deadline](bug-timeout-passes-during-deadline-pause.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
+- [A timer was early by a suspension if the next clock check failed](bug-timer-after-unchecked-suspension.md)
+- [Nested streams and shared futures replayed in another order than they ran](bug-trial-polls-change-replay-order.md)
+- [In a UTF-16 session, a keyed start ran again after a delete](bug-utf16-start-key.md)
+- [Concurrent branches took each other's journal entries after a cancellation](bug-wake-order-swaps-steps.md)
+- [A join of over 2,048 streams replayed in another order than it ran](bug-wide-join-replay-order.md)
+- [At the size limit, the engine's own records blocked replies, steps and cancellations](bug-workflow-records-at-size-limit.md)
+- [One wrong clock fired or delayed timers by hours](bug-wrong-clock-moves-timers.md)
