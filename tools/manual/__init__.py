@@ -1,0 +1,1 @@
+"""Generates the reference pages of the manual, and checks its links and tutorials."""
