@@ -38,7 +38,7 @@ enum Command {
     Store(StoreOptions),
     /// Run one serving process with the built-in workflows
     Serve(Box<ServeOptions>),
-    /// Run the bulk storage stand-in
+    /// Run the S3 emulator
     S3(S3Options),
     #[command(flatten)]
     Operator(operator::OperatorCommand),

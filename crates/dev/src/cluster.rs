@@ -80,7 +80,7 @@ impl LocalCluster {
         Ok(cluster)
     }
 
-    /// Serving processes first, then store nodes, then the bulk storage stand-in.
+    /// Serving processes first, then store nodes, then the S3 emulator.
     pub fn nodes(&self) -> &[Node] {
         &self.layout.nodes
     }

@@ -1,4 +1,4 @@
-//! A bulk storage stand-in for development and tests: the S3 API over a directory, with injected faults.
+//! An S3 emulator for development and tests: the S3 API over a directory, with injected faults.
 //!
 //! It checks no credentials, so it listens only on loopback unless told otherwise.
 

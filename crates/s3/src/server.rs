@@ -93,7 +93,7 @@ impl S3Server {
     }
 }
 
-/// Keeps a web page from reaching a loopback stand-in, across origins or through DNS rebinding.
+/// Keeps a web page from reaching a loopback emulator, across origins or through DNS rebinding.
 async fn refuse_foreign_host(
     State(state): State<Arc<ServerState>>,
     request: Request,

@@ -10,7 +10,7 @@ fn build_http_client() -> reqwest::Result<reqwest::Client> {
     reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(PROBE_TIMEOUT).build()
 }
 
-/// The control routes of the bulk storage stand-in at a URL.
+/// The control routes of the S3 emulator at a URL.
 #[derive(Clone)]
 pub struct BulkProbe(pub String);
 

@@ -24,3 +24,12 @@ pub fn create_app(bank: Arc<dyn Bank>, mailer: Arc<dyn Mailer>) -> App {
         .workflow("close_months", move |context, plan| month_end::close_months(context, month_end_bank.clone(), plan))
         .workflow("consolidate", month_end::consolidate)
 }
+
+/// Compiles the examples of the pages that are no crate's rustdoc.
+#[cfg(doctest)]
+mod manual {
+    #[doc = include_str!("../../../README.md")]
+    mod readme {}
+    #[doc = include_str!("../../../docs/clients.md")]
+    mod clients {}
+}
