@@ -103,7 +103,7 @@ A test of the overflow assumed that the first steps of an outage are lost, and f
 
 ## Measurements
 
-[The figures](../docs/benchmarks.md#backup) are from a fleet scaled down about tenfold in rate and far more in size, on one machine. The steps at risk and the CPU meet their targets there.
+[The figures](figures-of-0.3.0.md#backup) are from a fleet scaled down about tenfold in rate and far more in size, on one machine. The steps at risk and the CPU meet their targets there.
 
 **The p99 misses its target of 5%.** In five pairs of runs it was 0.92, 1.51, 1.28, 1.86 and 1.42 times that without a backup. The S3 stand-in syncs its objects to the disk that holds the store's logs, so
 two more pairs ran with all files in memory: 1.11 and 1.17. So the shared disk may explain much of it, but probably not all. No profile was taken and no remedy was tried. The candidates, in order:

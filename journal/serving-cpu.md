@@ -93,7 +93,7 @@ Beyond about 13 million steps the cluster saturated near 62,000 steps/s with eve
 
 ## Against earlier versions
 
-[docs/benchmarks.md](../docs/benchmarks.md#post-invoice) has the three alternating runs against 0.1.0. That build also had the stores' change to write each record once.
+[figures-of-0.3.0.md](figures-of-0.3.0.md#post-invoice) has the three alternating runs against 0.1.0. That build also had the stores' change to write each record once.
 The serving process alone, in us per step:
 
 | Steps/s | 0.1.0 | Now |
