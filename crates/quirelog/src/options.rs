@@ -94,6 +94,9 @@ pub struct ServeOptions {
     /// Most CPU time of one transaction or query
     #[arg(long, env = "QUIRELOG_STEP_TIMEOUT", value_name = "DURATION", value_parser = parse_duration, default_value = "30s")]
     pub step_timeout: Duration,
+    /// How long a planned stop waits for external calls in progress, before the next owner repeats them
+    #[arg(long, env = "QUIRELOG_DRAIN_TIMEOUT", value_name = "DURATION", value_parser = parse_duration, default_value = "10s")]
+    pub drain_timeout: Duration,
     /// How long idempotency keys, journal entries and finished workflows are kept
     #[arg(long, env = "QUIRELOG_RETENTION", value_name = "DURATION", value_parser = parse_duration, default_value = "45days")]
     pub retention: Duration,
@@ -179,6 +182,7 @@ impl ServeOptions {
         config.limits.max_result_bytes = self.max_result_size as usize;
         config.limits.request_memory_bytes = self.request_memory as usize;
         config.limits.work_memory_bytes = self.work_memory as usize;
+        config.drain_timeout = self.drain_timeout;
         config.limits.retention = self.retention;
         config.limits.sqlite.execution_timeout = self.step_timeout;
         config.limits.sqlite.max_process_memory_bytes = self.sql_memory;

@@ -1,9 +1,11 @@
 //! A serving process whose workflows and migration can end it, for the tests of crash attribution.
 
+use std::io::Write;
 use std::process::{Command, ExitCode};
 use std::time::Duration;
 
 use clap::Parser;
+use quirelog::workflow::{Attempt, try_join_all};
 use quirelog::{App, Context, Migration, Result, ServeOptions};
 
 #[derive(Clone, Copy, serde::Deserialize)]
@@ -113,6 +115,24 @@ async fn make_slow_call(context: Context, duration_ms: u64) -> Result<()> {
     context.run("call", call).await
 }
 
+/// Makes overlapping calls of half a second, each of which appends its key to the file at `path`.
+async fn log_calls(context: Context, (path, call_count): (std::path::PathBuf, usize)) -> Result<()> {
+    let log_call = async |attempt: Attempt| {
+        let mut file = std::fs::OpenOptions::new().append(true).create(true).open(&path)?;
+        file.write_all(format!("{}\n", attempt.idempotency_key()).as_bytes())?;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        Ok(())
+    };
+    let make_calls = async |delay_ms| {
+        context.sleep("delay", Duration::from_millis(delay_ms)).await?;
+        for _ in 0..call_count {
+            context.run("call", log_call).await?;
+        }
+        Ok(())
+    };
+    try_join_all([0, 250].map(make_calls)).await.map(drop)
+}
+
 /// Fails. A replay meets `fault` once the file at `path` exists.
 async fn fail_in_replay(context: Context, (path, fault): (std::path::PathBuf, Fault)) -> Result<()> {
     if path.exists() {
@@ -157,6 +177,7 @@ fn main() -> ExitCode {
         .migration(1, migration)
         .workflow("run_faulty_workflow", run_faulty_workflow)
         .workflow("wait_for_file", wait_for_file)
+        .workflow("log_calls", log_calls)
         .workflow("make_slow_call", make_slow_call)
         .workflow("fail_in_replay", fail_in_replay)
         .workflow("decode_input", async |_: Context, _: FaultyInput| Result::<()>::Ok(()))

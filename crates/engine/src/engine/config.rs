@@ -22,6 +22,8 @@ pub struct EngineConfig {
     pub max_open_sessions: usize,
     /// How long a request is routed again after its session lost its owner.
     pub failover_timeout: Duration,
+    /// How long a planned stop waits for external calls in progress.
+    pub drain_timeout: Duration,
     /// Time between two listings of a shard's due sessions, while any are due.
     pub due_poll_interval: Duration,
     pub garbage_collection_interval: Duration,
@@ -49,6 +51,7 @@ impl Default for EngineConfig {
             pool: PoolOptions::default(),
             max_open_sessions: 65_536,
             failover_timeout: Duration::from_secs(10),
+            drain_timeout: Duration::from_secs(10),
             due_poll_interval: Duration::from_millis(250),
             garbage_collection_interval: Duration::from_secs(2),
             sweep_interval: Duration::from_secs(900),

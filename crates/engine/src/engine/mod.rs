@@ -32,6 +32,7 @@ use session_table::SessionTable;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 use crate::backup::Backup;
 use crate::bucket_verification::BucketVerifier;
@@ -62,6 +63,8 @@ pub struct Engine {
     pub bucket_verifier: Arc<BucketVerifier>,
     pub rollback_detector: RollbackDetector,
     pub resources: Arc<TransactionResources>,
+    /// Has a token for each workflow whose external calls are in progress. It is closed once no further one may start.
+    pub attempt_tracker: TaskTracker,
     pub(crate) backup: Backup,
     waker: OnceLock<Weak<dyn SessionWaker>>,
     pub(crate) sessions: SessionTable,
@@ -108,6 +111,7 @@ impl Engine {
             bucket_verifier,
             rollback_detector,
             resources: Arc::new(resources),
+            attempt_tracker: TaskTracker::new(),
             backup,
             waker: OnceLock::new(),
             sessions: SessionTable::new(),
@@ -173,8 +177,15 @@ impl Engine {
         Ok(session)
     }
 
-    /// Hands the slots to the other processes, if there are any.
+    /// Hands the slots to the other processes, if there are any. External calls in progress end first, since the next
+    /// owner would repeat them.
     pub async fn drain(&self) {
+        self.attempt_tracker.close();
+        let drain_timeout = self.config.drain_timeout;
+        if timeout(drain_timeout, self.attempt_tracker.wait()).await.is_err() {
+            let workflow_count = self.attempt_tracker.len();
+            tracing::warn!(workflow_count, ?drain_timeout, "abandoning external calls, which the next owner repeats");
+        }
         self.membership.start_draining();
         let server = self.membership.server;
         let handover = self.membership.wait_for_routes(|routes| {

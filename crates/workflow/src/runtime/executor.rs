@@ -13,6 +13,7 @@ use quirelog_engine::error::Result;
 use quirelog_engine::session::Session;
 use quirelog_faults::has_defect;
 use tokio::sync::Notify;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use self::inbox::InboxReader;
 use super::loader::{LoadedWorkflow, load_workflow};
@@ -58,6 +59,8 @@ struct Executor<'a> {
     is_near_size_limit: bool,
     /// Whether the tables describe the function's current wait.
     is_synchronized: bool,
+    /// Delays a planned stop while attempts are in progress.
+    attempt_token: Option<TaskTrackerToken>,
 }
 
 enum Action {
@@ -99,11 +102,15 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
         unsent_retries,
         is_near_size_limit: false,
         is_synchronized: false,
+        attempt_token: None,
     };
     loop {
         // The workflow reads the clock for its timers outside a step.
         wait_for_clock_check(&*runtime.engine.clock).await;
         executor.run.advance().await?;
+        if executor.attempt_token.is_some() && !executor.run.get_operations().has_attempt() {
+            executor.release_attempt_token().await?;
+        }
         let progress = match executor.choose_action() {
             Action::ReportViolation(violation) => Box::pin(executor.report_violation(violation)).await?,
             Action::ReadInbox => Box::pin(executor.read_inbox()).await?,
@@ -116,7 +123,7 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
             Action::Record(id) => executor.record(id).await?,
             Action::Synchronize => executor.synchronize(false).await?,
             Action::ExpireTimer(id) => executor.expire_timer(id).await?,
-            Action::StartAttempts => executor.synchronize(true).await?,
+            Action::StartAttempts => executor.start_attempts().await?,
             Action::Transact(id) => executor.transact(id).await?,
             Action::Wait => executor.wait().await?,
             Action::Exit(exit) => executor.exit(&exit).await?,
@@ -377,6 +384,33 @@ impl Executor<'_> {
             self.start_due_attempts(now_ms);
         }
         Ok(CONTINUE)
+    }
+
+    /// A process that is stopping starts none, and leaves the workflow to the next owner once those in progress have ended.
+    async fn start_attempts(&mut self) -> Result<Progress> {
+        let tracker = &self.runtime.engine.attempt_tracker;
+        self.attempt_token.get_or_insert_with(|| tracker.token());
+        if !tracker.is_closed() {
+            return self.synchronize(true).await;
+        }
+        if self.run.get_operations().has_queued(Queue::Attempt) {
+            return self.run.wait_for_attempts().await.map(Progress::Continue);
+        }
+        self.release_attempt_token().await?;
+        self.session.wait_until_closed().await;
+        Ok(STOP)
+    }
+
+    /// Before a handover, the attempts' results must be durable.
+    async fn release_attempt_token(&mut self) -> Result<()> {
+        if self.runtime.engine.attempt_tracker.is_closed() {
+            let (result, gate) = Box::pin(self.writer.write(|transaction| transaction.mark_running())).await;
+            result?;
+            gate.wait().await?;
+            self.is_synchronized = false;
+        }
+        self.attempt_token = None;
+        Ok(())
     }
 
     fn start_due_attempts(&mut self, now_ms: u64) {

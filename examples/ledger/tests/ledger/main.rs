@@ -5,6 +5,7 @@ mod crashes;
 mod deployments;
 mod long_sleeps;
 mod operations;
+mod planned_stops;
 mod processes;
 mod released_cluster;
 mod restore;
