@@ -79,7 +79,7 @@ fn execute_statement(
         uncached = prepare_single_statement(connection, &statement.sql)?;
         &mut uncached
     };
-    bind_parameters(&statement.params, prepared)?;
+    bind_parameters(&statement.sql, &statement.params, prepared)?;
     let previous_total_changes = connection.total_changes();
 
     // Columns are read after the first step, because that step recompiles a cached statement whose schema changed.

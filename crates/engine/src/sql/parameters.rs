@@ -10,14 +10,14 @@ use crate::error::{Error, ErrorCode, Result};
 /// Encloses the index of a parameter in `find_unused_index`.
 const MARKER: char = '\u{1}';
 
-pub(super) fn bind_parameters(parameters: &Parameters<'_>, prepared: &mut Statement<'_>) -> Result<()> {
+pub(super) fn bind_parameters(sql: &str, parameters: &Parameters<'_>, prepared: &mut Statement<'_>) -> Result<()> {
     match parameters {
-        Parameters::Positional(values) => bind_array(values, prepared),
+        Parameters::Positional(values) => bind_array(sql, values, prepared),
         Parameters::Named(values) => bind_object(values, prepared),
     }
 }
 
-fn bind_array(values: &[SqlValue<'_>], prepared: &mut Statement<'_>) -> Result<()> {
+fn bind_array(sql: &str, values: &[SqlValue<'_>], prepared: &mut Statement<'_>) -> Result<()> {
     let (parameter_count, value_count) = (prepared.parameter_count(), values.len());
     if value_count != parameter_count {
         return Err(create_error(format!("expected {parameter_count} params, but got {value_count}")));
@@ -39,7 +39,7 @@ fn bind_array(values: &[SqlValue<'_>], prepared: &mut Statement<'_>) -> Result<(
         prepared.raw_bind_parameter(index, value)?;
     }
     if has_other_number {
-        return bind_by_number(values, prepared);
+        return bind_by_number(sql, values, prepared);
     }
     if has_unnamed_index && has_explicit_index {
         if let Some(index) = find_unused_index(prepared)? {
@@ -51,11 +51,14 @@ fn bind_array(values: &[SqlValue<'_>], prepared: &mut Statement<'_>) -> Result<(
 }
 
 /// For SQLite, `$2` is a name, whose index depends on where it first appears.
-fn bind_by_number(values: &[SqlValue<'_>], prepared: &mut Statement<'_>) -> Result<()> {
+fn bind_by_number(sql: &str, values: &[SqlValue<'_>], prepared: &mut Statement<'_>) -> Result<()> {
+    if has_question_mark_parameter(sql, prepared)? {
+        return Err(create_error("the statement mixes ? with numbered parameters; use one style".to_owned()));
+    }
     let mut unused_numbers: BTreeSet<_> = (1..=values.len()).collect();
     for index in 1..=values.len() {
         let name = prepared.parameter_name(index).unwrap_or("?");
-        let Some(number) = parse_number(name).filter(|_| !name.starts_with('?')) else {
+        let Some(number) = parse_number(name) else {
             return Err(create_error(format!("the statement mixes {name} with numbered parameters; use one style")));
         };
         if !unused_numbers.remove(&number) {
@@ -69,6 +72,22 @@ fn bind_by_number(values: &[SqlValue<'_>], prepared: &mut Statement<'_>) -> Resu
     Ok(())
 }
 
+/// A `?1` that follows `$2` shares its index and has no name. Only literals and comments keep a `?` in the expanded text.
+fn has_question_mark_parameter(sql: &str, prepared: &mut Statement<'_>) -> Result<bool> {
+    if !sql.contains('?') {
+        return Ok(false);
+    }
+    prepared.clear_bindings();
+    // The expanded text omits the comments after the statement's semicolon.
+    let expanded_sql = expand_sql(prepared)?;
+    let mut segments = expanded_sql.split_inclusive(';').zip(sql.split_inclusive(';'));
+    Ok(segments.any(|(expanded, original)| expanded.matches('?').count() < original.matches('?').count()))
+}
+
+fn expand_sql(prepared: &Statement<'_>) -> Result<String> {
+    prepared.expanded_sql().ok_or_else(|| Error::limit_exceeded("the statement is too long"))
+}
+
 /// Returns the digits that follow the one-byte prefix of `name`.
 fn parse_number(name: &str) -> Option<usize> {
     name.get(1..)?.parse().ok()
@@ -78,7 +97,7 @@ fn parse_number(name: &str) -> Option<usize> {
 fn find_unused_index(prepared: &mut Statement<'_>) -> Result<Option<usize>> {
     let indexes = 1..=prepared.parameter_count();
     indexes.clone().try_for_each(|index| prepared.raw_bind_parameter(index, format!("{MARKER}{index}{MARKER}")))?;
-    let sql = prepared.expanded_sql().ok_or_else(|| Error::limit_exceeded("the statement is too long"))?;
+    let sql = expand_sql(prepared)?;
     let used_indexes: BTreeSet<usize> = sql.split(MARKER).filter_map(|text| text.parse().ok()).collect();
     Ok(indexes.into_iter().find(|index| !used_indexes.contains(index)))
 }

@@ -53,6 +53,7 @@ async fn array_is_bound_by_number_and_has_no_unused_value() {
     };
     for (sql, expected_row) in [
         ("SELECT $2, $1, $2", json!([20, 10, 20])),
+        ("SELECT $2, '?', $1 /* ? */; -- why?", json!([20, "?", 10])),
         ("SELECT :2, :1", json!([20, 10])),
         ("SELECT ?2, ?1", json!([20, 10])),
         ("SELECT ?, ?2", json!([10, 20])),
@@ -66,6 +67,7 @@ async fn array_is_bound_by_number_and_has_no_unused_value() {
         ("SELECT $1, $3", "$3 does not fit"),
         ("SELECT $0, $1", "$0 does not fit"),
         ("SELECT $2::int, $1::int", "$2::int has a cast"),
+        ("SELECT $2, $1, ?1", "mixes ? with"),
         ("SELECT $2, ?", "mixes ? with"),
         ("SELECT :a, $1", "mixes :a with"),
     ] {
