@@ -32,4 +32,14 @@ mod manual {
     mod readme {}
     #[doc = include_str!("../../../docs/clients.md")]
     mod clients {}
+    #[doc = include_str!("../../../docs/embedding.md")]
+    mod embedding {}
+    #[doc = include_str!("../../../docs/messages.md")]
+    mod messages {}
+    #[doc = include_str!("../../../docs/workflow-operations.md")]
+    mod workflow_operations {}
+    #[doc = include_str!("../../../docs/workflow-testing.md")]
+    mod workflow_testing {}
+    #[doc = include_str!("../../../docs/workflow-versioning.md")]
+    mod workflow_versioning {}
 }
