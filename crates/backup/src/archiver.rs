@@ -23,7 +23,7 @@ use crate::orphans::delete_orphan_packs;
 use crate::purge::Targets;
 use crate::purge_records::PurgeRecord;
 use crate::segment::{Entry, Image, SegmentBuilder, encode_checked, take_event};
-use crate::{Error, Result, ShardArchive, fetch_status, get_cutoff_ms, submit_command};
+use crate::{Error, Result, RotatingRecord, ShardArchive, fetch_status, get_cutoff_ms, submit_command};
 
 /// A segment ends with the event or image that passes this size.
 const SEGMENT_TARGET_BYTES: u64 = 32 << 20;
@@ -49,6 +49,8 @@ pub struct Archiver {
     /// When the last call of `archive_events` started.
     polled_at: Mutex<Instant>,
     upload_count: watch::Sender<usize>,
+    segment_record: RotatingRecord,
+    catalog_record: RotatingRecord,
 }
 
 /// What one process has found done. It only spares requests.
@@ -82,6 +84,8 @@ impl Archiver {
         Self {
             store,
             shard: archive.layout.shard,
+            segment_record: archive.open_upload_record(SEGMENT_RECORD_NAME),
+            catalog_record: archive.open_upload_record(CATALOG_RECORD_NAME),
             archive,
             interval,
             polled_at: Mutex::new(Instant::now()),
@@ -117,7 +121,7 @@ impl Archiver {
         let ShardArchive { bucket, layout, .. } = &self.archive;
         let path = layout.get_segment_path(SegmentKey { start, end });
         let upload_time = bucket.put_object(&path, payload).await?;
-        self.archive.write_upload_record(SEGMENT_RECORD_NAME, &path).await?;
+        self.segment_record.write_line(path.filename().unwrap_or_default(), status.announced.time_ms).await?;
         quirelog_faults::reach("archive.uploaded");
         metrics::counter!("quirelog_backup_bytes_total").increment(size_bytes);
         self.upload_count.send_modify(|count| *count += 1);
@@ -185,7 +189,8 @@ impl Archiver {
                     ArchiveEvent::Base(catalog) => {
                         let path = self.archive.layout.get_base_path(BaseKey { position, time_ms: catalog.time_ms });
                         self.archive.bucket.put_object(&path, encode_checked(&catalog, position).into()).await?;
-                        self.archive.write_upload_record(CATALOG_RECORD_NAME, &path).await?;
+                        let name = path.filename().unwrap_or_default();
+                        self.catalog_record.write_line(name, status.announced.time_ms).await?;
                         let is_first =
                             status.ranges_ms.is_empty() && !self.fetch_retention().await?.may_have_lost_backup;
                         // The backup starts here, so earlier objects belong to one that was turned off.

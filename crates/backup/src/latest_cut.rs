@@ -2,36 +2,28 @@
 //! listing omits it.
 //!
 //! A segment's key cannot be derived without the listing, so the cluster also writes the time of its latest archived cut
-//! to a fixed key. That record may lag, but is never ahead of the segments that were stored.
+//! to a `RotatingRecord`. That record may lag, but is never ahead of the segments that were stored.
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use futures::future::try_join_all;
 use object_store::path::Path;
 use quirelog_format::{ClusterId, ObjectKey};
 
 use crate::layout::{BaseKey, SegmentKey};
 use crate::plan::ShardPlan;
-use crate::{Bucket, Error, RestorePlan, Result};
-
-fn get_record_path(cluster: ClusterId) -> Path {
-    Path::from(format!("{}/meta/latest-cut", ObjectKey::format_cluster_prefix(cluster)))
-}
+use crate::{Bucket, RestorePlan, Result, RotatingRecord};
 
 impl Bucket {
-    /// Records that all shards of `cluster` have archived a cut at `time_ms`.
-    pub async fn write_latest_cut(&self, cluster: ClusterId, time_ms: u64) -> Result<()> {
-        self.put_object(&get_record_path(cluster), format!("{time_ms}\n").into()).await.map(drop)
+    /// Its line is the time, in milliseconds, of a cut that all shards of `cluster` have archived.
+    pub fn open_latest_cut_record(&self, cluster: ClusterId) -> RotatingRecord {
+        let path = Path::from(format!("{}/meta/latest-cut", ObjectKey::format_cluster_prefix(cluster)));
+        RotatingRecord::new(self.clone(), path)
     }
 
     /// Returns `None` for a backup of a release that did not write it. Call it before the segments are listed.
     pub async fn read_latest_cut(&self, cluster: ClusterId) -> Result<Option<u64>> {
-        let parse_time = |bytes: Bytes| Ok(str::from_utf8(&bytes).ok().and_then(|text| text.trim().parse().ok()));
-        match self.read_object(&get_record_path(cluster), None, 0, parse_time).await {
-            Err(Error::Missing(_)) => Ok(None),
-            result => result,
-        }
+        Ok(self.open_latest_cut_record(cluster).read_line().await?.and_then(|line| line.parse().ok()))
     }
 }
 

@@ -3,28 +3,23 @@
 //! A record is written after its object and before the shard learns of the upload. A late PUT can set it back, but it
 //! never names an object that was not stored.
 
-use bytes::Bytes;
 use object_store::path::Path;
 
 use crate::layout::{SegmentKey, parse_base_key, parse_segment_key};
-use crate::{Error, Result, ShardArchive};
+use crate::{Error, Result, RotatingRecord, ShardArchive};
 
 pub(crate) const SEGMENT_RECORD_NAME: &str = "latest-segment";
 pub(crate) const CATALOG_RECORD_NAME: &str = "latest-catalog";
 
 impl ShardArchive {
-    pub(crate) async fn write_upload_record(&self, record_name: &str, uploaded_path: &Path) -> Result<()> {
-        let text = format!("{}\n", uploaded_path.filename().unwrap_or_default());
-        self.bucket.put_object(&self.layout.get_upload_record_path(record_name), text.into()).await.map(drop)
+    /// Its line is the last part of the uploaded key.
+    pub(crate) fn open_upload_record(&self, record_name: &str) -> RotatingRecord {
+        RotatingRecord::new(self.bucket.clone(), self.layout.get_upload_record_path(record_name))
     }
 
-    /// Returns the last part of the recorded key, or `None` for a backup of a release that wrote no record.
+    /// Returns `None` for a backup of a release that wrote no record.
     async fn read_upload_record(&self, record_name: &str) -> Result<Option<Path>> {
-        let parse_name = |bytes: Bytes| Ok(str::from_utf8(&bytes).ok().map(|text| Path::from(text.trim())));
-        match self.bucket.read_object(&self.layout.get_upload_record_path(record_name), None, 0, parse_name).await {
-            Err(Error::Missing(_)) => Ok(None),
-            result => result,
-        }
+        Ok(self.open_upload_record(record_name).read_line().await?.map(Path::from))
     }
 
     /// Returns a problem if the recorded segment is neither listed nor expired.

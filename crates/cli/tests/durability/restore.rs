@@ -218,7 +218,10 @@ async fn assert_truncation_is_refused(keeps_later_segments: bool, expected_evide
     let client = create_single_attempt_client(&source, "s3", REQUEST_TIMEOUT);
     wait_until("the bucket has later segments, and records their cut", async || {
         let key = list_all_keys(&source).await.into_iter().find(|key| key.ends_with("/latest-cut"))?;
-        let text = client.send(Request::new(Method::GET, format!("/quirelog/{key}"))).await.ok()?.text().await.ok()?;
+        let read_text = async |key: &str| {
+            client.send(Request::new(Method::GET, format!("/quirelog/{key}"))).await.ok()?.text().await.ok()
+        };
+        let text = read_text(&format!("{key}-updates/{}", read_text(&key).await?.lines().nth(1)?)).await?;
         (text.trim().parse::<u128>().unwrap() >= later_ms && list_segments(&source).await.len() > old_count + 1)
             .then_some(())
     })

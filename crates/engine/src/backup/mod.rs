@@ -271,12 +271,12 @@ async fn create_cuts(engine: Arc<Engine>) {
 /// Apart from `create_cuts`, which must not wait for the bucket.
 async fn record_latest_cuts(engine: Arc<Engine>) {
     let cluster = engine.membership.get_routes().map.settings.cluster_id;
-    let mut recorded_ms = 0;
+    let (record, mut recorded_ms) = (engine.backup.bucket.open_latest_cut_record(cluster), 0);
     loop {
         sleep(engine.config.backup_interval).await;
         let time_ms = engine.backup.latest_cut_ms.load(Ordering::Relaxed);
         if time_ms != recorded_ms && engine.owns_first_slot(ShardId(0)) {
-            match engine.backup.bucket.write_latest_cut(cluster, time_ms).await {
+            match record.write_line(&time_ms.to_string(), time_ms).await {
                 Ok(()) => recorded_ms = time_ms,
                 Err(error) => tracing::warn!(%error, "cannot record the latest cut"),
             }
