@@ -340,6 +340,25 @@ async fn last_cut_of_all_shards_outlives_the_retention_while_one_shard_is_down()
     wait_until(async || backup.fetch_status().await.expired_position > expired_position).await;
 }
 
+/// The shard answers as for a delete from before protocol version 4, after which it recorded no successor.
+#[tokio::test(flavor = "multi_thread")]
+async fn lsn_of_a_session_whose_delete_in_a_gap_has_no_record_is_refused() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["old"; 3]).await;
+    let time_ms = backup.take_time_ms().await;
+    backup.run_in_gap(backup.delete_session()).await;
+    assert_eq!(backup.list_values_at_lsn(2).await, "old,old");
+    backup.cluster.nodes[0].link.reject_query.send_replace(|query| {
+        matches!(query, Query::Archive(ArchiveQuery::CheckDeleteRecord { .. })).then_some(Rejection::NotFound)
+    });
+    assert_eq!(backup.list_values_at_lsn(2).await, "not_found");
+    assert_eq!(backup.list_values_at_time(time_ms).await, "old,old,old");
+    // The bucket has this delete, so it hides no successor.
+    backup.insert_values(&["newest"]).await;
+    backup.delete_session().await;
+    assert_eq!(backup.list_values_at_lsn(1).await, "newest");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn purge_covers_no_live_or_later_incarnation_below_a_restored_tombstone() {
     for is_live in [true, false] {
