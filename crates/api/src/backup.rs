@@ -47,7 +47,8 @@ pub struct BackupStatus {
     pub queued_bytes: u64,
     /// The bulk objects that only the backup keeps.
     pub retained_bulk_bytes: u64,
-    /// The purges whose data is still in the bucket. It is null while a shard does not answer.
+    /// The purges whose data is still in the bucket, and the shards whose discarded history is. It is null while a shard
+    /// does not answer.
     pub pending_purge_count: Option<usize>,
     pub are_workflows_paused: bool,
 }

@@ -308,6 +308,9 @@ impl Archiver {
                 Err(error) => tracing::warn!(shard = %self.shard, %error, "cannot delete an expired object"),
             }
         }
+        if status.discard_position.is_some_and(|position| position <= state.deleted_position) {
+            self.submit(ArchiveCommand::FinishDiscard { deleted_position: state.deleted_position }).await?;
+        }
         let positions = retention.retained_bases.iter().map(|(position, _)| *position);
         let positions: Vec<_> = positions.filter(|position| *position >= status.expired_position).collect();
         if positions != state.recorded_positions {

@@ -20,6 +20,7 @@ use tokio::sync::Semaphore;
 use crate::chain::Chain;
 use crate::orphans::delete_orphan_packs;
 use crate::plan::ShardPlan;
+use crate::verify::EXPIRY_TIMEOUT;
 use crate::{Bucket, Error, RestorePlan, Result, fetch_status, submit_command};
 
 const SHARD_CONCURRENCY: usize = 8;
@@ -204,6 +205,10 @@ impl Target<'_> {
             let restores = stream::iter(images).map(|image| self.restore_session(image));
             restores.buffer_unordered(SESSION_CONCURRENCY).try_collect::<()>().await?;
             (self.report_progress)(chains.iter().map(|chain| chain.get_size_bytes()).sum());
+        }
+        // The packs of a cut that has expired are not lost, and a later cut has their sessions.
+        if !omissions.is_empty() {
+            plan.check_retention(EXPIRY_TIMEOUT, "restore").await?;
         }
         let lost_chains = plan.chains.iter().filter(|chain| omissions.contains_key(&chain.uid));
         let omitted_sessions = lost_chains.map(|chain| (&chain.uid, &chain.session)).chain(&plan.omitted_sessions);

@@ -22,7 +22,7 @@ use crate::{Error, RestorePlan, Result};
 const SHARD_CONCURRENCY: usize = 4;
 const READ_CONCURRENCY: usize = 8;
 /// The garbage collector can delete the packs of an expired period some backup intervals before its catalog is deleted.
-const EXPIRY_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const EXPIRY_TIMEOUT: Duration = Duration::from_secs(10);
 const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -67,7 +67,8 @@ impl RestorePlan {
 
     /// Fails if the plan's cut has expired, or the backup was turned off.
     pub async fn check_retention(&self) -> Result<()> {
-        try_join_all(self.shards.iter().map(|shard| shard.check_retention(Duration::ZERO))).await.map(drop)
+        let checks = self.shards.iter().map(|shard| shard.check_retention(Duration::ZERO, "verification"));
+        try_join_all(checks).await.map(drop)
     }
 }
 
@@ -103,18 +104,18 @@ impl ShardPlan {
             }
             // Turning the backup off releases its packs before the archiver can record that.
             if is_intact && has_missing_pack {
-                self.check_retention(EXPIRY_TIMEOUT).await?;
+                self.check_retention(EXPIRY_TIMEOUT, "verification").await?;
             }
             report_progress(chains.iter().map(|chain| chain.get_size_bytes()).sum());
         }
         if !verification.problems.is_empty() {
-            self.check_retention(Duration::ZERO).await?;
+            self.check_retention(Duration::ZERO, "verification").await?;
         }
         Ok(verification)
     }
 
-    /// Fails if the plan's base has expired, or does so within `timeout`.
-    async fn check_retention(&self, timeout: Duration) -> Result<()> {
+    /// Fails if the plan's base has expired, or does so within `timeout`. The error names `operation`.
+    pub(crate) async fn check_retention(&self, timeout: Duration, operation: &str) -> Result<()> {
         let deadline = Instant::now() + timeout;
         while !self.archive.has_expired(self.get_base_position()).await? {
             if Instant::now() >= deadline {
@@ -123,7 +124,7 @@ impl ShardPlan {
             sleep(EXPIRY_POLL_INTERVAL).await;
         }
         let shard = self.archive.layout.shard;
-        Err(Error::Refused(format!("that state of shard {shard} has expired during the verification")))
+        Err(Error::Refused(format!("that state of shard {shard} has expired during the {operation}")))
     }
 
     fn get_base_position(&self) -> u64 {

@@ -25,6 +25,7 @@ pub(super) fn summarize_statuses(statuses: &[Option<ArchiveStatus>], now_ms: u64
     let covered_ms = ranges.last().map(|range| range.1).or(enabled_at_ms).filter(|_| state != BackupState::Off);
     let is_complete = !statuses.contains(&None);
     let describe_gap = |pair: &[(u64, u64)]| Gap { from: format_time(pair[0].1), to: format_time(pair[1].0) };
+    let count_purges = |shard: &ArchiveStatus| shard.purges.len() + usize::from(shard.discard_position.is_some());
     BackupStatus {
         state,
         retention_ms: shards().map(|shard| shard.retention_ms).min().unwrap_or_default(),
@@ -34,7 +35,7 @@ pub(super) fn summarize_statuses(statuses: &[Option<ArchiveStatus>], now_ms: u64
         gaps: ranges.windows(2).map(describe_gap).collect(),
         queued_bytes: shards().map(|shard| shard.end_position - shard.start_position).sum(),
         retained_bulk_bytes: shards().map(|shard| shard.retained_bytes).sum(),
-        pending_purge_count: is_complete.then(|| shards().map(|shard| shard.purges.len()).sum()),
+        pending_purge_count: is_complete.then(|| shards().map(count_purges).sum()),
         are_workflows_paused: shards().any(|shard| shard.restore_stage != RestoreStage::Running),
     }
 }

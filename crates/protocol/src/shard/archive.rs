@@ -169,6 +169,11 @@ pub enum ArchiveCommand {
     DiscardBefore {
         base_position: u64,
     },
+    /// The bucket has no segment before this position. If that reaches `ArchiveStatus::discard_position`, and no bulk
+    /// object awaits its deletion, the discard is complete.
+    FinishDiscard {
+        deleted_position: u64,
+    },
 }
 
 /// Fills an empty shard from a backup. Applying any of them twice is safe, so an interrupted restore can be repeated.
@@ -310,7 +315,7 @@ pub struct RetentionStatus {
     /// Whether the shard retains a backup that only a history that a forced recovery lost can have started. Any base of it
     /// is at or after `needed_position`, and is not in `retained_bases`.
     pub may_have_lost_backup: bool,
-    /// The first complete base after a `ConfigureAndDiscard`, while earlier history is retained: its position, and the
+    /// The first complete base after a `ConfigureAndDiscard`, until the earlier history has expired: its position, and the
     /// time of its first cut in milliseconds.
     pub replacing_base: Option<(u64, u64)>,
 }
@@ -343,6 +348,8 @@ pub struct ArchiveStatus {
     pub retained_bytes: u64,
     pub promotion_backlog_bytes: u64,
     pub purges: Vec<Purge>,
+    /// The position of a `ConfigureAndDiscard`, while the bucket may have history from before it.
+    pub discard_position: Option<u64>,
     pub restore_stage: RestoreStage,
     pub generation: u64,
     pub is_empty: bool,

@@ -6,13 +6,13 @@ use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use quirelog::App;
-use quirelog_backup::{fetch_retention, submit_command};
+use quirelog_backup::{Archiver, Bucket, ShardArchive, fetch_retention, fetch_status, submit_command};
 use quirelog_engine::RecoveryBucket;
 use quirelog_engine::clock::format_time;
 use quirelog_format::{ClusterId, SessionId, ShardId};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::ClusterSettings;
-use quirelog_protocol::shard::{ArchiveCommand, Purge, Query, Rejection, Reply};
+use quirelog_protocol::shard::{ArchiveCommand, ArchiveQuery, Purge, Query, Rejection, Reply};
 use quirelog_state::MemoryStore;
 use serde_json::{Value, json};
 
@@ -692,4 +692,112 @@ async fn history_is_discarded_only_once_every_shard_has_a_later_cut() {
     assert!(fetch_base().await.is_some());
     *link.unavailable_shard.lock() = None;
     wait_until(async || fetch_base().await.is_none() && backup.list_paths("bases").await.len() == 1).await;
+}
+
+/// Returns once the cluster reports that the discard is complete.
+async fn discard_history(backup: &BackupCluster, before_completion: impl Future<Output = ()>) {
+    let body = json!({"retention_ms": 8 * DAY_MS, "discard_history": true}).to_string();
+    backup.api.send("PUT", "/v1/cluster/backup", None, body).await.expect_ok();
+    before_completion.await;
+    wait_until(async || backup.fetch_pending_purge_count().await == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn discard_is_pending_until_its_objects_are_deleted() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&[SECRET]).await;
+    backup.api.run_maintenance("a", "promote").await;
+    backup.delete_session().await;
+    backup.wait_for_backup().await;
+    let reject_query = &backup.cluster.nodes[0].link.reject_query;
+    reject_query.send_replace(|query| matches!(query, Query::ListGarbage { .. }).then_some(Rejection::ReplicaLagging));
+    let assert_pending_while_packs_remain = async {
+        wait_until(async || backup.fetch_status().await.retained_bytes == 0).await;
+        wait_until(async || backup.list_paths("bases").await.len() == 1).await;
+        backup.wait_for_backup().await;
+        assert!(backup.count_bulk_packs().await > 0);
+        assert_ne!(backup.fetch_pending_purge_count().await, 0);
+        reject_query.send_replace(|_| None);
+    };
+    discard_history(&backup, assert_pending_while_packs_remain).await;
+    assert_eq!((backup.count_bulk_packs().await, backup.find_secret_objects().await.len()), (0, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn discard_releases_the_packs_of_an_image_that_was_queued_at_the_time() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&[SECRET]).await;
+    backup.api.run_maintenance("a", "promote").await;
+    backup.wait_for_backup().await;
+    let reject_query = &backup.cluster.nodes[0].link.reject_query;
+    reject_query.send_replace(|query| {
+        matches!(query, Query::Archive(ArchiveQuery::ReadEvents { .. })).then_some(Rejection::ReplicaLagging)
+    });
+    backup.insert_values(&["1"]).await;
+    let end_position = backup.fetch_status().await.end_position;
+    // The image of this staged commit names the pack with the secret.
+    backup.api.transact("a", &[&build_bulk_insert(3_000)]).await.expect_ok();
+    backup.api.transact("a", &["DELETE FROM items"]).await.expect_ok();
+    for action in ["vacuum", "promote", "compact"] {
+        backup.api.run_maintenance("a", action).await;
+    }
+    let acknowledge_earlier_upload = async {
+        let start_position = backup.fetch_status().await.start_position;
+        let command = ArchiveCommand::Acknowledge { start_position, end_position, marks: Vec::new() };
+        submit_command(&*backup.cluster.store, backup.shard, command).await.unwrap();
+        reject_query.send_replace(|_| None);
+    };
+    discard_history(&backup, acknowledge_earlier_upload).await;
+    assert_eq!(backup.fetch_status().await.retained_bytes, 0);
+    assert_eq!(backup.find_secret_objects().await.len(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn discard_deletes_a_recording_that_a_gap_ended_before_its_first_cut() {
+    let backup = BackupCluster::start().await;
+    backup.set_retention(0).await;
+    let (store, shard) = (&*backup.cluster.store, backup.shard);
+    // Without a status, the shard gets no cut and is archived only by this test.
+    let reject_query = &backup.cluster.nodes[0].link.reject_query;
+    reject_query.send_replace(|query| {
+        matches!(query, Query::Archive(ArchiveQuery::GetStatus)).then_some(Rejection::ReplicaLagging)
+    });
+    submit_command(store, shard, ArchiveCommand::Configure { retention_ms: 8 * DAY_MS, time_ms: 0 }).await.unwrap();
+    backup.insert_values(&[SECRET]).await;
+    let archive = ShardArchive::new(Bucket::new(backup.cluster.bulk.clone()), store.get_settings().cluster_id, shard);
+    Archiver::new(backup.cluster.store.clone(), archive, Duration::from_secs(1)).archive_events().await.unwrap();
+    backup.delete_session().await;
+    let start_position = backup.fetch_status().await.start_position;
+    submit_command(store, shard, ArchiveCommand::Abandon { start_position }).await.unwrap();
+    let command = ArchiveCommand::ConfigureAndDiscard { retention_ms: 8 * DAY_MS, time_ms: 0 };
+    submit_command(store, shard, command).await.unwrap();
+    assert!(!backup.find_secret_objects().await.is_empty());
+    submit_command(store, ShardId(1 - shard.0), ArchiveCommand::Configure { retention_ms: 8 * DAY_MS, time_ms: 0 })
+        .await
+        .unwrap();
+    reject_query.send_replace(|_| None);
+    wait_until(async || backup.find_secret_objects().await.is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_whose_cut_is_discarded_meanwhile_is_refused_and_omits_no_session() {
+    let backup = BackupCluster::start().await;
+    backup.create_large_session().await;
+    backup.wait_for_backup().await;
+    let plan = backup.plan_restore(u64::MAX).await.unwrap();
+    let (bulk, mut segments) = (&backup.cluster.bulk, Vec::new());
+    for path in backup.list_paths("segments").await {
+        segments.push((bulk.get(&path).await.unwrap().bytes().await.unwrap(), path));
+    }
+    backup.delete_session().await;
+    discard_history(&backup, async {}).await;
+    // The restore has read the segments before their deletion, and copies the packs after theirs.
+    for (bytes, path) in segments {
+        bulk.put(&path, bytes.into()).await.unwrap();
+    }
+    let settings = ClusterSettings { cluster_id: ClusterId(2), ..backup.cluster.store.get_settings() };
+    let target = MemoryStore::new(settings);
+    let error = plan.restore_cluster(&target, settings.cluster_id, &|_| {}).await.unwrap_err();
+    assert!(error.to_string().contains("has expired during the restore"), "{error}");
+    assert!(fetch_status(&target, backup.shard).await.unwrap().restore_stage.is_incomplete());
 }

@@ -70,7 +70,8 @@ pub struct ArchiveState {
 pub struct ArchiveExtension {
     /// The sum of all reservations. Only differences have a meaning.
     reserved_upload_bytes: u64,
-    /// The history before the first base from this position expires as soon as that base is complete.
+    /// The history before the first base from this position expires as soon as that base is complete. It is 0 again once
+    /// that history is deleted.
     discard_position: u64,
 }
 
@@ -170,6 +171,7 @@ impl ShardMachine {
                 return self.apply_archive_command(ArchiveCommand::Configure { retention_ms, time_ms });
             }
             ArchiveCommand::DiscardBefore { base_position } => self.discard_history(base_position),
+            ArchiveCommand::FinishDiscard { deleted_position } => self.finish_discard(deleted_position),
             ArchiveCommand::AnnounceCut(cut) => self.archive.state.announced = self.archive.state.announced.max(cut),
             ArchiveCommand::MarkCut(cut) => {
                 self.mark_cut(cut)?;
@@ -235,6 +237,7 @@ impl ShardMachine {
             retained_bytes: self.archive.retained_bytes,
             promotion_backlog_bytes: self.get_usage().promotion_backlog_bytes,
             purges: self.archive.list_pending_purges(),
+            discard_position: Some(self.archive.extension.discard_position).filter(|position| *position > 0),
             restore_stage: state.restore_stage,
             generation: get_generation(self.header.last_sequence),
             is_empty: self.is_empty(),

@@ -276,7 +276,9 @@ impl ShardMachine {
                 || base.segment_count >= MAX_BASE_INTERVAL_SEGMENT_COUNT
                 || age_ms >= state.retention_ms / MIN_BASES_PER_RETENTION;
             // The complete base must have a cut in the bucket first, or frequent bases would leave none.
-            if is_due && state.spans.back().is_some_and(|span| span.base_position == base.position) {
+            let has_cut = state.spans.back().is_some_and(|span| span.base_position == base.position);
+            // A pack that a queued image pins dies with its upload, and is retained as long as any base from before that.
+            if is_due && has_cut && state.start_position >= discard_position {
                 self.start_base(state.marked.time_ms);
             }
             return;

@@ -71,9 +71,9 @@ impl ArchiveState {
 impl Archive {
     /// See `RetentionStatus::replacing_base`.
     pub(super) fn find_replacing_base(&self) -> Option<(u64, u64)> {
-        let (spans, position) = (&self.state.spans, self.extension.discard_position);
-        spans.front().filter(|span| span.base_position < position)?;
-        let span = spans.iter().find(|span| span.base_position >= position && !span.is_placeholder())?;
+        let position =
+            Some(self.extension.discard_position).filter(|position| self.state.expired_position < *position)?;
+        let span = self.state.spans.iter().find(|span| span.base_position >= position && !span.is_placeholder())?;
         Some((span.base_position, span.first_ms))
     }
 
@@ -134,6 +134,14 @@ impl ShardMachine {
         if self.archive.find_replacing_base().is_some_and(|(position, _)| position == base_position) {
             while self.archive.state.spans.pop_front_if(|span| span.base_position < base_position).is_some() {}
             self.advance_expired_position();
+        }
+    }
+
+    /// The garbage list has the bulk objects that the discarded history kept.
+    pub(super) fn finish_discard(&mut self, deleted_position: u64) {
+        let deleted_position = deleted_position.min(self.archive.state.expired_position);
+        if self.archive.extension.discard_position <= deleted_position && self.garbage.is_empty() {
+            self.archive.extension.discard_position = 0;
         }
     }
 
