@@ -120,7 +120,7 @@ pub enum Defect {
     CleanupIgnoresArchive,
     /// A message crosses shards without ordering their cuts.
     NoCutOrder,
-    /// The loser of a race takes its signal or expires although the code only holds it.
+    /// The loser of a race takes its signal although the code only holds it.
     HeldStepStaysActive,
     /// Steps of one name in two branches get the same idempotency key.
     KeyIgnoresBranch,

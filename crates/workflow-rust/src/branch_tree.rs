@@ -232,7 +232,9 @@ impl BranchTree {
             let Some(node) = self.nodes.get_mut(&id).filter(|node| node.is_suspended != is_suspended) else { continue };
             node.is_suspended = is_suspended;
             match &node.content {
-                NodeContent::Step(_) if self.is_version_1 || has_defect(Defect::HeldStepStaysActive) => {}
+                NodeContent::Step(_) if self.is_version_1 => {}
+                NodeContent::Step(step)
+                    if has_defect(Defect::HeldStepStaysActive) && step.kind == EntryKind::Signal => {}
                 NodeContent::Step(_) => self.changed_steps.push(id),
                 NodeContent::Combinator { branches, .. } => {
                     remaining_ids.extend(branches.iter().filter_map(|branch| self.branches.get(branch)?.awaited_node))
