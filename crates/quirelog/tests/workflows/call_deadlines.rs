@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use quirelog::testing::TestEngine;
-use quirelog::workflow::{RetryPolicy, Status, WorkflowInfo, race};
+use quirelog::workflow::{RetryPolicy, Status, WorkflowInfo, join, race};
 use quirelog::{App, Context, Error};
 
 use crate::fixtures::*;
@@ -188,5 +188,110 @@ async fn retried_call_keeps_its_deadline() -> Result<()> {
         engine.retry_workflow(SESSION, ID).await?;
         assert_eq!(finish_transfer(&mut engine).await?, expected_result, "{shape} after {failure_duration:?}");
     }
+    Ok(())
+}
+
+/// A deadline is not part of a step's identity, so the code that is deployed for a retry may add one.
+#[tokio::test]
+async fn deadline_that_a_retry_adds_to_a_call_decides_its_reply() -> Result<()> {
+    async fn transfer_without_deadline(context: Context, (callee, shape): (String, String)) -> quirelog::Result<()> {
+        context.now().await;
+        context.sleep("delay", DAY / 2).await?;
+        context.call(TARGET, &callee, &shape).await
+    }
+    for (shape, failure_duration, expected_result) in
+        [("wait_after_repair", HOUR, "outcome_unknown: credit"), ("after_repair", DAY, "not_run: refund")]
+    {
+        let app = App::new().workflow("main", transfer_without_deadline).workflow("credit", credit);
+        let mut engine = TestEngine::start(app).await?;
+        start_transfer(&mut engine, "credit", shape).await?;
+        engine.advance_clock(DAY / 2 + failure_duration).await?;
+        engine.execute(TARGET, &["CREATE TABLE repaired(n)"]).await?;
+        engine.deploy(create_app());
+        engine.retry_workflow(SESSION, ID).await?;
+        assert_eq!(finish_transfer(&mut engine).await?, expected_result, "{shape}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn callee_behind_a_predecessor_is_not_run_and_releases_no_successor() -> Result<()> {
+    let app = create_app().workflow("queue", async |context: Context, (): ()| {
+        context.send(TARGET, "new_credit", &"at_once").await?;
+        let deadline = context.now().await + DAY;
+        let (result, sent) = join(
+            context.call_with_deadline::<()>(TARGET, "credit", &"at_once", deadline),
+            context.send(TARGET, "credit", &"at_once"),
+        )
+        .await;
+        sent.map(|_| result.is_err_and(|error| error.is_not_run()))
+    });
+    let mut engine = TestEngine::start(app).await?;
+    engine.execute(TARGET, &["CREATE TABLE events(event TEXT)"]).await?;
+    engine.start_workflow(SESSION, ID, "queue", &()).await?;
+    engine.advance_clock(DAY + HOUR).await?;
+    assert!(engine.get_output::<bool>(SESSION, ID).await?);
+    assert!(read_events(&mut engine, TARGET).await?.is_empty());
+    engine.deploy(create_app().workflow("new_credit", credit));
+    engine.advance_clock(HOUR).await?;
+    assert_eq!(read_events(&mut engine, TARGET).await?, ["credit", "credit"]);
+    Ok(())
+}
+
+/// The example of docs/workflows.md.
+#[tokio::test]
+async fn cancelled_transfer_that_defers_its_cancellation_credits_or_refunds() -> Result<()> {
+    async fn transfer_and_refund(context: Context, (callee, shape): (String, String)) -> quirelog::Result<()> {
+        let deadline = context.now().await + DAY;
+        let steps = async {
+            post_event(&context, "debit").await?;
+            let result = context.call_with_deadline(TARGET, &callee, &shape, deadline).await;
+            if result.as_ref().is_err_and(|error| !error.is_outcome_unknown()) {
+                post_event(&context, "refund").await?;
+            }
+            result
+        };
+        context.defer_cancellation(steps).await
+    }
+    for (shape, expected_events) in [
+        ("after_wait", &["debit", "refund"][..]),
+        ("after_repair", &["debit", "refund"]),
+        ("undone", &["debit", "refund", "credit", "undo"]),
+        ("uncancellable", &["debit", "credit"]),
+    ] {
+        let app = App::new().workflow("main", transfer_and_refund).workflow("credit", credit);
+        let mut engine = TestEngine::start(app).await?;
+        start_transfer(&mut engine, "credit", shape).await?;
+        engine.cancel_workflow(SESSION, ID).await?;
+        engine.advance_clock(5 * DAY).await?;
+        assert_eq!(read_transfer_events(&mut engine).await?, expected_events, "{shape}");
+    }
+    Ok(())
+}
+
+/// Without the deferral, the cancellation ends the wait for the reply, and the deadline with it.
+#[tokio::test]
+async fn cancelled_caller_leaves_its_callee_running_past_the_deadline() -> Result<()> {
+    let mut engine = TestEngine::start(create_app()).await?;
+    start_transfer(&mut engine, "credit", "after_wait").await?;
+    engine.advance_clock(DAY - HOUR).await?;
+    engine.cancel_workflow(SESSION, ID).await?;
+    assert_eq!(finish_transfer(&mut engine).await?, "the workflow was cancelled: credit");
+    Ok(())
+}
+
+/// The caller takes the reply late, so it outlasts the failed callee.
+#[tokio::test]
+async fn retry_of_a_call_whose_callee_was_pruned_has_an_unknown_outcome() -> Result<()> {
+    let mut engine = TestEngine::start(create_app()).await?;
+    start_transfer(&mut engine, "new_credit", "after_repair").await?;
+    engine.advance_clock(DAY / 2).await?;
+    engine.deploy(App::new().workflow("new_credit", credit));
+    engine.advance_clock(3 * DAY).await?;
+    engine.deploy(create_app().workflow("new_credit", credit));
+    engine.advance_clock(44 * DAY).await?;
+    assert!(engine.list_workflows(TARGET, None).await?.is_empty());
+    engine.retry_workflow(SESSION, ID).await?;
+    assert_eq!(finish_transfer(&mut engine).await?, "outcome_unknown: ");
     Ok(())
 }

@@ -144,7 +144,11 @@ pub fn retry_callee(step: &Step<'_>, callee_id: &str, caller: &Caller, plans: &C
     };
     let refusal = match plan.as_ref().map(apply_plan) {
         Ok(Err(error)) if error.code == ErrorCode::InvalidRequest => error,
-        Ok(result) => return result,
+        Ok(result) => {
+            let tasks = result?;
+            // The retried code may have added or removed the call's deadline, which decides the reply to a cancellation.
+            return lifecycle::update_caller(step.get_engine_connection(), row.key, caller).map(|()| tasks);
+        }
         Err(error) => error.clone(),
     };
     let error = crate::Error::new(format!("the called workflow refused the retry: {refusal}"));

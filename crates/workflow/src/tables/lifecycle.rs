@@ -145,6 +145,10 @@ pub fn find_caller(db: &Connection, key: i64) -> Result<Option<Caller>> {
     Ok(caller.map(|caller| caller.0))
 }
 
+pub fn update_caller(db: &Connection, key: i64, caller: &Caller) -> Result<()> {
+    execute(db, "UPDATE _quirelog_workflows SET caller = ?2 WHERE key = ?1", (key, Json(caller))).map(drop)
+}
+
 pub fn find_next_paused(db: &Connection, after_key: i64) -> Result<Option<PausedWorkflow>> {
     let sql = "SELECT key, name, coalesce(error, ''), output FROM _quirelog_workflows \
         WHERE status != 'completed' AND status = 'paused' AND key > ?1 ORDER BY key LIMIT 1";
