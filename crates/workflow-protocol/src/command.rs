@@ -119,7 +119,7 @@ pub struct MessageRequest {
     pub session_id: String,
     /// JSON text.
     pub input: String,
-    /// Whether a session that does not exist is created. Otherwise the step fails, and nothing is sent.
+    /// Whether a session that has never existed is created. For any other absent session the step fails, and nothing is sent.
     #[serde(default)]
     pub create_session: bool,
 }

@@ -106,8 +106,8 @@ impl Error {
         self.kind == ErrorKind::Cancelled
     }
 
-    /// Whether a `call` or a `send` has had no effect and never will: its target did not exist, or its deadline passed before
-    /// the called workflow had an effect. It is safe to compensate.
+    /// Whether a `call` or a `send` has had no effect and never will: the message was invalid, its target did not exist, or
+    /// its deadline passed before the called workflow had an effect. It is safe to compensate.
     pub fn is_not_run(&self) -> bool {
         self.kind == ErrorKind::NotRun
     }

@@ -165,9 +165,11 @@ impl Context {
         value: &impl Serialize,
         create_request: impl FnOnce(MessageRequest) -> Request,
     ) -> Result<T> {
-        let input = self.unwrap_or_pause(encode_value(value)).await?;
+        // No journal has these errors, so a run of version 1 must get the ones that it may have seen already.
+        let mark_not_run = |error| if self.shared.run.tree.lock().is_version_1 { error } else { Error::not_run(error) };
+        let input = self.unwrap_or_pause(encode_value(value)).await.map_err(mark_not_run)?;
         let message = MessageRequest { session_id: session.into(), input, create_session: self.creates_sessions };
-        check_message(name, &message)?;
+        check_message(name, &message).map_err(mark_not_run)?;
         let has_null = message.input.contains("null");
         let argument_hash = hash_message(&message);
         let step = self.shared.run.start_step(name, create_request(message), Some(argument_hash));

@@ -1,5 +1,6 @@
 //! Workflow behaviour, through `quirelog::testing`.
 
+mod absent_targets;
 mod branches;
 mod call_deadlines;
 mod cancellation;
@@ -8,6 +9,7 @@ mod deployments;
 mod external_calls;
 mod fixtures;
 mod held_steps;
+mod invalid_messages;
 mod late_copies;
 mod messages;
 mod migrations;

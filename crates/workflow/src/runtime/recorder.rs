@@ -14,7 +14,7 @@ use super::{RETRY_BACKOFF, Runtime, wait_for_retry};
 use crate::entry::{Outcome, StepId};
 use crate::message::{Binding, Caller, Message, MessageSeed, OutgoingMessage, check_message};
 use crate::operations::{Operation, OperationId, Operations};
-use crate::run_identity::RunIdentity;
+use crate::run_identity::{RunIdentity, RunNumber};
 use crate::time::convert_to_timestamp;
 use crate::work::{Attempt, AttemptStage, Queue, Work};
 use crate::{Error, Schedule};
@@ -28,7 +28,7 @@ pub struct Recorder<'a> {
     workflow_key: i64,
     message_seed: MessageSeed,
     identity: RunIdentity,
-    /// By queued message that may not create its target, the binding or the step's error.
+    /// By queued message, the binding or the step's error.
     checked_targets: FxHashMap<OperationId, Result<Binding, Error>>,
 }
 
@@ -45,7 +45,15 @@ impl<'a> Recorder<'a> {
 
     /// Whether `check_targets` must precede the record of operation `id`.
     pub fn needs_target_check(&self, operations: &Operations, id: OperationId) -> bool {
-        find_required_target(operations, id).is_some() && !self.checked_targets.contains_key(&id)
+        self.find_target_to_check(operations, id).is_some() && !self.checked_targets.contains_key(&id)
+    }
+
+    /// The target of operation `id` and whether it may be created, if that is a message. In journal version 1 a message is
+    /// recorded without a check, and dropped later if its target had been deleted.
+    fn find_target_to_check(&self, operations: &Operations, id: OperationId) -> Option<(SessionId, bool)> {
+        let is_version_2 = matches!(self.identity.number, RunNumber::Version2(_));
+        let message = operations.get(id)?.work.get_message().filter(|_| is_version_2)?;
+        Some((SessionId::new(&message.session_id).ok()?, message.create_session))
     }
 
     /// Looks up the targets of the next messages together. It retries infrastructure errors, which would discard the
@@ -53,7 +61,7 @@ impl<'a> Recorder<'a> {
     pub async fn check_targets(&mut self, operations: &Operations) {
         let ids = operations.list_queue(Queue::Message).map(|(_, id)| id).take(MAX_CHECKED_TARGET_COUNT);
         let (ids, targets): (Vec<_>, Vec<_>) =
-            ids.filter_map(|id| Some((id, (find_required_target(operations, id)?, false)))).unzip();
+            ids.filter_map(|id| Some((id, self.find_target_to_check(operations, id)?))).unzip();
         let mut backoff = RETRY_BACKOFF;
         self.checked_targets = loop {
             match check_targets(&self.runtime.engine, self.session, &targets).await {
@@ -120,8 +128,8 @@ impl<'a> Recorder<'a> {
         request: &mut MessageRequest,
         caller: Option<Caller>,
     ) -> Result<(String, OutgoingMessage), Error> {
-        let target = check_message(&step.name, request)?;
-        // The writer binds the others together, when it writes them.
+        let target = check_message(&step.name, request).map_err(Error::not_run)?;
+        // The writer binds the messages of journal version 1 together, when it writes them.
         let binding = self.checked_targets.remove(&id).unwrap_or(Ok(Binding::Unresolved))?;
         let input = std::mem::take(&mut request.input);
         let workflow_id = self.message_seed.derive_callee_id(self.session.id(), step, &target, &input);
@@ -129,12 +137,6 @@ impl<'a> Recorder<'a> {
             Message::Start { workflow_id: workflow_id.clone(), name: step.name.to_string(), input, caller, binding };
         Ok((workflow_id, OutgoingMessage { target, message }))
     }
-}
-
-/// The target of operation `id`, if that is a message whose target must exist.
-fn find_required_target(operations: &Operations, id: OperationId) -> Option<SessionId> {
-    let message = operations.get(id)?.work.get_message().filter(|message| !message.create_session)?;
-    SessionId::new(&message.session_id).ok()
 }
 
 fn split_message(result: Result<(String, OutgoingMessage), Error>) -> (Outcome, Option<OutgoingMessage>) {

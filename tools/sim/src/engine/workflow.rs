@@ -104,12 +104,14 @@ async fn run_action(
             });
             call.await?
         }
-        Action::Send { target, actions } => {
-            drop(context.with_session_creation().send(target, WORKFLOW_NAME, actions).await?)
-        }
-        Action::Call { target, actions } => {
-            match context.with_session_creation().call::<()>(target, WORKFLOW_NAME, actions).await {
-                Ok(()) => world.count_event("workflows.calls"),
+        Action::Send { target, actions } | Action::Call { target, actions } => {
+            let sender = context.with_session_creation();
+            let result = match action {
+                Action::Send { .. } => sender.send(target, WORKFLOW_NAME, actions).await.map(drop),
+                _ => sender.call(target, WORKFLOW_NAME, actions).await.map(|()| world.count_event("workflows.calls")),
+            };
+            match result {
+                Ok(()) => {}
                 Err(error) if !effects.has_delete_attempt(target) => return Err(error),
                 Err(error) if error.is_outcome_unknown() => world.count_event("workflows.calls_with_unknown_outcome"),
                 Err(error) if error.is_not_run() => {
