@@ -129,6 +129,7 @@ pub enum WorkflowCommand {
 
 pub async fn run_command(command: WorkflowCommand, connection: &Connection) -> anyhow::Result<()> {
     let Connection { client, output } = connection;
+    let is_cancel = matches!(command, WorkflowCommand::Cancel { .. });
     let request = match command {
         WorkflowCommand::List { session, status, journal_version, limit } => {
             let status = status.map(|status| format!("status={status}"));
@@ -185,6 +186,9 @@ pub async fn run_command(command: WorkflowCommand, connection: &Connection) -> a
     output.print_object(&workflow, STATUS_FIELDS)?;
     if workflow.get("is_started").is_some_and(|is_started| is_started.get() == "false") {
         eprintln!("nothing was started, because the workflow above has this id; to run it again, choose another id");
+    }
+    if is_cancel && workflow.get("status").is_some_and(|status| status.get() == r#""failed""#) {
+        eprintln!("the workflow is failed and not cancelled, so a retry can still continue it");
     }
     Ok(())
 }

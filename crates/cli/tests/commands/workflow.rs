@@ -48,6 +48,8 @@ async fn workflows_that_match_a_search_are_retried_and_cancelled() {
     };
     assert_eq!(list_sessions("failed"), ["a/1", "a/2", "b/1"]);
     cli.expect_error(&["workflow", "resume", "a/1", "w"], "use retry");
+    let output = cli.run(&["workflow", "cancel", "a/1", "w", "--force"]);
+    assert!(output.status.success() && String::from_utf8_lossy(&output.stderr).contains("failed and not cancelled"));
     assert_eq!(cli.expect_json(&["workflow", "retry-all", "--name", "other"])["accepted_count"], 0);
     assert_eq!(cli.expect_json(&["workflow", "retry-all", "--prefix", "a/"])["accepted_count"], 2);
     assert_eq!(list_sessions("failed"), ["b/1"]);
