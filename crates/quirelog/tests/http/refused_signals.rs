@@ -1,11 +1,14 @@
 //! Signals that an ended workflow has refused, and that are sent again under their key.
 
+use std::sync::atomic::Ordering;
+
 use http::Request;
 use serde_json::json;
 
-use crate::harness::{Api, Cluster};
+use crate::harness::{Api, Cluster, wait_until};
 
 const WORKFLOWS_PATH: &str = "/v1/sessions/a/workflows";
+const DAY_MS: u64 = 86_400_000;
 const REQUEST_IDS: [&str; 2] = ["3f2c1a9e-5b7d-4c8e-9a10-000000000001", "3f2c1a9e-5b7d-4c8e-9a10-000000000002"];
 
 /// Returns the HTTP status.
@@ -49,4 +52,21 @@ async fn new_request_with_the_same_key_reaches_a_replacement_workflow() {
     start_script(&api, "second").await;
     assert_eq!(send_signal(&api, "second", REQUEST_IDS[1]).await, 200);
     assert_final_status(&api, "second", "completed").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_new_request_with_the_same_key_reaches_the_next_workflow_with_that_id() {
+    let cluster = start_cluster_with_refused_signal().await;
+    let api = cluster.api(0);
+    // This refusal outlasts the workflow.
+    let request_id = "3f2c1a9e-5b7d-4c8e-9a10-000000000003";
+    cluster.clock.offset_ms.store(44 * DAY_MS, Ordering::Relaxed);
+    assert_eq!(send_signal(&api, "first", request_id).await, 409);
+    cluster.clock.offset_ms.store(47 * DAY_MS, Ordering::Relaxed);
+    wait_until(async || api.get(&format!("{WORKFLOWS_PATH}/first")).await.status == 404).await;
+    start_script(&api, "first").await;
+    assert_eq!(send_signal(&api, "first", request_id).await, 409);
+    assert_eq!(api.query_value("a", "SELECT count(*) FROM _quirelog_workflow_inbox").await, 0);
+    assert_eq!(send_signal(&api, "first", REQUEST_IDS[1]).await, 200);
+    assert_final_status(&api, "first", "completed").await;
 }
