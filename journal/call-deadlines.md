@@ -29,6 +29,20 @@ A transaction that only reads counts as an effect, and so does `continue_as_new`
 
 A retry of a failed call keeps the deadline. If that has passed, the cancellation follows the retry's message, and the same rule decides.
 
+## What an independent test found
+
+A model that had not written the design read it for ways to refund and credit, or to do neither.
+
+| Find | Cause | Change |
+| --- | --- | --- |
+| A callee that had credited was cancelled at the deadline, and its caller got the plain error after which one refunds | The call had failed as a plain `call`, and the code for its retry added a deadline. The callee still had the caller of the first start, without one | A retry replaces the stored caller |
+| A transfer to an empty or overlong session id was debited and never refunded | The error of an invalid message was a plain one, which says that the callee has returned it | It is `is_not_run()`. No journal has that error, so runs of journal version 1 keep the old one |
+| A `send` that may create its target succeeded for a deleted one, and was dropped | Only messages that may not create their target were checked before their step | Every message of journal version 2 is checked. Consecutive messages that create sessions now need one lookup each, as all others do |
+| The manual's transfer kept the debit after a cancellation, and after an error of the callee | It deferred no cancellation, and refunded only for `is_not_run()` | The example does both. The advice to prefer `try_join_all` now excludes branches that compensate |
+
+Giving every cancelled callee the reply that depends on its journal would also have ended the first, without the stored deadline. It was rejected because a caller of 0.3.0 compensates after
+the plain error of a callee that an operator cancelled, and would silently stop doing so.
+
 ## Limits
 
 The deadline does not bound the wait, because only the target can answer. The cancellation is as late as the poll for due sessions. That delay was not measured.
