@@ -43,6 +43,9 @@ A model that had not written the design read it for ways to refund and credit, o
 Giving every cancelled callee the reply that depends on its journal would also have ended the first, without the stored deadline. It was rejected because a caller of 0.3.0 compensates after
 the plain error of a callee that an operator cancelled, and would silently stop doing so.
 
+The tester then ran transfers with deadlines near the callee's effect on three serving processes, under kills, pauses, partitions, outages and clocks that were off by up to 90 s. The callees were queued, paused,
+without code, deleted, continued as new or retried. No result disagreed with its callee's effects in 23,051 transfers under 131 faults. With `race` in place of `call_with_deadline`, and no fault, the same check found 176 of 672 transfers both refunded and credited.
+
 ## Limits
 
 The deadline does not bound the wait, because only the target can answer. The cancellation is as late as the poll for due sessions. That delay was not measured.

@@ -49,6 +49,7 @@ question of deadlines to recovery, where one rule answers it: due timers and arr
 - A retry is refused if another branch recorded a step after the failure. Eight tests of such retries were deleted, and one workflow in the data of release acb5a70 can no longer be finished.
   A join that stops at the first error is always retryable.
 - A retry after a deadline now takes the timeout, where it was refused. If the code compensates without dropping the call, both take effect, as they do after an outage.
+- If the timeout only returns an error, the retry replaces one failure with another, and nothing runs at either end. Refusing that needs a dry run of due timers and buffered events, a second executor, so it was not restored.
 - A call that has left can still take effect after it has lost a race. See [calls with a deadline](call-deadlines.md).
 
 ## Tests

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
-use quirelog::testing::TestEngine;
-use quirelog::workflow::{RetryPolicy, Status, WorkflowInfo, join, race};
+use quirelog::testing::{ErrorCode, TestEngine};
+use quirelog::workflow::{RetryPolicy, Status, Winner, WorkflowInfo, join, race};
 use quirelog::{App, Context, Error};
 
 use crate::fixtures::*;
@@ -59,6 +59,10 @@ async fn credit(context: Context, shape: String) -> quirelog::Result<()> {
             context.send(TARGET, "credit", &"at_once").await?;
             wait_past_deadline().await
         }
+        "call" => {
+            context.call::<()>(TARGET, "credit", &"at_once").await?;
+            wait_past_deadline().await
+        }
         "earlier_run" => {
             post_credit().await?;
             context.continue_as_new(&"after_wait").await
@@ -100,6 +104,7 @@ async fn result_of_a_call_agrees_with_the_effects_of_its_callee() -> Result<()> 
         ("paused", "not_run: refund"),
         ("before_wait", "outcome_unknown: credit"),
         ("message", "outcome_unknown: credit"),
+        ("call", "outcome_unknown: credit"),
         ("earlier_run", "outcome_unknown: credit"),
         ("uncancellable", "ok: credit"),
         ("undone", "the credit was undone: credit undo"),
@@ -277,6 +282,29 @@ async fn cancelled_caller_leaves_its_callee_running_past_the_deadline() -> Resul
     engine.advance_clock(DAY - HOUR).await?;
     engine.cancel_workflow(SESSION, ID).await?;
     assert_eq!(finish_transfer(&mut engine).await?, "the workflow was cancelled: credit");
+    Ok(())
+}
+
+/// The failed callee stays failed, and the caller's result is its timeout, as after an outage before the call.
+#[tokio::test]
+async fn retry_of_a_call_that_races_with_a_past_deadline_has_no_effect_at_either_end() -> Result<()> {
+    let race_credit = async |context: Context, (callee, shape): (String, String)| match race(
+        context.call::<()>(TARGET, &callee, &shape),
+        context.sleep("deadline", DAY),
+    )
+    .await
+    {
+        Winner::First(result) => result,
+        Winner::Second(_) => Err(Error::new("timeout")),
+    };
+    let mut engine = TestEngine::start(App::new().workflow("main", race_credit).workflow("credit", credit)).await?;
+    start_transfer(&mut engine, "credit", "after_repair").await?;
+    engine.execute(TARGET, &["CREATE TABLE repaired(n)"]).await?;
+    engine.advance_clock(2 * DAY).await?;
+    engine.retry_workflow(SESSION, ID).await?;
+    assert_eq!(finish_transfer(&mut engine).await?, "timeout: ");
+    assert_eq!(get_error_code(engine.retry_workflow(SESSION, ID).await), ErrorCode::InvalidRequest);
+    assert_eq!(engine.list_workflows(TARGET, Some(Status::Failed)).await?.len(), 1);
     Ok(())
 }
 

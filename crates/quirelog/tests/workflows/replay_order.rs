@@ -155,6 +155,33 @@ async fn post_beside_check(
 }
 
 #[tokio::test]
+async fn retry_of_the_last_step_keeps_the_order_of_a_rotating_join() -> Result<()> {
+    async fn post_and_check(context: Context, padding_count: u32) -> quirelog::Result<[u32; 2]> {
+        let context = &context;
+        // Each step advances the rotation.
+        let padding = stream::iter(0..padding_count).for_each(|_| post_index(context, 0)).boxed().shared();
+        let [first, second] =
+            [1, 2].map(|index| padding.clone().then(move |()| context.transact("post", move |_| Ok(index))).boxed());
+        let check = async {
+            context.sleep("delay", DAY).await?;
+            context.transact("check", |db| Ok(db.execute_batch("DELETE FROM problems")?)).await
+        };
+        let (check, first, second) = tokio::join!(check, first, second);
+        check.and(Ok([first?, second?]))
+    }
+    start_version_1_runs();
+    for padding_count in 1..=3 {
+        let mut engine = TestEngine::start(App::new().workflow("main", post_and_check)).await?;
+        engine.start_workflow(SESSION, ID, "main", &padding_count).await?;
+        engine.advance_clock(DAY).await?;
+        engine.execute(SESSION, &["CREATE TABLE problems(text)"]).await?;
+        engine.retry_workflow(SESSION, ID).await?;
+        assert_eq!(engine.get_output::<[u32; 2]>(SESSION, ID).await?, [1, 2]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn retry_exchanges_no_results_of_one_name_in_a_rotating_join() -> Result<()> {
     start_version_1_runs();
     for padding_count in 1..=3 {
