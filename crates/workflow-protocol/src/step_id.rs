@@ -21,6 +21,12 @@ impl BranchPath {
         Self(format!("{}{separator}{combinator_ordinal}.{branch_index}", self.0).into())
     }
 
+    /// Keeps only the index of each element, as in `1/0`.
+    pub fn remove_ordinals(&self) -> Self {
+        let indexes = self.0.split('/').map(|element| element.split_once('.').map_or(element, |(_, index)| index));
+        Self(Vec::from_iter(indexes).join("/").into())
+    }
+
     pub fn is_root(&self) -> bool {
         self.0.is_empty()
     }

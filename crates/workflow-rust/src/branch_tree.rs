@@ -3,6 +3,9 @@
 //! A branch awaits exactly one node: a step, or a combinator that has branches of its own. So a result can advance only one
 //! branch, and polls without a result change nothing. A node whose branch has been closed, as the loser of a race, is
 //! suspended until another branch polls it. Code that breaks the rule is found as it does so, without a look at wakers.
+//!
+//! A branch that begins by resuming such a node continues the closed branch. So the steps of a held future have the same ids
+//! however many races it has lost, and whatever its index in the later ones.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -57,12 +60,16 @@ struct Branch {
     combinator_count: u32,
     occurrence_counts: FxHashMap<(EntryKind, Arc<str>), u32>,
     awaited_node: Option<NodeId>,
+    /// Whether it is the root or has awaited a node. A marker is never awaited, so adding one changes no id.
+    has_fixed_path: bool,
 }
 
 struct Node {
     /// The branch that awaits it.
     owner: Option<BranchId>,
     is_suspended: bool,
+    /// The branch that awaited it and has been closed.
+    closed_branch: Option<Branch>,
     content: NodeContent,
 }
 
@@ -89,7 +96,7 @@ impl BranchTree {
         Arc::new(Mutex::new(Self {
             is_version_1,
             last_id: ROOT_BRANCH,
-            branches: FxHashMap::from_iter([(ROOT_BRANCH, Branch::default())]),
+            branches: FxHashMap::from_iter([(ROOT_BRANCH, Branch { has_fixed_path: true, ..Branch::default() })]),
             nodes: FxHashMap::default(),
             current_branch: ROOT_BRANCH,
             changed_steps: Vec::new(),
@@ -110,7 +117,7 @@ impl BranchTree {
 
     fn insert_node(&mut self, content: NodeContent) -> NodeId {
         let id = self.allocate_id();
-        self.nodes.insert(id, Node { owner: None, is_suspended: false, content });
+        self.nodes.insert(id, Node { owner: None, is_suspended: false, closed_branch: None, content });
         id
     }
 
@@ -133,6 +140,7 @@ impl BranchTree {
     pub fn await_node(&mut self, id: NodeId) {
         let current_branch = self.current_branch;
         let Some(node) = self.nodes.get_mut(&id) else { return };
+        let closed_branch = node.closed_branch.take();
         match node.owner.replace(current_branch) {
             Some(owner) if owner == current_branch => return,
             Some(owner) => {
@@ -144,7 +152,13 @@ impl BranchTree {
             }
             None => {}
         }
-        if let Some(other_id) = self.get_current_branch().awaited_node.replace(id) {
+        let branch = self.get_current_branch();
+        if !std::mem::replace(&mut branch.has_fixed_path, true)
+            && let Some(closed_branch) = closed_branch
+        {
+            *branch = closed_branch;
+        }
+        if let Some(other_id) = branch.awaited_node.replace(id) {
             self.nodes.entry(other_id).and_modify(|node| node.owner = None);
             self.report_violation(format!(
                 "{} began while its branch was awaiting {}; {COMBINATOR_ADVICE}, and `try_take_signal` for `poll!`",
@@ -220,9 +234,11 @@ impl BranchTree {
 
     /// Returns the node that the branch was awaiting.
     fn remove_branch(&mut self, id: BranchId) -> Option<NodeId> {
-        let node = self.branches.remove(&id)?.awaited_node?;
-        self.nodes.get_mut(&node)?.owner = None;
-        Some(node)
+        let mut branch = self.branches.remove(&id)?;
+        let node_id = branch.awaited_node.take()?;
+        let node = self.nodes.get_mut(&node_id)?;
+        (node.owner, node.closed_branch) = (None, Some(branch));
+        Some(node_id)
     }
 
     fn set_suspended(&mut self, id: NodeId, is_suspended: bool) {

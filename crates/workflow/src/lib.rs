@@ -18,6 +18,7 @@ mod run_identity;
 mod runtime;
 mod schedule;
 mod sdk_run;
+mod stable_steps;
 mod tables;
 mod time;
 pub mod version_1;

@@ -174,6 +174,12 @@ impl MessageSeed {
         Self { origin: workflow_id.to_owned(), journal_key: 0, created_at_ms }
     }
 
+    /// Turns the seed of a first run into that of run `run_number`. That run's own journal key would depend on the session's
+    /// other workflows, and so differ after a restore.
+    pub fn continue_as_new(self, run_number: i64) -> Self {
+        Self { origin: format!("{}/{run_number}", self.origin), ..self }
+    }
+
     /// The id of the workflow that `step` starts. A restored workflow that repeats the step with the same `target` and
     /// `input` derives the same id, which the receiver takes for a duplicate. A copy in another `session` does not.
     pub fn derive_callee_id(&self, session: &SessionId, step: &StepId, target: &SessionId, input: &str) -> String {

@@ -21,6 +21,8 @@ pub type OperationId = u64;
 pub struct Operation {
     /// That of its entry.
     pub step: StepId,
+    /// See `StableSteps`. Only the first operation of a step has one.
+    pub stable_step: Option<StepId>,
     pub work: Work,
     pub argument_hash: Option<u32>,
     /// The index of the last entry that a replay had delivered when the operation began.
@@ -81,7 +83,8 @@ impl Operations {
         self.next_id += 1;
         self.ids_by_step.insert(step.clone(), id);
         let origin_index = self.last_replayed_index;
-        self.pending.insert(id, Operation { step, work, argument_hash, origin_index, is_suspended: false });
+        let operation = Operation { step, stable_step: None, work, argument_hash, origin_index, is_suspended: false };
+        self.pending.insert(id, operation);
         self.enqueue(id);
         id
     }

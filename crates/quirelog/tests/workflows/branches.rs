@@ -257,3 +257,31 @@ async fn run_of_version_1_reports_foreign_code_and_a_marker_selects_the_converte
     assert_eq!(read_events(&mut engine, SESSION).await?.len(), 4);
     Ok(())
 }
+
+/// See `journal/bug-timer-or-task-beside-a-step.md`.
+async fn check_report(app: App) {
+    let mut engine = TestEngine::start(app).await.unwrap();
+    start_main(&mut engine).await.unwrap();
+    let result = engine.advance_clock(2 * DAY).await;
+    assert!(result.is_err_and(|error| error.to_string().contains("unsupported concurrency")), "nothing was reported");
+}
+
+#[tokio::test]
+#[should_panic(expected = "nothing was reported")]
+async fn known_issue_tokio_timeout_around_a_wait_is_reported() {
+    let wait = async |context: Context, (): ()| {
+        Ok(tokio::time::timeout(Duration::from_secs(60), context.wait_for_signal::<()>("stop")).await.is_ok())
+    };
+    check_report(App::new().workflow("main", wait)).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "nothing was reported")]
+async fn known_issue_step_in_a_detached_task_is_reported() {
+    let spawn_step = async |context: Context, (): ()| {
+        let task_context = context.clone();
+        tokio::spawn(async move { post_event(&task_context, "posting").await });
+        context.sleep("term", DAY).await
+    };
+    check_report(App::new().workflow("main", spawn_step)).await;
+}

@@ -15,6 +15,7 @@ mod messages;
 mod migrations;
 mod random_branches;
 mod random_programs;
+mod repeated_runs;
 mod replay_order;
 mod residency;
 mod retention;

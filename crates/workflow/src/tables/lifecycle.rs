@@ -132,9 +132,13 @@ pub fn read_source(db: &Connection, key: i64) -> Result<Source> {
         true => None,
         false => Some((if is_first_run { origin.clone() } else { outbox::find_key_origin(db, key)? }, created_at_ms)),
     };
-    let message_seed = match start.is_none() && is_first_run {
-        true => MessageSeed::from_workflow_id(&id),
-        false => MessageSeed { origin, journal_key, created_at_ms },
+    let message_seed = match (&start, number) {
+        (None, _) if is_first_run => MessageSeed::from_workflow_id(&id),
+        (None, RunNumber::Version2(run_number)) => MessageSeed::from_workflow_id(&id).continue_as_new(run_number),
+        (Some((origin, _)), RunNumber::Version2(run_number)) if !is_first_run => {
+            MessageSeed { origin: origin.clone(), journal_key: key, created_at_ms }.continue_as_new(run_number)
+        }
+        _ => MessageSeed { origin, journal_key, created_at_ms },
     };
     let identity = RunIdentity { workflow_id: id.clone(), start, number };
     Ok(Source { id, name, input, journal, identity, message_seed, has_import_mark: import_marks::has_mark(db, key)? })
