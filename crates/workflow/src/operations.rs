@@ -36,6 +36,10 @@ impl Operation {
     pub fn is_queued(&self) -> bool {
         !self.is_suspended || matches!(self.work, Work::StartTimer(_))
     }
+
+    fn is_begun_attempt(&self) -> bool {
+        matches!(self.work, Work::Attempt(Attempt { stage: AttemptStage::Running | AttemptStage::Ended(_), .. }))
+    }
 }
 
 /// How the workflow's code stopped.
@@ -53,6 +57,8 @@ pub struct Operations {
     queues: BTreeSet<(Queue, u64, OperationId)>,
     /// The operations of `Queue::Receive`, by inbox name.
     receivers: BTreeSet<(Arc<str>, OperationId)>,
+    /// It includes the suspended ones, which are in no queue.
+    begun_attempt_count: usize,
     is_cancellation_deferred: bool,
     pub exit: Option<Exit>,
     /// The latest deadline of an expired timer. The workflow's time is never earlier, even if the owner's clock is set
@@ -139,7 +145,11 @@ impl Operations {
     }
 
     fn enqueue(&mut self, id: OperationId) {
-        let Some(operation) = self.pending.get(&id).filter(|operation| operation.is_queued()) else { return };
+        let Some(operation) = self.pending.get(&id) else { return };
+        self.begun_attempt_count += usize::from(operation.is_begun_attempt());
+        if !operation.is_queued() {
+            return;
+        }
         let (queue, due_ms) = operation.work.get_queue();
         self.queues.insert((queue, due_ms, id));
         if let Work::Receive { inbox_name, .. } = &operation.work {
@@ -150,6 +160,7 @@ impl Operations {
 
     fn dequeue(&mut self, id: OperationId) {
         let Some(operation) = self.pending.get(&id) else { return };
+        self.begun_attempt_count -= usize::from(operation.is_begun_attempt());
         let (queue, due_ms) = operation.work.get_queue();
         self.queues.remove(&(queue, due_ms, id));
         if let Work::Receive { inbox_name, .. } = &operation.work {
@@ -231,13 +242,7 @@ impl Operations {
 
     /// Whether an attempt has begun and has no entry, even if it is suspended.
     pub(crate) fn has_attempt(&self) -> bool {
-        let has_begun = |operation: &Operation| {
-            matches!(
-                operation.work,
-                Work::Attempt(Attempt { stage: AttemptStage::Running | AttemptStage::Ended(_), .. })
-            )
-        };
-        self.has_queued(Queue::Attempt) || self.pending.values().any(has_begun)
+        self.begun_attempt_count > 0
     }
 
     /// What the code waits for, and the last error of the `run` step that is retried next.
@@ -283,5 +288,43 @@ impl Operations {
             }
         };
         Defect::from_mismatch(index, step, &code_behaviour)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use quirelog_workflow_protocol::AttemptPolicy;
+
+    use super::*;
+
+    #[test]
+    fn attempts_beside_many_waits_are_found_without_a_scan() {
+        const STEP_COUNT: u32 = 100_000;
+        let mut operations = Operations::default();
+        let insert_work = |operations: &mut Operations, occurrence, work: Work| {
+            let step = StepId { branch: Default::default(), kind: work.get_kind(), name: "step".into(), occurrence };
+            operations.insert(step, work, None)
+        };
+        for occurrence in 0..STEP_COUNT {
+            insert_work(&mut operations, occurrence, Work::Sleep { until_ms: 1, output: String::new() });
+        }
+        let deadline = Instant::now() + Duration::from_secs(20);
+        for occurrence in 0..STEP_COUNT {
+            let policy = AttemptPolicy { max_attempts: 1, initial_backoff_ms: 0, max_backoff_ms: 0 };
+            let stage = AttemptStage::Scheduled { not_before_ms: 0, last_error: None };
+            let attempt = Attempt { policy, idempotency_key: String::new(), number: 1, stage };
+            let id = insert_work(&mut operations, occurrence, Work::Attempt(attempt));
+            assert!(!operations.has_attempt());
+            operations.set_attempt_stage(id, AttemptStage::Running);
+            operations.suspend(id);
+            assert!(operations.has_attempt());
+            operations.set_attempt_stage(id, AttemptStage::Ended(Ok("null".into())));
+            assert!(operations.has_attempt());
+            operations.remove(id);
+            assert!(!operations.has_attempt());
+            assert!(Instant::now() < deadline, "only {occurrence} of {STEP_COUNT} attempts ended in time");
+        }
     }
 }
