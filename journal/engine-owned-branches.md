@@ -37,6 +37,21 @@ poll reaches `stop`, so the held loser counted as peeked, took an acknowledged s
 | Idempotency keys | Derived from the session's origin, the workflow's id and start, a count of its runs, and the step's id. The `run_key` entry stays, because it shows that an attempt may have begun | The journal's key as the run's identity: after a restore, another run of the same workflow can get it, and a service would drop a new payment as a repeat |
 | The hash of a message's arguments | Blind to the order of fields and elements | A hash of the text: an input with a `HashSet` would pause at its first replay, for good. The price is that two exchanged elements of a tuple go unnoticed, as they did before |
 
+## Keys after a restore
+
+An independent model tester ran one workflow twice under one identity, with other timing, as a restore does. Replays were right, but keys were first derived from the step's id, which is not stable enough:
+
+| Difference in the second run | Result | Now |
+| --- | --- | --- |
+| Two more timeouts before a `join_all` of payments | Its ordinal changed, and two payees got the keys of two others | A key has only the indexes of the path, and a count of the run's steps with that name and those indexes (`stable_steps.rs`) |
+| Another winner in a loop of `race_all`, or one more lost race | A held future's next step had the path of the latest race, and got another payment's key | A branch that begins by resuming a held future continues the branch in which that began |
+| Another workflow started before a `continue_as_new` | The run got another journal key, so its callees got other ids and keys | Their ids are derived from the first run and the count of runs |
+
+Counting ordinals for each kind of combinator was rejected: it repairs a `join_all` after timeouts, but not a `race` after them. Step ids keep their ordinals, so a replay still notices a changed structure.
+The price is that of sequential code: a step that the second run omits moves the keys of the later ones with its name.
+
+The same tester ran 10,000 attempts in a row beside 10,000 timers. That took 11.4 s of CPU in a debug build, against 1.3 s for 2,500, because each attempt's end scanned all operations for another. They are now counted.
+
 ## Version 1
 
 Its combinators poll as those of `futures` did (`poll_order.rs`), under the same branch tree. There a violation is only reported. The tree also ends the lost signal: a step that it has
