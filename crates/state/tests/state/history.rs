@@ -194,3 +194,19 @@ fn restore_after_a_forced_recovery_lets_the_lost_history_expire_only_after_the_r
         }
     }
 }
+
+/// A known issue: see journal/bug-damaged-queue-chunk-causes-backup-gap.md. The archiver answers `NotFound` with `Abandon`.
+#[test]
+#[should_panic(expected = "the replica reports queued events as gone")]
+fn known_issue_damaged_queue_chunk_of_one_replica_causes_no_gap() {
+    let mut shard = Shard::new();
+    shard.machine.configure_archive(60_000, 1);
+    mark_cut(&mut shard, 2);
+    shard.flush();
+    let query = Query::Archive(ArchiveQuery::ReadEvents { position: get_archive_status(&shard).start_position });
+    shard.query(query.clone()).unwrap();
+    let key = shard.storage.0.keys().find(|key| key.starts_with(b"j")).unwrap().clone();
+    shard.storage.0.insert(key, "damaged".into());
+    let result = ShardMachine::load(&shard.storage).unwrap().unwrap().query(&query).map(drop);
+    assert_ne!(result, Err(Rejection::NotFound), "the replica reports queued events as gone");
+}
