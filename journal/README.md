@@ -17,6 +17,7 @@ An entry's area follows from the words in its file name.
 - [Backup](backup.md)
 - [Cuts get an upper bound of their time](cut-confirmations.md)
 - [Erasing overwritten rows when the retention is shortened](discarding-history.md)
+- [Records of the latest upload in a versioned bucket](rotating-backup-records.md)
 
 ### Clients and the HTTP API
 
@@ -56,14 +57,17 @@ An entry's area follows from the words in its file name.
 
 - [One admission component](admission.md)
 - [Intermittent failures of the end-to-end tests](end-to-end-failures.md)
+- [A workflow core without a language, and branches that the engine owns](engine-owned-branches.md)
 - [Damage, engine faults and a step's own failures](error-classes.md)
 - [The timeline of a failover](failover-timeline.md)
 - [The latency of ordinary ledgers beside a heavy one](isolation-latency.md)
 - [One form for keys, exact numbers, and strict queries](keys-and-values.md)
+- [The manual and its checks](manual.md)
 - [What a restore of the latest state may omit](omitted-changes.md)
 - [One ledger at its highest rate](one-busy-ledger.md)
 - [The slowest operations other than a step](other-operations.md)
 - [Refusing work under overload](overload.md)
+- [External calls during a planned stop](planned-stops.md)
 - [Memory that one client can take](resource-limits.md)
 - [From fifteen serving machines to sixty](scaling-out.md)
 - [The serving process's CPU time per step](serving-cpu.md)
@@ -101,6 +105,7 @@ An entry's area follows from the words in its file name.
 - [Review of direct commits](direct-commits-review.md)
 - [Checking histories on real processes](fault-harness.md)
 - [The figures of release 0.1.0](figures-of-0.1.0.md)
+- [The figures of releases 0.2.0 and 0.3.0, against their goals](figures-of-0.3.0.md)
 - [Fuzzing the decoders and the API](fuzzing.md)
 - [Other systems' bugs as tests](known-bugs-as-tests.md)
 - [The known faults of 0.1.0, and the test of each](known-faults-and-their-tests.md)
@@ -152,19 +157,16 @@ An entry's area follows from the words in its file name.
 - [An attempt with long polls overran its timeout many times](bug-attempt-timeout-overruns.md)
 - [A jump of the clock during a zone's outage stopped all workflows](bug-clock-check-asks-one-zone.md)
 - [A closure that ignores every SQL error never sees its interruption](bug-closure-ignores-interruption.md)
-- [A held stop signal let one more message go out](bug-held-stop-sends-one-more.md)
+- [Damage to one replica's queue leaves a gap in the backup](bug-damaged-queue-chunk-causes-backup-gap.md)
 - [A workflow pauses for a value that was meant to be `null`](bug-intended-null-pauses-workflow.md)
 - [The late copy of a call undid a later one](bug-late-copy-of-a-write.md)
-- [A step that the code polled between its other steps never completed](bug-peeked-step-never-completes.md)
-- [Branches of `tokio::join!` that awaited a shared step exchanged their keys](bug-poll-count-swaps-steps.md)
 - [A damaged session that kept committing could not be opened after a restore](bug-rebuilt-image-exceeds-a-frame.md)
 - [A restore could not be repeated if a forced recovery had undone it in one shard (partly open)](bug-recovered-shard-awaits-finished-restore.md)
 - [A large step blocked its session for ten minutes while its upload was refused](bug-refused-upload-blocks-session.md)
-- [A stream that ran on 0.2.0 can replay its items in another order](bug-released-stream-replays-in-another-order.md)
-- [A workflow of 0.2.0 that uses a `Semaphore` pauses needlessly (open)](bug-semaphore-pauses-earlier-workflow.md)
 - [A statement without a loop ignored the step timeout](bug-statement-without-loop-ignores-timeout.md)
+- [A tokio timer or a detached task beside a step is not reported](bug-timer-or-task-beside-a-step.md)
+- [Crashes that name no code are counted late, or not at all](bug-uncounted-crashes.md)
 - [One unreadable file stopped a store node at every start](bug-unreadable-sector-stops-store.md)
-- [The upgrade exchanged keys in a journal that acb5a70 had continued behind an unrecorded marker](bug-upgrade-swaps-keys-behind-marker.md)
 - [A shard waits for its third node although two intact ones are up](bug-wait-for-a-third-node.md)
 
 ## Ended bugs
@@ -497,13 +499,17 @@ An entry's area follows from the words in its file name.
 - [A call waited without end for a target that had lost all its workflows](bug-call-waits-for-target-without-workflows.md)
 - [`continue_as_new` let the sender's next workflow begin](bug-continue-as-new-releases-successor.md)
 - [One fast clock refused the retry of a workflow that had just failed](bug-fast-clock-refuses-retry.md)
+- [A held stop signal let one more message go out](bug-held-stop-sends-one-more.md) (see [engine-owned branches](engine-owned-branches.md))
 - [A keyed start from before `set-version` runs again after a later delete](bug-keyed-start-before-set-version.md) (see [a rule for reused ids](reuse-of-deleted-ids.md))
 - [A listing that lagged refused the start of a serving process during an upgrade](bug-lagging-listing-refuses-start.md)
 - [A signal that was sent after its timeout was accepted](bug-late-signal-beats-timeout.md)
 - [A marker before an awaited signal returned the new version](bug-marker-before-awaited-signal.md)
 - [A version marker in one branch swapped the steps of two branches](bug-marker-swaps-steps.md)
 - [A retried schedule pauses for harmless missed deadlines](bug-needless-deadline-pause.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
+- [A step that the code polled between its other steps never completed](bug-peeked-step-never-completes.md) (see [engine-owned branches](engine-owned-branches.md))
+- [Branches of `tokio::join!` that awaited a shared step exchanged their keys](bug-poll-count-swaps-steps.md)
 - [A delayed copy of a refused workflow request could still act](bug-refused-workflow-request-acts-later.md)
+- [A stream that ran on 0.2.0 can replay its items in another order](bug-released-stream-replays-in-another-order.md)
 - [A signal that was sent again after a retry was acknowledged and dropped](bug-resent-signal-dropped.md) (see [signals for finished workflows](requests-for-finished-workflows.md))
 - [One `resume` disables the deadline pause for later timers](bug-resume-disables-deadline-pause.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
 - [A resumed copy's messages were dropped as repeats](bug-resumed-copy-loses-its-messages.md)
@@ -528,6 +534,7 @@ An entry's area follows from the words in its file name.
 - [One unreadable session stopped every search and `retry-all`](bug-search-stops-at-unreadable-session.md)
 - [A second cancellation was lost at `continue_as_new`](bug-second-cancellation-lost.md)
 - [`tokio::select!` stalled a workflow in `TestEngine`](bug-select-stalls-in-test-engine.md)
+- [A workflow of 0.2.0 that uses a `Semaphore` pauses needlessly (open)](bug-semaphore-pauses-earlier-workflow.md)
 - [A retried call took the resent reply to its earlier failure](bug-stale-reply-fails-retried-call.md)
 - [A start with a random key read a cold page of the key index](bug-start-reads-cold-key-index.md)
 - [`Some(None)` and `Some(inf)` in a step's result became `None`](bug-step-result-becomes-null.md)
@@ -535,6 +542,7 @@ An entry's area follows from the words in its file name.
 - [A timeout passes during the pause for a missed deadline](bug-timeout-passes-during-deadline-pause.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
 - [A timer was early by a suspension if the next clock check failed](bug-timer-after-unchecked-suspension.md)
 - [Nested streams and shared futures replayed in another order than they ran](bug-trial-polls-change-replay-order.md)
+- [The upgrade exchanged keys in a journal that acb5a70 had continued behind an unrecorded marker](bug-upgrade-swaps-keys-behind-marker.md)
 - [In a UTF-16 session, a keyed start ran again after a delete](bug-utf16-start-key.md)
 - [Concurrent branches took each other's journal entries after a cancellation](bug-wake-order-swaps-steps.md)
 - [A join of over 2,048 streams replayed in another order than it ran](bug-wide-join-replay-order.md)
