@@ -177,24 +177,19 @@ async fn start_whose_input_ends_the_process_in_its_decoding_is_refused_in_every_
         let mut cluster = start_faulty_cluster().await?;
         let (client, path) = (cluster.client.clone(), cluster.directory().join("release"));
         let session = client.session("acme");
-        let run = async {
-            session.start_workflow("bystander", "wait_for_file", json!(path)).await?;
-            for id in ["acme", "second", "third"] {
-                let error =
-                    client.session(id).start_workflow("faulty", "decode_input", json!(fault)).await.unwrap_err();
-                assert_eq!(error.code(), Some("invalid_request"), "{error}");
-                assert!(error.to_string().contains(expected_cause), "{error}");
-            }
-            std::fs::write(&path, "")?;
-            session.start_workflow("healthy", "decode_input", Value::Null).await?;
-            for id in ["bystander", "healthy"] {
-                assert_eq!(session.wait_for_workflow(id, TIMEOUT).await?.status, "completed");
-            }
-            anyhow::Ok(())
-        };
-        let (result, crash_count) = supervise_servers(&mut cluster, run).await?;
-        result?;
-        assert_eq!(crash_count, expected_count, "{fault}");
+        session.start_workflow("bystander", "wait_for_file", json!(path)).await?;
+        for id in ["acme", "second", "third"] {
+            let error = client.session(id).start_workflow("faulty", "decode_input", json!(fault)).await.unwrap_err();
+            assert_eq!(error.code(), Some("invalid_request"), "{error}");
+            assert!(error.to_string().contains(expected_cause), "{error}");
+        }
+        std::fs::write(&path, "")?;
+        session.start_workflow("healthy", "decode_input", Value::Null).await?;
+        for id in ["bystander", "healthy"] {
+            assert_eq!(session.wait_for_workflow(id, TIMEOUT).await?.status, "completed");
+        }
+        let count_crashes = async || Some(count_stopped_servers(&mut cluster)).filter(|count| *count >= expected_count);
+        assert_eq!(wait_until("the crashes are seen", count_crashes).await, expected_count, "{fault}");
     }
     Ok(())
 }
