@@ -57,3 +57,13 @@ by its positions. Releases that run together must compute the same hash.
 `scenarios/unequal_replicas.rs` plants another initial state in a leader, in a follower and in a founder at version 3, and runs both
 recoveries. `founders_without_a_record_of_their_different_options_stop_until_one_is_emptied` does so on real processes. The simulator
 compares every 500 ms under all its faults, and counts a stopped shard as a violation.
+
+## The first difference that it found
+
+Random loads on the released binaries, killed with one store node behind and then upgraded, stopped a shard in three of eight runs. A dump of the replicas
+differed in one pending purge. The flush skipped the archive's value whenever it equalled the default, so while the backup had never been on, the end of the
+last purge was never stored, and a replica that restarted had the purge again. Every release with purges has that bug, and it would have stopped a shard of this one at any such restart.
+
+The flush now deletes the value in that case. Before the upgrade's comparison, each replica drops the purges that precede all archived history, since those have nothing to erase.
+Excluding them from the hash alone would have left the difference in place: the end of a purge allocates a sequence number, on the replicas that have it.
+For that reason a cluster of 0.3.0 whose leader has already ended a revived purge can really differ, and then needs the documented recovery.

@@ -67,9 +67,20 @@ impl ShardMachine {
         self.protocol_version < MIN_PROTOCOL_VERSION
     }
 
+    /// Removes what healthy replicas of an earlier release can differ in. Those releases did not store the end of a shard's
+    /// last purge while the backup had never been on, so a replica that restarted had that purge again.
+    pub(super) fn normalize_released_state(&mut self) {
+        if self.needs_upgrade() {
+            self.archive.remove_purges_without_history();
+        }
+    }
+
     /// Runs each migration up to `protocol_version`. All replicas do so at the same log entry.
     pub(super) fn raise_protocol_version(&mut self, protocol_version: u32) {
         let previous_version = self.protocol_version;
+        if protocol_version >= MIN_PROTOCOL_VERSION {
+            self.normalize_released_state();
+        }
         self.protocol_version = previous_version.max(protocol_version);
         if previous_version < 5 && protocol_version >= 5 {
             self.migrate_to_version_5();

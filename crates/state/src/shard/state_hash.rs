@@ -74,7 +74,10 @@ impl ShardMachine {
 
     pub(super) fn apply_comparison_command(&mut self, command: ComparisonCommand) -> Reply {
         match command {
-            ComparisonCommand::ComputeHash => Reply::StateHash(self.compute_state_hash()),
+            ComparisonCommand::ComputeHash => {
+                self.normalize_released_state();
+                Reply::StateHash(self.compute_state_hash())
+            }
             ComparisonCommand::SetDivergence(hashes) => {
                 self.set_divergence(hashes);
                 Reply::Done

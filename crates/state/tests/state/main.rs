@@ -16,5 +16,6 @@ mod memory_store;
 mod persistence;
 mod pinned_bytes;
 mod pins;
+mod purges;
 mod shard_versions;
 mod tombstones;

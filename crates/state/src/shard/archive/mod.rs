@@ -43,6 +43,8 @@ pub struct Archive {
     retained_bytes: u64,
     pub queue: EventQueue,
     pub changed_packs: BTreeSet<PackId>,
+    /// Whether the last flush left a value. The default state has none.
+    is_stored: bool,
 }
 
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,9 +125,13 @@ pub struct RetainedPack {
 impl Archive {
     pub fn flush(&mut self) -> impl Iterator<Item = StateWrite> + use<> {
         let mut writes = Vec::new();
-        if self.state != ArchiveState::default() {
-            writes
-                .push(encode_value(keys::ARCHIVE.to_vec(), &(&self.state, self.retained_packs.len(), &self.extension)));
+        let is_default = self.state == ArchiveState::default() && self.extension == ArchiveExtension::default();
+        let was_stored = std::mem::replace(&mut self.is_stored, !is_default);
+        if !is_default {
+            let value = (&self.state, self.retained_packs.len(), &self.extension);
+            writes.push(encode_value(keys::ARCHIVE.to_vec(), &value));
+        } else if was_stored {
+            writes.push((keys::ARCHIVE.to_vec(), None));
         }
         for pack in std::mem::take(&mut self.changed_packs) {
             let key = keys::get_retained_pack_key(pack);
@@ -137,6 +143,11 @@ impl Archive {
         writes.into_iter().chain(self.queue.flush())
     }
 
+    /// Removes the purges that were requested before anything was archived. They have nothing to erase.
+    pub(super) fn remove_purges_without_history(&mut self) {
+        self.state.purges.retain(|_, purge| purge.position > 0);
+    }
+
     /// A directory of version 4 has no such state, so its backup is off.
     pub fn load(storage: &dyn StateStorage) -> Result<Self, StorageError> {
         let decode_state = |value: Bytes| {
@@ -144,9 +155,10 @@ impl Archive {
                 decode_value(keys::ARCHIVE, value).map(|(state, pack_count)| (state, pack_count, Default::default()))
             })
         };
-        let (state, pack_count, extension): (_, usize, _) =
-            storage.get(keys::ARCHIVE)?.map(decode_state).transpose()?.unwrap_or_default();
-        let mut archive = Self { state, extension, queue: EventQueue::load(storage)?, ..Self::default() };
+        let value = storage.get(keys::ARCHIVE)?;
+        let is_stored = value.is_some();
+        let (state, pack_count, extension): (_, usize, _) = value.map(decode_state).transpose()?.unwrap_or_default();
+        let mut archive = Self { state, extension, is_stored, queue: EventQueue::load(storage)?, ..Self::default() };
         storage.scan_prefix(keys::RETAINED_PACK_PREFIX, &mut |key, value| {
             archive.retained_packs.extend([decode_value::<(PackId, RetainedPack)>(key, value)?]);
             Ok(())

@@ -6,7 +6,16 @@ use crate::shard::hashed_map::hash_value;
 impl Archive {
     /// The queue's chunks depend on the flushes, so its events count only by their positions.
     pub fn compute_hash(&mut self) -> u64 {
-        let Self { state, extension, erasure, retained_packs, retained_bytes, queue: _, changed_packs: _ } = self;
+        let Self {
+            state,
+            extension,
+            erasure,
+            retained_packs,
+            retained_bytes,
+            queue: _,
+            changed_packs: _,
+            is_stored: _,
+        } = self;
         hash_value(&(
             state.compute_hash(),
             extension,
