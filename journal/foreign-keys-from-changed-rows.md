@@ -35,6 +35,9 @@ and refused one that had detached them. The engine now queries the children when
 One difference from SQLite remains. Drizzle turns the pragma on again after its first rebuild, and 0.3.0 documented that its later rebuilds keep their children. Refusing would break those
 migrations, and SQLite's result would empty their tables. The rows stay, and the step fails if it then writes that table, which is what doubled them.
 
+**Open.** That check knows the child table by its name. A step that rebuilds the child under another name and restores its rows there commits 4 postings where SQLite has 2.
+Refusing each read of the child would also refuse Drizzle's rebuild of a parent and then its child.
+
 ## What went wrong
 
 - SQLite traces a foreign key action with its statement's text, and does not trace a statement that it has compiled again. The first action then looked like a new statement, and a corrupt

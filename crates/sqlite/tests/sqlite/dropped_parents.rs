@@ -146,3 +146,16 @@ fn known_issue_join_with_using_counts_as_a_use_of_the_child_table() {
         CREATE TABLE total AS SELECT count(*) FROM posting JOIN (SELECT 1 AS account) USING (account); DROP TABLE posting";
     expect_sql_error(create_ledger("CASCADE").execute(script), REFUSAL);
 }
+
+/// See `journal/foreign-keys-from-changed-rows.md`.
+#[test]
+#[should_panic(expected = "posting count: 4")]
+fn known_issue_restoring_kept_rows_into_a_rebuilt_child_table_is_refused() {
+    let mut database = create_ledger("CASCADE");
+    let result = database.execute(&format!(
+        "PRAGMA foreign_keys = OFF; PRAGMA foreign_keys = ON; CREATE TABLE saved AS SELECT account FROM posting; {REBUILD}
+         CREATE TABLE entry (id INTEGER PRIMARY KEY, account REFERENCES account ON DELETE CASCADE);
+         INSERT INTO entry SELECT * FROM posting; DROP TABLE posting; INSERT INTO entry (account) SELECT * FROM saved"
+    ));
+    assert!(result.is_err(), "posting count: {}", database.query::<i64>("SELECT count(*) FROM entry"));
+}
