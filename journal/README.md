@@ -73,6 +73,7 @@ An entry's area follows from the words in its file name.
 - [The serving process's CPU time per step](serving-cpu.md)
 - [The memory of a serving process](serving-memory.md)
 - [Slot assignment and failure detection](slot-assignment.md)
+- [A default archive state left its predecessor on disk](stale-archive-state.md)
 - [Comparing replicas by an incremental hash](state-hashes.md)
 - [Code that holds its thread](stuck-workers.md)
 - [Serving processes that are alive but hung or slow](unhealthy-servers.md)

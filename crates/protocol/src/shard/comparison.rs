@@ -12,7 +12,7 @@ pub type StateHashes = BTreeMap<NodeId, u64>;
 /// Proposed by the shard's leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ComparisonCommand {
-    /// Changes nothing. Each replica replies `StateHash` to itself, and reports that to the leader.
+    /// Changes nothing in an upgraded shard. Each replica replies `StateHash` to itself, and reports that to the leader.
     ComputeHash,
     /// Stops the shard because these hashes differ, or resumes it if there are none. Replies `Done`.
     SetDivergence(StateHashes),

@@ -215,6 +215,7 @@ impl ShardMachine {
         machine.claim_table = ClaimTable::load(storage)?;
         machine.archive = Archive::load(storage)?;
         machine.archive.erasure = erasure;
+        machine.end_stale_restore();
         machine.load_missing_values(storage)?;
         machine.rebuild_indexes();
         if machine.get_totals() != expected_totals {

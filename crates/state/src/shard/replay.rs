@@ -71,7 +71,7 @@ impl ShardMachine {
     /// last purge while the backup had never been on, so a replica that restarted had that purge again.
     pub(super) fn normalize_released_state(&mut self) {
         if self.needs_upgrade() {
-            self.archive.remove_purges_without_history();
+            self.remove_stale_purges();
         }
     }
 

@@ -18,4 +18,5 @@ mod pinned_bytes;
 mod pins;
 mod purges;
 mod shard_versions;
+mod stale_archive_state;
 mod tombstones;

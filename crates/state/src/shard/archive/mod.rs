@@ -11,6 +11,7 @@ mod queue;
 mod recording;
 mod restore;
 mod retention;
+mod stale_state;
 mod state_hash;
 mod unarchived_deletes;
 
@@ -141,11 +142,6 @@ impl Archive {
             });
         }
         writes.into_iter().chain(self.queue.flush())
-    }
-
-    /// Removes the purges that were requested before anything was archived. They have nothing to erase.
-    pub(super) fn remove_purges_without_history(&mut self) {
-        self.state.purges.retain(|_, purge| purge.position > 0);
     }
 
     /// A directory of version 4 has no such state, so its backup is off.
