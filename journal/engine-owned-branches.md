@@ -43,12 +43,19 @@ An independent model tester ran one workflow twice under one identity, with othe
 
 | Difference in the second run | Result | Now |
 | --- | --- | --- |
-| Two more timeouts before a `join_all` of payments | Its ordinal changed, and two payees got the keys of two others | A key has only the indexes of the path, and a count of the run's steps with that name and those indexes (`stable_steps.rs`) |
+| Two more timeouts before a `join_all` of payments | Its ordinal changed, and two payees got the keys of two others | A key has only the indexes of the path, and a count of the run's journal entries with that name and those indexes (`stable_steps.rs`) |
 | Another winner in a loop of `race_all`, or one more lost race | A held future's next step had the path of the latest race, and got another payment's key | A branch that begins by resuming a held future continues the branch in which that began |
 | Another workflow started before a `continue_as_new` | The run got another journal key, so its callees got other ids and keys | Their ids are derived from the first run and the count of runs |
 
 Counting ordinals for each kind of combinator was rejected: it repairs a `join_all` after timeouts, but not a `race` after them. Step ids keep their ordinals, so a replay still notices a changed structure.
 The price is that of sequential code: a step that the second run omits moves the keys of the later ones with its name.
+
+That count first included every step that began, and another model tester made two payments share a key with it, without a restore. A payment began in a `try_join`, and was dropped without an entry because
+the other branch failed at once. A deployment that validated first replayed without a mismatch and counted one step less, so the next payment got the recorded key of the previous one. The same held for a callee's id.
+A count of entries depends only on the journal, so no code can make it repeat. Skipping the keys that the journal has would also work, but keeps all of them in memory.
+
+Two held futures that began at one index of different races share a count, so after a restore their keys follow the order of their steps. Only an ordinal could tell them apart, and that depends on timing too.
+The [assumption](../docs/guarantees.md#a-restored-workflow-repeats-its-steps) states it.
 
 The same tester ran 10,000 attempts in a row beside 10,000 timers. That took 11.4 s of CPU in a debug build, against 1.3 s for 2,500, because each attempt's end scanned all operations for another. They are now counted.
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::entry::{Defect, Outcome, StepId};
+use crate::stable_steps::StableSteps;
 use crate::work::{Attempt, AttemptStage, Continuation, Queue, SentCall, Work};
 use crate::{Error, Wait, WaitKind, version_1};
 
@@ -21,8 +22,6 @@ pub type OperationId = u64;
 pub struct Operation {
     /// That of its entry.
     pub step: StepId,
-    /// See `StableSteps`. Only the first operation of a step has one.
-    pub stable_step: Option<StepId>,
     pub work: Work,
     pub argument_hash: Option<u32>,
     /// The index of the last entry that a replay had delivered when the operation began.
@@ -64,6 +63,7 @@ pub struct Operations {
     /// The latest deadline of an expired timer. The workflow's time is never earlier, even if the owner's clock is set
     /// back or a new owner's is behind. Replay restores it.
     pub(crate) min_time_ms: u64,
+    pub(crate) stable_steps: StableSteps,
 
     /// The inbox names that the code has begun or continued to wait for since the executor last took this list.
     pub(crate) new_receiver_names: Vec<Arc<str>>,
@@ -89,8 +89,7 @@ impl Operations {
         self.next_id += 1;
         self.ids_by_step.insert(step.clone(), id);
         let origin_index = self.last_replayed_index;
-        let operation = Operation { step, stable_step: None, work, argument_hash, origin_index, is_suspended: false };
-        self.pending.insert(id, operation);
+        self.pending.insert(id, Operation { step, work, argument_hash, origin_index, is_suspended: false });
         self.enqueue(id);
         id
     }
@@ -105,6 +104,7 @@ impl Operations {
     /// Removes the operation, whose entry has `outcome`. If that does not fit its work, the exit becomes a pause.
     pub fn complete(&mut self, id: OperationId, outcome: Outcome) -> Option<Continuation> {
         let Operation { step, work, .. } = self.remove(id)?;
+        self.stable_steps.count_entry(&step);
         match (&work, &outcome) {
             (Work::Sleep { until_ms, .. }, Ok(_)) => self.min_time_ms = self.min_time_ms.max(*until_ms),
             (Work::Receive { call: Some(call), .. }, Err(error)) if error.is_callee_failure() => {

@@ -13,7 +13,6 @@ use crate::Instance;
 use crate::entry::{Defect, Entry, EntryKind, Outcome, StepId};
 use crate::operations::{Exit, OperationId, Operations};
 use crate::run::{ReplayEnd, Run};
-use crate::stable_steps::StableSteps;
 use crate::tables::journal::StoredEntry;
 use crate::work::{AttemptStage, Continuation, Queue, Work};
 
@@ -24,7 +23,6 @@ const OTHER_ENTRY_KINDS: [(EntryKind, EntryKind); 3] =
 pub struct SdkRun {
     instance: Box<dyn Instance>,
     operations: Operations,
-    stable_steps: StableSteps,
     /// Those that the SDK has not had. In a replay there is at most one, which waits for the markers that follow its entry.
     jobs: VecDeque<Job>,
     /// Those markers with their indexes, until the code passes them.
@@ -34,8 +32,8 @@ pub struct SdkRun {
 
 impl SdkRun {
     pub fn new(instance: Box<dyn Instance>) -> Self {
-        let (operations, stable_steps, recorded_markers) = Default::default();
-        Self { instance, operations, stable_steps, jobs: [Job::Start].into(), recorded_markers, is_mismatch: false }
+        let (operations, recorded_markers) = Default::default();
+        Self { instance, operations, jobs: [Job::Start].into(), recorded_markers, is_mismatch: false }
     }
 
     async fn send_jobs(&mut self, is_replay: bool) -> Result<()> {
@@ -91,9 +89,8 @@ impl SdkRun {
             let reason = format!("the SDK started {step} twice, or with a request of kind {}", request.get_kind());
             return Some(Exit::Paused(Defect(reason)));
         }
-        let (work, stable_step) = (Work::from_request(&step.name, request), self.stable_steps.assign_id(&step));
-        let id = self.operations.insert(StepId { kind: work.get_kind(), ..step }, work, argument_hash);
-        self.operations.get_mut(id)?.stable_step = stable_step;
+        let work = Work::from_request(&step.name, request);
+        self.operations.insert(StepId { kind: work.get_kind(), ..step }, work, argument_hash);
         None
     }
 

@@ -8,8 +8,8 @@ use std::pin::pin;
 use anyhow::Result;
 use futures::FutureExt;
 use quirelog::testing::TestEngine;
-use quirelog::workflow::{Winner, join_all, race, race_all};
-use quirelog::{App, Context};
+use quirelog::workflow::{Winner, join_all, race, race_all, try_join};
+use quirelog::{App, Context, Error};
 
 use crate::fixtures::*;
 
@@ -115,4 +115,65 @@ async fn keys_in_the_callee_of_a_continued_run_do_not_depend_on_other_workflows(
     }
     let create_app = || App::new().workflow("main", pay_each_period);
     check_keys(create_app, &["remote", "remote", "remote"], &["other", "remote", "remote", "remote"]).await
+}
+
+/// The first batch is invalid. Unless `validates_first`, its payment begins, and is dropped before it has an entry.
+fn create_batch_app(payee: &'static str, validates_first: bool) -> App {
+    let pay_batches = move |context: Context, _: u32| async move {
+        let mut keys = Vec::new();
+        for is_valid in [false, true, true] {
+            let validate = || if is_valid { Ok(()) } else { Err(Error::new("the batch is invalid")) };
+            let payment = async {
+                if validates_first {
+                    validate()?;
+                }
+                pay(&context, payee).await
+            };
+            if let Ok(((_, key), ())) = try_join(payment, async { validate() }).await {
+                keys.push(key);
+                context.sleep("period", DAY).await?;
+            }
+        }
+        Ok(keys)
+    };
+    let pay_locally = async |context: Context, _: String| Ok(pay(&context, "local").await?.1);
+    App::new().workflow("main", pay_batches).workflow("pay", pay_locally)
+}
+
+async fn check_keys_across_deployment(payee: &'static str) -> Result<()> {
+    let mut engine = TestEngine::start(create_batch_app(payee, false)).await?;
+    engine.start_workflow(SESSION, ID, "main", &0).await?;
+    engine.run_until_idle().await?;
+    engine.deploy(create_batch_app(payee, true));
+    engine.advance_clock(3 * DAY).await?;
+    let [first_key, second_key]: [String; 2] = engine.get_output(SESSION, ID).await?;
+    assert_ne!(first_key, second_key, "two payments have one key");
+    Ok(())
+}
+
+#[tokio::test]
+async fn keys_differ_if_a_replay_omits_a_run_step_that_has_no_entry() -> Result<()> {
+    check_keys_across_deployment("local").await
+}
+
+#[tokio::test]
+async fn callee_ids_differ_if_a_replay_omits_a_call_that_has_no_entry() -> Result<()> {
+    check_keys_across_deployment("remote").await
+}
+
+/// The limit of "A restored workflow repeats its steps" in `docs/guarantees.md`.
+#[tokio::test]
+async fn held_futures_that_began_at_one_index_get_their_keys_in_the_order_of_their_steps() -> Result<()> {
+    async fn pay_held(context: Context, _: u32) -> quirelog::Result<Keys> {
+        let mut payments = ["a", "b"].map(|payee| pay_after_signal(&context, payee).boxed());
+        for payment in &mut payments {
+            race(payment, context.now()).await;
+        }
+        join_all(payments).await.into_iter().collect()
+    }
+    let keys = collect_keys(App::new().workflow("main", pay_held), &["a", "b"]).await?;
+    let repeated_keys = collect_keys(App::new().workflow("main", pay_held), &["b", "a"]).await?;
+    assert_ne!(keys["a"], keys["b"]);
+    assert_eq!((&repeated_keys["b"], &repeated_keys["a"]), (&keys["a"], &keys["b"]));
+    Ok(())
 }

@@ -81,7 +81,8 @@ impl<'a> Recorder<'a> {
     pub fn record(&mut self, operations: &mut Operations, id: OperationId) -> (Outcome, Option<OutgoingMessage>) {
         let clock = &self.runtime.engine.clock;
         let (min_time_ms, time_ms) = (operations.min_time_ms, clock.now_ms().max(operations.min_time_ms));
-        let Operation { step, stable_step, work, .. } = operations.get_mut(id).expect("the operation is pending");
+        let stable_step = operations.get(id).and_then(|operation| operations.stable_steps.derive_id(&operation.step));
+        let Operation { step, work, .. } = operations.get_mut(id).expect("the operation is pending");
         let step = stable_step.as_ref().unwrap_or(step);
         let outcome = match work {
             Work::Marker(version) => encode_entry(version),
