@@ -17,6 +17,7 @@ use quirelog_faults::{Defect, has_defect};
 
 use crate::branch_tree::{BranchId, NodeId, SharedTree, get_current_tree};
 use crate::version_1::{self, PollOrder};
+use crate::waker_probe::poll_and_check_branch;
 
 /// `Ready` with the value with which the combinator broke off, or with `None` once all futures have ended.
 pub type SetPoll<B> = Poll<Option<B>>;
@@ -104,18 +105,17 @@ impl<F: Future + Unpin> Future for Branch<F> {
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let Self { index, future, parent, id } = self.get_mut();
-        let mut poll_future = || future.poll_unpin(context).map(|output| (*index, output));
-        let Some((tree, combinator)) = parent else { return poll_future() };
+        let mut poll_future = |context: &mut Context<'_>| future.poll_unpin(context).map(|output| (*index, output));
+        let Some((tree, combinator)) = parent else { return poll_future(context) };
         let parent_branch = {
             let mut tree = tree.lock();
             let id = *id.get_or_insert_with(|| tree.open_branch(*combinator, *index));
             tree.enter_branch(id)
         };
-        let poll = poll_future();
+        let poll = poll_and_check_branch(tree, context, poll_future);
         let mut tree = tree.lock();
-        match poll {
-            Poll::Pending => tree.check_pending_branch(),
-            Poll::Ready(_) => tree.finish_branch(*combinator),
+        if poll.is_ready() {
+            tree.finish_branch(*combinator);
         }
         tree.enter_branch(parent_branch);
         poll

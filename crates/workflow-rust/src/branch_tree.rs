@@ -2,7 +2,7 @@
 //!
 //! A branch awaits exactly one node: a step, or a combinator that has branches of its own. So a result can advance only one
 //! branch, and polls without a result change nothing. A node whose branch has been closed, as the loser of a race, is
-//! suspended until another branch polls it. Code that breaks the rule is found as it does so, without a look at wakers.
+//! suspended until another branch polls it. Code that breaks the rule is found as it does so.
 //!
 //! A branch that begins by resuming such a node continues the closed branch. So the steps of a held future have the same ids
 //! however many races it has lost, and whatever its index in the later ones.
@@ -218,6 +218,22 @@ impl BranchTree {
                  `map_concurrent` to limit concurrency, `Context::sleep` to wait, and `Context::run` for I/O"
             ));
         }
+    }
+
+    /// The node that the current branch awaits, unless the run is ending or has journal version 1, whose polls are observable.
+    pub fn find_node_to_probe(&mut self) -> Option<NodeId> {
+        let is_exempt = self.is_version_1 || self.has_exit || self.violation.is_some();
+        self.get_current_branch().awaited_node.filter(|_| !is_exempt)
+    }
+
+    /// Call it when the branch that awaits the node `id` also awaits a future that is no node.
+    pub fn report_foreign_future(&mut self, id: NodeId) {
+        self.report_violation(format!(
+            "{} is awaited together with a future that is not a step, such as the timer of `tokio::time::timeout`, a channel or \
+             the queue of `buffered`; use `race` of `quirelog::workflow` with `Context::sleep` for a timeout, and \
+             `map_concurrent` for a stream",
+            self.describe_node(id)
+        ));
     }
 
     /// Call it when the future of the current branch, which belongs to `combinator`, has returned `Ready`.

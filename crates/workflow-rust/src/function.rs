@@ -12,6 +12,7 @@ use tokio::task::unconstrained;
 
 use crate::branch_tree::{SharedTree, run_with_tree};
 use crate::wake::WakeFlag;
+use crate::waker_probe::poll_and_check_branch;
 
 /// Bounds the polls without progress, since a future that is not a step may wake itself forever.
 const MAX_POLL_COUNT: usize = 1_024;
@@ -53,12 +54,12 @@ impl Function {
             }
             let mut context = Context::from_waker(&self.waker);
             // `tokio::select!` polls no branch while the task's cooperative budget is exhausted.
-            let poll = AssertUnwindSafe(|| unconstrained(future).poll_unpin(&mut context));
+            let mut future = unconstrained(future);
+            let poll = AssertUnwindSafe(|| {
+                poll_and_check_branch(&self.tree, &mut context, |context| future.poll_unpin(context))
+            });
             let end = match self.hang_guard.run_code(|| run_with_tree(Some(self.tree.clone()), || catch_unwind(poll))) {
-                Ok(Poll::Pending) => {
-                    self.tree.lock().check_pending_branch();
-                    continue;
-                }
+                Ok(Poll::Pending) => continue,
                 Ok(Poll::Ready(result)) => BatchEnd::Returned(result.map_or_else(Exit::Paused, Exit::Returned)),
                 Err(payload) => BatchEnd::Panicked(Defect::from_panic(payload)),
             };

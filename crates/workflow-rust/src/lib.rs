@@ -17,6 +17,7 @@ mod step;
 mod values;
 mod version_1;
 mod wake;
+mod waker_probe;
 
 pub use attempt::{Attempt, RetryPolicy};
 pub use branch_tree::VIOLATION_PREFIX;

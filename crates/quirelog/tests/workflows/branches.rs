@@ -12,6 +12,7 @@ use quirelog::workflow::{Status, Winner, join, join_all, map_concurrent, race, t
 use quirelog::{App, Context, Error};
 use quirelog_faults::{Switch, set_thread_switch};
 use serde_json::Value;
+use tokio::time::timeout;
 
 use crate::fixtures::*;
 
@@ -33,6 +34,16 @@ async fn use_foreign_combinator(context: Context, shape: String) -> quirelog::Re
             let (sender, receiver) = futures::channel::oneshot::channel();
             _ = join(post("first").map(|result| sender.send(result)), receiver).await;
         }
+        "timeout" => drop(timeout(DAY, post("first")).await),
+        "timeout_in_branch" => drop(join(post("first"), timeout(DAY, post("second"))).await),
+        "timeout_around_join" => drop(timeout(DAY, join(post("first"), post("second"))).await),
+        "buffered_source" => {
+            stream::once(post("first")).map(|_| post("second")).buffered(1).for_each(async |_| ()).boxed().await
+        }
+        "select_channel" => {
+            let (_sender, receiver) = futures::channel::oneshot::channel::<()>();
+            _ = futures::future::select(receiver, post("first").boxed()).await;
+        }
         _ => {}
     }
     post("last").await.map(drop)
@@ -47,6 +58,11 @@ async fn foreign_concurrency_pauses_before_any_effect_and_names_its_replacement(
         ("peek", "`try_take_signal`"),
         ("shared", "await it once"),
         ("channel", "`map_concurrent`"),
+        ("timeout", "`race`"),
+        ("timeout_in_branch", "`race`"),
+        ("timeout_around_join", "`race`"),
+        ("buffered_source", "`map_concurrent`"),
+        ("select_channel", "`race`"),
     ];
     for (shape, expected_advice) in cases {
         let mut engine = TestEngine::start(App::new().workflow("main", use_foreign_combinator)).await?;
@@ -73,6 +89,31 @@ async fn sequential_streams_and_combinators_in_a_closure_are_no_violation() -> R
     assert_eq!(engine.get_output::<u32>(SESSION, ID).await?, 3);
     assert_eq!(read_events(&mut engine, SESSION).await?, ["first", "second"]);
     Ok(())
+}
+
+#[tokio::test]
+async fn wakers_that_held_steps_idle_streams_and_attempts_retain_are_no_violation() {
+    async fn post_in_order(context: Context, (): ()) -> quirelog::Result<()> {
+        let context = &context;
+        let mut stop = pin!(context.wait_for_signal::<()>("stop"));
+        race(&mut stop, post_event(context, "race")).await;
+        let mut row_ids = stream::iter(["first", "second"]).map(|event| post_event(context, event)).buffered(1).boxed();
+        while let Some(row_id) = row_ids.next().await {
+            row_id?;
+            post_event(context, "body").await?;
+        }
+        post_event(context, "shared").boxed().shared().await?;
+        let fetch = async |_| Ok(timeout(DAY, tokio::task::yield_now()).await.is_ok());
+        assert!(context.run("fetch", fetch).await?);
+        stop.await
+    }
+    let scenario = async |engine: &mut TestEngine| {
+        start_main(engine).await?;
+        assert_eq!(read_events(engine, SESSION).await?, ["race", "first", "body", "second", "body", "shared"]);
+        engine.send_signal(SESSION, ID, "stop", &()).await?;
+        engine.get_output::<()>(SESSION, ID).await
+    };
+    check_with_crashes(|| App::new().workflow("main", post_in_order), scenario).await;
 }
 
 #[tokio::test]
@@ -258,7 +299,6 @@ async fn run_of_version_1_reports_foreign_code_and_a_marker_selects_the_converte
     Ok(())
 }
 
-/// See `journal/bug-timer-or-task-beside-a-step.md`.
 async fn check_report(app: App) {
     let mut engine = TestEngine::start(app).await.unwrap();
     start_main(&mut engine).await.unwrap();
@@ -267,14 +307,14 @@ async fn check_report(app: App) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "nothing was reported")]
-async fn known_issue_tokio_timeout_around_a_wait_is_reported() {
+async fn tokio_timeout_around_a_wait_is_reported() {
     let wait = async |context: Context, (): ()| {
-        Ok(tokio::time::timeout(Duration::from_secs(60), context.wait_for_signal::<()>("stop")).await.is_ok())
+        Ok(timeout(Duration::from_secs(60), context.wait_for_signal::<()>("stop")).await.is_ok())
     };
     check_report(App::new().workflow("main", wait)).await;
 }
 
+/// See `journal/bug-timer-or-task-beside-a-step.md`.
 #[tokio::test]
 #[should_panic(expected = "nothing was reported")]
 async fn known_issue_step_in_a_detached_task_is_reported() {
