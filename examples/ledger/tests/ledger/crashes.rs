@@ -64,6 +64,12 @@ async fn run_until_paused(site: &str, fault: &str, bystander_count: usize) -> Re
     for id in &bystander_ids {
         assert_eq!(session.wait_for_workflow(id, TIMEOUT).await?.status, "completed");
     }
+    // A process's sockets close, and its sessions fail over, before its exit can be seen.
+    for node in cluster.list_nodes(Role::Server) {
+        let mut is_settled =
+            async || !cluster.is_running(&node.name) || reqwest::get(format!("{}/healthz", node.url)).await.is_ok();
+        wait_until("the process has exited or answers", async || is_settled().await.then_some(())).await;
+    }
     let crash_count = count_stopped_servers(&mut cluster);
 
     restart_servers(&mut cluster, "IS_FIXED=1")?;
