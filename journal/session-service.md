@@ -56,3 +56,18 @@ malformed start, signal or query string is refused by the process that receives 
 
 `if_lsn` and `expect_changes` are checked inside the transaction and after the lookup of the idempotency key, so the repeat of a committed request gets its reply and not a refusal. They enter the
 request's hash only when present. `if_lsn` never creates a session, and 0 is refused: migrations commit before the batch, so "does not exist yet" could not be honoured.
+
+### An LSN does not identify a state
+
+The first version left a recreated session to a line in the manual, which advised a bound sequence from before the read. The shipped clients cannot follow it: they bind each call anew. A model
+tester read at LSN 1, deleted and recreated the session, and committed with `if_lsn` 1. After `backup restore` it did the same at LSN 6, which the restored session had reached by another step.
+
+| Option | Result |
+| --- | --- |
+| Continue the LSNs after a delete | The tombstone needs a new format, an import brings its own LSNs, and a restore does not know the LSNs that it lost |
+| Require `Quirelog-Bound-Sequence` with `if_lsn` | A sequence that is read after the query proves nothing, and the server cannot tell. It does not cover a restore |
+| Compare the session's `uid` | A restore keeps it |
+| **A `timeline` in the reply, and `if_timeline`** | Chosen. It is the last delete's sequence or the start of the shard's generation, whichever is later. The owner has both in memory |
+
+Timeline 0 is omitted and is the default. So most replies keep their bytes, and a client that ignores the field is refused on a later timeline, with the field to add. The shipped clients take only
+the pair. I first gave a repeat the current timeline, and a test of imported keys showed that it then differed from the first reply. The journal now stores the field with the results.

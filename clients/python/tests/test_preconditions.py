@@ -1,4 +1,4 @@
-"""`if_lsn`, `expect_changes` and the details of an SQL error."""
+"""`if_version`, `expect_changes` and the details of an SQL error."""
 
 import sqlite3
 from collections.abc import Iterator
@@ -18,11 +18,22 @@ def ledger(servers: list[dict[str, Any]], request: pytest.FixtureRequest) -> Ite
 
 
 def test_transaction_commits_only_at_its_lsn(ledger: Session) -> None:
-    lsn = ledger.query("SELECT cents FROM account").lsn
-    assert ledger.transact("UPDATE account SET cents = 40", if_lsn=lsn).lsn == lsn + 1
+    version = ledger.query("SELECT cents FROM account").version
+    assert ledger.transact("UPDATE account SET cents = 40", if_version=version).lsn == version.lsn + 1
     with pytest.raises(QuirelogError) as caught:
-        ledger.transact("UPDATE account SET cents = 0", if_lsn=lsn)
+        ledger.transact("UPDATE account SET cents = 0", if_version=version)
     assert (caught.value.code, caught.value.outcome) == ("precondition_failed", "not_committed")
+
+
+def test_version_of_a_deleted_session_does_not_match_its_successor(ledger: Session) -> None:
+    version = ledger.query("SELECT cents FROM account").version
+    ledger.delete()
+    creation = ledger.transact("CREATE TABLE account (cents)")
+    assert creation.lsn == version.lsn
+    with pytest.raises(QuirelogError) as caught:
+        ledger.transact("INSERT INTO account VALUES (100)", if_version=version)
+    assert (caught.value.code, caught.value.outcome) == ("precondition_failed", "not_committed")
+    ledger.transact("INSERT INTO account VALUES (1)", if_version=creation.version)
 
 
 def test_checked_statement_rolls_back_its_transaction(ledger: Session) -> None:

@@ -44,7 +44,7 @@ pub use quirelog_api::cluster::SlotMap;
 pub use quirelog_api::hold::{HeldTarget, HeldWork, ReleaseChoices, TargetState};
 pub use quirelog_api::session::{EngineState, ImportOptions, SessionStatus, Verification};
 pub use quirelog_api::snapshot::{Snapshot, SnapshotList, SnapshotStatus};
-pub use quirelog_api::sql::{StatementResult, StepReply};
+pub use quirelog_api::sql::{SessionVersion, StatementResult, StepReply};
 pub use reqwest::{Body, Method, Response};
 pub use session::{Session, build_file_body, encode_path_segment};
 pub use types::{PastPoint, Statement, TransactionOptions, Wait, Workflow};

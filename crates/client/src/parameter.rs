@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 
+use quirelog_api::sql::SessionVersion;
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Map, Number, Value, json};
@@ -48,15 +49,22 @@ struct StatementsBody<'a> {
     statements: &'a [Statement],
     #[serde(skip_serializing_if = "Option::is_none")]
     if_lsn: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    if_timeline: Option<u64>,
 }
 
 /// Returns the body of a transaction or a query.
-pub(crate) fn build_statements_body(statements: &[Statement], if_lsn: Option<u64>) -> Result<Box<RawValue>, Error> {
+pub(crate) fn build_statements_body(
+    statements: &[Statement],
+    if_version: Option<SessionVersion>,
+) -> Result<Box<RawValue>, Error> {
     for (index, statement) in statements.iter().enumerate() {
         if let Some(real) = statement.params.iter().find_map(|value| value.get(NON_FINITE_FIELD)) {
             return Err(Error::InvalidArgument(format!("parameter {real} of statement {index} is not finite")));
         }
     }
+    let (if_lsn, if_timeline) = if_version.map(|version| (version.lsn, version.timeline)).unzip();
     // A `Value` in between would allocate for each statement and parameter.
-    to_raw_value(&StatementsBody { statements, if_lsn }).map_err(|error| Error::InvalidArgument(error.to_string()))
+    to_raw_value(&StatementsBody { statements, if_lsn, if_timeline })
+        .map_err(|error| Error::InvalidArgument(error.to_string()))
 }

@@ -74,7 +74,7 @@ impl Session {
 
     /// Commits `statements` at most once per `idempotency_key`. A repeated call returns the first reply.
     pub async fn transact_with_key(&self, idempotency_key: &str, statements: &[Statement]) -> Result<StepReply, Error> {
-        let options = TransactionOptions { idempotency_key: Some(idempotency_key), if_lsn: None };
+        let options = TransactionOptions { idempotency_key: Some(idempotency_key), if_version: None };
         self.transact_with_options(options, statements).await
     }
 
@@ -83,7 +83,7 @@ impl Session {
         options: TransactionOptions<'_>,
         statements: &[Statement],
     ) -> Result<StepReply, Error> {
-        let body = build_statements_body(statements, options.if_lsn)?;
+        let body = build_statements_body(statements, options.if_version)?;
         let request = self.build_request(Method::POST, "/transactions")?.with_raw_body(body);
         self.client
             .call(match options.idempotency_key {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use quirelog_api::sql::SessionVersion;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -39,8 +40,8 @@ impl Statement {
 pub struct TransactionOptions<'a> {
     /// The default is a new key.
     pub idempotency_key: Option<&'a str>,
-    /// The transaction fails with `precondition_failed` unless the session's last step has this LSN.
-    pub if_lsn: Option<u64>,
+    /// The transaction fails with `precondition_failed` unless the session still has this `StepReply::get_version`.
+    pub if_version: Option<SessionVersion>,
 }
 
 /// Unlike the server's `WorkflowInfo`, it holds any status and kind of wait that a later server may send.

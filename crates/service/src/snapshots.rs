@@ -107,8 +107,9 @@ impl SessionService {
             (pin, false) => engine.pages.open_pin(&context.session, pin).await?,
         };
         let executor = SessionExecutor::new(&engine.resources, (&context.session).into(), Epoch::default());
+        // A pin does not record its timeline. With the first, its LSN can match no state of a later one.
         let run_statements =
-            |step: &mut Step<'_>| read_statements(engine, &context.reply_memory, step, list.borrow_dependent());
+            |step: &mut Step<'_>| read_statements(engine, &context.reply_memory, step, 0, list.borrow_dependent());
         executor.read(&view, WorkflowSummary::default(), run_statements, None).await?
     }
 

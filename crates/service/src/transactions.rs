@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use quirelog_api::PageOptions;
 use quirelog_api::session::StepPage;
-use quirelog_api::sql::{StatementList, StepReply};
+use quirelog_api::sql::{SessionVersion, StatementList, StepReply};
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_engine::session::{Session, Step};
 use quirelog_engine::sql::{hash_statements, restore_results, shorten_results};
@@ -107,8 +107,9 @@ impl SessionService {
             }
             migration = session.migrate(&self.registry.migrations).await?;
         }
+        let timeline = session.pages().get_timeline();
         let run_statements = |step: &mut Step<'_>| {
-            migration.clone().and_then(|()| read_statements(engine, &context.reply_memory, step, list))
+            migration.clone().and_then(|()| read_statements(engine, &context.reply_memory, step, timeline, list))
         };
         // A single statement would only repeat the query's own misses.
         let start_prefetch = || (list.statements.len() > 1).then(|| start_prefetch(&session, &decoded))?;
@@ -125,7 +126,7 @@ async fn commit_statements(
     migration: MigrationStatus,
 ) -> Result<Reply<StepReply>> {
     let list = decoded.borrow_dependent();
-    let request_hash = hash_statements(list);
+    let (request_hash, timeline) = (hash_statements(list), session.pages().get_timeline());
     let run_statements = |step: &mut Step<'_>| {
         if let Some(recorded) = step.find_keyed_step(key, request_hash)? {
             let mut reply = start_reply(recorded.lsn);
@@ -137,10 +138,11 @@ async fn commit_statements(
             MigrationStatus::Unverified if step.lsn() > Lsn(1) => step.check_no_breaking_migration()?,
             MigrationStatus::Unverified | MigrationStatus::Skipped => {}
         }
-        check_lsn(list, step.lsn().0 - 1)?;
+        check_version(list, SessionVersion { timeline, lsn: step.lsn().0 - 1 })?;
         let mut reply = start_reply(step.lsn());
         let results_offset = reply.len();
         step.execute_statements(&list.statements, &mut reply)?;
+        append_timeline(&mut reply, timeline);
         step.append_keyed_journal("transaction", key, request_hash, &shorten_results(&reply[results_offset..]))?;
         finish_reply(engine, reply_memory, reply)
     };
@@ -167,29 +169,45 @@ pub fn read_statements(
     engine: &Engine,
     reply_memory: &ReplyMemory,
     step: &mut Step<'_>,
+    timeline: u64,
     list: &StatementList<'_>,
 ) -> Result<Reply<StepReply>> {
-    check_lsn(list, step.lsn().0)?;
+    check_version(list, SessionVersion { timeline, lsn: step.lsn().0 })?;
     let mut reply = start_reply(step.lsn());
     step.execute_statements(&list.statements, &mut reply)?;
+    append_timeline(&mut reply, timeline);
     finish_reply(engine, reply_memory, reply)
 }
 
-/// `lsn` is that of the state which the statements start from.
-fn check_lsn(list: &StatementList<'_>, lsn: u64) -> Result<()> {
-    match list.if_lsn {
-        Some(expected) if expected != lsn => Err(Error::new(
-            ErrorCode::PreconditionFailed,
-            format!("if_lsn is {expected}, but the session's LSN is {lsn}"),
-        )),
-        _ => Ok(()),
-    }
+/// `current` is the state that the statements start from.
+fn check_version(list: &StatementList<'_>, current: SessionVersion) -> Result<()> {
+    let Some(lsn) = list.if_lsn else { return Ok(()) };
+    let timeline = list.if_timeline.unwrap_or_default();
+    // It omits the current timeline, which a client must get from the same read as the LSN.
+    let detail = if timeline != current.timeline {
+        format!(
+            "if_timeline is {timeline}, but the session was created again or restored since then; read it again, and pass \
+             that reply's lsn as if_lsn and its timeline as if_timeline"
+        )
+    } else if lsn != current.lsn {
+        format!("if_lsn is {lsn}, but the session's LSN is {}", current.lsn)
+    } else {
+        return Ok(());
+    };
+    Err(Error::new(ErrorCode::PreconditionFailed, detail))
 }
 
 fn start_reply(lsn: Lsn) -> Vec<u8> {
     let mut reply = Vec::with_capacity(512);
     write!(reply, r#"{{"lsn":{lsn},"results":"#).expect("writing to a vector cannot fail");
     reply
+}
+
+/// It follows the results, so the journal stores it with them, and a repeat gets it unchanged in a later timeline.
+fn append_timeline(reply: &mut Vec<u8>, timeline: u64) {
+    if timeline != 0 {
+        write!(reply, r#","timeline":{timeline}"#).expect("writing to a vector cannot fail");
+    }
 }
 
 fn finish_reply(engine: &Engine, reply_memory: &ReplyMemory, mut reply: Vec<u8>) -> Result<Reply<StepReply>> {

@@ -2,7 +2,7 @@
 
 from .client import Client, Session
 from .messages import QuirelogError
-from .values import CheckedStatement, Reply, Result, SqlValue, Statement, Workflow
+from .values import CheckedStatement, Reply, Result, SessionVersion, SqlValue, Statement, Workflow
 
 __all__ = [
     "CheckedStatement",
@@ -11,6 +11,7 @@ __all__ = [
     "Reply",
     "Result",
     "Session",
+    "SessionVersion",
     "SqlValue",
     "Statement",
     "Workflow",

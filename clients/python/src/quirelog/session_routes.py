@@ -16,6 +16,7 @@ from .messages import Response, encode_json
 from .operations import Listing, Operation, declare_listing, declare_operation, encode_id
 from .values import (
     Reply,
+    SessionVersion,
     Statement,
     Workflow,
     decode_reply,
@@ -56,13 +57,16 @@ class SessionRoutes:
         self._path = f"/v1/sessions/{encode_id(session_id)}"
 
     @declare_operation
-    def transact(self, *statements: Statement, key: str | None = None, if_lsn: int | None = None) -> Operation[Reply]:
+    def transact(
+        self, *statements: Statement, key: str | None = None, if_version: SessionVersion | None = None
+    ) -> Operation[Reply]:
         """Commits `statements` as one step, at most once per `key`. A repeated call returns the first reply.
 
-        With `if_lsn`, it fails with `precondition_failed` unless the session's last step has that LSN.
+        With an earlier reply's `version` as `if_version`, it fails with `precondition_failed` after any other step.
         """
         key = generate_key() if key is None else key
-        return Operation("POST", f"{self._path}/transactions", decode_reply, encode_statements(statements, if_lsn), key)
+        body = encode_statements(statements, if_version)
+        return Operation("POST", f"{self._path}/transactions", decode_reply, body, key)
 
     @declare_operation
     def query(self, *statements: Statement) -> Operation[Reply]:

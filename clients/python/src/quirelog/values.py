@@ -36,9 +36,23 @@ class Result:
 
 
 @dataclass(frozen=True)
+class SessionVersion:
+    """Identifies one state of a session id. An LSN alone does not: it repeats after a delete or a restore."""
+
+    timeline: int
+    lsn: int
+
+
+@dataclass(frozen=True)
 class Reply:
     lsn: int
     results: list[Result]
+    timeline: int = 0
+
+    @property
+    def version(self) -> SessionVersion:
+        """The value for `if_version`."""
+        return SessionVersion(self.timeline, self.lsn)
 
 
 @dataclass(frozen=True)
@@ -113,10 +127,10 @@ def encode_statement(statement: Statement) -> dict[str, Any]:
     return {"sql": sql, "params": parameters}
 
 
-def encode_statements(statements: Sequence[Statement], if_lsn: int | None = None) -> str:
+def encode_statements(statements: Sequence[Statement], if_version: SessionVersion | None = None) -> str:
     body: dict[str, Any] = {"statements": [encode_statement(statement) for statement in statements]}
-    if if_lsn is not None:
-        body["if_lsn"] = if_lsn
+    if if_version is not None:
+        body |= {"if_lsn": if_version.lsn, "if_timeline": if_version.timeline}
     return _statement_encoder.encode(body)
 
 
@@ -132,7 +146,7 @@ def decode_reply(response: Response) -> Reply:
         Result(result["columns"], list(map(convert_row, result["rows"])), result["changes"])
         for result in body["results"]
     ]
-    return Reply(body["lsn"], results)
+    return Reply(body["lsn"], results, body.get("timeline", 0))
 
 
 def decode_workflow(body: dict[str, Any]) -> Workflow:

@@ -20,8 +20,28 @@ pub struct MigrationOptions {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct StepReply {
     pub lsn: u64,
+    /// Changes whenever the id's LSNs can repeat: at a delete, a restore of the cluster or a forced recovery. Absent if it is 0.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub timeline: u64,
     /// One for each statement.
     pub results: Vec<StatementResult>,
+}
+
+impl StepReply {
+    pub fn get_version(&self) -> SessionVersion {
+        SessionVersion { timeline: self.timeline, lsn: self.lsn }
+    }
+}
+
+/// Identifies one state of a session id. An LSN alone does not, since a later timeline uses it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SessionVersion {
+    pub timeline: u64,
+    pub lsn: u64,
+}
+
+fn is_zero(value: &u64) -> bool {
+    *value == 0
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]

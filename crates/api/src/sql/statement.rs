@@ -17,9 +17,12 @@ use super::value::SqlValue;
 pub struct StatementList<'a> {
     #[serde(borrow)]
     pub statements: Vec<Statement<'a>>,
-    /// The request fails with `precondition_failed` unless the session's last step has this LSN.
+    /// The request fails with `precondition_failed` unless the session's last step has this LSN, in `if_timeline`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub if_lsn: Option<u64>,
+    /// The `timeline` of the reply that had `if_lsn`. The default is 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub if_timeline: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]

@@ -11,6 +11,9 @@ pub fn validate_statements(list: &StatementList<'_>) -> Result<()> {
     if list.if_lsn == Some(0) {
         return Err(Error::invalid_request("if_lsn is 0, but a session's first step has LSN 1"));
     }
+    if list.if_timeline.is_some() && list.if_lsn.is_none() {
+        return Err(Error::invalid_request("if_timeline needs if_lsn"));
+    }
     match list.statements.len() {
         0 => Err(Error::invalid_request("statements must hold at least one statement")),
         1..=MAX_STATEMENT_COUNT => Ok(()),
@@ -23,7 +26,9 @@ pub fn validate_statements(list: &StatementList<'_>) -> Result<()> {
 pub fn hash_statements(list: &StatementList<'_>) -> u64 {
     let extend_if_present =
         |hash, tag, field: Option<u64>| field.map_or(hash, |value| extend_hash(hash, tag, &value.to_le_bytes()));
-    list.statements.iter().fold(extend_if_present(0, b'l', list.if_lsn), |hash, statement| {
+    let hash = extend_if_present(0, b'l', list.if_lsn);
+    let hash = extend_if_present(hash, b'm', list.if_timeline.filter(|&timeline| timeline != 0));
+    list.statements.iter().fold(hash, |hash, statement| {
         let hash = extend_hash(hash, b's', statement.sql.as_bytes());
         let hash = extend_if_present(hash, b'c', statement.expect_changes);
         match &statement.params {

@@ -31,6 +31,12 @@ impl OwnedSession {
         self.0.last_delete
     }
 
+    /// The start of the range of the shard's sequences in which no LSN of this id repeats. A delete starts a new one, and so
+    /// does a new generation, since a restore or a forced recovery can lose the last steps.
+    pub fn get_timeline(&self) -> u64 {
+        self.last_delete().unwrap_or_default().0.max(quirelog_format::get_generation_start(self.epoch().0))
+    }
+
     /// The state after the last commit, which may not be durable yet.
     pub fn get_state(&self) -> DatabaseState {
         self.0.state.lock().current

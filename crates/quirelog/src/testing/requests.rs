@@ -213,6 +213,7 @@ impl TestEngine {
 
 fn build_statement_request(statements: &[&str]) -> StatementRequest {
     let build_statement = |sql: &&str| Statement { sql: sql.to_string().into(), ..Statement::default() };
-    let list = StatementList { statements: statements.iter().map(build_statement).collect(), if_lsn: None };
+    let list =
+        StatementList { statements: statements.iter().map(build_statement).collect(), ..StatementList::default() };
     StatementRequest { statements: Statements::from_list(list), options: Default::default() }
 }

@@ -1,10 +1,11 @@
-//! `if_lsn`, `expect_changes` and `sqlite_code`. Node 1 owns each session, and node 0 forwards to it.
+//! `if_lsn`, `if_timeline`, `expect_changes` and `sqlite_code`. Node 1 owns each session, and node 0 forwards to it.
 
 use futures::future::join_all;
 use quirelog::{App, Migration};
 use quirelog_client::{Client, Error, Statement, TransactionOptions};
 use serde_json::{Value, json};
 
+use crate::backup_fixture::BackupCluster;
 use crate::harness::{Api, Cluster, HttpReply};
 
 const INSERT: &str = "INSERT INTO items VALUES (1)";
@@ -21,6 +22,10 @@ async fn transact(api: &Api, key: Option<&str>, body: Value) -> HttpReply {
 
 fn build_insert(if_lsn: u64) -> Value {
     json!({"statements": [{"sql": INSERT}], "if_lsn": if_lsn})
+}
+
+fn build_conditional_batch(sql: &str, earlier_reply: &Value) -> Value {
+    json!({"statements": [{"sql": sql}], "if_lsn": earlier_reply["lsn"], "if_timeline": earlier_reply["timeline"]})
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -54,6 +59,49 @@ async fn repeat_gets_the_first_reply_although_its_preconditions_no_longer_hold()
         let reply = transact(&api, Some("key"), build_delete(json!(if_lsn), json!(expect_changes))).await;
         reply.expect_error(409, "idempotency_conflict");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lsn_of_a_deleted_session_matches_no_successor() {
+    let cluster = start_cluster().await;
+    let api = cluster.api(0);
+    let query = json!({"statements": [{"sql": "SELECT 1"}]});
+    let mut reads = Vec::new();
+    for _ in 0..3 {
+        let read = api.post("/v1/sessions/a/query", query.clone()).await.expect_ok();
+        assert_eq!(read["lsn"], 1);
+        for earlier_read in &reads {
+            let reply = transact(&api, None, build_conditional_batch(INSERT, earlier_read)).await;
+            assert_eq!(reply.expect_error(412, "precondition_failed")["outcome"], "not_committed");
+            let reply = api.post("/v1/sessions/a/query", build_conditional_batch("SELECT 1", earlier_read)).await;
+            reply.expect_error(412, "precondition_failed");
+        }
+        let write = transact(&api, None, build_conditional_batch(INSERT, &read)).await.expect_ok();
+        transact(&api, None, build_conditional_batch(INSERT, &write)).await.expect_ok();
+        reads.push(read);
+        api.send("DELETE", "/v1/sessions/a", None, String::new()).await.expect_ok();
+        api.transact("a", &["CREATE TABLE items(value)"]).await.expect_ok();
+    }
+    let body = json!({"statements": [{"sql": INSERT}], "if_timeline": 1});
+    transact(&api, None, body).await.expect_error(400, "invalid_request");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lsn_that_a_restore_has_lost_matches_no_later_step() {
+    let backup = BackupCluster::start().await;
+    backup.api.transact("a", &["CREATE TABLE IF NOT EXISTS items(value)"]).await.expect_ok();
+    backup.wait_for_backup().await;
+    let time_ms = backup.take_time_ms().await;
+    backup.wait_for_backup().await;
+    let lost_step = backup.api.transact("a", &[INSERT]).await.expect_ok();
+
+    let restored = backup.restore_into_new_cluster(time_ms).await;
+    let step = restored.api.transact("a", &["SELECT 1"]).await.expect_ok();
+    assert_eq!(step["lsn"], lost_step["lsn"]);
+    transact(&restored.api, None, build_conditional_batch(INSERT, &lost_step))
+        .await
+        .expect_error(412, "precondition_failed");
+    transact(&restored.api, None, build_conditional_batch(INSERT, &step)).await.expect_ok();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -127,7 +175,10 @@ async fn sql_error_has_the_extended_result_code() {
 async fn rust_client_sends_preconditions_and_reports_the_result_code() {
     let cluster = start_cluster().await;
     let session = Client::new([cluster.api(0).url]).unwrap().session("a");
-    let options = TransactionOptions { if_lsn: Some(1), ..TransactionOptions::default() };
+    // The client must send the timeline, which is not 0 after this.
+    session.delete().await.unwrap();
+    let version = session.transact(&[Statement::new("CREATE TABLE items(value)")]).await.unwrap().get_version();
+    let options = TransactionOptions { if_version: Some(version), ..TransactionOptions::default() };
     let insert = |row_count| [Statement::new(INSERT).expect_changes(row_count)];
     assert_eq!(session.transact_with_options(options, &insert(1)).await.unwrap().lsn, 2);
     for result in [session.transact_with_options(options, &insert(1)).await, session.transact(&insert(2)).await] {

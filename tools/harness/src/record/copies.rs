@@ -30,7 +30,7 @@ impl Ledger<'_> {
     pub async fn scan_snapshot(&self, route: Route, snapshot: &mut OpenSnapshot) -> Option<()> {
         let request = build_sql_request(&self.id, &format!("{}/query", snapshot.path), &Probe::Scan.build_statements());
         let attempt = async || self.servers.call_once(route, &request, &["snapshot_expired"]).await;
-        let Some(StepReply { lsn, results }) = self.servers.retry(&request.path, attempt).await else {
+        let Some(StepReply { lsn, results, .. }) = self.servers.retry(&request.path, attempt).await else {
             let age_ms = (get_time_us() - snapshot.read.interval.start_us) / 1000;
             if age_ms < SNAPSHOT_TTL_MS {
                 let detail = format!("{}: a snapshot is unreadable {age_ms} ms after its creation", self.id);

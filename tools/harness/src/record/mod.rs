@@ -130,7 +130,7 @@ impl<'a> Ledger<'a> {
     pub async fn attempt_query(&self, route: Route, probe: Probe) -> Result<(), Failure> {
         let request = build_sql_request(&self.id, "/query", &probe.build_statements());
         let start_us = get_time_us();
-        let StepReply { lsn, results } = self.servers.call_once(route, &request, &[]).await?;
+        let StepReply { lsn, results, .. } = self.servers.call_once(route, &request, &[]).await?;
         let observations = vec![Observation { probe, results }];
         self.record_read(Read { kind: "query", interval: Interval::end_now(start_us), lsn: Some(lsn), observations });
         Ok(())

@@ -50,7 +50,7 @@ impl Fixture {
         let step = Step { id: id.into(), seed: 7, kind: StepKind::WriteDocuments { first_id: 0, count: 2 } };
         let results = execute_statements(&self.state.database, &step.build_statements()).unwrap();
         self.lsn += 1;
-        (step, StepReply { lsn: self.lsn, results })
+        (step, StepReply { lsn: self.lsn, timeline: 0, results })
     }
 
     fn commit_step(&mut self, id: &str) {
