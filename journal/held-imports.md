@@ -38,7 +38,11 @@ A message is bound to an incarnation of its target by the sequence of the target
 | Wait for an absent target, as 0.3.0 did | A deleted target that never returns blocks the outbox and the call for good. On 02f3a14 the message was still there after 15 s of retries, and the loop has no other exit |
 | Ordinary rules after the release | A message creates a target that awaits its import, or is dropped silently because its target was imported after a delete |
 | Bind every message to whatever has the id | Runs an old message in a successor, which 0.3.0 prevented within one cluster |
-| **Bind again at the release, and refuse where there is a choice** | Chosen. A missing target must be imported or abandoned, and a replaced one confirmed or abandoned |
+| **Bind again at the release, and refuse where there is a choice** | Chosen. A missing target must be imported or abandoned, and any other that has an undelivered start confirmed or abandoned |
+
+The first version asked only if the target's id had been deleted in the importing cluster. A model tester saw a guess in that: a new cluster has no tombstones, so it delivered to a successor that
+the source cluster had created, which 0.3.0 had refused. That was listed under the assumption, but the argument did not cover it, and the re-export of a held session met it with an idle source.
+Bindings of two clusters cannot be compared, and an export does not name its cluster. So the release now always asks. An idle source has empty outboxes, and its move needs no decision.
 
 After the release an imported message is an ordinary one, so the receiver lost all its special cases. A call to an abandoned target must end as "outcome unknown" and never as "not run": the source may
 have delivered it, and a refund would create money. Calls whose start was delivered need no choice, because a successor lacks the callee's id and says so.

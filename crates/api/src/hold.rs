@@ -33,15 +33,15 @@ pub enum TargetState {
     Present,
     /// It does not exist. Import it, or abandon it.
     Missing,
-    /// It was deleted and created again, so the messages may be for its predecessor. Deliver to it, or abandon it.
-    Replaced,
+    /// It exists, but its undelivered messages may be for an earlier session with its id. Deliver to it, or abandon it.
+    Unconfirmed,
 }
 
-/// The decisions that a release needs for its missing and replaced targets.
+/// The decisions that a release needs for its missing and unconfirmed targets.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ReleaseChoices {
-    /// Replaced targets that get their messages.
+    /// Unconfirmed targets that get their messages.
     pub deliver_to: BTreeSet<String>,
     /// Targets whose messages are dropped. A call whose workflow such a target lacks ends with an unknown outcome.
     pub abandon: BTreeSet<String>,

@@ -182,7 +182,7 @@ impl Session {
     }
 
     /// Lets the workflows and messages of an imported session run. It is refused unless `choices` decides on each target
-    /// that is missing or replaced.
+    /// that is missing or unconfirmed.
     pub async fn release_workflows(&self, choices: &ReleaseChoices) -> Result<(), Error> {
         let request = self.build_request(Method::POST, "/release_workflows")?.with_json(choices);
         self.client.call_without_result(request).await

@@ -1,7 +1,7 @@
 //! Shows the work of a held session, and releases it. See journal/held-imports.md.
 //!
 //! A binding cannot name the import of its target, which follows a delete or is in another cluster. So the release binds each
-//! message again. Where the target is missing or may be a successor, the request must say what happens to its messages.
+//! message again. No export shows whether the target is a successor, so the request must say what happens to its messages.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -30,12 +30,14 @@ struct Target {
 }
 
 impl Target {
-    fn get_state(&self) -> TargetState {
-        let Some(current) = self.current_binding else { return TargetState::Missing };
-        // An id that was never deleted in this cluster has only one incarnation.
-        let is_only_candidate =
-            current == Binding::default() || self.work.bindings.iter().all(|&bound| bound == current);
-        if is_only_candidate { TargetState::Present } else { TargetState::Replaced }
+    fn get_state(&self, sender: &SessionId) -> TargetState {
+        if self.current_binding.is_none() {
+            TargetState::Missing
+        } else if self.work.has_bound_message && self.id != *sender {
+            TargetState::Unconfirmed
+        } else {
+            TargetState::Present
+        }
     }
 }
 
@@ -47,7 +49,7 @@ impl Runtime {
         };
         let describe_target = |target: &Target| HeldTarget {
             session: target.id.as_str().to_owned(),
-            state: target.get_state(),
+            state: target.get_state(session.id()),
             message_count: target.work.message_count,
             call_count: target.work.call_count,
         };
@@ -116,12 +118,12 @@ fn check_choices(session: &SessionId, targets: &[Target], choices: &ReleaseChoic
             session.as_str()
         )));
     }
-    let describe_problem = |target: &Target| match (target.id.as_str(), target.get_state()) {
+    let describe_problem = |target: &Target| match (target.id.as_str(), target.get_state(session)) {
         (id, _) if choices.abandon.contains(id) => None,
         (id, TargetState::Missing) => Some(format!("{id:?} does not exist, so import it or list it in abandon")),
-        (id, TargetState::Replaced) if !choices.deliver_to.contains(id) => Some(format!(
-            "{id:?} was deleted and created again, so list it in deliver_to if it is the session that the messages are for, \
-             and otherwise in abandon"
+        (id, TargetState::Unconfirmed) if !choices.deliver_to.contains(id) => Some(format!(
+            "{id:?} has undelivered messages, so list it in deliver_to if it is the session that they were sent to, or in \
+             abandon if another session has taken its id since"
         )),
         _ => None,
     };

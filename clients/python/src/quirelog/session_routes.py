@@ -134,7 +134,7 @@ class SessionRoutes:
     def release_workflows(self, *, deliver_to: Sequence[str] = (), abandon: Sequence[str] = ()) -> Operation[None]:
         """Lets the workflows and messages of an imported session run.
 
-        It is refused unless each missing target is in `abandon`, and each replaced one in `deliver_to` or `abandon`.
+        Each missing target must be in `abandon`, and each unconfirmed one in `deliver_to` or `abandon`.
         """
         body = encode_json({"deliver_to": deliver_to, "abandon": abandon})
         return Operation("POST", f"{self._path}/release_workflows", ignore_reply, body=body, reads_sequence=True)

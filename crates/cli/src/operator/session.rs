@@ -69,7 +69,7 @@ pub enum SessionCommand {
     /// Let the workflows and messages of an imported session run
     ReleaseWorkflows {
         session: String,
-        /// Deliver the messages for this target, although it was deleted and created again; may be repeated
+        /// Confirm that this target is the session that its undelivered messages were sent to; may be repeated
         #[arg(long, value_name = "SESSION")]
         deliver_to: Vec<String>,
         /// Drop the messages for this target; may be repeated

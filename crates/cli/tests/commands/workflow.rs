@@ -1,5 +1,5 @@
 use quirelog_client::{Client, Method, Request};
-use quirelog_testkit::Role;
+use quirelog_testkit::{Role, read_metric};
 use serde_json::json;
 
 use crate::cli::start_cluster;
@@ -103,13 +103,28 @@ async fn imported_sessions_are_held_until_their_release() {
         cli.expect_text(&["session", "import", session, &format!("{session}.db"), "--engine-state", "keep"]);
     }
     assert_eq!(cli.expect_json(&["session", "list", "--workflows", "held"]).as_array().unwrap().len(), 2);
+    // The alert's expression is evaluated on what the store nodes export.
+    let (_, rule) = include_str!("../../../../deploy/alerts.yml").split_once("alert: WorkflowsHeld").unwrap();
+    let (series, _) = rule.trim_start().strip_prefix("expr: max(").unwrap().split_once(") > 0\n").unwrap();
+    let wait_for_held_count = async |expected_count| {
+        let check_count = async || {
+            let mut max_count = 0.0_f64;
+            for node in cluster.list_nodes(Role::Store) {
+                max_count = max_count.max(read_metric(&node.url, series).await.unwrap());
+            }
+            (max_count == expected_count).then_some(())
+        };
+        quirelog_testkit::wait_until("the alert's series counts the held sessions", check_count).await
+    };
+    wait_for_held_count(2.0).await;
     let held_work = cli.expect_text(&["session", "held-work", "sender"]);
-    assert!(held_work.contains("target") && held_work.contains("replaced"), "{held_work}");
+    assert!(held_work.contains("target") && held_work.contains("unconfirmed"), "{held_work}");
 
     cli.expect_error(&["session", "release-all"], "1 sessions were not released");
     assert_eq!(cli.expect_json(&["session", "status", "target"])["is_held"], false);
     cli.expect_error(&["session", "release-workflows", "sender"], "deliver_to");
     cli.expect_text(&["session", "release-workflows", "sender", "--deliver-to", "target"]);
+    wait_for_held_count(0.0).await;
     let is_delivered = || cli.expect_json(&["workflow", "list", "target"]) != json!([]);
     quirelog_testkit::wait_until("the message arrives", async || is_delivered().then_some(())).await;
     assert_eq!(cli.expect_json(&["workflow", "status", "target", "held", "--wait", "1m"])["status"], "completed");

@@ -254,7 +254,7 @@ async fn release_is_refused_until_the_target_of_a_message_is_imported() {
         expect_refused_release(&api, json!({"abandon": ["target"], "deliver_to": ["target"]}), "in both").await;
 
         restore_session(&api, "target", target_file).await;
-        release_with(&api, json!({})).await.expect_ok();
+        release_with(&api, json!({"deliver_to": ["target"]})).await.expect_ok();
         assert_eq!(count_items_after_new_call(&api).await, 1);
         if name == "call" {
             assert_eq!(wait_for_workflow(&api, "a", "w").await["output"], json!({"Ok": 1}));
@@ -294,8 +294,8 @@ async fn message_for_a_replaced_target_runs_only_if_the_release_says_so() {
             delete_session(&api, "target").await;
             restore_session(&api, "target", target_file.clone()).await;
             import_session(&api, "a", KEEP, sender_file.clone()).await.expect_ok();
-            assert_eq!(api.get("/v1/sessions/a/held_work").await.expect_ok()["targets"][0]["state"], "replaced");
-            expect_refused_release(&api, json!({}), r#""target" was deleted and created again"#).await;
+            assert_eq!(api.get("/v1/sessions/a/held_work").await.expect_ok()["targets"][0]["state"], "unconfirmed");
+            expect_refused_release(&api, json!({}), r#""target" has undelivered messages"#).await;
             release_with(&api, json!({choice: ["target"]})).await.expect_ok();
             assert_eq!(count_items_after_new_call(&api).await, expected_item_count);
             assert_eq!(wait_for_workflow(&api, "a", "w").await["output"], expected_output);
@@ -303,9 +303,9 @@ async fn message_for_a_replaced_target_runs_only_if_the_release_says_so() {
     }
 }
 
-/// A stated limit: neither export shows the delete that came between them.
+/// Neither export shows the delete that came between them.
 #[tokio::test(flavor = "multi_thread")]
-async fn released_message_runs_in_a_successor_that_the_source_cluster_created_between_the_exports() {
+async fn imported_message_does_not_run_in_a_successor_that_the_source_cluster_created() {
     let source = Cluster::start_app(2, create_app, |_| {}).await;
     let (sender_file, _) = export_pending_message(&source, "send", "record", 0).await;
     delete_session(&source.api(0), "target").await;
@@ -313,8 +313,10 @@ async fn released_message_runs_in_a_successor_that_the_source_cluster_created_be
     let cluster = Cluster::start_app(1, create_app, |_| {}).await;
     let api = cluster.api(0);
     restore_session(&api, "target", export_session(&source.api(0), "target").await).await;
-    restore_session(&api, "a", sender_file).await;
-    assert_eq!(count_items_after_new_call(&api).await, 1);
+    import_session(&api, "a", KEEP, sender_file).await.expect_ok();
+    expect_refused_release(&api, json!({}), r#""target" has undelivered messages"#).await;
+    release_with(&api, json!({"abandon": ["target"]})).await.expect_ok();
+    assert_eq!(count_items_after_new_call(&api).await, 0);
 }
 
 /// A stated limit for the random ids of release 0.2.0.

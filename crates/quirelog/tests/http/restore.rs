@@ -27,8 +27,12 @@ pub async fn import_session(api: &Api, session: &str, query: &str, file: Bytes) 
     api.send("PUT", &format!("/v1/sessions/{session}/database{query}"), None, file).await
 }
 
+/// Confirms every target that needs it.
 pub async fn release_session(api: &Api, session: &str) {
-    api.post(&format!("/v1/sessions/{session}/release_workflows"), json!({})).await.expect_ok();
+    let held_work = api.get(&format!("/v1/sessions/{session}/held_work")).await.expect_ok();
+    let targets = held_work["targets"].as_array().unwrap().iter().filter(|target| target["state"] == "unconfirmed");
+    let choices = json!({"deliver_to": Vec::from_iter(targets.map(|target| &target["session"]))});
+    api.post(&format!("/v1/sessions/{session}/release_workflows"), choices).await.expect_ok();
 }
 
 /// Imports the export of any release with its engine state, and releases its workflows.

@@ -3,7 +3,7 @@
 //!
 //! The flag is part of the session's `WorkflowSummary`, so the shard lists held sessions and never wakes them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use quirelog_engine::error::Result;
 use quirelog_engine::session::Step;
@@ -18,8 +18,8 @@ use crate::message::{Binding, Message};
 pub struct PendingWork {
     pub message_count: u64,
     pub call_count: u64,
-    /// The incarnations of the target that the messages are bound to.
-    pub bindings: BTreeSet<Binding>,
+    /// Whether a message would start or retry a workflow. Any other has no effect on a successor of the target.
+    pub has_bound_message: bool,
 }
 
 /// The workflow tables must exist.
@@ -65,7 +65,7 @@ pub fn list_pending_work(db: &Connection) -> Result<BTreeMap<SessionId, PendingW
         if message.get_binding() != Some(Binding::Deleted) {
             let work = work_by_target.entry(target).or_default();
             work.message_count += 1;
-            work.bindings.extend(message.get_binding());
+            work.has_bound_message |= message.get_binding().is_some();
         }
     }
     if schema::read_version(db)?.has_calls_table {
