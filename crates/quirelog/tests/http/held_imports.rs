@@ -171,7 +171,7 @@ fn list_expected_items(kinds: &[&str]) -> Vec<String> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn exports_of_an_idle_cluster_run_nothing_before_their_release_and_each_step_once_after_it() {
-    let runs = (0..12).map(async |seed| (seed, move_random_ledgers(seed, true).await));
+    let runs = (0..12).map(|seed| async move { (seed, move_random_ledgers(seed, true).await) });
     for (seed, items) in futures::future::join_all(runs).await {
         assert_eq!(items, list_expected_items(&["credit", "debit"]), "seed {seed}");
     }
@@ -180,7 +180,7 @@ async fn exports_of_an_idle_cluster_run_nothing_before_their_release_and_each_st
 /// The stated limit: a credit is lost if its target's export precedes the message and its sender's export follows it.
 #[tokio::test(flavor = "multi_thread")]
 async fn exports_from_different_times_run_nothing_before_their_release_and_can_lose_a_message_but_repeat_none() {
-    let runs = (100..112).map(async |seed| (seed, move_random_ledgers(seed, false).await));
+    let runs = (100..112).map(|seed| async move { (seed, move_random_ledgers(seed, false).await) });
     let mut lost_count = 0;
     for (seed, items) in futures::future::join_all(runs).await {
         assert!(items.is_sorted_by(|first, second| first < second), "seed {seed} repeated a step: {items:?}");
