@@ -13,6 +13,7 @@ def check_deletions(attempts: list[Attempt]) -> Violations:
     for race_attempts in races.values():
         operations = group_attempts(race_attempts, lambda a: a.operation)
         yield from check_writes(operations)
+        yield from check_unbound_refusals(operations)
         yield from check_transfers(operations)
         if operations["race_delete"] and not operations["race_delete"][-1].is_retryable:
             yield from check_state_after_deletion(operations)
@@ -26,6 +27,17 @@ def check_writes(operations: dict[str, list[Attempt]]) -> Violations:
                 yield "exactly_once", f"{token} was applied {count} times: {read}"
             if write := refused_writes.pop(token, None):
                 yield "not_committed", f"a refused write took effect: {write}"
+
+
+def check_unbound_refusals(operations: dict[str, list[Attempt]]) -> Violations:
+    """Only a start or a keyed write needs a sequence, and only after a DELETE of its session."""
+    for write in operations["race_write"]:
+        if "Quirelog-Bound-Sequence" not in str(write.reply.get("detail")):
+            continue
+        deletions = (a for a in operations["race_delete"] if a.session == write.session)
+        follows_deletion = any(deletion.start_time < write.end_time for deletion in deletions)
+        if not follows_deletion or write.arguments["kind"] not in ("long_poll", "keyed_transaction"):
+            yield "needless_refusal", f"a write that needs no sequence was refused for lacking one: {write}"
 
 
 def check_state_after_deletion(operations: dict[str, list[Attempt]]) -> Violations:

@@ -78,6 +78,26 @@ def test_a_write_from_before_a_deletion_must_not_follow_it(changes: Changes, exp
     assert list_rules(check_deletions, record, changes) == expected_rules
 
 
+@pytest.mark.parametrize(
+    ("kind", "changes", "expected_rules"),
+    [
+        ("keyed_transaction", {}, set()),
+        ("long_poll", {}, set()),
+        ("transaction", {}, {"needless_refusal"}),
+        ("keyed_transaction", {"write": {"start_time": -2, "end_time": -1}}, {"needless_refusal"}),
+        ("keyed_transaction", {"write": {"session": "sender"}}, {"needless_refusal"}),
+    ],
+)
+def test_a_sequence_is_required_only_after_a_deletion(kind: str, changes: Changes, expected_rules: set[str]) -> None:
+    race = {"race": "race", "kind": kind}
+    problem = {"code": "idempotency_conflict", "outcome": "not_committed", "detail": "add Quirelog-Bound-Sequence"}
+    record = build_record(
+        deletion=("race_delete", "target", race, build_reply()),
+        write=("race_write", "target", {**race, "token": FIRST, "id": "first"}, {"status": 409, "reply": problem}),
+    )
+    assert list_rules(check_deletions, record, changes) == expected_rules
+
+
 REFUNDED = build_rows(OPENING, FIRST, f"refund of {FIRST}")
 
 
