@@ -1,3 +1,11 @@
+export { Client } from "./client.js";
+export { type Outcome, QuirelogError } from "./errors.js";
 export { ExactNumber, parseJson, stringifyJson } from "./json.js";
+export type { CallOptions } from "./operations.js";
+export type * from "./replies.js";
+export type { ImportOptions, KeyOptions, PastPoint, Statements, TransactOptions, WorkflowFilter } from "./session.js";
+export { Session } from "./session.js";
+export type { SlotMap } from "./slots.js";
+export type { ClientOptions } from "./transport.js";
 export type { Result, SqlParameter, SqlParameters, SqlValue, Statement, StatementObject } from "./values.js";
 export { Real } from "./values.js";

@@ -130,14 +130,18 @@ function restoreNumbers(value: unknown, numbers: unknown[]): unknown {
 
 /**
  * Writes a `bigint` or an `ExactNumber` with all its digits, and `undefined` as `null`. Throws for the values that
- * `JSON.stringify` would lose: NaN, an infinite number, a `Map` and a `Set`.
+ * `JSON.stringify` would lose: NaN, an infinite number, a `Map` and a `Set`. `encodeMember` may return a member's JSON.
  */
-export function stringifyJson(value: unknown): string {
-  let hasLongNumber = false;
+export function stringifyJson(
+  value: unknown,
+  encodeMember?: (name: string, member: unknown) => string | undefined,
+): string {
+  const fragments: string[] = [];
   const text: string | undefined = JSON.stringify(value, (name, member: unknown) => {
-    if (typeof member === "bigint" || member instanceof ExactNumber) {
-      hasLongNumber = true;
-      return NUMBER_PREFIX + member.toString();
+    const fragment =
+      typeof member === "bigint" || member instanceof ExactNumber ? member.toString() : encodeMember?.(name, member);
+    if (fragment !== undefined) {
+      return NUMBER_PREFIX + (fragments.push(fragment) - 1);
     }
     if (typeof member === "number" && !Number.isFinite(member)) {
       throw new RangeError(`JSON cannot represent ${member}, the value of ${JSON.stringify(name)}`);
@@ -147,5 +151,7 @@ export function stringifyJson(value: unknown): string {
     }
     return member;
   });
-  return hasLongNumber ? text.replace(PREFIXED_NUMBER, "$1") : (text ?? "null");
+  return fragments.length === 0
+    ? (text ?? "null")
+    : text.replace(PREFIXED_NUMBER, (_, index) => fragments[index] as string);
 }

@@ -1,6 +1,6 @@
 /** SQL values, statements and results, and their JSON encoding. */
 
-import { parseJsonWith, parseLongInteger } from "./json.js";
+import { parseJsonWith, parseLongInteger, stringifyJson } from "./json.js";
 
 /** Binds as a REAL even if it is whole: `new Real(8)` is 8.0. */
 export class Real {
@@ -129,6 +129,16 @@ export class ValueCodec {
     return (
       (parameters === undefined ? "" : `,"params":${this.encodeParameters(parameters)}`) +
       (expectChanges === undefined ? "" : `,"expect_changes":${expectChanges}`)
+    );
+  }
+
+  /** The `params` of a `sql_script` are SQL values, and any other input is plain JSON. */
+  encodeWorkflowInput(workflowName: string, input: unknown): string {
+    if (workflowName !== "sql_script") {
+      return stringifyJson(input);
+    }
+    return stringifyJson(input, (name, value) =>
+      name === "params" ? this.encodeParameters(value as SqlParameters) : undefined,
     );
   }
 

@@ -1,0 +1,97 @@
+/** What each attempt of a request carries, and what follows its failure. This module does no I/O. */
+
+import { Backoff } from "./backoff.js";
+import type { QuirelogError } from "./errors.js";
+import type { Headers, Request, Response } from "./messages.js";
+import type { Operation } from "./operations.js";
+import type { Sequences } from "./sequences.js";
+
+const INITIAL_BACKOFF_MS = 10;
+const MAX_BACKOFF_MS = 1_000;
+const LONG_RUNNING_TIMEOUT_MS = 3_600_000;
+const BOUND_SEQUENCE_HEADER = "quirelog-bound-sequence";
+const CHANGE_SEQUENCE_HEADER = "quirelog-change-sequence";
+
+/** What all requests of a client share. */
+export interface RetryPolicy {
+  headers: Headers;
+  timeoutMs: number;
+  retryTimeoutMs: number;
+}
+
+/** One operation across its attempts. */
+export class Call {
+  /** All attempts of a write carry one sequence of this session, so that none runs in a later session with its id. */
+  readonly boundId: string | undefined;
+  request: Request;
+  readonly #deadline: number;
+  readonly #backoff = new Backoff(INITIAL_BACKOFF_MS, MAX_BACKOFF_MS);
+  #mayHaveCommitted = false;
+
+  constructor(
+    policy: RetryPolicy,
+    private readonly sequences: Sequences,
+    sessionId: string | undefined,
+    private readonly operation: Operation<unknown>,
+  ) {
+    const { method, path, body, upload, download, key, requestId, waitMs = 0 } = operation;
+    const headers = { ...policy.headers };
+    if (key !== undefined) {
+      if (typeof key !== "string" || !key.isWellFormed() || /[^\t -~\x80-\uffff]/.test(key)) {
+        throw new TypeError(`key ${JSON.stringify(key)} cannot be the value of a header`);
+      }
+      headers["idempotency-key"] = key;
+    }
+    if (requestId !== undefined) {
+      headers["quirelog-request-id"] = requestId;
+    }
+    const timeoutMs = operation.isLongRunning ? LONG_RUNNING_TIMEOUT_MS : policy.timeoutMs + waitMs;
+    this.request = { method, path, timeoutMs, headers, body, upload, download };
+    this.boundId = method === "GET" || operation.isQuery ? undefined : (operation.targetId ?? sessionId);
+    this.#deadline = performance.now() + waitMs + policy.retryTimeoutMs;
+  }
+
+  /** Replaces the request, because a stalled attempt must keep its sequence. */
+  setSequence(sequence: bigint): void {
+    const name = this.boundId === undefined ? CHANGE_SEQUENCE_HEADER : BOUND_SEQUENCE_HEADER;
+    this.request = { ...this.request, headers: { ...this.request.headers, [name]: String(sequence) } };
+  }
+
+  /** Returns whether another attempt may run beside a stalled one. Two downloads would both replace the file. */
+  tryStartCopy(): boolean {
+    const isAllowed =
+      !this.operation.isSentOnce && this.request.download === undefined && performance.now() < this.#deadline;
+    this.#mayHaveCommitted ||= isAllowed;
+    return isAllowed;
+  }
+
+  /** As `handleError`, for a response that is not a success or does not decode. */
+  handleRefusal(response: Response): number {
+    const sequence = parseDecimal(response.headers[BOUND_SEQUENCE_HEADER]);
+    if (this.boundId !== undefined && !response.isSuccess && sequence !== undefined) {
+      this.sequences.storeSequence(this.boundId, sequence);
+      if (!this.#mayHaveCommitted) {
+        this.setSequence(sequence);
+        return 0;
+      }
+    }
+    return this.handleError(response.getError(), Number(parseDecimal(response.headers["retry-after"]) ?? 0) * 1000);
+  }
+
+  /** Returns the delay in milliseconds before the next attempt, or throws `error` with the outcome of all attempts. */
+  handleError(error: QuirelogError, minDelayMs = 0): number {
+    this.#mayHaveCommitted ||= error.outcome === "unknown";
+    const delayMs = this.#backoff.takeDelayMs(minDelayMs);
+    const mayRepeat = !this.operation.isSentOnce || !this.#mayHaveCommitted;
+    if (error.retryable && mayRepeat && performance.now() + delayMs <= this.#deadline) {
+      return delayMs;
+    }
+    error.outcome = this.#mayHaveCommitted ? "unknown" : "not_committed";
+    error.idempotencyKey = this.operation.key;
+    throw error;
+  }
+}
+
+function parseDecimal(text: string | undefined): bigint | undefined {
+  return text !== undefined && /^\d+$/.test(text) ? BigInt(text) : undefined;
+}

@@ -1,0 +1,325 @@
+import { stringifyJson } from "./json.js";
+import type { Response } from "./messages.js";
+import {
+  appendQuery,
+  type CallOptions,
+  convertFieldNames,
+  decodeObject,
+  encodeId,
+  generateKey,
+  getField,
+  ignoreReply,
+  type Listing,
+  type Operation,
+} from "./operations.js";
+import type {
+  HeldWork,
+  Reply,
+  SessionStatus,
+  SessionVersion,
+  Snapshot,
+  SnapshotStatus,
+  StepEntry,
+  Workflow,
+  WorkflowJournalEntry,
+  WorkflowStatus,
+} from "./replies.js";
+import type { Transport } from "./transport.js";
+import type { Statement } from "./values.js";
+
+/** One statement without parameters, or a list. */
+export type Statements = string | readonly Statement[];
+
+export interface KeyOptions extends CallOptions {
+  /** The idempotency key. The default is a new one. */
+  key?: string;
+}
+
+export interface TransactOptions extends KeyOptions {
+  /** An earlier reply's `version`. The call fails with `precondition_failed` after any other step. */
+  ifVersion?: SessionVersion;
+}
+
+/** A past state from the backup. The default is the current one. */
+export interface PastPoint {
+  /** A string must be in RFC 3339. */
+  at?: Date | string;
+  lsn?: number;
+}
+
+export interface ImportOptions extends CallOptions {
+  /**
+   * Required for an export that holds idempotency keys, workflows or receipts of messages. "keep" restores them and
+   * holds the workflows until `releaseWorkflows`, and "drop" imports only the application's tables.
+   */
+  engineState?: "keep" | "drop";
+  /** Required with "keep" if the export has unfinished work but records no session id. */
+  acceptRepeats?: boolean;
+}
+
+export interface WorkflowFilter {
+  status?: WorkflowStatus;
+  name?: string;
+  journalVersion?: number;
+}
+
+function decodeLsn(response: Response): number {
+  return getField(response.parseBody(), "lsn");
+}
+
+function decodeWorkflow<Output>(response: Response): Workflow<Output> {
+  const body = response.parseBody();
+  getField(body, "status");
+  return convertFieldNames(body);
+}
+
+/** One session. Every method retries through failovers, and rejects with `QuirelogError` once it gives up. */
+export class Session {
+  readonly #transport: Transport;
+  readonly #path: string;
+
+  /** Use `Client.getSession`. */
+  constructor(
+    transport: Transport,
+    readonly id: string,
+  ) {
+    this.#transport = transport;
+    this.#path = `/v1/sessions/${encodeId(id)}`;
+  }
+
+  /** Commits `statements` as one step, at most once per `key`. A repeated call returns the first reply. */
+  async transact(
+    statements: Statements,
+    { key = generateKey(), ifVersion, signal }: TransactOptions = {},
+  ): Promise<Reply> {
+    const body = this.#encodeStatements(statements, ifVersion);
+    return await this.#run("POST", "/transactions", { decode: this.#decodeReply, body, key, signal });
+  }
+
+  /** Runs `statements` read-only on the latest committed state. */
+  async query(statements: Statements, { signal }: CallOptions = {}): Promise<Reply> {
+    const body = this.#encodeStatements(statements);
+    return await this.#run("POST", "/query", { decode: this.#decodeReply, body, isQuery: true, signal });
+  }
+
+  getStatus(): Promise<SessionStatus> {
+    return this.#run("GET", "", { decode: decodeObject<SessionStatus> });
+  }
+
+  /** Yields the committed steps, oldest first. */
+  listJournal(): AsyncGenerator<StepEntry, void> {
+    return this.#iterate({ path: "/journal", itemsField: "entries" });
+  }
+
+  /** Runs the application's migrations that the session lacks, and returns its schema version. */
+  migrate({ signal }: CallOptions = {}): Promise<number> {
+    const decode = (response: Response) => getField<number>(response.parseBody(), "schema_version");
+    return this.#run("POST", "/migrate", { decode, key: generateKey(), isLongRunning: true, signal });
+  }
+
+  /** Not retried after an unknown outcome, because a retry could delete a session that was created again. */
+  delete(): Promise<void> {
+    return this.#run("DELETE", "", { decode: ignoreReply, isSentOnce: true });
+  }
+
+  /** Starts to erase the deleted session from the backup. */
+  purge(): Promise<void> {
+    return this.#run("POST", "/purge", { decode: ignoreReply, readsSequence: true });
+  }
+
+  /** Creates the session from a SQLite file's path or contents, and returns its LSN. Not retried after an unknown outcome. */
+  importDatabase(
+    source: string | Uint8Array,
+    { engineState, acceptRepeats, signal }: ImportOptions = {},
+  ): Promise<number> {
+    const path = appendQuery("/database", { engine_state: engineState, accept_repeats: acceptRepeats });
+    return this.#run("PUT", path, {
+      decode: decodeLsn,
+      upload: source,
+      isLongRunning: true,
+      isSentOnce: true,
+      readsSequence: true,
+      signal,
+    });
+  }
+
+  /** Returns what `releaseWorkflows` would let run. */
+  getHeldWork(): Promise<HeldWork> {
+    return this.#run("GET", "/held_work", { decode: decodeObject<HeldWork> });
+  }
+
+  /**
+   * Lets the workflows and messages of an imported session run. Each missing target must be in `abandon`, and each
+   * unconfirmed one in `deliverTo` or `abandon`.
+   */
+  releaseWorkflows({
+    deliverTo,
+    abandon,
+  }: {
+    deliverTo?: readonly string[];
+    abandon?: readonly string[];
+  } = {}): Promise<void> {
+    const body = JSON.stringify({ deliver_to: deliverTo, abandon });
+    return this.#run("POST", "/release_workflows", { decode: ignoreReply, body, readsSequence: true });
+  }
+
+  /** Writes one committed state as a SQLite file, and returns its LSN. Only a complete export replaces `targetPath`. */
+  exportDatabase(targetPath: string, { signal }: CallOptions = {}): Promise<number> {
+    const decode = (response: Response) => Number(response.headers["quirelog-lsn"]);
+    return this.#run("GET", "/database", { decode, download: targetPath, signal });
+  }
+
+  /** Creates `targetId` as a copy, and returns its LSN. Not retried after an unknown outcome. */
+  async cloneTo(targetId: string, { at, lsn, signal }: PastPoint & CallOptions = {}): Promise<number> {
+    const body = JSON.stringify({ target: targetId, at: encodeTime(at), lsn });
+    return await this.#run("POST", "/clone", {
+      decode: decodeLsn,
+      body,
+      targetId,
+      isLongRunning: true,
+      isSentOnce: true,
+      readsSequence: true,
+      signal,
+    });
+  }
+
+  /** Pins a state until no query has used it for `ttlMs`, by default a minute. */
+  async createSnapshot({
+    at,
+    lsn,
+    ttlMs,
+    signal,
+  }: PastPoint & CallOptions & { ttlMs?: number } = {}): Promise<Snapshot> {
+    return await this.#run("POST", "/snapshots", {
+      decode: decodeObject<Snapshot>,
+      body: stringifyJson({ at: encodeTime(at), lsn, ttl_ms: ttlMs }),
+      isLongRunning: at !== undefined || lsn !== undefined,
+      readsSequence: true,
+      requestId: generateKey(),
+      signal,
+    });
+  }
+
+  async querySnapshot(snapshotId: string, statements: Statements, { signal }: CallOptions = {}): Promise<Reply> {
+    const body = this.#encodeStatements(statements);
+    return await this.#run("POST", `/snapshots/${encodeId(snapshotId)}/query`, {
+      decode: this.#decodeReply,
+      body,
+      isQuery: true,
+      signal,
+    });
+  }
+
+  /** Returns the live snapshots, oldest first, also after the session was deleted. */
+  listSnapshots(): Promise<SnapshotStatus[]> {
+    const decode = (response: Response) =>
+      convertFieldNames<SnapshotStatus[]>(getField(response.parseBody(), "snapshots"));
+    return this.#run("GET", "/snapshots", { decode });
+  }
+
+  async releaseSnapshot(snapshotId: string): Promise<void> {
+    await this.#run("DELETE", `/snapshots/${encodeId(snapshotId)}`, { decode: ignoreReply });
+  }
+
+  /**
+   * Starts workflow `name` at most once per `workflowId`. If that id is in use, also by a workflow that has ended, it
+   * returns that workflow with `isStarted` false.
+   */
+  async startWorkflow(workflowId: string, name: string, input?: unknown): Promise<Workflow> {
+    const body = `{"name":${JSON.stringify(name)},"input":${this.#transport.codec.encodeWorkflowInput(name, input)}}`;
+    return await this.#run("PUT", buildWorkflowPath(workflowId), { decode: decodeWorkflow, body, key: generateKey() });
+  }
+
+  /** Returns the workflow once it has finished, or as it is after `waitMs`. */
+  async getWorkflow<Output = unknown>(
+    workflowId: string,
+    { waitMs = 0, signal }: CallOptions & { waitMs?: number } = {},
+  ): Promise<Workflow<Output>> {
+    const path = `${buildWorkflowPath(workflowId)}?wait_ms=${Math.round(waitMs)}`;
+    return await this.#run("GET", path, { decode: decodeWorkflow<Output>, waitMs, signal });
+  }
+
+  /** Yields the session's workflows, oldest first, without their outputs. */
+  listWorkflows({ status, name, journalVersion }: WorkflowFilter = {}): AsyncGenerator<Workflow, void> {
+    return this.#iterate({
+      path: "/workflows",
+      itemsField: "workflows",
+      query: { status, name, journal_version: journalVersion },
+    });
+  }
+
+  /** Yields the workflow's recorded steps, with their outputs. */
+  listWorkflowJournal(workflowId: string): AsyncGenerator<WorkflowJournalEntry, void> {
+    return this.#iterate({ path: `${buildWorkflowPath(workflowId)}/journal`, itemsField: "entries" });
+  }
+
+  async signalWorkflow(
+    workflowId: string,
+    name: string,
+    payload?: unknown,
+    { key = generateKey(), signal }: KeyOptions = {},
+  ): Promise<void> {
+    const path = `${buildWorkflowPath(workflowId)}/signals/${encodeId(name)}`;
+    await this.#run("POST", path, {
+      decode: ignoreReply,
+      body: stringifyJson(payload),
+      key,
+      requestId: generateKey(),
+      signal,
+    });
+  }
+
+  cancelWorkflow(workflowId: string): Promise<Workflow> {
+    return this.#runWorkflowAction(workflowId, "cancel");
+  }
+
+  resumeWorkflow(workflowId: string): Promise<Workflow> {
+    return this.#runWorkflowAction(workflowId, "resume");
+  }
+
+  /** Continues a failed workflow from the step that failed. */
+  retryWorkflow(workflowId: string): Promise<Workflow> {
+    return this.#runWorkflowAction(workflowId, "retry");
+  }
+
+  async #runWorkflowAction(workflowId: string, action: string): Promise<Workflow> {
+    return await this.#run("POST", `${buildWorkflowPath(workflowId)}/${action}`, {
+      decode: decodeWorkflow,
+      key: generateKey(),
+    });
+  }
+
+  #run<T>(method: string, path: string, operation: Omit<Operation<T>, "method" | "path">): Promise<T> {
+    return this.#transport.runOperation(this.id, { method, path: this.#path + path, ...operation });
+  }
+
+  #iterate<T>(listing: Listing): AsyncGenerator<T, void> {
+    return this.#transport.iterateListing(this.id, { ...listing, path: this.#path + listing.path });
+  }
+
+  #encodeStatements(statements: Statements, version?: SessionVersion): string {
+    const list = typeof statements === "string" ? [statements] : statements;
+    const precondition = version ? `,"if_lsn":${BigInt(version.lsn)},"if_timeline":${BigInt(version.timeline)}` : "";
+    return `{"statements":[${list.map((statement) => this.#transport.codec.encodeStatement(statement)).join(",")}]${precondition}}`;
+  }
+
+  readonly #decodeReply = (response: Response): Reply => {
+    const { codec } = this.#transport;
+    const body = response.parseBody((text) => codec.parseMessage(text));
+    const version = { timeline: (body.timeline ?? 0) as number | bigint, lsn: getField<number>(body, "lsn") };
+    return {
+      lsn: version.lsn,
+      version,
+      results: getField<unknown[]>(body, "results").map((result) => codec.decodeResult(result)),
+    };
+  };
+}
+
+function buildWorkflowPath(workflowId: string): string {
+  return `/workflows/${encodeId(workflowId)}`;
+}
+
+/** Throws for an invalid date, which `JSON.stringify` would write as null: the current state. */
+function encodeTime(time: Date | string | undefined): string | undefined {
+  return time instanceof Date ? time.toISOString() : time;
+}
