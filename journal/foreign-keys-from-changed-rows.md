@@ -26,17 +26,33 @@ key's violations before and after the step. So the verdict has one definition, a
 The old check compared the step's first and last states to guess whether a `DROP TABLE` would have cascaded. It doubled the postings of a rebuild that created or renamed them in the same step,
 and refused one that had detached them. The engine now queries the children when the statement starts.
 
+The first version of that query still excused two scripts whose result differs from SQLite's: one that drops the children later without using them, and one that had the pragma off earlier,
+as Drizzle's do, unless it then writes the child table. Each excuse needed to know what later statements do, and each had a hole:
+
+- The second knew the child by its name. A step that rebuilt the child under another name and restored its rows there committed 4 postings where SQLite has 2.
+- The first relied on the authorizer, which does not report the columns of `USING` or `NATURAL`. Such a join saw rows that SQLite would have deleted.
+
+A third suspicion was wrong. SQLite 3.55 reports each source column to the authorizer before it uses the transfer optimization for `INSERT INTO a SELECT * FROM b`.
+
 | Option | Result |
 | --- | --- |
 | Let SQLite cascade, and refuse if a changed table remains | Not built. A rebuild of both tables would lose every child row without an error |
-| Refuse at once | Not built. It breaks scripts that drop all tables, parents first |
-| **Refuse unless the step drops the children too, without using them** | Chosen. The schema version tells which drops a rollback has undone |
+| Find later uses in the bytecode | Not built. It closes only the second hole. The doubling script is Drizzle's own plus one `INSERT`, so any rule that tells them apart guesses at intent |
+| Ignore `ON` after `OFF`, as SQLite does within a transaction | Not built. The doubling script still doubles |
+| Run the `DROP` with enforcement and watch the pre-update hook | Not built. It deletes row by row, and a key without an action would stop Drizzle's later rebuilds |
+| **Fail the statement if an action matches a row** | Chosen. Nothing depends on later statements, so the authorizer's record of used tables and the walk over grandchildren are gone |
 
-One difference from SQLite remains. Drizzle turns the pragma on again after its first rebuild, and 0.3.0 documented that its later rebuilds keep their children. Refusing would break those
-migrations, and SQLite's result would empty their tables. The rows stay, and the step fails if it then writes that table, which is what doubled them.
+The price is two refusals of scripts that 0.3.0 took: dropping a parent before its cascading child, and Drizzle's second rebuild if that table has cascading child rows. SQLite's shell empties the
+child table for that script, so it is ambiguous, and the error says which line to move. The common shape, a parent and then its child, is unaffected.
 
-**Open.** That check knows the child table by its name. A step that rebuilds the child under another name and restores its rows there commits 4 postings where SQLite has 2.
-Refusing each read of the child would also refuse Drizzle's rebuild of a parent and then its child.
+The statement itself fails, and not the step at its end, because a client in an interactive transaction reads results between statements. No public function fails one statement from the trace callback:
+an interrupt rolls back the transaction, and the authorizer runs too early to see the rows. So `sqlite.c` points the program's first jump at its `OP_Halt`, and expires it.
+
+The rewrite found three more ways to skip an action, each of which has a test:
+
+- A `DROP TABLE IF EXISTS` that was compiled before its table was created was never checked.
+- A key of a table to itself was ignored, although its action can fire a trigger, or the `ON UPDATE` action of another table.
+- An action compares with the collation of the parent's column, and the check with that of its index. I first also assumed that an action ignores the parent's affinity, as a trigger's `OLD` does. The random test refuted that on its first seed.
 
 ## What went wrong
 
@@ -61,13 +77,13 @@ Refusing each read of the child would also refuse Drizzle's rebuild of a parent 
 A rebuild that also renames leaves no record of where a row came from: a copy and a new row with the same value give the same file. So the dropped and the created tables, or columns, whose
 names match nothing still form one group. A violation can also move to another row with the same key value, which is equal to an update of that row's other columns.
 
-**Open.** The authorizer does not report the columns of `USING` or `NATURAL`. A join that reads no other column of a child table, between the `DROP` of its parent and its own, sees the rows that
-SQLite would have deleted. The statement's bytecode would show the table, at the cost of compiling it again.
-
 ## Tests
 
 `QUIRELOG_TEST_SEED_COUNT=200` runs six generators of 80,000 steps each against plain SQLite, `foreign_key_check` and `integrity_check`. They cover `REPLACE`, collations, trees, DDL,
 imported violations and rebuilds. 306,940 steps committed, each with SQLite's rows and no new violation. 23,070 were refused that plain SQLite commits, and each of those was invalid.
+
+The generators missed the two holes of `DROP TABLE` because they never wrote `ON` or `USING`. Now they do, and a seventh varies the types and collations of a dropped key. The oracle tries each
+`DROP TABLE` in plain SQLite under a savepoint, and the engine must refuse exactly those that change another table.
 
 ## Cost
 

@@ -12,20 +12,20 @@
 
 mod changed_keys;
 mod comparison;
+mod dropped_tables;
 mod enforcement;
 mod key_identity;
 mod layout;
 mod parent_key;
 mod removed_parents;
 mod schema;
-mod skipped_actions;
 
 pub(crate) use changed_keys::{BaseStateReader, ChangedKeys};
 pub(crate) use comparison::compare_violations;
+pub(crate) use dropped_tables::DroppedTables;
 pub(crate) use enforcement::{Enforcement, SchemaChanges};
 pub(crate) use layout::Layout;
 use rusqlite::{ErrorCode, ffi};
-pub(crate) use skipped_actions::SkippedActions;
 
 use crate::error::create_sql_error;
 

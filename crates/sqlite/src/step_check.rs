@@ -9,7 +9,7 @@ use rusqlite::{Connection, ffi};
 use crate::error::create_sql_error;
 use crate::ffi::{Handle, RowChange};
 use crate::foreign_keys::{
-    BaseStateReader, ChangedKeys, Enforcement, Layout, RESET_VIOLATION_COUNT_SQL, SchemaChanges, SkippedActions,
+    BaseStateReader, ChangedKeys, DroppedTables, Enforcement, Layout, RESET_VIOLATION_COUNT_SQL, SchemaChanges,
     compare_violations,
 };
 use crate::sandbox::{ReplacedRows, check_indexes, create_replace_error, get_lossy_text};
@@ -21,7 +21,7 @@ pub(crate) struct StepObserver {
     /// Of the schema that the step started with. A connection that only runs queries has none.
     layout: RefCell<Option<Layout>>,
     pub enforcement: RefCell<Enforcement>,
-    pub skipped_actions: RefCell<SkippedActions>,
+    dropped_tables: RefCell<DroppedTables>,
     changed_keys: RefCell<ChangedKeys>,
     replaced_rows: RefCell<ReplacedRows>,
     last_run: Cell<StatementRun>,
@@ -43,7 +43,7 @@ pub(crate) struct StatementRun {
 /// What a step did, as `StepObserver::finish_step` returns it.
 pub(crate) struct StepRecord {
     pub schema_changes: SchemaChanges,
-    skipped_actions: SkippedActions,
+    dropped_tables: DroppedTables,
     changed_keys: ChangedKeys,
     replaced_tables: BTreeSet<String>,
 }
@@ -62,7 +62,7 @@ impl StepObserver {
         self.last_run.take();
         StepRecord {
             schema_changes: self.enforcement.take().changes,
-            skipped_actions: self.skipped_actions.take(),
+            dropped_tables: self.dropped_tables.take(),
             changed_keys: self.changed_keys.take(),
             replaced_tables: self.replaced_rows.take().suspect_tables,
         }
@@ -83,26 +83,35 @@ impl StepObserver {
         }
     }
 
-    /// Takes a trace event with the text of one of the user's own statements, which `get_sql` returns.
-    pub fn observe_run<'a>(&self, handle: &Handle, run: StatementRun, get_sql: impl FnOnce() -> &'a [u8]) {
+    /// Takes a trace event with the text of one of the user's own statements, which `get_sql` returns. An error is
+    /// that of the statement, which has not begun.
+    pub fn observe_run<'a>(
+        &self,
+        handle: &Handle,
+        run: StatementRun,
+        get_sql: impl FnOnce() -> &'a [u8],
+    ) -> rusqlite::Result<()> {
         let last_run = self.last_run.replace(run);
         let is_other_statement = run.address != last_run.address || !run.has_started;
         if !is_other_statement && run.instruction_count == last_run.instruction_count {
-            return;
+            return Ok(());
         }
         // After a compilation, this may still be an action of the same run.
         if is_other_statement || run.compilation_count == last_run.compilation_count {
             self.replaced_rows.borrow_mut().start_statement();
         }
-        let pragma_state = match &*self.enforcement.borrow() {
-            enforcement if enforcement.changes.dropped_tables.is_empty() => return,
-            enforcement => enforcement.get_pragma_state(),
-        };
-        let (connection, is_active) = (handle.get_engine_connection(), &handle.context().sandbox.is_active);
-        is_active.set(false);
+        let (connection, sandbox) = (handle.get_engine_connection(), &handle.context().sandbox);
+        // A `DROP TABLE IF EXISTS` can be compiled before its table is created, and then only that DDL has been authorized.
+        if !sandbox.has_compiled_ddl.get() {
+            return Ok(());
+        }
+        sandbox.is_active.set(false);
         let dropped_table = self.find_dropped_table(connection, get_sql());
-        self.skipped_actions.borrow_mut().start_statement(connection, dropped_table, pragma_state);
-        is_active.set(true);
+        let is_enforced = self.enforcement.borrow().is_pragma_on();
+        let result =
+            self.dropped_tables.borrow_mut().start_statement(connection, dropped_table.as_deref(), is_enforced);
+        sandbox.is_active.set(true);
+        result
     }
 
     /// The authorizer sees a statement when it is compiled, which may be long before it runs. So this compiles it again.
@@ -132,11 +141,10 @@ impl StepRecord {
         self.replaced_tables.first().map(|table| create_replace_error(table, "a row is missing from an index"))
     }
 
-    /// Fails if the step has left an orphan or a corrupt index, or has skipped an action that it needed.
+    /// Fails if the step has left an orphan or a corrupt index.
     /// `is_first_step` is false if an earlier step has run in the same transaction.
     pub fn check_result(mut self, handle: &Handle, is_first_step: bool) -> rusqlite::Result<()> {
         let (connection, sandbox) = (handle.get_engine_connection(), &handle.context().sandbox);
-        self.skipped_actions.finish_step(connection)?;
         // COMMIT would fail on this too, but by then the engine could no longer record the step as failed.
         if !self.schema_changes.has_bypassed_count() && handle.has_deferred_violations() {
             return Err(create_sql_error(ffi::SQLITE_CONSTRAINT_FOREIGNKEY, "FOREIGN KEY constraint failed"));
@@ -153,9 +161,9 @@ impl StepRecord {
 
         let read_step_base: BaseStateReader<'_> =
             &|read| if is_first_step { read_base_state(handle, read).map(|()| true) } else { Ok(false) };
-        let Self { schema_changes, skipped_actions, changed_keys, .. } = &self;
+        let Self { schema_changes, dropped_tables, changed_keys, .. } = &mut self;
         let suspect_keys = if sandbox.has_compiled_ddl.get() {
-            let orphaned_tables = &skipped_actions.orphaned_tables;
+            let orphaned_tables = &dropped_tables.orphaned_tables;
             changed_keys.find_suspect_keys_after_ddl(
                 layout,
                 connection,
@@ -167,7 +175,7 @@ impl StepRecord {
             changed_keys.find_suspect_keys(layout, connection, read_step_base)?
         };
         if !suspect_keys.is_empty() {
-            let dropped_rowids = skipped_actions.list_dropped_rowids();
+            let dropped_rowids = dropped_tables.list_rowids(connection)?;
             read_base_state(handle, |base| {
                 compare_violations(base, connection, &suspect_keys, schema_changes, &dropped_rowids)
             })?;

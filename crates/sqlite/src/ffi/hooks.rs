@@ -4,7 +4,7 @@
 //! user code runs.
 
 use std::cell::Cell;
-use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
+use std::ffi::{CStr, CString, c_char, c_int, c_uint, c_void};
 
 use rusqlite::ffi;
 
@@ -24,6 +24,8 @@ const PROGRESS_INTERVAL: c_int = 1000;
 const AUTHORIZER_DATA_NAME: &CStr = c"quirelog_authorizer";
 
 unsafe extern "C" {
+    /// Defined in `sqlite.c`.
+    fn quirelog_fail_statement(statement: *mut ffi::sqlite3_stmt, code: c_int, message: *const c_char) -> c_int;
     /// Defined in `sqlite.c`.
     fn quirelog_is_droppable_table(database: *mut ffi::sqlite3, name: *const c_char) -> c_int;
 }
@@ -138,9 +140,25 @@ unsafe extern "C" fn observe_trace_event(
         }
         // SAFETY: the statement is running, and `text` is a C string that is valid during this call.
         let (run, get_sql) = unsafe { (identify_run(statement), || CStr::from_ptr(text).to_bytes()) };
-        sandbox.observer.observe_run(handle, run, get_sql);
+        if let Err(error) = sandbox.observer.observe_run(handle, run, get_sql) {
+            // SAFETY: this is the statement's trace callback.
+            if !unsafe { fail_statement(statement, &error) } {
+                sandbox.record_violation(Err(error));
+            }
+        }
     }
     0
+}
+
+/// Makes `statement` fail with `error` before it has any effect. Returns false if it has already begun.
+///
+/// # Safety
+/// This must be called from the `SQLITE_TRACE_STMT` callback of `statement`.
+unsafe fn fail_statement(statement: *mut ffi::sqlite3_stmt, error: &rusqlite::Error) -> bool {
+    let code = error.sqlite_error().map_or(ffi::SQLITE_ERROR, |error| error.extended_code.get());
+    let message = CString::new(error.to_string()).unwrap_or_default();
+    // SAFETY: guaranteed by the caller; the message is copied.
+    unsafe { quirelog_fail_statement(statement, code, message.as_ptr()) != 0 }
 }
 
 /// # Safety
@@ -281,7 +299,6 @@ unsafe extern "C" fn authorize_action(
             // SAFETY: the connection is open, and this is its context.
             unsafe { set_row_hook(database, context, !may_truncate) };
         }
-        sandbox.observer.skipped_actions.borrow_mut().observe_action(action, first, second);
         let mut enforcement = sandbox.observer.enforcement.borrow_mut();
         // `sqlite3_db_config` does not call the authorizer, but it expires all statements, so each later one does.
         if starts_statement {

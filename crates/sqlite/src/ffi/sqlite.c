@@ -1,4 +1,4 @@
-/* Unmodified SQLite with Quirelog's compile options, and three added functions. See build.rs. */
+/* Unmodified SQLite with Quirelog's compile options, and a few added functions. See build.rs. */
 
 /* The options of libsqlite3-sys. Sessions depend on them: an index or a trigger may use any of these features. */
 #define SQLITE_DEFAULT_FOREIGN_KEYS 1
@@ -90,4 +90,25 @@ void quirelog_unmark_external_content_tables(sqlite3 *database) {
 int quirelog_is_droppable_table(sqlite3 *database, const char *name) {
     Table *table = sqlite3FindTable(database, name, "main");
     return table && !IsView(table) && !tableMayNotBeDropped(database, table);
+}
+
+/* From the trace callback of a statement's start, makes that run fail as `RAISE(ABORT)` would, and returns 1. No public
+ * function fails one statement: an interrupt rolls back the transaction. Returns 0 in the callback of a subprogram. */
+int quirelog_fail_statement(sqlite3_stmt *statement, int code, const char *message) {
+    Vdbe *program = (Vdbe *)statement;
+    if (program->pFrame) {
+        return 0;
+    }
+    /* The first instruction is being traced, and then jumps to the one after the program's final `OP_Halt`. */
+    Op *init = &program->aOp[0], *halt = &program->aOp[init->p2 - 1];
+    if (init->opcode != OP_Init || halt->opcode != OP_Halt || halt->p4type != P4_NOTUSED) {
+        return 0;
+    }
+    init->p2--;
+    halt->p1 = code;
+    halt->p2 = OE_Abort;
+    sqlite3VdbeChangeP4(program, init->p2, message, P4_TRANSIENT);
+    /* The next run compiles the statement again. */
+    program->expired = 1;
+    return 1;
 }

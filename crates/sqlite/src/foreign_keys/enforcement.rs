@@ -55,14 +55,6 @@ impl SchemaChanges {
     }
 }
 
-/// What a step has asked for with `PRAGMA foreign_keys` so far.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum PragmaState {
-    AlwaysOn,
-    Off,
-    OnAgain,
-}
-
 #[derive(Default)]
 pub(crate) struct Enforcement {
     is_disabled_by_pragma: bool,
@@ -126,12 +118,9 @@ impl Enforcement {
         }
     }
 
-    pub fn get_pragma_state(&self) -> PragmaState {
-        match (self.is_disabled_by_pragma, self.changes.has_disabled_enforcement) {
-            (true, _) => PragmaState::Off,
-            (false, true) => PragmaState::OnAgain,
-            (false, false) => PragmaState::AlwaysOn,
-        }
+    /// The value that the step has given `PRAGMA foreign_keys`.
+    pub fn is_pragma_on(&self) -> bool {
+        !self.is_disabled_by_pragma
     }
 
     fn is_enabled(&self) -> bool {

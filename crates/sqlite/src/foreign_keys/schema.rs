@@ -30,7 +30,7 @@ impl ForeignKey {
     }
 
     /// Holds if the row has a parent row.
-    pub(super) fn build_parent_condition(&self, parent_columns: &[IndexedColumn]) -> String {
+    fn build_parent_condition(&self, parent_columns: &[IndexedColumn]) -> String {
         let condition = self.build_join_condition(parent_columns.iter().map(IndexedColumn::build_operand));
         format!("EXISTS (SELECT 1 FROM main.{} AS parent WHERE {condition})", quote_identifier(&self.parent))
     }
@@ -38,6 +38,17 @@ impl ForeignKey {
     /// Holds if the row violates the key.
     pub(super) fn build_orphan_condition(&self, parent_columns: &[IndexedColumn]) -> String {
         format!("{} AND NOT {}", self.build_reference_condition(), self.build_parent_condition(parent_columns))
+    }
+
+    /// Selects the rows that an action would change for any parent row. Unlike SQLite's check, an action compares with the
+    /// collation of the parent's column, and not of its index.
+    pub(super) fn build_action_query(&self, parent_columns: &[IndexedColumn]) -> String {
+        let operands = parent_columns.iter().map(|column| format!("parent.{}", quote_identifier(&column.name)));
+        let [parent, child] = [&self.parent, &self.child].map(|name| quote_identifier(name));
+        format!(
+            "SELECT 1 FROM main.{child} AS child, main.{parent} AS parent WHERE {}",
+            self.build_join_condition(operands)
+        )
     }
 
     /// Selects the key values of each row that violates the key, as one text, and then their types and lengths.

@@ -1,4 +1,4 @@
-//! A `DROP TABLE` without `PRAGMA foreign_keys = OFF` has SQLite's result, or fails its step.
+//! A `DROP TABLE` with `PRAGMA foreign_keys` on has SQLite's result, or fails.
 
 use crate::fixture::*;
 
@@ -34,6 +34,7 @@ fn rebuild_that_skips_an_action_is_refused_whatever_the_step_created_or_renamed(
             format!("{rebuild_posting} {REBUILD}"),
             format!("{REBUILD} {rebuild_posting}"),
             format!("{REBUILD} CREATE TABLE archive AS SELECT count(*) FROM posting; DROP TABLE posting"),
+            "DROP TABLE account; DROP TABLE posting".to_owned(),
             format!("{REBUILD} SAVEPOINT s; DROP TABLE posting; ROLLBACK TO s; RELEASE s"),
         ] {
             println!("{script}");
@@ -54,8 +55,8 @@ fn drop_that_changes_no_remaining_row_commits() {
                 "DELETE FROM account; DROP TABLE account; {CREATE_ACCOUNT} INSERT INTO account VALUES (7);
                  INSERT INTO posting VALUES (7, 7)"
             ),
-            "SAVEPOINT s; DROP TABLE account; ROLLBACK TO s; RELEASE s; INSERT INTO posting VALUES (3, 1)".to_owned(),
-            format!("DROP TABLE account; DROP TABLE posting; {}", build_schema(action)),
+            "SAVEPOINT s; DELETE FROM posting; DROP TABLE account; ROLLBACK TO s; RELEASE s; INSERT INTO posting VALUES (3, 1)".to_owned(),
+            format!("DROP TABLE posting; DROP TABLE account; {}", build_schema(action)),
             "EXPLAIN DROP TABLE account; INSERT INTO posting VALUES (3, 1)".to_owned(),
         ] {
             let result = create_ledger(action).run_step(|db| {
@@ -67,19 +68,19 @@ fn drop_that_changes_no_remaining_row_commits() {
 }
 
 #[test]
-fn earlier_pragma_keeps_child_rows_only_if_the_step_does_not_restore_them() {
+fn drop_is_refused_after_the_pragma_is_on_again() {
     let prefix = format!(
         "PRAGMA foreign_keys = OFF; PRAGMA foreign_keys = ON; CREATE TABLE saved AS SELECT account FROM posting; {REBUILD}"
     );
     for restore in [
         "INSERT INTO posting (account) SELECT * FROM saved",
         "ALTER TABLE posting RENAME TO entry; INSERT INTO entry (account) SELECT * FROM saved",
+        "CREATE TABLE entry (id INTEGER PRIMARY KEY, account REFERENCES account ON DELETE CASCADE);
+         INSERT INTO entry SELECT * FROM posting; DROP TABLE posting; INSERT INTO entry (account) SELECT * FROM saved",
+        "",
     ] {
         expect_sql_error(create_ledger("CASCADE").execute(&format!("{prefix} {restore}")), REFUSAL);
     }
-    let mut database = create_ledger("CASCADE");
-    database.execute(&format!("{prefix} ALTER TABLE posting ADD memo")).unwrap();
-    assert_eq!(database.query::<i64>("SELECT count(*) FROM posting"), 2);
 }
 
 #[test]
@@ -138,24 +139,62 @@ fn drop_after_a_failed_alter_and_a_rollback_commits() {
     result.unwrap();
 }
 
-/// See `journal/foreign-keys-from-changed-rows.md`.
 #[test]
-#[should_panic(expected = "expected a SQL error")]
-fn known_issue_join_with_using_counts_as_a_use_of_the_child_table() {
+fn join_with_using_cannot_see_rows_that_an_action_would_have_deleted() {
     let script = "DROP TABLE account;
         CREATE TABLE total AS SELECT count(*) FROM posting JOIN (SELECT 1 AS account) USING (account); DROP TABLE posting";
     expect_sql_error(create_ledger("CASCADE").execute(script), REFUSAL);
 }
 
-/// See `journal/foreign-keys-from-changed-rows.md`.
 #[test]
-#[should_panic(expected = "posting count: 4")]
-fn known_issue_restoring_kept_rows_into_a_rebuilt_child_table_is_refused() {
+fn refused_drop_fails_alone_and_can_run_again() {
     let mut database = create_ledger("CASCADE");
-    let result = database.execute(&format!(
-        "PRAGMA foreign_keys = OFF; PRAGMA foreign_keys = ON; CREATE TABLE saved AS SELECT account FROM posting; {REBUILD}
-         CREATE TABLE entry (id INTEGER PRIMARY KEY, account REFERENCES account ON DELETE CASCADE);
-         INSERT INTO entry SELECT * FROM posting; DROP TABLE posting; INSERT INTO entry (account) SELECT * FROM saved"
-    ));
-    assert!(result.is_err(), "posting count: {}", database.query::<i64>("SELECT count(*) FROM entry"));
+    let result = database.run_step(|db| {
+        db.execute_batch("INSERT INTO posting VALUES (3, 1)")?;
+        let mut statement = db.prepare("DROP TABLE account")?;
+        for _ in 0..2 {
+            assert!(statement.execute([]).unwrap_err().to_string().contains(REFUSAL));
+        }
+        let posting_count: i64 = query_value(db, "SELECT count(*) FROM posting JOIN account ON account.id = account")?;
+        db.execute_batch("DELETE FROM posting")?;
+        statement.execute([]).map(|_| posting_count)
+    });
+    assert_eq!(result.unwrap(), 3);
+    assert_eq!(database.query::<String>("SELECT group_concat(name) FROM sqlite_schema"), "posting");
+}
+
+#[test]
+fn drop_that_was_compiled_before_its_table_existed_is_checked() {
+    let result = TestDatabase::create(&create_pool(), "CREATE TABLE other (a)").run_step(|db| {
+        let mut statement = db.prepare("DROP TABLE IF EXISTS account")?;
+        db.execute_batch(&build_schema("CASCADE"))?;
+        statement.execute([])?;
+        db.execute_batch(&format!("{CREATE_ACCOUNT} INSERT INTO account VALUES (1), (2)"))
+    });
+    expect_sql_error(result, REFUSAL);
+}
+
+#[test]
+fn drop_of_a_tree_is_refused_only_if_its_action_can_reach_another_table() {
+    let create_trigger = |event| {
+        format!(
+            "CREATE TABLE audit (a); CREATE TRIGGER t AFTER {event} ON account BEGIN INSERT INTO audit VALUES (1); END"
+        )
+    };
+    let label =
+        "CREATE TABLE label (parent REFERENCES account (parent) ON UPDATE CASCADE); INSERT INTO label VALUES (1)";
+    for (action, schema, is_refused) in [
+        ("CASCADE", String::new(), false),
+        ("CASCADE", create_trigger("UPDATE"), false),
+        ("CASCADE", create_trigger("DELETE"), true),
+        ("SET NULL", create_trigger("UPDATE"), true),
+        ("SET NULL", label.to_owned(), true),
+    ] {
+        let tree = format!(
+            "CREATE TABLE account (id INTEGER PRIMARY KEY, parent UNIQUE REFERENCES account ON DELETE {action});
+             INSERT INTO account VALUES (1, NULL), (2, 1); {schema}"
+        );
+        let result = TestDatabase::create(&create_pool(), &tree).execute("DROP TABLE account");
+        if is_refused { expect_sql_error(result, REFUSAL) } else { result.unwrap() }
+    }
 }

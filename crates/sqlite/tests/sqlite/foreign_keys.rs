@@ -45,11 +45,12 @@ fn rebuild_with_foreign_keys_off_keeps_child_rows() {
     let invoice = build_invoice_rebuild("");
     for action in ACTIONS {
         let line = build_rebuild("line", &format!("id INTEGER PRIMARY KEY, invoice REFERENCES invoice {action}"), "");
+        let tax = build_rebuild("tax", &format!("line REFERENCES line (id) {action}"), "");
         for script in [
             format!("{OFF} {invoice} PRAGMA foreign_key_check; {ON}"),
             format!("PRAGMA defer_foreign_keys=ON; {OFF} {invoice} {line} {ON} PRAGMA defer_foreign_keys=OFF"),
             // Drizzle turns enforcement on again after the first of several tables.
-            format!("{OFF} {invoice} {ON} {line}"),
+            format!("{OFF} {line} {ON} {tax}"),
             format!("UPDATE invoice SET memo = 'c'; pragma Foreign_Keys('no'); {invoice}"),
             format!(
                 "{OFF} PRAGMA legacy_alter_table=ON; ALTER TABLE invoice RENAME TO old;
@@ -67,14 +68,17 @@ fn rebuild_with_foreign_keys_off_keeps_child_rows() {
 #[test]
 fn rebuild_without_the_pragma_is_refused_only_if_it_would_change_child_rows() {
     for action in ACTIONS {
-        let mut database = create_ledger(action);
-        let result = database.execute(&build_invoice_rebuild(""));
-        if action.contains("CASCADE") || action.contains("SET") {
-            expect_sql_error(result, "run PRAGMA foreign_keys = OFF first");
-        } else {
-            result.unwrap();
+        let line = build_rebuild("line", &format!("id INTEGER PRIMARY KEY, invoice REFERENCES invoice {action}"), "");
+        for script in [build_invoice_rebuild(""), format!("{OFF} {} {ON} {line}", build_invoice_rebuild(""))] {
+            let mut database = create_ledger(action);
+            let result = database.execute(&script);
+            if action.contains("CASCADE") || action.contains("SET") {
+                expect_sql_error(result, "run PRAGMA foreign_keys = OFF first");
+            } else {
+                result.unwrap();
+            }
+            assert_eq!(list_references(&database), "1,2;1", "{action}");
         }
-        assert_eq!(list_references(&database), "1,2;1", "{action}");
     }
 }
 
@@ -82,9 +86,9 @@ fn rebuild_without_the_pragma_is_refused_only_if_it_would_change_child_rows() {
 fn drop_table_succeeds_if_no_reference_outlives_the_step() {
     for action in ACTIONS {
         for script in [
-            "DROP TABLE invoice; DROP TABLE line; DROP TABLE tax".to_owned(),
+            "DROP TABLE tax; DROP TABLE line; DROP TABLE invoice".to_owned(),
             "DELETE FROM tax; DELETE FROM line; DROP TABLE invoice".to_owned(),
-            format!("DROP TABLE invoice; DROP TABLE line; DROP TABLE tax; {}", build_schema(action)),
+            format!("{OFF} DROP TABLE invoice; DROP TABLE line; DROP TABLE tax; {}", build_schema(action)),
             "CREATE VIRTUAL TABLE search USING fts5 (memo); INSERT INTO search VALUES ('a'); DROP TABLE search"
                 .to_owned(),
         ] {

@@ -18,8 +18,8 @@ pub struct Outcome {
     /// Whether the indexes are intact and no violation is new. `None` if SQLite cannot check a key.
     pub is_valid: Option<bool>,
     pub has_failed_statement: bool,
-    /// A `DROP TABLE` with enforcement changed the rows of another table.
-    pub has_drop_changed_rows: bool,
+    /// The indexes of the `DROP TABLE` statements that were skipped.
+    pub skipped_drops: Vec<usize>,
 }
 
 pub fn split_statements(script: &str) -> impl Iterator<Item = &str> {
@@ -27,21 +27,26 @@ pub fn split_statements(script: &str) -> impl Iterator<Item = &str> {
 }
 
 /// Runs `script` in one transaction, and ignores the errors of its statements. `PRAGMA foreign_keys` takes effect, as in a step.
+/// Unless `is_drop_enforced`, a `DROP TABLE` runs without enforcement, or is skipped if with it it would change another table.
 pub fn run_on_plain_sqlite(schema: &str, script: &str, is_drop_enforced: bool) -> Outcome {
     let db = Connection::open_in_memory().unwrap();
     db.execute_batch(&format!("PRAGMA foreign_keys = OFF; {schema}")).unwrap();
-    let has_stable_names = !script.contains("RENAME TO") && !script.contains("DROP TABLE");
+    let may_rebuild = script.contains("DROP TABLE") && script.contains("CREATE TABLE");
+    let has_stable_names = !script.contains("RENAME TO") && !may_rebuild;
     let old_violations = count_violations(&db, has_stable_names);
     db.execute_batch("BEGIN").unwrap();
-    let (mut is_enforced, mut has_failed_statement, mut has_drop_changed_rows) = (true, false, false);
-    for sql in split_statements(script) {
+    let (mut is_enforced, mut has_failed_statement, mut skipped_drops) = (true, false, Vec::new());
+    for (index, sql) in split_statements(script).enumerate() {
         is_enforced = sql.strip_prefix("PRAGMA foreign_keys = ").map_or(is_enforced, |value| value == "ON");
         let dropped_table = sql.strip_prefix("DROP TABLE ");
+        if is_enforced && !is_drop_enforced && dropped_table.is_some_and(|table| would_drop_change_rows(&db, table)) {
+            skipped_drops.push(index);
+            has_failed_statement = true;
+            continue;
+        }
         db.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, is_enforced && (is_drop_enforced || dropped_table.is_none()))
             .unwrap();
-        let old_rows = dropped_table.map(|table| dump_other_tables(&db, table));
         has_failed_statement |= query_rows(&db, sql).is_err();
-        has_drop_changed_rows |= old_rows != dropped_table.map(|table| dump_other_tables(&db, table));
     }
     let dump = dump_database(&db).unwrap();
     let is_intact = query_value::<String>(&db, "PRAGMA integrity_check").unwrap() == "ok";
@@ -51,13 +56,19 @@ pub fn run_on_plain_sqlite(schema: &str, script: &str, is_drop_enforced: bool) -
         (Some(old), Some(new)) => Some(new.iter().all(|(violation, count)| old.get(violation) >= Some(count))),
         _ => None,
     };
-    Outcome {
-        dump,
-        has_committed: db.execute_batch("COMMIT").is_ok(),
-        is_valid,
-        has_failed_statement,
-        has_drop_changed_rows,
-    }
+    Outcome { dump, has_committed: db.execute_batch("COMMIT").is_ok(), is_valid, has_failed_statement, skipped_drops }
+}
+
+/// Tries the statement with enforcement, which is deferred so that a key without an action does not stop it.
+fn would_drop_change_rows(db: &Connection, table: &str) -> bool {
+    let is_deferred: bool = query_value(db, "PRAGMA defer_foreign_keys").unwrap();
+    db.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, true).unwrap();
+    db.execute_batch("SAVEPOINT trial; PRAGMA defer_foreign_keys = ON").unwrap();
+    let old_rows = dump_other_tables(db, table);
+    let has_changed =
+        db.execute_batch(&format!("DROP TABLE {table}")).is_ok() && dump_other_tables(db, table) != old_rows;
+    db.execute_batch(&format!("PRAGMA defer_foreign_keys = {is_deferred}; ROLLBACK TO trial; RELEASE trial")).unwrap();
+    has_changed
 }
 
 fn list_tables(db: &Connection) -> Vec<String> {
