@@ -38,6 +38,8 @@ enum Command {
     Store(StoreOptions),
     /// Run one serving process with the built-in workflows
     Serve(Box<ServeOptions>),
+    /// Run the in-memory server that the test engines of the Python and TypeScript SDKs start. It ends when its standard input is closed
+    TestServer,
     /// Run the S3 emulator
     S3(S3Options),
     #[command(flatten)]
@@ -73,6 +75,9 @@ fn run_command() -> ExitCode {
             run_on_runtime(&mut builder, run_store_node(options))
         }
         Command::Serve(options) => App::new().serve_with(*options),
+        Command::TestServer => {
+            run_on_runtime(Builder::new_multi_thread().worker_threads(2), quirelog::testing::run_test_server())
+        }
         Command::S3(options) => {
             init_queued_logging();
             run_async(run_s3_server(options))

@@ -1,6 +1,7 @@
 //! An application's workflows, by name, and its migrations.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 
 use quirelog_engine::session::Migrations;
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,8 @@ pub struct Registry {
     definitions: BTreeMap<String, Box<dyn Definition>>,
     pub migrations: Migrations,
     pub release: Release,
+    /// Only a test engine sets it. It exposes code that does not replay, and makes a workflow's cost quadratic.
+    pub evicts_at_every_step: AtomicBool,
 }
 
 /// Tells the code of two processes apart.

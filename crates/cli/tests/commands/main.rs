@@ -8,5 +8,6 @@ mod security;
 mod session;
 mod snapshot;
 mod sql;
+mod test_server;
 mod values;
 mod workflow;

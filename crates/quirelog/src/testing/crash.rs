@@ -8,10 +8,12 @@ use quirelog_protocol::control::{ControlReply, ControlRequest, NodeId, ServerId}
 use quirelog_protocol::shard::{Command, Query, Reply};
 use quirelog_protocol::{Store, StoreFuture};
 use quirelog_state::MemoryStore;
+use serde::Deserialize;
 use tokio::sync::Notify;
 
 /// When the simulated serving process crashes. It restarts at once with empty memory.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum CrashPlan {
     /// Only on [`TestEngine::crash`](super::TestEngine::crash).
     #[default]

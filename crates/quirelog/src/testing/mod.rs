@@ -24,13 +24,16 @@
 //! # }
 //! ```
 
+mod api_listener;
 mod clock;
 mod crash;
 mod requests;
+mod server;
 mod violations;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail};
@@ -51,6 +54,10 @@ use quirelog_service::SessionService;
 use quirelog_state::MemoryStore;
 use quirelog_workflow::{Registry, convert_to_ms, convert_to_timestamp};
 pub use requests::TestRequest;
+#[doc(hidden)]
+pub use server::run_test_server;
+use tokio::net::TcpListener;
+use tokio_util::sync::DropGuard;
 
 use crate::App;
 
@@ -69,11 +76,14 @@ pub struct TestEngine {
     registry: Arc<Registry>,
     process: Option<Process>,
     reported_violations: BTreeSet<String>,
+    /// Only the test server has one.
+    api_listener: Option<Arc<TcpListener>>,
 }
 
 struct Process {
     service: Arc<SessionService>,
     connection: Arc<StoreConnection>,
+    _api_guard: Option<DropGuard>,
 }
 
 impl Drop for Process {
@@ -86,6 +96,10 @@ impl Drop for Process {
 impl TestEngine {
     /// Starts an empty cluster that runs `app`.
     pub async fn start(app: App) -> Result<Self> {
+        Self::start_with_listener(app, None).await
+    }
+
+    async fn start_with_listener(app: App, api_listener: Option<Arc<TcpListener>>) -> Result<Self> {
         // With one shard, one query sees all sessions at the same instant.
         let store = MemoryStore::new(ClusterSettings { shard_count: 1, ..MemoryStore::DEFAULT_SETTINGS });
         let mut test_engine = Self {
@@ -95,6 +109,7 @@ impl TestEngine {
             registry: Arc::new(app.registry),
             process: None,
             reported_violations: BTreeSet::new(),
+            api_listener,
         };
         test_engine.ensure_process().await?;
         Ok(test_engine)
@@ -108,6 +123,12 @@ impl TestEngine {
     /// Chooses when the process crashes from now on.
     pub fn set_crash_plan(&mut self, plan: CrashPlan) {
         self.durable.set_crash_plan(plan);
+    }
+
+    /// Chooses whether a workflow leaves memory after each journal entry, so that every step follows a replay. It stays
+    /// while it has a `run` step in progress, whose attempts would otherwise be repeated.
+    pub fn set_eviction(&mut self, is_at_every_step: bool) {
+        self.registry.evicts_at_every_step.store(is_at_every_step, Ordering::Relaxed);
     }
 
     /// The number of crashes and deployments so far.
@@ -124,7 +145,9 @@ impl TestEngine {
     /// Replaces the process with one that runs `app`.
     pub fn deploy(&mut self, app: App) {
         self.crash();
+        let is_at_every_step = self.registry.evicts_at_every_step.load(Ordering::Relaxed);
         self.registry = Arc::new(app.registry);
+        self.set_eviction(is_at_every_step);
     }
 
     /// Returns once no workflow can progress without a signal or a later time, and all messages are delivered. An
@@ -202,10 +225,16 @@ impl TestEngine {
             }
             let connection = self.durable.connect();
             let (bulk, clock, registry) = (self.bulk.clone(), self.clock.clone(), self.registry.clone());
-            let engine = Engine::connect(connection.clone(), bulk, clock, EngineConfig::default()).await?;
+            let mut config = EngineConfig::default();
+            if let Some(listener) = &self.api_listener {
+                config.url = format!("http://{}", listener.local_addr()?);
+            }
+            let engine = Engine::connect(connection.clone(), bulk, clock, config).await?;
             let link = HttpLink::new(engine.clone(), create_tcp_transport(None));
             let service = SessionService::start(engine, registry, link).await;
-            self.process = Some(Process { service, connection });
+            let _api_guard =
+                self.api_listener.clone().map(|listener| api_listener::serve_api(listener, service.clone()));
+            self.process = Some(Process { service, connection, _api_guard });
         }
     }
 }

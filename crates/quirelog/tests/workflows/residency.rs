@@ -110,3 +110,23 @@ async fn session_whose_workflows_sleep_is_closed_and_reopened_when_one_is_due() 
     assert_eq!(read_events(&mut engine, SESSION).await?, ["due"]);
     Ok(())
 }
+
+#[tokio::test]
+async fn eviction_at_every_step_replays_the_function_after_each_entry() -> Result<()> {
+    let start_count = Arc::new(AtomicU64::new(0));
+    let counter = start_count.clone();
+    let app = App::new().workflow("main", move |context: Context, (): ()| {
+        counter.fetch_add(1, Ordering::Relaxed);
+        async move {
+            context.now().await;
+            post_event(&context, "first").await?;
+            post_event(&context, "second").await
+        }
+    });
+    let mut engine = TestEngine::start(app).await?;
+    engine.set_eviction(true);
+    engine.start_workflow(SESSION, "main", "main", &()).await?;
+    assert_eq!(engine.get_journal(SESSION, "main").await?.len(), 3);
+    assert_eq!(start_count.load(Ordering::Relaxed), 4);
+    Ok(())
+}

@@ -61,6 +61,8 @@ struct Executor<'a> {
     is_synchronized: bool,
     /// Delays a planned stop while attempts are in progress.
     attempt_token: Option<TaskTrackerToken>,
+    /// See `Registry::evicts_at_every_step`.
+    is_eviction_due: bool,
 }
 
 enum Action {
@@ -103,6 +105,7 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
         is_near_size_limit: false,
         is_synchronized: false,
         attempt_token: None,
+        is_eviction_due: false,
     };
     loop {
         // The workflow reads the clock for its timers outside a step.
@@ -130,6 +133,10 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
         };
         if progress.is_break() {
             return Ok(());
+        }
+        if std::mem::take(&mut executor.is_eviction_due) && !executor.run.get_operations().has_attempt() {
+            notify.notify_one();
+            return Box::pin(executor.flush_buffer()).await.map(drop);
         }
         tokio::task::consume_budget().await;
     }
@@ -293,6 +300,9 @@ impl Executor<'_> {
             self.notify.notify_one();
             return STOP;
         }
+        // Markers that were reached together must be written together.
+        self.is_eviction_due =
+            self.runtime.registry.evicts_at_every_step.load(Ordering::Relaxed) && entry.step.kind != EntryKind::Version;
         self.run.deliver(entry);
         CONTINUE
     }
