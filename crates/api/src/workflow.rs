@@ -63,7 +63,7 @@ pub enum WaitKind {
     Signal,
     /// The next attempt of a `run` step. The workflow's `error` is that of the last attempt.
     Retry,
-    /// The result of a called workflow.
+    /// The result of a called workflow, or the receipt of a signal to another workflow.
     Call,
     /// A process that has the workflow's code.
     Code,
@@ -141,6 +141,10 @@ pub enum EntryKind {
     Cancel,
     /// The result of `try_take_signal`: an array with the payload of the consumed signal, or an empty one.
     SignalCheck,
+    /// The id of a signal that `send_signal` has sent to another workflow.
+    SendSignal,
+    /// Whether that workflow's session has accepted the signal.
+    SignalReceipt,
 }
 
 impl fmt::Display for EntryKind {

@@ -60,6 +60,9 @@ pub enum Request {
     /// The same, but its value is that workflow's output. At `deadline` the core asks the workflow to cancel, and still waits
     /// for its answer.
     Call { message: MessageRequest, deadline: Option<Timestamp> },
+    /// Send the signal that has the step's name to the workflow `workflow_id` in the session of `message`, whose input is the
+    /// payload. Its value is `null` once the signal is buffered there.
+    SendSignal { message: MessageRequest, workflow_id: String },
     /// Its value is the workflow's time, in RFC 3339.
     ReadClock,
     /// Its value is a random integer below 2^64.
@@ -79,6 +82,7 @@ impl Request {
             Self::TryTakeSignal => EntryKind::SignalCheck,
             Self::Send { .. } => EntryKind::Send,
             Self::Call { .. } => EntryKind::Call,
+            Self::SendSignal { .. } => EntryKind::SendSignal,
             Self::ReadClock => EntryKind::Time,
             Self::DrawInteger | Self::DrawUuid => EntryKind::Random,
         }
@@ -113,7 +117,7 @@ pub struct AttemptPolicy {
     pub max_backoff_ms: u64,
 }
 
-/// The workflow that a `send` or a `call` starts. Its name is the step's.
+/// The workflow that a `send` or a `call` starts, or the signal of a `send_signal`. Its name is the step's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MessageRequest {
     pub session_id: String,

@@ -69,6 +69,11 @@ impl Error {
         Self::with_kind(ErrorKind::NotRun, format!("the call was not run, because {reason}"))
     }
 
+    #[doc(hidden)]
+    pub fn signal_refused(reason: impl fmt::Display) -> Self {
+        Self::with_kind(ErrorKind::NotRun, format!("the signal was refused, because {reason}"))
+    }
+
     /// For a call that is not sent.
     #[doc(hidden)]
     pub fn deadline_passed() -> Self {
@@ -106,8 +111,8 @@ impl Error {
         self.kind == ErrorKind::Cancelled
     }
 
-    /// Whether a `call` or a `send` has had no effect and never will: the message was invalid, its target did not exist, or
-    /// its deadline passed before the called workflow had an effect. It is safe to compensate.
+    /// Whether a `call`, a `send` or a `send_signal` has had no effect and never will: the message was invalid, its target did
+    /// not exist or refused it, or its deadline passed before the called workflow had an effect. It is safe to compensate.
     pub fn is_not_run(&self) -> bool {
         self.kind == ErrorKind::NotRun
     }

@@ -14,7 +14,7 @@ use serde_json::value::RawValue;
 use crate::definition::find_input_probe;
 use crate::null_markers::is_plain_json_sufficient;
 use crate::step::{CancellationDeferral, PendingStep, RunState};
-use crate::values::{check_plain_json, encode_plain_value, encode_result, encode_value, hash_message};
+use crate::values::{check_plain_json, encode_plain_value, encode_result, encode_value, hash_message, hash_signal};
 use crate::{Error, Result, Winner, race};
 
 /// A workflow's access to its session and to the outside world. Each async method is a journaled step.
@@ -115,7 +115,7 @@ impl Context {
         payloads.first().map(|payload| decode_signal(&step, name, payload)).transpose()
     }
 
-    /// Returns a context whose `send`, `call` and `call_with_deadline` create a target session that has never existed.
+    /// Returns a context whose messages create a target session that has never existed.
     pub fn with_session_creation(&self) -> Self {
         Self { creates_sessions: true, ..self.clone() }
     }
@@ -156,6 +156,25 @@ impl Context {
     ) -> Result<T> {
         let create_request = |message| Request::Call { message, deadline: Some(deadline) };
         self.start_workflow(session, workflow_name, input, create_request).await
+    }
+
+    /// Sends the signal `name` to the workflow `workflow_id` in `session`, exactly once, and returns once it is buffered there.
+    ///
+    /// [`Error::is_not_run`] holds for the error if the session or the workflow does not exist, or if that workflow has ended
+    /// or has too many unconsumed signals. [`Error::is_outcome_unknown`] holds if the session was deleted meanwhile.
+    pub async fn send_signal(
+        &self,
+        session: &str,
+        workflow_id: &str,
+        name: &str,
+        payload: &impl Serialize,
+    ) -> Result<()> {
+        let input = self.unwrap_or_pause(encode_plain_value("the payload of send_signal", payload)).await;
+        let input = input.map_err(Error::signal_refused)?;
+        let message = MessageRequest { session_id: session.into(), input, create_session: self.creates_sessions };
+        let argument_hash = hash_signal(&message, workflow_id);
+        let request = Request::SendSignal { message, workflow_id: workflow_id.into() };
+        self.shared.run.start_step(name, request, Some(argument_hash)).wait().await
     }
 
     async fn start_workflow<T: DeserializeOwned>(

@@ -77,6 +77,11 @@ pub fn hash_message(message: &MessageRequest) -> u32 {
     xxh3_64_with_seed(message.session_id.as_bytes(), input_hash) as u32
 }
 
+/// The same for a signal to the workflow `workflow_id`.
+pub fn hash_signal(message: &MessageRequest, workflow_id: &str) -> u32 {
+    xxh3_64_with_seed(workflow_id.as_bytes(), hash_message(message).into()) as u32
+}
+
 fn hash_value(value: &Value) -> u64 {
     let (tag, sum) = match value {
         Value::Array(elements) => (b"[", elements.iter().map(hash_value).fold(0, u64::wrapping_add)),

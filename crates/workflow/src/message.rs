@@ -101,16 +101,36 @@ pub enum Message {
         call_created_at_ms: Option<u64>,
     },
     /// Continues a called workflow that has failed. The caller was retried, and waits for another reply.
-    Retry { callee_id: String, caller: Caller, binding: Binding },
+    Retry {
+        callee_id: String,
+        caller: Caller,
+        binding: Binding,
+    },
     /// The deadline of a call has passed. It follows the call's `Start` or `Retry` in the same outbox.
-    Cancel { callee_id: String },
+    Cancel {
+        callee_id: String,
+    },
+    Signal(Signal),
+}
+
+/// A signal from one workflow to another. `sender` awaits a `Message::Reply` whose `callee_id` is `id`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Signal {
+    pub id: String,
+    pub workflow_id: String,
+    pub name: String,
+    pub payload: String,
+    pub sender: Caller,
+    pub binding: Binding,
 }
 
 impl Message {
     /// The others have none: they are bound to one call by the id of the callee.
     pub fn get_binding(&self) -> Option<Binding> {
         match self {
-            Self::Start { binding, .. } | Self::Retry { binding, .. } => Some(*binding),
+            Self::Start { binding, .. } | Self::Retry { binding, .. } | Self::Signal(Signal { binding, .. }) => {
+                Some(*binding)
+            }
             Self::Reply { .. } | Self::ResendReply { .. } | Self::Cancel { .. } => None,
         }
     }
@@ -132,7 +152,7 @@ impl Message {
 
     pub fn get_payload_size_bytes(&self) -> usize {
         match self {
-            Self::Start { input, .. } => input.len(),
+            Self::Start { input, .. } | Self::Signal(Signal { payload: input, .. }) => input.len(),
             Self::Reply { outcome, .. } => outcome.as_ref().map_or(0, String::len),
             Self::ResendReply { .. } | Self::Retry { .. } | Self::Cancel { .. } => 0,
         }
@@ -198,11 +218,23 @@ impl MessageSeed {
 pub fn check_message(workflow_name: &str, message: &MessageRequest) -> crate::Result<SessionId> {
     let target = SessionId::new(&message.session_id)?;
     crate::check_name("workflow name", workflow_name)?;
-    match message.input.len() {
-        0..=MAX_PAYLOAD_BYTES => Ok(target),
-        size_bytes => {
-            Err(crate::Error::new(format!("input has {size_bytes} bytes, over the limit of {MAX_PAYLOAD_BYTES}")))
-        }
+    check_payload_size("input", &message.input).map(|()| target)
+}
+
+/// The same for the signal `name` to the workflow `workflow_id`.
+pub fn check_signal(name: &str, workflow_id: &str, message: &MessageRequest) -> crate::Result<SessionId> {
+    let target = SessionId::new(&message.session_id)?;
+    crate::check_name("workflow id", workflow_id)?;
+    crate::check_name("signal name", name)?;
+    check_payload_size("payload", &message.input).map(|()| target)
+}
+
+fn check_payload_size(description: &str, json: &str) -> crate::Result<()> {
+    match json.len() {
+        0..=MAX_PAYLOAD_BYTES => Ok(()),
+        size_bytes => Err(crate::Error::new(format!(
+            "{description} has {size_bytes} bytes, over the limit of {MAX_PAYLOAD_BYTES}"
+        ))),
     }
 }
 

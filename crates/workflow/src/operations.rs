@@ -10,7 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::entry::{Defect, Outcome, StepId};
 use crate::stable_steps::StableSteps;
-use crate::work::{Attempt, AttemptStage, Continuation, Queue, SentCall, Work};
+use crate::work::{Attempt, AttemptStage, AwaitedRow, Continuation, Queue, SentCall, Work};
 use crate::{Error, Wait, WaitKind, version_1};
 
 /// For each queue, so that a wide fan-out does not enlarge the workflow's row.
@@ -107,7 +107,7 @@ impl Operations {
         self.stable_steps.count_entry(&step);
         match (&work, &outcome) {
             (Work::Sleep { until_ms, .. }, Ok(_)) => self.min_time_ms = self.min_time_ms.max(*until_ms),
-            (Work::Receive { call: Some(call), .. }, Err(error)) if error.is_callee_failure() => {
+            (Work::Receive { row: AwaitedRow::Reply(call), .. }, Err(error)) if error.is_callee_failure() => {
                 self.failed_calls.insert(step.clone(), call.clone());
             }
             _ => {}
@@ -257,7 +257,7 @@ impl Operations {
                     WaitKind::Retry
                 }
                 Work::Sleep { .. } => WaitKind::Timer,
-                Work::Receive { call: Some(_), .. } => WaitKind::Call,
+                Work::Receive { row: AwaitedRow::Reply(_) | AwaitedRow::SignalReceipt, .. } => WaitKind::Call,
                 _ => WaitKind::Signal,
             };
             waits.push(Wait { kind, name: step.name.to_string() });

@@ -13,17 +13,16 @@ use rusqlite::Connection;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::entry::MAX_VALUE_BYTES;
-use super::message::{MAX_PAYLOAD_BYTES, format_signal_inbox_name};
+use super::message::MAX_PAYLOAD_BYTES;
 use super::request_hash::hash_request;
 use super::runtime::{Runtime, Task, WakeGuard, WorkflowSession};
-use super::tables::lifecycle::{self, NewWorkflow, WorkflowRow};
-use super::tables::{self, import_marks, inbox, listing};
+use super::tables::lifecycle::{self, NewWorkflow, WorkflowRow, build_ended_error};
+use super::tables::{self, import_marks, listing, signals};
 use super::time::convert_to_ms;
 use super::{Status, WorkflowInfo, check_name, events};
 use crate::{JournalPage, WorkflowPage};
 
 const MAX_WAIT: Duration = Duration::from_secs(600);
-const MAX_BUFFERED_SIGNAL_COUNT: u32 = 10_000;
 const MAX_PAGE_ROW_COUNT: u32 = 10_000;
 /// What earlier releases recorded in place of a `workflow_ended` refusal.
 const IGNORED_REPLY: &[u8] = b"ignored";
@@ -272,22 +271,14 @@ impl SessionWorkflows<'_> {
     ) -> Result<WorkflowInfo> {
         check_name("signal name", name)?;
         check_size("signal payload", payload, MAX_PAYLOAD_BYTES)?;
-        let request = KeyedRequest::new(id, "workflow_signal", hash_request(&[id, name], payload)?, idempotency_key);
+        let request =
+            KeyedRequest::new(id, signals::JOURNAL_KIND, hash_request(&[id, name], payload)?, idempotency_key);
         // Only a UUID is unique for as long as the journal keeps it.
         let refusal_key = request_id.filter(|id| uuid::Uuid::try_parse(id).is_ok());
         let request = KeyedRequest { refusal_key, ..request };
         let session = self.open_for_request(request).await?;
         let write = self.write_once(&session, request, |step, row, tasks| {
-            if row.has_ended(step) {
-                return Err(build_ended_error(id, row.status));
-            }
-            let db = step.get_engine_connection();
-            if inbox::count_signals(db, row.key)? >= MAX_BUFFERED_SIGNAL_COUNT {
-                let detail = format!("workflow {id:?} has {MAX_BUFFERED_SIGNAL_COUNT} unconsumed signals");
-                return Err(Error::new(ErrorCode::Overloaded, detail));
-            }
-            inbox::insert_row(db, row.key, &format_signal_inbox_name(name), &Ok(payload.into()), step.now_ms())?;
-            tasks.extend(row.wake(db, step.now_ms())?);
+            tasks.extend(signals::buffer_signal(step, row, id, name, payload)?);
             Ok(())
         });
         Ok(write.await?.1)
@@ -459,13 +450,6 @@ impl SessionWorkflows<'_> {
 fn find_workflow(db: &Connection, id: &str) -> Result<WorkflowRow> {
     let row = if tables::has_tables(db)? { lifecycle::find_by_id(db, id)? } else { None };
     row.ok_or_else(|| Error::not_found(format!("workflow {id:?} does not exist")))
-}
-
-fn build_ended_error(id: &str, status: Status) -> Error {
-    Error::new(
-        ErrorCode::WorkflowEnded,
-        format!("workflow {id:?} has ended with the status {status}, so the request had no effect"),
-    )
 }
 
 fn find_retryable_workflow(step: &Step<'_>, id: &str) -> Result<WorkflowRow> {

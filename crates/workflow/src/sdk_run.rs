@@ -17,8 +17,12 @@ use crate::tables::journal::StoredEntry;
 use crate::work::{AttemptStage, Continuation, Queue, Work};
 
 /// The kind in a step's id, with that of its other entries.
-const OTHER_ENTRY_KINDS: [(EntryKind, EntryKind); 3] =
-    [(EntryKind::Sleep, EntryKind::Timer), (EntryKind::Run, EntryKind::RunKey), (EntryKind::Call, EntryKind::Reply)];
+const OTHER_ENTRY_KINDS: [(EntryKind, EntryKind); 4] = [
+    (EntryKind::Sleep, EntryKind::Timer),
+    (EntryKind::Run, EntryKind::RunKey),
+    (EntryKind::Call, EntryKind::Reply),
+    (EntryKind::SendSignal, EntryKind::SignalReceipt),
+];
 
 pub struct SdkRun {
     instance: Box<dyn Instance>,

@@ -36,6 +36,7 @@ impl StableSteps {
 }
 
 fn create_count_key(step: &StepId) -> Option<CountKey> {
-    let has_derived_value = matches!(step.kind, EntryKind::RunKey | EntryKind::Send | EntryKind::Call);
+    let has_derived_value =
+        matches!(step.kind, EntryKind::RunKey | EntryKind::Send | EntryKind::Call | EntryKind::SendSignal);
     (has_derived_value && !step.branch.is_root()).then(|| (step.branch.remove_ordinals(), step.kind, step.name.clone()))
 }

@@ -44,8 +44,8 @@ impl From<StepId> for TrialPoll {
 
 /// Whether a step of `kind` is completed after a trial poll, and not right after its registration.
 pub fn needs_trial_poll(kind: EntryKind) -> bool {
-    use EntryKind::{Reply, Run, Signal, SignalCheck, Sleep, Transact};
-    matches!(kind, Transact | Run | Sleep | Signal | SignalCheck | Reply)
+    use EntryKind::{Reply, Run, Signal, SignalCheck, SignalReceipt, Sleep, Transact};
+    matches!(kind, Transact | Run | Sleep | Signal | SignalCheck | Reply | SignalReceipt)
 }
 
 /// What the tables know about the order of a journal's branches.

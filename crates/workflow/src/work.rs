@@ -5,6 +5,7 @@
 //! | `sleep` | `timer` with the deadline, then `sleep` |
 //! | `run` | `run_key`, then one `run` for each attempt. A failed one carries the time of the next, so a backoff survives a crash and a changed policy cannot break a replay |
 //! | `call` | `call` with the id of the called workflow, then `reply` |
+//! | `send_signal` | `send_signal` with the id of the signal, then `signal_receipt` |
 //! | Any other | One |
 
 use std::sync::Arc;
@@ -40,15 +41,25 @@ pub enum Work {
         message: MessageRequest,
         deadline_ms: Option<u64>,
     },
-    /// Take the oldest inbox row with this name, which is the reply to `call` or else a signal.
+    SendSignal {
+        message: MessageRequest,
+        workflow_id: String,
+    },
+    /// Take the oldest inbox row with this name.
     Receive {
         inbox_name: Arc<str>,
-        call: Option<SentCall>,
+        row: AwaitedRow,
     },
     /// The same for a signal, without waiting.
     CheckSignal {
         inbox_name: Arc<str>,
     },
+}
+
+pub enum AwaitedRow {
+    Signal,
+    Reply(SentCall),
+    SignalReceipt,
 }
 
 pub struct Attempt {
@@ -105,12 +116,15 @@ impl Work {
             Request::Transact => Self::Transact,
             Request::Run { policy } => Self::DeriveKey(policy),
             Request::Sleep { timer } => Self::StartTimer(timer),
-            Request::WaitForSignal => Self::Receive { inbox_name: format_signal_inbox_name(name).into(), call: None },
+            Request::WaitForSignal => {
+                Self::Receive { inbox_name: format_signal_inbox_name(name).into(), row: AwaitedRow::Signal }
+            }
             Request::TryTakeSignal => Self::CheckSignal { inbox_name: format_signal_inbox_name(name).into() },
             Request::Send { message } => Self::Send(message),
             Request::Call { message, deadline } => {
                 Self::Call { message, deadline_ms: deadline.map(convert_deadline_to_ms) }
             }
+            Request::SendSignal { message, workflow_id } => Self::SendSignal { message, workflow_id },
             Request::ReadClock => Self::ReadClock,
             Request::DrawInteger => Self::DrawInteger,
             Request::DrawUuid => Self::DrawUuid,
@@ -130,8 +144,10 @@ impl Work {
             Self::Attempt(_) => EntryKind::Run,
             Self::Send(_) => EntryKind::Send,
             Self::Call { .. } => EntryKind::Call,
-            Self::Receive { call: None, .. } => EntryKind::Signal,
-            Self::Receive { call: Some(_), .. } => EntryKind::Reply,
+            Self::SendSignal { .. } => EntryKind::SendSignal,
+            Self::Receive { row: AwaitedRow::Signal, .. } => EntryKind::Signal,
+            Self::Receive { row: AwaitedRow::Reply(_), .. } => EntryKind::Reply,
+            Self::Receive { row: AwaitedRow::SignalReceipt, .. } => EntryKind::SignalReceipt,
             Self::CheckSignal { .. } => EntryKind::SignalCheck,
         }
     }
@@ -150,7 +166,7 @@ impl Work {
                 AttemptStage::Running => (Queue::Attempt, 0),
                 AttemptStage::Ended(_) => (Queue::Record, 0),
             },
-            Self::Send(_) | Self::Call { .. } => (Queue::Message, 0),
+            Self::Send(_) | Self::Call { .. } | Self::SendSignal { .. } => (Queue::Message, 0),
             Self::Receive { .. } => (Queue::Receive, 0),
             Self::CheckSignal { .. } => (Queue::SignalCheck, 0),
         }
@@ -158,7 +174,7 @@ impl Work {
 
     pub fn get_message(&self) -> Option<&MessageRequest> {
         match self {
-            Self::Send(message) | Self::Call { message, .. } => Some(message),
+            Self::Send(message) | Self::Call { message, .. } | Self::SendSignal { message, .. } => Some(message),
             _ => None,
         }
     }
@@ -191,7 +207,11 @@ impl Work {
                 let callee_id: String = decode_entry(&json, "workflow id")?;
                 let target = SessionId::new(&message.session_id).map_err(|error| Defect(error.to_string()))?;
                 let inbox_name = format_reply_inbox_name(&callee_id).into();
-                Self::Receive { inbox_name, call: Some(SentCall { target, callee_id, deadline_ms }) }
+                Self::Receive { inbox_name, row: AwaitedRow::Reply(SentCall { target, callee_id, deadline_ms }) }
+            }
+            (Self::SendSignal { .. }, Ok(json)) => {
+                let signal_id: String = decode_entry(&json, "signal id")?;
+                Self::Receive { inbox_name: format_reply_inbox_name(&signal_id).into(), row: AwaitedRow::SignalReceipt }
             }
             (_, outcome) => return Ok(Continuation::End(outcome)),
         };

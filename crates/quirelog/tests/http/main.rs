@@ -40,6 +40,7 @@ mod restore;
 mod restore_plans;
 mod reused_ids;
 mod security;
+mod sent_signals;
 mod slow_clients;
 mod slow_uploads;
 mod snapshots;

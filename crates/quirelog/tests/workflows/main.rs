@@ -24,6 +24,7 @@ mod retry_as_outage;
 mod retry_deadlines;
 mod retry_nesting;
 mod routes;
+mod sent_signals;
 mod signals;
 mod step_identity;
 mod timers;

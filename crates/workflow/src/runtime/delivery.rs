@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use quirelog_engine::error::{Error, Result};
-use quirelog_engine::session::{Session, Step};
+use quirelog_engine::session::{Gated, Session, Step};
 use quirelog_format::SessionId;
 use rusqlite::Connection;
 
@@ -19,7 +19,7 @@ use crate::entry::Outcome;
 use crate::message::{Binding, Message, MessageBatch, format_reply_inbox_name};
 use crate::tables::calls::{self, Call};
 use crate::tables::lifecycle::{self, MESSAGE_START_HASH, NewWorkflow};
-use crate::tables::{self, deadlines, holds, inbox, outbox};
+use crate::tables::{self, deadlines, holds, inbox, outbox, signals};
 use crate::time::convert_to_ms;
 use crate::{Status, events};
 
@@ -166,18 +166,40 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
         .collect();
     let retry_guard = if retried_ids.is_empty() { None } else { Some(session.workflows().retry_lock.lock().await) };
     let plans = runtime.plan_callee_retries(&session, retried_ids).await?;
-    let retention_ms = convert_to_ms(runtime.engine.config.limits.retention);
-    let mut wake_guard = WakeGuard::new(&session);
+    let needs_tables = has_start || must_reply;
+    // A step has one row in the session's journal, and a signal needs it.
+    let mut parts = messages.split_inclusive(|(_, message)| matches!(message, Message::Signal(_)));
+    let last_part = parts.next_back().unwrap_or_default();
+    for part in parts {
+        // The last gate covers the earlier steps.
+        apply_messages(runtime, &session, batch, part, &plans, needs_tables).await?.into_ungated();
+    }
+    let gate = apply_messages(runtime, &session, batch, last_part, &plans, needs_tables).await?;
+    drop(retry_guard);
+    gate.wait().await
+}
+
+/// Applies those of `messages`, a part of `batch`, that are no duplicates, in one step.
+async fn apply_messages(
+    runtime: &Arc<Runtime>,
+    session: &Arc<Session>,
+    batch: &MessageBatch,
+    messages: &[&(i64, Message)],
+    plans: &CalleePlans,
+    needs_tables: bool,
+) -> Result<Gated<()>> {
+    let (target, retention_ms) = (session.id(), convert_to_ms(runtime.engine.config.limits.retention));
+    let mut wake_guard = WakeGuard::new(session);
     let write = session.write(|step| {
         // Every message is work that the cluster has accepted, and a refused one would block the replies behind it.
         step.remove_size_limit();
         let db = step.get_engine_connection();
         let (mut tasks, mut accepted_messages, mut ended_callees) = (Vec::new(), Vec::new(), Vec::new());
-        if has_start || must_reply || tables::has_tables(db)? {
+        if needs_tables || tables::has_tables(db)? {
             tables::ensure_tables(db, target)?;
-            for (sequence, message) in &messages {
-                if outbox::accept_sequence(db, &batch.origin, *sequence)? {
-                    tasks.extend(apply_message(step, batch, message, &plans, retention_ms, &mut ended_callees)?);
+            for (sequence, message) in messages {
+                if outbox::accept_sequence(step.get_engine_connection(), &batch.origin, *sequence)? {
+                    tasks.extend(apply_message(step, batch, message, plans, retention_ms, &mut ended_callees)?);
                     accepted_messages.push(message);
                 }
             }
@@ -187,7 +209,6 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
         Ok::<_, Error>((accepted_messages, ended_callees))
     });
     let (result, gate) = write.await?.split();
-    drop(retry_guard);
     let (accepted_messages, ended_callees) = result?;
     for message in accepted_messages {
         if let Message::Start { workflow_id, name, .. } = message {
@@ -199,11 +220,11 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
         session.workflows().notify_watchers(key);
     }
     wake_guard.wake_tasks(runtime);
-    gate.wait().await
+    Ok(gate)
 }
 
 fn apply_message(
-    step: &Step<'_>,
+    step: &mut Step<'_>,
     batch: &MessageBatch,
     message: &Message,
     plans: &CalleePlans,
@@ -231,9 +252,17 @@ fn apply_message(
             if is_awaited { store_reply(db, *workflow_key, callee_id, outcome, now_ms) } else { Ok(None) }
         }
         Message::ResendReply { callee_id, caller, call_created_at_ms } => {
-            lifecycle::resend_reply(step, callee_id, caller, *call_created_at_ms)
+            match signals::is_accepted(step, callee_id)? {
+                true => {
+                    let receipt = Ok("null".into());
+                    lifecycle::enqueue_reply(step, caller.clone(), callee_id.clone(), &receipt, *call_created_at_ms)
+                        .map(Some)
+                }
+                false => lifecycle::resend_reply(step, callee_id, caller, *call_created_at_ms),
+            }
         }
         Message::Retry { callee_id, caller, .. } => return retry_callee(step, callee_id, caller, plans),
+        Message::Signal(signal) => return signals::receive_signal(step, signal),
         Message::Cancel { callee_id } => return deadlines::cancel_callee(step, callee_id, retention_ms, ended_callees),
     };
     task.map(Vec::from_iter)

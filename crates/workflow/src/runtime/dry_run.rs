@@ -93,7 +93,7 @@ impl DryRun {
 fn may_be_failure(entry: &Entry) -> bool {
     match entry.step.kind {
         // A message with an error was not sent.
-        EntryKind::Transact | EntryKind::Run | EntryKind::Send | EntryKind::Call => {
+        EntryKind::Transact | EntryKind::Run | EntryKind::Send | EntryKind::Call | EntryKind::SendSignal => {
             entry.outcome.as_ref().is_err_and(|error| error.retry_at_ms.is_none())
         }
         EntryKind::Signal | EntryKind::SignalCheck | EntryKind::Reply => true,

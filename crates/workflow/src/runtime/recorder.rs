@@ -12,7 +12,7 @@ use serde::Serialize;
 use super::binding::check_targets;
 use super::{RETRY_BACKOFF, Runtime, wait_for_retry};
 use crate::entry::{Outcome, StepId};
-use crate::message::{Binding, Caller, Message, MessageSeed, OutgoingMessage, check_message};
+use crate::message::{Binding, Caller, Message, MessageSeed, OutgoingMessage, Signal, check_message, check_signal};
 use crate::operations::{Operation, OperationId, Operations};
 use crate::run_identity::{RunIdentity, RunNumber};
 use crate::time::convert_to_timestamp;
@@ -48,11 +48,12 @@ impl<'a> Recorder<'a> {
         self.find_target_to_check(operations, id).is_some() && !self.checked_targets.contains_key(&id)
     }
 
-    /// The target of operation `id` and whether it may be created, if that is a message. In journal version 1 a message is
-    /// recorded without a check, and dropped later if its target had been deleted.
+    /// The target of operation `id` and whether it may be created, if that is a message. In journal version 1 a `send` or a
+    /// `call` is recorded without a check, and dropped later if its target had been deleted.
     fn find_target_to_check(&self, operations: &Operations, id: OperationId) -> Option<(SessionId, bool)> {
         let is_version_2 = matches!(self.identity.number, RunNumber::Version2(_));
-        let message = operations.get(id)?.work.get_message().filter(|_| is_version_2)?;
+        let work = &operations.get(id)?.work;
+        let message = work.get_message().filter(|_| is_version_2 || matches!(work, Work::SendSignal { .. }))?;
         Some((SessionId::new(&message.session_id).ok()?, message.create_session))
     }
 
@@ -117,6 +118,9 @@ impl<'a> Recorder<'a> {
                 let caller = Caller::new(self.session.id().clone(), self.workflow_key, *deadline_ms);
                 return split_message(self.build_message(id, step, message, Some(caller)));
             }
+            Work::SendSignal { message, workflow_id } => {
+                return split_message(self.build_signal(id, step, message, workflow_id));
+            }
             _ => unreachable!("{step} is in no queue of unrecorded operations"),
         };
         (outcome, None)
@@ -138,6 +142,25 @@ impl<'a> Recorder<'a> {
         let message =
             Message::Start { workflow_id: workflow_id.clone(), name: step.name.to_string(), input, caller, binding };
         Ok((workflow_id, OutgoingMessage { target, message }))
+    }
+
+    /// Returns the id of the signal too.
+    fn build_signal(
+        &mut self,
+        operation_id: OperationId,
+        step: &StepId,
+        request: &mut MessageRequest,
+        workflow_id: &str,
+    ) -> Result<(String, OutgoingMessage), Error> {
+        let target = check_signal(&step.name, workflow_id, request).map_err(Error::signal_refused)?;
+        let binding = self.checked_targets.remove(&operation_id).expect("the target of a signal is checked")?;
+        let payload = std::mem::take(&mut request.input);
+        let arguments = format!("{} {workflow_id}{payload}", workflow_id.len());
+        let id = self.message_seed.derive_callee_id(self.session.id(), step, &target, &arguments);
+        let sender = Caller::new(self.session.id().clone(), self.workflow_key, None);
+        let (workflow_id, name) = (workflow_id.to_owned(), step.name.to_string());
+        let message = Message::Signal(Signal { id: id.clone(), workflow_id, name, payload, sender, binding });
+        Ok((id, OutgoingMessage { target, message }))
     }
 }
 

@@ -15,7 +15,7 @@ use rusqlite::Connection;
 
 use super::schema::SchemaVersion;
 use super::{Json, Millis, execute, outbox, query_page, query_value, schema};
-use crate::message::{Binding, Caller, Message, OutgoingMessage};
+use crate::message::{Binding, Caller, Message, OutgoingMessage, Signal};
 
 /// The delay before the next check equals the age of the call, within these bounds.
 const MIN_CHECK_DELAY_MS: u64 = 2_000;
@@ -55,10 +55,11 @@ fn compute_first_check_time(binding: Binding, deadline_ms: Option<u64>, now_ms: 
     Millis(check_at_ms.min(deadline_ms.unwrap_or(u64::MAX)))
 }
 
-/// Adds a row if `message` is a call or the retry of one.
+/// Adds a row if `message` is a call, the retry of one, or a signal, whose receipt is its reply.
 pub fn track_call(step: &Step<'_>, target: &SessionId, message: &Message) -> Result<()> {
     let (Message::Start { workflow_id, caller: Some(caller), binding, .. }
-    | Message::Retry { callee_id: workflow_id, caller, binding }) = message
+    | Message::Retry { callee_id: workflow_id, caller, binding }
+    | Message::Signal(Signal { id: workflow_id, sender: caller, binding, .. })) = message
     else {
         return Ok(());
     };

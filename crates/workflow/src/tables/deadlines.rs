@@ -47,7 +47,7 @@ pub(super) fn build_cancellation_reply(db: &Connection, row: &WorkflowRow) -> Re
 /// is journaled before its first attempt. The journals of earlier runs are unknown.
 fn may_have_effect(db: &Connection, row: &WorkflowRow) -> Result<bool> {
     let sql = "SELECT 1 FROM _quirelog_workflow_journal WHERE position BETWEEN ?1 AND ?2 \
-        AND kind IN ('transact', 'send', 'call', 'run_key') AND error IS NULL";
+        AND kind IN ('transact', 'send', 'call', 'send_signal', 'run_key') AND error IS NULL";
     let range = (compute_position(row.journal_key, 0), compute_position(row.journal_key, MAX_ENTRY_COUNT));
     Ok(row.journal_key != row.key || db.prepare_cached(sql)?.exists(range)?)
 }

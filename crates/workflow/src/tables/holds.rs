@@ -18,7 +18,7 @@ use crate::message::{Binding, Message};
 pub struct PendingWork {
     pub message_count: u64,
     pub call_count: u64,
-    /// Whether a message would start or retry a workflow. Any other has no effect on a successor of the target.
+    /// Whether a message would start, retry or signal a workflow. Any other has no effect on a successor of the target.
     pub has_bound_message: bool,
 }
 
@@ -83,7 +83,7 @@ pub fn rebind_pending_work(db: &Connection, target: &SessionId, binding: Binding
     let (target, binding, deleted) = (target.as_str(), Json(binding), Json(Binding::Deleted));
     let sql = "UPDATE _quirelog_workflow_outbox SET message = json_set(message, ?4 || '.binding', json(?2)) \
         WHERE target = ?1 AND message -> ?4 IS NOT NULL AND message -> (?4 || '.binding') IS NOT ?3";
-    for path in ["$.start", "$.retry"] {
+    for path in ["$.start", "$.retry", "$.signal"] {
         execute(db, sql, (target, &binding, &deleted, path))?;
     }
     if schema::read_version(db)?.has_calls_table {

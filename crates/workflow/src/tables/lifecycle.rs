@@ -1,6 +1,6 @@
 //! The workflow rows and every change of their status.
 
-use quirelog_engine::error::Result;
+use quirelog_engine::error::{ErrorCode, Result};
 use quirelog_engine::session::Step;
 use quirelog_faults::{Switch, has_switch};
 use rusqlite::{Connection, OptionalExtension, Params};
@@ -409,6 +409,11 @@ impl WorkflowRow {
         }
         self.set_status(db, Status::Running, Some(start_ms), None)
     }
+}
+
+pub fn build_ended_error(id: &str, status: Status) -> quirelog_engine::error::Error {
+    let detail = format!("workflow {id:?} has ended with the status {status}, so the request had no effect");
+    quirelog_engine::error::Error::new(ErrorCode::WorkflowEnded, detail)
 }
 
 /// Returns the task that delivers the reply.

@@ -18,6 +18,7 @@ pub mod outbox;
 pub mod progress;
 pub mod restore;
 pub mod schema;
+pub mod signals;
 
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::Step;

@@ -1,0 +1,66 @@
+//! The receiver's side of a signal. See journal/signals-between-workflows.md.
+//!
+//! A workflow's signal is tracked like a call, and its reply is the receipt. The session's journal keeps an accepted one under
+//! its id, as it keeps a client's under its key, so a sender that a restore has set back does not deliver it twice.
+
+use quirelog_engine::error::{Error, ErrorCode, Result};
+use quirelog_engine::session::Step;
+
+use super::inbox;
+use super::lifecycle::{self, WorkflowRow};
+use crate::message::{Signal, format_signal_inbox_name};
+use crate::runtime::Task;
+
+pub const JOURNAL_KIND: &str = "workflow_signal";
+const MAX_BUFFERED_SIGNAL_COUNT: u32 = 10_000;
+/// The id of a signal is derived from all of its parts, so its request hash need not cover them.
+const REQUEST_HASH: u64 = 0;
+
+/// Adds a signal to the inbox of workflow `id`, and returns the task that must see it. A refusal changes nothing.
+pub fn buffer_signal(step: &Step<'_>, row: &WorkflowRow, id: &str, name: &str, payload: &str) -> Result<Option<Task>> {
+    if row.has_ended(step) {
+        return Err(lifecycle::build_ended_error(id, row.status));
+    }
+    let db = step.get_engine_connection();
+    if inbox::count_signals(db, row.key)? >= MAX_BUFFERED_SIGNAL_COUNT {
+        let detail = format!("workflow {id:?} has {MAX_BUFFERED_SIGNAL_COUNT} unconsumed signals");
+        return Err(Error::new(ErrorCode::Overloaded, detail));
+    }
+    inbox::insert_row(db, row.key, &format_signal_inbox_name(name), &Ok(payload.into()), step.now_ms())?;
+    row.wake(db, step.now_ms())
+}
+
+/// Whether the session has accepted the signal `signal_id` of a workflow, within the retention period.
+pub fn is_accepted(step: &mut Step<'_>, signal_id: &str) -> Result<bool> {
+    match step.find_keyed_step(signal_id, REQUEST_HASH) {
+        Err(error) if error.code == ErrorCode::IdempotencyConflict => Ok(false),
+        result => result.map(|recorded| recorded.is_some()),
+    }
+}
+
+/// Applies a `Message::Signal`, which must be the step's last message. Returns the tasks to wake.
+pub fn receive_signal(step: &mut Step<'_>, signal: &Signal) -> Result<Vec<Task>> {
+    use ErrorCode::{IdempotencyConflict, NotFound, Overloaded, WorkflowEnded};
+    let (task, receipt) = match accept_signal(step, signal) {
+        Ok(task) => (task, Ok("null".into())),
+        Err(error) if matches!(error.code, NotFound | WorkflowEnded | Overloaded | IdempotencyConflict) => {
+            // The sender may have stopped waiting for the receipt.
+            tracing::warn!(sender = %signal.sender.session, name = signal.name, %error, "refusing a workflow's signal");
+            (None, Err(crate::Error::signal_refused(error.detail)))
+        }
+        Err(error) => return Err(error),
+    };
+    let delivery = lifecycle::enqueue_reply(step, signal.sender.clone(), signal.id.clone(), &receipt, None)?;
+    Ok(task.into_iter().chain([delivery]).collect())
+}
+
+fn accept_signal(step: &mut Step<'_>, signal: &Signal) -> Result<Option<Task>> {
+    let Signal { id, workflow_id, name, payload, .. } = signal;
+    if step.find_keyed_step(id, REQUEST_HASH)?.is_some() {
+        return Ok(None);
+    }
+    let row = lifecycle::find_by_id(step.get_engine_connection(), workflow_id)?;
+    let row = row.ok_or_else(|| Error::not_found(format!("workflow {workflow_id:?} does not exist")))?;
+    let task = buffer_signal(step, &row, workflow_id, name, payload)?;
+    step.append_keyed_journal(JOURNAL_KIND, id, REQUEST_HASH, &[]).map(|()| task)
+}
