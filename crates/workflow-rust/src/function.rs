@@ -70,7 +70,7 @@ impl Function {
     }
 
     /// The destructors of the function's variables are application code too.
-    fn drop_future(&mut self) {
+    pub fn drop_future(&mut self) {
         self.tree.lock().mark_exit();
         if let Some(future) = self.future.take() {
             self.hang_guard.run_code(|| drop(future));

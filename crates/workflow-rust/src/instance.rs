@@ -14,11 +14,14 @@ use rusqlite::Connection;
 use rustc_hash::FxHashMap;
 
 use crate::Attempt;
-use crate::branch_tree::{BranchTree, NodeId};
+use crate::branch_tree::{BranchTree, NodeId, VIOLATION_PREFIX};
 use crate::definition::Program;
 use crate::function::{BatchEnd, Function};
 use crate::step::{CONNECTION, StepEvent, StepTable};
 use crate::wake::WakeFlag;
+
+const ESCAPED_CONTEXT: &str = "a clone of `Context` outlives the workflow's function, as in a spawned task, where no step can \
+    run; use `join` of `quirelog::workflow` or `Context::send` for steps, and give a task a copy of `session_id()` instead";
 
 pub struct RustInstance {
     function: Function,
@@ -100,13 +103,22 @@ impl RustInstance {
         for (node, is_suspended) in self.function.tree.lock().take_changed_steps() {
             steps.declare_suspension(node, is_suspended);
         }
-        let exit_command = steps.exit.take().map(|exit| match exit {
+        let (exit, mut commands) = (steps.exit.take(), std::mem::take(&mut steps.commands));
+        drop(steps);
+        commands.extend(exit.map(|exit| match exit {
+            Exit::Paused(Defect(reason)) => Command::Pause { reason },
+            _ if self.release_context() => Command::Pause { reason: format!("{VIOLATION_PREFIX}{ESCAPED_CONTEXT}") },
             Exit::Returned(outcome) => Command::Finish { outcome },
             Exit::ContinuedAsNew { input } => Command::ContinueAsNew { input },
-            Exit::Paused(Defect(reason)) => Command::Pause { reason },
-        });
-        steps.commands.extend(exit_command);
-        std::mem::take(&mut steps.commands)
+        }));
+        commands
+    }
+
+    /// Drops the function with its attempts, and returns whether a clone of its `Context` still exists. The task that has
+    /// that clone may not have run yet, so this is the only sign of the steps that it would take.
+    fn release_context(&mut self) -> bool {
+        self.function.drop_future();
+        Arc::strong_count(&self.steps) > 1
     }
 }
 
@@ -264,6 +276,10 @@ impl StepTable for Steps {
     fn add_cancellation_deferrals(&mut self, count: i32) {
         self.deferral_count += count;
         self.commands.push(Command::DeferCancellation { is_deferred: self.deferral_count > 0 });
+    }
+
+    fn request_poll(&mut self, node: NodeId) {
+        self.wake_flag.wake_attempt(node);
     }
 
     fn set_exit(&mut self, exit: Exit) {

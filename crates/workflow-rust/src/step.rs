@@ -58,6 +58,9 @@ pub trait StepTable: Send {
     /// Call it with 1 when a `defer_cancellation` scope begins, and with -1 when it ends.
     fn add_cancellation_deferrals(&mut self, count: i32);
 
+    /// Call it when `node` has begun outside the function, so that the violation is reported without an activation.
+    fn request_poll(&mut self, _node: NodeId) {}
+
     /// Only the first one counts.
     fn set_exit(&mut self, exit: Exit);
 }
@@ -89,6 +92,8 @@ impl RunState {
                 "{id} began in the closure of another step or in a spawned task; take steps only in the workflow's function, \
                  and use `join` or `map_concurrent` of `quirelog::workflow` for a task"
             ));
+            drop(tree);
+            self.steps.lock().request_poll(node);
         }
         PendingStep { run: self, node, id }
     }

@@ -314,10 +314,43 @@ async fn tokio_timeout_around_a_wait_is_reported() {
     check_report(App::new().workflow("main", wait)).await;
 }
 
-/// See `journal/bug-timer-or-task-beside-a-step.md`.
 #[tokio::test]
-#[should_panic(expected = "nothing was reported")]
-async fn known_issue_step_in_a_detached_task_is_reported() {
+async fn detached_task_is_reported_although_its_workflow_ends_before_it_runs() {
+    let spawn_step = async |context: Context, continues_as_new: bool| {
+        let task_context = context.clone();
+        tokio::spawn(async move {
+            std::future::pending::<()>().await;
+            post_event(&task_context, "posting").await
+        });
+        if continues_as_new { context.continue_as_new(&false).await } else { Ok(()) }
+    };
+    for continues_as_new in [false, true] {
+        let mut engine = TestEngine::start(App::new().workflow("main", spawn_step)).await.unwrap();
+        let error = async {
+            engine.start_workflow(SESSION, ID, "main", &continues_as_new).await?;
+            engine.run_until_idle().await
+        };
+        let error = error.await.unwrap_err();
+        assert!(error.to_string().contains("outlives the workflow's function"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn context_in_a_task_that_an_attempt_awaits_is_no_violation() {
+    let read_in_task = async |context: Context, (): ()| {
+        let read_session_id = |_| {
+            let task_context = context.clone();
+            async move { Ok(tokio::spawn(async move { task_context.session_id().to_owned() }).await?) }
+        };
+        context.run("read", read_session_id).await
+    };
+    let mut engine = TestEngine::start(App::new().workflow("main", read_in_task)).await.unwrap();
+    start_main(&mut engine).await.unwrap();
+    assert_eq!(engine.get_output::<String>(SESSION, ID).await.unwrap(), SESSION);
+}
+
+#[tokio::test]
+async fn step_in_a_detached_task_is_reported() {
     let spawn_step = async |context: Context, (): ()| {
         let task_context = context.clone();
         tokio::spawn(async move { post_event(&task_context, "posting").await });
