@@ -30,6 +30,8 @@ const CONTROL_TIMEOUT: Duration = Duration::from_millis(500);
 const CONTROL_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Work that becomes due this long after a takeover may repeat a request whose commit was lost with the former owner.
 const REPEAT_PERIOD_MS: u64 = 1_000;
+/// How long a request may be the repeat of one that caused a crash which was reported without a name.
+const UNATTRIBUTED_REPEAT_PERIOD_MS: u64 = 600_000;
 /// A migration that has ended processes in this many sessions is faulty by itself, and runs in no further one.
 const MAX_BLAMED_SESSION_COUNT: usize = 2;
 
@@ -43,6 +45,7 @@ pub struct CrashMonitor {
     map_version_changed: Notify,
     /// By slot: work that was due by this time may have been running in a process that was lost.
     inherited_until_ms: Box<[AtomicU64]>,
+    has_unattributed_crash: AtomicBool,
     outbox: Mutex<Outbox>,
     outbox_changed: Notify,
     /// One permit for all kinds of code, since a loss with two isolated suspects blames neither.
@@ -91,6 +94,7 @@ impl CrashMonitor {
             map_version: AtomicU64::new(0),
             map_version_changed: Notify::new(),
             inherited_until_ms: (0..SLOT_COUNT).map(|_| AtomicU64::new(0)).collect(),
+            has_unattributed_crash: AtomicBool::new(false),
             outbox: Mutex::default(),
             outbox_changed: Notify::new(),
             isolation: Arc::new(Semaphore::new(1)),
@@ -149,6 +153,13 @@ impl CrashMonitor {
     /// Whether any work of `session` that is due by `now_ms` may have been running in a process that was lost.
     pub fn has_inherited_work(&self, session: &Session, now_ms: u64) -> bool {
         self.is_inherited(session.id(), now_ms.min(session.initial_wake_at_ms.unwrap_or(u64::MAX)))
+    }
+
+    /// Whether a request for `session` may repeat one whose migration or decoder ended the former owner. Such code has no
+    /// due time, and tracking costs each request a round trip, so the period is long only after a reported crash.
+    pub(crate) fn may_repeat_fatal_request(&self, session: &SessionId, now_ms: u64) -> bool {
+        let has_crash = self.has_unattributed_crash.load(Ordering::Relaxed);
+        self.is_inherited(session, now_ms.saturating_sub(if has_crash { UNATTRIBUTED_REPEAT_PERIOD_MS } else { 0 }))
     }
 
     pub fn has_evidence(&self, session: &SessionId) -> bool {
@@ -270,10 +281,11 @@ impl CrashMonitor {
                 self.inherited_until_ms[index].store(if has_live_owner { 0 } else { until_ms }, Ordering::Relaxed);
             }
             if is_affected
-                && let ControlReply::CrashStates(states) =
+                && let ControlReply::CrashStates { states, has_unattributed_crash } =
                     call_until_answered(&*engine.store, ControlRequest::ListCrashStates).await
             {
                 self.states.store(Arc::new(states.into_iter().collect()));
+                self.has_unattributed_crash.store(has_unattributed_crash, Ordering::Relaxed);
             }
             self.map_version.store(map.version, Ordering::Release);
             self.map_version_changed.notify_waiters();

@@ -29,7 +29,8 @@ impl Engine {
         let Some(monitor) = self.resources.crash_monitor.get() else { return decode() };
         let map_version = self.membership.get_routes().map.version;
         monitor.wait_for_map_version(map_version).await;
-        let is_inherited = session.is_some_and(|session| monitor.is_inherited(session, self.clock.now_ms()));
+        let is_inherited =
+            session.is_some_and(|session| monitor.may_repeat_fatal_request(session, self.clock.now_ms()));
         let code = monitor.identify_input(name, input);
         let _tracking_guard = match monitor.admit_code(code.clone(), is_inherited).await {
             CodeAdmission::Untracked => None,

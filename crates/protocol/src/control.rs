@@ -183,7 +183,11 @@ pub enum ControlReply {
         location: Option<RecordedLocation>,
         map_version: u64,
     },
-    CrashStates(Vec<(CodeId, CrashState)>),
+    CrashStates {
+        states: Vec<(CodeId, CrashState)>,
+        /// Whether the last process to be lost reported a crash without naming the code.
+        has_unattributed_crash: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -34,7 +34,9 @@ impl Session {
         }
         let Some(monitor) = self.get_crash_monitor() else { return Ok(None) };
         monitor.wait_for_evidence(self).await;
-        let is_inherited = monitor.has_inherited_work(self, resources.clock.now_ms());
+        let now_ms = resources.clock.now_ms();
+        let is_inherited =
+            monitor.has_inherited_work(self, now_ms) || monitor.may_repeat_fatal_request(self.id(), now_ms);
         match monitor.admit_code(monitor.identify_migration(self.id(), version), is_inherited).await {
             CodeAdmission::Untracked => Ok(None),
             CodeAdmission::Tracked(guard) => Ok(Some(guard)),

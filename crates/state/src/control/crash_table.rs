@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quirelog_protocol::control::{ClusterMap, ServerId};
+use quirelog_protocol::control::{ClusterMap, ControlReply, ServerId};
 use quirelog_protocol::crash::{CodeEvent, CodeId, CrashCommand, CrashState};
 use serde::{Deserialize, Serialize};
 
@@ -36,8 +36,9 @@ enum Report {
 }
 
 impl CrashTable {
-    pub fn list_states(&self) -> Vec<(CodeId, CrashState)> {
-        self.states.iter().map(|(code, (state, _))| (code.clone(), state.clone())).collect()
+    pub fn list_states(&self) -> ControlReply {
+        let states = self.states.iter().map(|(code, (state, _))| (code.clone(), state.clone())).collect();
+        ControlReply::CrashStates { states, has_unattributed_crash: self.has_unattributed_crash }
     }
 
     pub fn apply(&mut self, map: &ClusterMap, command: CrashCommand) {

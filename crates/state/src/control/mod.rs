@@ -173,7 +173,7 @@ impl ControlMachine {
     }
 
     pub fn list_crash_states(&self) -> ControlReply {
-        ControlReply::CrashStates(self.crash_table.list_states())
+        self.crash_table.list_states()
     }
 
     /// Replies `Map` with the result, except to `Crash`, `RecordIdentity` and `RecordLocation`.

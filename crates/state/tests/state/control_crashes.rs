@@ -48,7 +48,9 @@ impl Control {
     }
 
     fn describe_states(&self) -> String {
-        let ControlReply::CrashStates(states) = self.machine.list_crash_states() else { panic!("expected states") };
+        let ControlReply::CrashStates { states, .. } = self.machine.list_crash_states() else {
+            panic!("expected states")
+        };
         let describe_state = |(code, state): (CodeId, _)| {
             let CodeUnit::Workflow { id } = code.unit else { panic!("expected a workflow") };
             match state {

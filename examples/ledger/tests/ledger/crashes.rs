@@ -295,10 +295,8 @@ async fn third_kill_during_one_external_call_pauses_its_workflow_until_it_is_res
     Ok(())
 }
 
-/// See journal/bug-uncounted-crashes.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the migration ended a third process")]
-async fn known_issue_migration_whose_thread_aborts_fails_although_its_requests_come_late() {
+async fn migration_whose_thread_aborts_fails_although_its_requests_come_late() {
     let mut cluster = start_faulty_servers(1).await.unwrap();
     execute_without_migration(&cluster, &cluster.client.session("acme"), "CREATE TABLE fatal_to_thread (id)")
         .await
