@@ -88,7 +88,7 @@ fn decode_json(json: impl Into<Bytes>) -> StatementRequest {
 }
 
 fn build_request(sql: &'static str, values: Vec<SqlValue<'static>>) -> StatementRequest {
-    let statement = Statement { sql: sql.into(), params: Parameters::Positional(values), expect_changes: None };
+    let statement = Statement { sql: sql.into(), params: Parameters::Positional(values), ..Statement::default() };
     let list = StatementList { statements: vec![statement], ..StatementList::default() };
     StatementRequest { statements: Statements::from_list(list), options: Default::default() }
 }

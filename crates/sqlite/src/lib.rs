@@ -33,7 +33,7 @@ mod transaction;
 
 pub use database::Database;
 pub use error::{Error, LimitExceeded};
-pub use ffi::{initialize_sqlite, release_free_memory, visit_column_names};
+pub use ffi::{initialize_sqlite, list_column_types, release_free_memory, visit_column_names};
 pub use import::{FileSplitter, set_user_actions_enabled};
 pub use memory_budget::reserve_transaction_memory;
 pub use options::{Limits, PoolOptions};

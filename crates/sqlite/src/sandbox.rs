@@ -58,6 +58,7 @@ const READ_ONLY_PRAGMAS: &[&str] = &[
     "page_count",
     "page_size",
     "pragma_list",
+    "read_uncommitted",
     "schema_version",
 ];
 

@@ -1,11 +1,12 @@
 //! Transactions and queries. A SQL value is a JSON scalar, or `{"$base64": "..."}` for a blob.
 
 mod statement;
+pub mod text;
 mod value;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-pub use statement::{Parameters, Statement, StatementList};
+pub use statement::{Parameters, Statement, StatementList, StatementMode};
 pub use value::{EncodedBlob, SqlValue};
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
@@ -44,11 +45,28 @@ fn is_zero(value: &u64) -> bool {
     *value == 0
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct StatementResult {
     pub columns: Vec<String>,
     #[schemars(with = "Vec<Vec<SqlValue>>")]
     pub rows: Vec<Vec<serde_json::Value>>,
     /// The rows that an INSERT, UPDATE or DELETE has changed.
     pub changes: u64,
+    /// Only for a statement with a `mode`: the declared type of each column, or null for an expression.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub column_types: Option<Vec<Option<String>>>,
+    /// Only for the mode `driver`: the value of `last_insert_rowid()` after the statement.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub last_insert_rowid: Option<i64>,
+    /// Only for the mode `describe`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub description: Option<StatementDescription>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct StatementDescription {
+    /// The name of each parameter with its prefix, or null for a `?`.
+    pub parameters: Vec<Option<String>>,
+    pub is_explain: bool,
+    pub is_read_only: bool,
 }

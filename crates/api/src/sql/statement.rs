@@ -35,6 +35,18 @@ pub struct Statement<'a> {
     /// The request fails with `precondition_failed` unless the result's `changes` has this value.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expect_changes: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mode: Option<StatementMode>,
+}
+
+/// What a database driver needs beyond a statement's rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum StatementMode {
+    /// The result has `column_types` and `last_insert_rowid`, and a query of the schema omits the engine's tables and views.
+    Driver,
+    /// The statement is only compiled, and `params` is ignored. The result has `column_types` and `description`.
+    Describe,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, JsonSchema)]

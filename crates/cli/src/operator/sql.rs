@@ -1,7 +1,6 @@
 //! `quirelog sql`. Each input, whether it has one statement or many, is one atomic request.
 
 mod script;
-mod tokens;
 
 use std::io::{IsTerminal, Read};
 

@@ -3,11 +3,13 @@
 use std::sync::LazyLock;
 
 use memchr::memmem::Finder;
-use quirelog_sqlite::{reserve_transaction_memory, visit_column_names};
+use quirelog_api::sql::{StatementDescription, StatementMode};
+use quirelog_sqlite::{list_column_types, reserve_transaction_memory, visit_column_names};
 use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 
 use super::Statement;
+use super::introspection::hide_engine_objects;
 use super::parameters::bind_parameters;
 use super::text::{is_cacheable, is_row_change, prepare_single_statement};
 use super::value::{get_min_json_size, write_json, write_value};
@@ -71,15 +73,22 @@ fn execute_statement(
     if statement.sql.contains('\0') {
         return Err(Error::new(ErrorCode::SqlError, "sql holds a NUL character"));
     }
+    let sql = match statement.mode {
+        None => statement.sql.as_ref().into(),
+        Some(StatementMode::Driver) => hide_engine_objects(&statement.sql),
+        Some(StatementMode::Describe) => {
+            return describe_statement(connection, &statement.sql, max_result_bytes, output);
+        }
+    };
     let (mut cached, mut uncached);
-    let prepared = if is_cacheable(&statement.sql) {
-        cached = connection.prepare_cached(&statement.sql)?;
+    let prepared = if is_cacheable(&sql) {
+        cached = connection.prepare_cached(&sql)?;
         &mut *cached
     } else {
-        uncached = prepare_single_statement(connection, &statement.sql)?;
+        uncached = prepare_single_statement(connection, &sql)?;
         &mut uncached
     };
-    bind_parameters(&statement.sql, &statement.params, prepared)?;
+    bind_parameters(&sql, &statement.params, prepared)?;
     let previous_total_changes = connection.total_changes();
 
     // Columns are read after the first step, because that step recompiles a cached statement whose schema changed.
@@ -121,8 +130,50 @@ fn execute_statement(
     }
     output.extend_from_slice(br#"],"changes":"#);
     write_json(&changes, output);
+    if statement.mode.is_some() {
+        write_column_types(connection, prepared, max_result_bytes, output)?;
+        output.extend_from_slice(br#","last_insert_rowid":"#);
+        write_json(&connection.last_insert_rowid(), output);
+    }
     output.push(b'}');
     check_result_size(output.len(), max_result_bytes)
+}
+
+fn describe_statement(connection: &Connection, sql: &str, max_result_bytes: usize, output: &mut Vec<u8>) -> Result<()> {
+    // A cached statement has the columns of the schema that it last ran on.
+    let prepared = prepare_single_statement(connection, sql)?;
+    write_columns(connection, &prepared, max_result_bytes, output)?;
+    output.extend_from_slice(br#"],"changes":0"#);
+    write_column_types(connection, &prepared, max_result_bytes, output)?;
+    let description = StatementDescription {
+        parameters: (1..=prepared.parameter_count())
+            .map(|index| prepared.parameter_name(index).map(From::from))
+            .collect(),
+        is_explain: prepared.is_explain() != 0,
+        is_read_only: prepared.readonly(),
+    };
+    output.extend_from_slice(br#","description":"#);
+    write_json(&description, output);
+    output.push(b'}');
+    check_result_size(output.len(), max_result_bytes)
+}
+
+fn write_column_types(
+    connection: &Connection,
+    prepared: &rusqlite::Statement<'_>,
+    max_result_bytes: usize,
+    output: &mut Vec<u8>,
+) -> Result<()> {
+    output.extend_from_slice(br#","column_types":["#);
+    for (index, column_type) in list_column_types(connection, prepared).enumerate() {
+        if index > 0 {
+            output.push(b',');
+        }
+        reserve_output(output, column_type.as_ref().map_or(0, String::len), max_result_bytes)?;
+        write_json(&column_type, output);
+    }
+    output.push(b']');
+    Ok(())
 }
 
 /// Writes a result up to its first row, and returns the number of columns.

@@ -1,6 +1,7 @@
 //! Statements, values and results in their JSON form.
 
 mod execute;
+mod introspection;
 mod parameters;
 mod statement;
 mod text;

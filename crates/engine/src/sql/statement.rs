@@ -31,6 +31,7 @@ pub fn hash_statements(list: &StatementList<'_>) -> u64 {
     list.statements.iter().fold(hash, |hash, statement| {
         let hash = extend_hash(hash, b's', statement.sql.as_bytes());
         let hash = extend_if_present(hash, b'c', statement.expect_changes);
+        let hash = extend_if_present(hash, b'o', statement.mode.map(|mode| mode as u64));
         match &statement.params {
             Parameters::Positional(values) => values.iter().fold(hash, extend_hash_with_value),
             Parameters::Named(values) => values.iter().fold(hash, |hash, (name, value)| {

@@ -9,6 +9,7 @@ mod commit_times;
 mod connections;
 mod databases;
 mod deployments;
+mod driver_mode;
 mod erasure;
 mod failover;
 mod harness;

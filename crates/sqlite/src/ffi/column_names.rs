@@ -1,7 +1,7 @@
-//! Result column names that are not UTF-8, on which `rusqlite::Statement::column_names` panics. Only the schema of an
-//! imported file can hold one.
+//! The names and types of result columns. rusqlite panics on one that is not UTF-8, which the schema of an imported file
+//! can hold.
 
-use std::ffi::{CStr, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr;
 
 use rusqlite::{Connection, Statement, ffi};
@@ -19,26 +19,59 @@ pub(crate) fn mark_non_utf8_schema(connection: &Connection) -> rusqlite::Result<
 /// Calls `visit` with each result column name of `statement`, which belongs to the pooled `connection`. Bytes that are
 /// not UTF-8 become U+FFFD.
 pub fn visit_column_names(connection: &Connection, statement: &Statement<'_>, mut visit: impl FnMut(&str)) {
-    // SAFETY: the connection is open and used by this thread alone. Each statement in its list is live, and each
-    // string is copied before the next call on its statement.
+    if statement.column_count() == 0 || !has_non_utf8_schema(connection) {
+        return statement.column_names().for_each(visit);
+    }
+    read_columns(connection, statement, ffi::sqlite3_column_name).for_each(|name| visit(&name.unwrap_or_default()));
+}
+
+/// As `visit_column_names`, for the declared types. An expression has none.
+pub fn list_column_types<'a>(
+    connection: &Connection,
+    statement: &'a Statement<'_>,
+) -> impl Iterator<Item = Option<String>> + use<'a> {
+    read_columns(connection, statement, ffi::sqlite3_column_decltype)
+}
+
+fn has_non_utf8_schema(connection: &Connection) -> bool {
+    // SAFETY: the connection is open.
+    unsafe { !ffi::sqlite3_get_clientdata(connection.handle(), MARKER_NAME.as_ptr()).is_null() }
+}
+
+fn read_columns<'a>(
+    connection: &Connection,
+    statement: &'a Statement<'_>,
+    get_text: unsafe extern "C" fn(*mut ffi::sqlite3_stmt, c_int) -> *const c_char,
+) -> impl Iterator<Item = Option<String>> + use<'a> {
+    let column_count = statement.column_count();
+    let raw = (column_count > 0).then(|| find_handle(connection, statement)).flatten();
+    // SAFETY: `raw` is the handle of the borrowed `statement`, and each string is copied before the next call on it.
+    (0..column_count as c_int).map(move |index| unsafe { copy_text(get_text(raw?, index)) })
+}
+
+/// rusqlite hides a statement's handle. So it is found by the address of its first column's name, or else by its text.
+fn find_handle(connection: &Connection, statement: &Statement<'_>) -> Option<*mut ffi::sqlite3_stmt> {
+    // SAFETY: the connection is open and used by this thread alone, and each statement in its list is live.
     unsafe {
-        let database = connection.handle();
-        if statement.column_count() == 0 || ffi::sqlite3_get_clientdata(database, MARKER_NAME.as_ptr()).is_null() {
-            return statement.column_names().for_each(visit);
+        let list_next = |raw| Some(ffi::sqlite3_next_stmt(connection.handle(), raw)).filter(|next| !next.is_null());
+        let mut handles = std::iter::successors(list_next(ptr::null_mut()), |raw| list_next(*raw));
+        if !has_non_utf8_schema(connection) {
+            let name = statement.column_name(0).ok()?;
+            return handles.find(|raw| ffi::sqlite3_column_name(*raw, 0).cast() == name.as_ptr());
         }
-        // rusqlite hides a statement's handle, so it is found by its text.
         let expected_sql = statement.expanded_sql();
-        let list_next = |raw| Some(ffi::sqlite3_next_stmt(database, raw)).filter(|next| !next.is_null());
-        let raw = std::iter::successors(list_next(ptr::null_mut()), |raw| list_next(*raw)).find(|raw| {
+        handles.find(|raw| {
             let text = ffi::sqlite3_expanded_sql(*raw);
-            let sql = (!text.is_null()).then(|| CStr::from_ptr(text).to_string_lossy().into_owned());
+            let sql = copy_text(text);
             ffi::sqlite3_free(text.cast());
             sql.is_some() && sql == expected_sql
-        });
-        let names: Vec<_> = (0..statement.column_count() as i32)
-            .map(|index| raw.map(|raw| ffi::sqlite3_column_name(raw, index)).filter(|name| !name.is_null()))
-            .map(|name| name.map(|name| CStr::from_ptr(name).to_string_lossy().into_owned()).unwrap_or_default())
-            .collect();
-        names.iter().for_each(|name| visit(name));
+        })
     }
+}
+
+/// # Safety
+/// `text` must be null or a C string.
+unsafe fn copy_text(text: *const c_char) -> Option<String> {
+    // SAFETY: guaranteed by the caller.
+    (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_string_lossy().into_owned())
 }

@@ -98,7 +98,12 @@ fn execute_statement(database: &Connection, statement: &Statement) -> anyhow::Re
     while let Some(row) = cursor.next()? {
         rows.push((0..columns.len()).map(|index| convert_value(row.get_ref(index)?)).collect::<Result<_, _>>()?);
     }
-    Ok(StatementResult { columns, rows, changes: database.total_changes() - previous_change_count })
+    Ok(StatementResult {
+        columns,
+        rows,
+        changes: database.total_changes() - previous_change_count,
+        ..Default::default()
+    })
 }
 
 fn convert_value(value: ValueRef) -> anyhow::Result<Value> {

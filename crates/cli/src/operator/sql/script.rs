@@ -3,8 +3,9 @@
 use std::borrow::Cow;
 
 use anyhow::{Context, bail, ensure};
-
-use super::tokens::{Token, Tokens};
+use quirelog_client::api::sql::text::{
+    Token, Tokens, has_prefix, is_query, is_terminated, matches_any, read_statement,
+};
 
 pub const IMPORT_REMEDY: &str = "load the script into a file with `sqlite3`, and run `quirelog session import`";
 const MISSING_BEGIN: &str = "COMMIT has no BEGIN before it in the same input; nothing was run";
@@ -121,30 +122,6 @@ pub fn get_line_number(script: &str, offset: usize) -> usize {
     1 + script[..offset].matches('\n').count()
 }
 
-/// Returns at least one token.
-fn read_statement<'a>(script_tokens: &mut Tokens<'a>) -> Option<Vec<Token<'a>>> {
-    let mut tokens = vec![script_tokens.next()?];
-    while !is_terminated(&tokens)
-        && let Some(token) = script_tokens.next()
-    {
-        tokens.push(token);
-    }
-    Some(tokens)
-}
-
-/// A trigger ends at `; END ;`, as in `sqlite3_complete`.
-fn is_terminated(tokens: &[Token<'_>]) -> bool {
-    let has_suffix = |words: &[&str]| has_prefix(&tokens[tokens.len().saturating_sub(words.len())..], words);
-    let is_trigger = || {
-        let mut keywords = tokens.iter().skip_while(|token| matches_any(token, &["EXPLAIN", "QUERY", "PLAN"]));
-        keywords.next().is_some_and(|token| token.matches("CREATE"))
-            && keywords
-                .find(|token| !matches_any(token, &["TEMP", "TEMPORARY"]))
-                .is_some_and(|token| token.matches("TRIGGER"))
-    };
-    has_suffix(&[";"]) && (!is_trigger() || has_suffix(&[";", "END", ";"]))
-}
-
 /// Any other word makes it a malformed statement, which the server must see.
 fn is_transaction_control(tokens: &[Token<'_>], keywords: &[&str]) -> bool {
     const OPTIONS: [&str; 5] = ["DEFERRED", "IMMEDIATE", "EXCLUSIVE", "TRANSACTION", ";"];
@@ -156,25 +133,4 @@ fn is_redundant(tokens: &[Token<'_>]) -> bool {
     has_prefix(tokens, &[";"])
         || (has_prefix(tokens, &["PRAGMA", "writable_schema", "="]) && tokens.len() <= 5)
         || has_prefix(tokens, &["CREATE", "TABLE", "IF", "NOT", "EXISTS", "sqlite_sequence"])
-}
-
-fn is_query(tokens: &[Token<'_>]) -> bool {
-    if tokens[0].matches("PRAGMA") {
-        let is_assignment = |pair: &[Token<'_>]| {
-            pair[1].matches("=") || (pair[1].matches("(") && matches_any(&pair[0], &["user_version", "application_id"]))
-        };
-        return !tokens.windows(2).any(is_assignment);
-    }
-    // None of these words can be an unquoted name. REPLACE can, but is followed by INTO.
-    let is_write = |token| matches_any(token, &["INTO", "UPDATE", "DELETE"]);
-    matches_any(&tokens[0], &["SELECT", "VALUES", "EXPLAIN"])
-        || (tokens[0].matches("WITH") && !tokens.iter().any(is_write))
-}
-
-fn matches_any(token: &Token<'_>, words: &[&str]) -> bool {
-    words.iter().any(|word| token.matches(word))
-}
-
-fn has_prefix(tokens: &[Token<'_>], words: &[&str]) -> bool {
-    tokens.len() >= words.len() && tokens.iter().zip(words).all(|(token, word)| token.matches(word))
 }

@@ -11,6 +11,11 @@ impl Token<'_> {
     pub fn matches(&self, text: &str) -> bool {
         self.text.eq_ignore_ascii_case(text)
     }
+
+    /// Whether it is the identifier `name`, with or without quotes.
+    pub fn is_name(&self, name: &str) -> bool {
+        self.text.trim_matches(['"', '`', '[', ']']).eq_ignore_ascii_case(name)
+    }
 }
 
 /// Skips whitespace and comments.
