@@ -5,6 +5,7 @@ mod branches;
 mod call_deadlines;
 mod cancellation;
 mod concurrency;
+mod corpus;
 mod deployments;
 mod external_calls;
 mod fixtures;
