@@ -18,6 +18,7 @@ pub enum ErrorCode {
     IdempotencyConflict,
     Superseded,
     MigrationFailed,
+    MigrationConflict,
     PreconditionFailed,
     WorkflowEnded,
     SnapshotExpired,

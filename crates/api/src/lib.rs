@@ -7,6 +7,7 @@ pub mod backup;
 pub mod cluster;
 pub mod error;
 pub mod hold;
+pub mod migration;
 pub mod session;
 pub mod snapshot;
 pub mod sql;

@@ -125,7 +125,7 @@ impl Layout {
     }
 }
 
-fn parse_numbers(path: &Path) -> Option<(u64, u64)> {
+pub fn parse_numbers(path: &Path) -> Option<(u64, u64)> {
     let (first, second) = path.filename()?.split_once('-')?;
     Some((u64::from_str_radix(first, 16).ok()?, u64::from_str_radix(second, 16).ok()?))
 }

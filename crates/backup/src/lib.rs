@@ -23,6 +23,7 @@ mod latest_uploads;
 mod layout;
 mod lookup;
 mod lost_history;
+mod migration_catalogs;
 mod omitted_changes;
 mod orphans;
 mod pacing;

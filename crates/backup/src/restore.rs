@@ -141,6 +141,9 @@ impl RestorePlan {
         report_progress: &(dyn Fn(u64) + Sync),
         report_omissions: &(dyn Fn(Vec<String>) + Sync),
     ) -> Result<Vec<String>> {
+        if let Some(ShardPlan { archive, .. }) = self.shards.first() {
+            archive.bucket.restore_migrations(archive.layout.cluster, self.point.cut.time_ms, store).await?;
+        }
         let target = Target { store, cluster, copy_permits: Semaphore::new(COPY_CONCURRENCY), report_progress };
         let statuses = try_join_all(self.shards.iter().map(|shard| fetch_status(store, shard.get_id()))).await?;
         let get_stage = |shard: &ShardPlan| statuses[usize::from(shard.get_id().0)].restore_stage;

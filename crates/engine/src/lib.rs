@@ -14,6 +14,7 @@ mod forced_recovery;
 pub mod idempotency_key;
 mod input_decoding;
 pub mod journal;
+mod migration_trial;
 mod rollback_detection;
 pub mod session;
 pub mod sql;

@@ -52,6 +52,8 @@ pub async fn dispatch_request(
             Err(SearchError { error, next_cursor: Some(cursor) }) => build_search_problem_response(error, &cursor),
             Err(SearchError { error, next_cursor: None }) => return Err(error),
         },
+        Route::ListMigrations => build_json_response(&service.list_migrations(grant)),
+        Route::RegisterMigrations => build_json_response(&service.register_migrations(grant, parse_json(body)?).await?),
         Route::GetSlotMap => build_json_response(&service.get_slot_map(&parse_query(uri)?)),
         Route::GetCluster => build_json_response(&service.get_cluster_status(grant).await?),
         Route::AllocateChangeSequence => build_json_response(&service.allocate_change_sequence(grant).await?),

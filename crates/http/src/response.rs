@@ -98,7 +98,9 @@ fn get_status(code: ErrorCode) -> StatusCode {
         Forbidden => StatusCode::FORBIDDEN,
         NotFound | SessionDeleted => StatusCode::NOT_FOUND,
         MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
-        AlreadyExists | IdempotencyConflict | Superseded | MigrationFailed | WorkflowEnded => StatusCode::CONFLICT,
+        AlreadyExists | IdempotencyConflict | Superseded | MigrationFailed | MigrationConflict | WorkflowEnded => {
+            StatusCode::CONFLICT
+        }
         SnapshotExpired => StatusCode::GONE,
         PreconditionFailed => StatusCode::PRECONDITION_FAILED,
         LimitExceeded => StatusCode::PAYLOAD_TOO_LARGE,

@@ -81,6 +81,8 @@ declare_routes! {
     DeleteSession: DELETE "/v1/sessions/{session}";
     ListSessions: GET "/v1/sessions";
     SearchWorkflows: GET "/v1/workflows";
+    ListMigrations: GET "/v1/migrations";
+    RegisterMigrations: PUT "/v1/migrations";
     GetSlotMap: GET "/v1/slots";
     GetCluster: GET "/v1/cluster";
     AllocateChangeSequence: POST "/v1/cluster/sequence";

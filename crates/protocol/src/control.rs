@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::crash::{CodeId, CrashCommand, CrashState};
 pub use crate::map_update::MapUpdate;
+use crate::migration_catalog::MigrationCatalog;
 use crate::shard::Receipt;
 
 /// The load of a serving process whose workers are never idle.
@@ -134,6 +135,8 @@ pub enum ControlCommand {
     /// Rejected with this reason. The leader logs it in place of a sequenced change that it refuses itself, so that a late
     /// copy of the change is refused too.
     Refuse(String),
+    /// Replaces the catalog if that still has the `revision` of this one, and gives it a new revision.
+    SetMigrations(Arc<MigrationCatalog>),
 }
 
 /// The one copy of the cluster's objects that serving processes may use.
@@ -204,6 +207,7 @@ pub struct ClusterMap {
     pub slots: Vec<SlotAssignment>,
     /// The protocol version whose commands, messages and stored formats nodes may use. It only rises.
     pub cluster_version: u32,
+    pub migrations: Arc<MigrationCatalog>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

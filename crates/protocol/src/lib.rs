@@ -6,6 +6,7 @@ pub mod control;
 pub mod crash;
 pub mod envelope;
 mod map_update;
+pub mod migration_catalog;
 pub mod net;
 pub mod shard;
 mod store;

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use quirelog_engine::error::Error as EngineError;
 use rusqlite::Connection;
 
 /// A change to the schema or data of every session, for [`App::migration`](crate::App::migration).
@@ -13,8 +12,7 @@ pub struct Migration(pub(crate) quirelog_engine::session::Migration);
 impl Migration {
     /// Runs the statements in `sql`, which must not include `BEGIN` or `COMMIT`.
     pub fn from_sql(sql: impl Into<String>) -> Self {
-        let sql = sql.into();
-        Self::new(move |db| Ok(db.execute_batch(&sql).map_err(EngineError::from)?))
+        Self(quirelog_engine::session::Migration::from_sql(sql.into()))
     }
 
     /// Runs `body` in one transaction. Like the closure of a `transact` step, it may be called again after a rollback.

@@ -33,7 +33,7 @@ pub async fn change_in_sequence(
 }
 
 /// Returns the version of the resulting map, by which this process then routes.
-async fn change_cluster(engine: &Engine, command: ControlCommand) -> Result<u64> {
+pub async fn change_cluster(engine: &Engine, command: ControlCommand) -> Result<u64> {
     match engine.store.call_control(ControlRequest::Change(command)).await {
         Ok(ControlReply::Map(map)) => {
             if map.cluster_version > engine.membership.get_routes().map.cluster_version {

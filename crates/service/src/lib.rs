@@ -20,6 +20,7 @@ mod database;
 mod incarnation;
 mod json;
 mod link;
+mod migration_registry;
 mod migrations;
 mod operation;
 mod paging;

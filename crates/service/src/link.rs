@@ -86,6 +86,8 @@ pub struct ProcessDescription {
     pub(crate) release: Release,
     /// Its last migration.
     pub(crate) schema_version: usize,
+    /// Of the registered migrations in its map.
+    pub(crate) migration_revision: u64,
     pub(crate) workflow_names: BTreeSet<String>,
     /// The workflows that it has seen in the cluster, each with the time at which it may be forgotten.
     pub(crate) name_expiries_ms: BTreeMap<String, u64>,

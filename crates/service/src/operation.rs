@@ -68,6 +68,9 @@ declare_operations! {
     DeleteSession: Session(Admin), Writes, Owner;
     ListSessions: AnyToken, Reads, Receiver;
     SearchWorkflows: AnyToken, Reads, Receiver;
+    ListMigrations: AnyToken, Reads, Receiver;
+    // It needs the scope `write` for its prefix.
+    RegisterMigrations: AnyToken, Writes, Receiver;
     GetSlotMap: AnyToken, Reads, Receiver;
     GetCluster: Cluster(Read), Reads, Receiver;
     AllocateChangeSequence: Cluster(Admin), Writes, Receiver;

@@ -75,6 +75,7 @@ impl Peers {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             release: self.registry.release.clone(),
             schema_version: self.registry.migrations.len(),
+            migration_revision: self.engine.membership.get_routes().map.migrations.revision,
             workflow_names: self.registry.list_names().into_iter().map(str::to_owned).collect(),
             name_expiries_ms: state.name_expiries_ms.clone(),
         }
@@ -85,6 +86,12 @@ impl Peers {
             return Ok(self.describe_process());
         }
         self.link.describe_process(url).await
+    }
+
+    pub async fn has_compiled_migrations(&self) -> Result<bool> {
+        self.fetch_new_members().await?;
+        let has_peer_migrations = self.state.lock().members.values().any(|(_, member)| member.schema_version > 0);
+        Ok(has_peer_migrations || !self.registry.migrations.is_empty())
     }
 
     /// Succeeds if some process can run `workflow`, or recently had a workflow of that name that none has now.

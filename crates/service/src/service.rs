@@ -1,5 +1,6 @@
 //! The service's state. Each group of operations adds its methods in a module of its own.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 
 use quirelog_admission::{Class, SessionKey};
@@ -23,6 +24,8 @@ pub struct SessionService {
     pub(crate) registry: Arc<Registry>,
     pub(crate) peers: Arc<Peers>,
     pub(crate) router: Router,
+    /// The last revision of the registered migrations that every serving process is known to have.
+    pub(crate) propagated_migration_revision: AtomicU64,
     running_requests: RunningRequests,
 }
 
@@ -33,6 +36,7 @@ impl SessionService {
             workflows: Arc::new(Runtime::new(engine.clone(), registry.clone(), service.clone())),
             peers: Peers::new(engine.clone(), registry.clone(), link.clone()),
             router: Router::new(engine.clone(), link),
+            propagated_migration_revision: AtomicU64::new(0),
             running_requests: RunningRequests::default(),
             registry,
             engine,

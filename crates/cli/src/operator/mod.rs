@@ -4,6 +4,7 @@
 mod backup;
 mod cluster;
 mod connection;
+mod migrations;
 mod output;
 mod session;
 mod snapshot;
@@ -43,6 +44,13 @@ pub enum OperatorCommand {
         #[command(flatten)]
         connection: ConnectionOptions,
     },
+    /// Register and list the SQL migrations of the sessions
+    Migrations {
+        #[command(subcommand)]
+        command: migrations::MigrationsCommand,
+        #[command(flatten)]
+        connection: ConnectionOptions,
+    },
     /// Inspect, verify and restore the backup
     #[command(subcommand)]
     Backup(backup::BackupCommand),
@@ -62,6 +70,7 @@ pub async fn run_command(command: OperatorCommand) -> anyhow::Result<()> {
         Session { command, connection } => session::run_command(command, &connection.connect()?).await,
         Snapshot { command, connection } => snapshot::run_command(command, &connection.connect()?).await,
         Workflow { command, connection } => workflow::run_command(command, &connection.connect()?).await,
+        Migrations { command, connection } => migrations::run_command(command, &connection.connect()?).await,
         Backup(command) => backup::run_command(command).await,
         Cluster { command, connection } => cluster::run_command(command, &connection.connect()?).await,
     };

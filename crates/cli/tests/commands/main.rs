@@ -3,6 +3,7 @@
 mod cli;
 mod cluster;
 mod exit;
+mod migrations;
 mod partial_failures;
 mod security;
 mod session;

@@ -19,6 +19,8 @@ async fn the_created_certificates_and_tokens_secure_a_cluster() {
         |arguments: &[&str]| cli.expect_text(&[&["token", "create", "--tokens=tokens.toml"], arguments].concat());
     let admin_token = create_token(&["--name=ops", "--scope=admin"]);
     let read_token = create_token(&["--name=report", "--scope=read", "--prefix=acme/"]);
+    let write_token = create_token(&["--name=deploy", "--scope=write", "--prefix=acme/"]);
+    std::fs::write(cluster.directory().join("1_create.sql"), "CREATE TABLE a (b)").unwrap();
     std::fs::write(cluster.directory().join("ops.token"), format!("{admin_token}\r\n")).unwrap();
 
     let nodes: Vec<_> = cluster.nodes().iter().filter(|node| node.role != Role::S3).cloned().collect();
@@ -54,6 +56,14 @@ async fn the_created_certificates_and_tokens_secure_a_cluster() {
         assert_eq!(reader.expect_text(&["sql", "acme/books", "SELECT value FROM item"]), "value\n7");
         reader.expect_error(&["sql", "acme/books", "DELETE FROM item"], "needs the scope write");
         reader.expect_error(&["sql", "other", "SELECT 1"], "prefix \"acme/\"");
+        let writer = cli.with_variable("QUIRELOG_TOKEN", &write_token);
+        reader.expect_error(&["migrations", "apply", ".", "--prefix=acme/eu/"], "needs the scope write");
+        writer.expect_error(&["migrations", "apply", "."], "prefix \"acme/\"");
+        writer.expect_text(&["migrations", "apply", ".", "--prefix=acme/eu/"]);
+        writer.expect_error(&["migrations", "remove", "acme/eu/"], "needs the scope admin");
+        cli.expect_text(&["migrations", "apply", ".", "--prefix=other", "--token-file=ops.token"]);
+        let listing = reader.expect_text(&["migrations", "list"]);
+        assert!(listing.contains("acme/eu/") && !listing.contains("other"), "{listing}");
         assert!(!reader.expect_text(&["sql", "--help"]).contains(&read_token));
     }
     let ca = reqwest::Certificate::from_pem(&std::fs::read(cluster.directory().join("tls/ca.crt")).unwrap()).unwrap();

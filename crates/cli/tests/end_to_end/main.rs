@@ -14,6 +14,7 @@ mod load;
 mod past_states;
 mod random_sql;
 mod reference;
+mod registered_migrations;
 mod resource_limits;
 mod session_routes;
 mod unhealthy_server;

@@ -46,6 +46,8 @@ pub struct Backup {
     latest_cut_ms: AtomicU64,
     /// When the cleanups of this process's shards last refreshed `latest_cut_ms`.
     refreshed_at: tokio::sync::Mutex<Option<Instant>>,
+    /// The last revision of the registered migrations that this process has written to the bucket.
+    copied_migration_revision: AtomicU64,
 }
 
 impl Backup {
@@ -58,6 +60,7 @@ impl Backup {
             release_requests: (0..shard_count).map(|_| Notify::new()).collect(),
             latest_cut_ms: AtomicU64::new(0),
             refreshed_at: Default::default(),
+            copied_migration_revision: AtomicU64::new(0),
         }
     }
 
@@ -292,6 +295,7 @@ async fn archive_shard(engine: Arc<Engine>, shard: ShardId, archiver: Archiver) 
     loop {
         engine.wait_for_first_slot(shard).await;
         let started_at = Instant::now();
+        copy_migrations(&engine).await;
         let delay = archiver.archive_events().await.unwrap_or_else(|error| {
             tracing::warn!(%shard, %error, "cannot archive the shard");
             interval
@@ -301,6 +305,17 @@ async fn archive_shard(engine: Arc<Engine>, shard: ShardId, archiver: Archiver) 
             sleep_until(started_at + delay).await;
         } else {
             wait_until_upload_is_due(&*engine.store, shard, started_at + delay).await;
+        }
+    }
+}
+
+/// Call it before an upload, so that the bucket has the migrations of each cut. It does not depend on the retention.
+async fn copy_migrations(engine: &Engine) {
+    let (map, copied_revision) = (engine.membership.get_routes().map.clone(), &engine.backup.copied_migration_revision);
+    if map.migrations.revision > copied_revision.load(Ordering::Relaxed) {
+        match engine.backup.bucket.write_migration_catalog(map.settings.cluster_id, &map.migrations).await {
+            Ok(()) => _ = copied_revision.fetch_max(map.migrations.revision, Ordering::Relaxed),
+            Err(error) => tracing::warn!(%error, "cannot copy the registered migrations to the bucket"),
         }
     }
 }

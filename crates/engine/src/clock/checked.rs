@@ -454,6 +454,7 @@ mod tests {
             shard_replicas: vec![replicas],
             servers: Default::default(),
             slots: Vec::new(),
+            migrations: Default::default(),
             cluster_version: 4,
         };
         let (clock, transport) = (create_clock_after_jump(), TcpTransport::new(&Default::default()).unwrap());

@@ -53,7 +53,7 @@ pub struct Membership {
     pub server: ServerId,
     info: ServerInfo,
     is_draining: AtomicBool,
-    routes: ArcSwap<Routes>,
+    pub(super) routes: Arc<ArcSwap<Routes>>,
     routes_changed: Notify,
     /// By shard: the highest `ShardSequence` that this process has seen.
     known_sequences: Box<[AtomicU64]>,
@@ -70,7 +70,7 @@ impl Membership {
             server: ServerId(quirelog_random::draw_value()),
             info,
             is_draining: AtomicBool::new(false),
-            routes: ArcSwap::from_pointee(Routes::new(map)),
+            routes: Arc::new(ArcSwap::from_pointee(Routes::new(map))),
             routes_changed: Notify::new(),
             last_store_reply_at: Mutex::new(Instant::now()),
         }

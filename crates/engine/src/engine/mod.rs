@@ -20,7 +20,7 @@ pub use config::{EngineConfig, Limits};
 use futures::StreamExt;
 pub(crate) use heartbeat::HEARTBEAT_INTERVAL;
 pub use incarnation::BoundSession;
-pub(crate) use membership::Membership;
+pub(crate) use membership::{Membership, Routes};
 use quirelog_backup::Bucket;
 use quirelog_format::{SLOT_COUNT, SessionId, ShardId};
 use quirelog_pages::Pages;
@@ -101,7 +101,8 @@ impl Engine {
         let pages = Pages::new(store.clone(), bulk, settings, membership.server, config.pages.clone())
             .context("cannot create the page cache")?;
         let pool = ConnectionPool::new(config.pool.clone());
-        let resources = TransactionResources::new(pool, config.limits.clone(), clock.clone());
+        let resources =
+            TransactionResources::new(pool, config.limits.clone(), clock.clone(), membership.routes.clone());
         let engine = Arc::new(Self {
             config,
             clock,

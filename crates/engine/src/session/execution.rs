@@ -9,6 +9,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use metrics::{Counter, counter};
 use quirelog_admission::{Admission, AdmissionLimits, MAX_SESSION_THREAD_COUNT, Permit, Pool, SessionKey};
 use quirelog_format::{Epoch, PageNumber, PageSource, SLOT_COUNT, WorkflowSummary, WriteSet};
@@ -27,7 +28,7 @@ use super::{StartPrefetch, Step};
 use crate::cancellation::prepare_cancellation;
 use crate::clock::Clock;
 use crate::crash_monitor::CrashMonitor;
-use crate::engine::Limits;
+use crate::engine::{Limits, Routes};
 use crate::error::{Error, Result};
 use crate::journal::Journal;
 use tokio_util::task::AbortOnDropHandle;
@@ -51,6 +52,8 @@ pub struct TransactionResources {
     pub step_counts: Box<[AtomicU32]>,
     pub(super) pool: ConnectionPool,
     pub(super) hung_migrations: HungMigrations,
+    /// Their map has the registered migrations.
+    pub(super) routes: Arc<ArcSwap<Routes>>,
     pub(crate) crash_monitor: OnceLock<Arc<CrashMonitor>>,
     /// False on a current-thread runtime.
     can_block: bool,
@@ -61,11 +64,12 @@ pub struct TransactionResources {
 }
 
 impl TransactionResources {
-    pub fn new(pool: ConnectionPool, limits: Limits, clock: Arc<dyn Clock>) -> Self {
+    pub fn new(pool: ConnectionPool, limits: Limits, clock: Arc<dyn Clock>, routes: Arc<ArcSwap<Routes>>) -> Self {
         Self {
             clock,
             step_counts: (0..SLOT_COUNT).map(|_| AtomicU32::new(0)).collect(),
             pool,
+            routes,
             hung_migrations: HungMigrations::default(),
             crash_monitor: OnceLock::new(),
             admission: Admission::new(&AdmissionLimits {
@@ -80,6 +84,10 @@ impl TransactionResources {
             bulk_waiting_counter: counter!("quirelog_transactions_with_bulk_miss_total"),
             blocking_counter: counter!("quirelog_blocking_transactions_total"),
         }
+    }
+
+    pub(crate) fn create_database(&self) -> Database {
+        self.pool.create_database()
     }
 }
 

@@ -5,9 +5,10 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use metrics::counter;
+use quirelog_protocol::migration_catalog::MigrationCatalog;
 use rusqlite::Connection;
 use tokio::sync::{Mutex, MutexGuard};
 
@@ -27,15 +28,55 @@ pub struct Migration {
     pub is_breaking: bool,
 }
 
+impl Migration {
+    /// Runs the statements in `sql`.
+    pub fn from_sql(sql: String) -> Self {
+        let body =
+            move |connection: &Connection| connection.execute_batch(&sql).map_err(|error| Error::from(error).detail);
+        Self { body: Arc::new(body), is_breaking: false }
+    }
+}
+
 /// Migration `n` is at index `n - 1`.
 pub type Migrations = Arc<Vec<Migration>>;
 
-/// What an open session remembers, so that a step costs one atomic load.
+/// What an open session remembers, so that a step only compares the revision of the registered migrations.
 #[derive(Default)]
 pub struct MigrationState {
-    is_current: AtomicBool,
-    /// Locked while migrations run. A failure is kept, since each attempt may take as long as the database is large.
-    failure: Mutex<Option<Error>>,
+    /// The session is current under every revision below it.
+    next_revision: AtomicU64,
+    /// Locked while migrations run. A failure is kept, with its revision, since each attempt may take as long as the
+    /// database is large.
+    failure: Mutex<Option<(u64, Error)>>,
+}
+
+impl MigrationState {
+    fn is_current(&self, revision: u64) -> bool {
+        revision < self.next_revision.load(Ordering::Acquire)
+    }
+}
+
+/// Where a session's migrations come from.
+#[derive(Clone, Copy)]
+enum MigrationSource<'a> {
+    Compiled(&'a [Migration]),
+    Registered(&'a [String]),
+}
+
+impl MigrationSource<'_> {
+    fn get_latest_version(self) -> u32 {
+        match self {
+            Self::Compiled(migrations) => migrations.len() as u32,
+            Self::Registered(scripts) => scripts.len() as u32,
+        }
+    }
+
+    fn find_successor(self, version: u32) -> Option<Migration> {
+        match self {
+            Self::Compiled(migrations) => migrations.get(version as usize).cloned(),
+            Self::Registered(scripts) => scripts.get(version as usize).cloned().map(Migration::from_sql),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -84,19 +125,22 @@ impl From<rusqlite::Error> for Rollback {
 
 impl Session {
     /// Commits the migrations that the session lacks, without waiting for durability, and creates it if it is absent.
+    /// Those are `migrations`, which this process has compiled, or else the ones that are registered for the session.
     /// Without migrations it stays absent, so the caller's step needs `Step::check_no_breaking_migration`.
     ///
     /// The inner error says why application SQL must not run. Return it from a transaction, whose gate then covers it.
     pub async fn migrate(self: &Arc<Self>, migrations: &Migrations) -> Result<Result<()>> {
-        if self.migration.is_current.load(Ordering::Acquire) {
+        let routes = &self.executor.resources.routes;
+        if self.migration.is_current(routes.load().map.migrations.revision) {
             return Ok(Ok(()));
         }
-        let result = if migrations.is_empty() {
-            Box::pin(self.run_migrations(migrations)).await
+        let catalog = routes.load().map.migrations.clone();
+        let result = if migrations.is_empty() && catalog.find_scripts(self.id().as_str()).is_none() {
+            Box::pin(self.run_migrations(migrations, &catalog)).await
         } else {
             let (session, migrations) = (self.clone(), migrations.clone());
             // A long migration must outlast the clients that time out on it.
-            let task = Box::pin(run_to_completion(async move { session.run_migrations(&migrations).await }));
+            let task = Box::pin(run_to_completion(async move { session.run_migrations(&migrations, &catalog).await }));
             self.run_until_closed(task).await.flatten().flatten()
         };
         result.map_err(|error| error.with_outcome(Outcome::NotCommitted))
@@ -109,42 +153,57 @@ impl Session {
     }
 
     /// As `reset_migration_state`, and `migrate` waits until the guard is dropped.
-    pub(super) async fn reset_and_lock_migrations(&self) -> Result<MutexGuard<'_, Option<Error>>> {
+    pub(super) async fn reset_and_lock_migrations(&self) -> Result<MutexGuard<'_, Option<(u64, Error)>>> {
         let mut failure = self.run_until_closed(self.migration.failure.lock()).await?;
         *failure = None;
-        self.migration.is_current.store(false, Ordering::Release);
+        self.migration.next_revision.store(0, Ordering::Release);
         Ok(failure)
     }
 
-    async fn run_migrations(self: &Arc<Self>, migrations: &[Migration]) -> Result<Result<()>> {
+    async fn run_migrations(
+        self: &Arc<Self>,
+        compiled: &[Migration],
+        catalog: &MigrationCatalog,
+    ) -> Result<Result<()>> {
+        let source = match catalog.find_scripts(self.id().as_str()) {
+            None => MigrationSource::Compiled(compiled),
+            Some((_, scripts)) if compiled.is_empty() => MigrationSource::Registered(scripts),
+            Some((prefix, _)) => {
+                let detail =
+                    format!("migrations are registered for the prefix {prefix:?}, but its owner has compiled ones");
+                return Ok(Err(Error::new(ErrorCode::MigrationFailed, detail)));
+            }
+        };
         let mut failure = self.run_until_closed(self.migration.failure.lock()).await?;
-        while failure.is_none() && !self.migration.is_current.load(Ordering::Acquire) {
-            match self.run_next_migration(migrations).await? {
-                Ok(is_current) => self.migration.is_current.store(is_current, Ordering::Release),
-                Err(error) => *failure = Some(error),
+        failure.take_if(|(revision, _)| *revision < catalog.revision);
+        while failure.is_none() && !self.migration.is_current(catalog.revision) {
+            match self.run_next_migration(source).await? {
+                Ok(true) => self.migration.next_revision.store(catalog.revision + 1, Ordering::Release),
+                Ok(false) => {}
+                Err(error) => *failure = Some((catalog.revision, error)),
             }
         }
-        Ok(failure.clone().map_or(Ok(()), Err))
+        Ok(failure.clone().map_or(Ok(()), |(_, error)| Err(error)))
     }
 
     /// Returns whether the session is now current. A session that needs no migration is only read.
-    async fn run_next_migration(self: &Arc<Self>, migrations: &[Migration]) -> Result<Result<bool>> {
-        let latest_version = migrations.len() as u32;
+    async fn run_next_migration(self: &Arc<Self>, source: MigrationSource<'_>) -> Result<Result<bool>> {
+        let latest_version = source.get_latest_version();
         let read = self.read_ungated(|step| Ok(step.read_schema_version()));
         let schema = match if self.exists() { read.await? } else { Ok(SchemaVersion::default()) } {
             Ok(schema) => schema,
             // An application without migrations may have an object of its own with the view's name.
-            Err(_) if migrations.is_empty() => SchemaVersion::default(),
+            Err(_) if latest_version == 0 => SchemaVersion::default(),
             Err(error) => return Ok(Err(error)),
         };
         if let Err(error) = schema.check_supported(latest_version) {
             return Ok(Err(error));
         }
-        let Some(migration) = migrations.get(schema.version as usize) else { return Ok(Ok(true)) };
+        let Some(migration) = source.find_successor(schema.version) else { return Ok(Ok(true)) };
         let version = schema.version + 1;
         let result = match self.admit_migration(version).await {
             Err(reason) => Err(Rollback::Migration(reason)),
-            Ok(_guard) => self.write(|step| apply_migration(self, step, version, migration)).await?.into_ungated(),
+            Ok(_guard) => self.write(|step| apply_migration(self, step, version, &migration)).await?.into_ungated(),
         };
         match result {
             Ok(is_applied) => {
@@ -178,10 +237,7 @@ fn apply_migration(
         let result =
             session.run_migration_code(version, || catch_unwind(AssertUnwindSafe(|| (migration.body)(connection))));
         result.unwrap_or_else(|payload| Err(describe_panic(payload))).map_err(Rollback::Migration)?;
-        Ok(connection.execute_batch(&format!(
-            "DROP VIEW IF EXISTS {VERSION_VIEW};
-             CREATE VIEW {VERSION_VIEW}(version, min_version) AS SELECT {version}, {min_version}"
-        ))?)
+        Ok(record_schema_version(connection, version, min_version)?)
     });
     result.map_err(|rollback| match rollback {
         Rollback::Migration(reason) => Rollback::Migration(step.add_denial_reason(reason)),
@@ -189,6 +245,13 @@ fn apply_migration(
     })?;
     step.append_journal("migration", &version.to_string())?;
     Ok(true)
+}
+
+pub(crate) fn record_schema_version(connection: &Connection, version: u32, min_version: u32) -> rusqlite::Result<()> {
+    connection.execute_batch(&format!(
+        "DROP VIEW IF EXISTS {VERSION_VIEW};
+         CREATE VIEW {VERSION_VIEW}(version, min_version) AS SELECT {version}, {min_version}"
+    ))
 }
 
 impl Step<'_> {

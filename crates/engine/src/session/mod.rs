@@ -29,6 +29,7 @@ pub use gate::Gated;
 use journal_tasks::JournalTaskQueue;
 pub use lifecycle::SMALL_IMPORT_BYTES;
 use migration::MigrationState;
+pub(crate) use migration::record_schema_version;
 pub use migration::{Migration, Migrations};
 pub use prefetch::StartPrefetch;
 use quirelog_admission::{Admission, SessionKey};

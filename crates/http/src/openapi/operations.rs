@@ -6,6 +6,7 @@ use quirelog_api::cluster::{
     SlotMapOptions, StoreStatus,
 };
 use quirelog_api::hold::{HeldWork, ReleaseChoices};
+use quirelog_api::migration::{MigrationList, MigrationRegistration};
 use quirelog_api::session::{
     CloneOptions, ImportOptions, LsnReply, MigrationReply, MoveOptions, SessionListOptions, SessionPage, SessionStatus,
     StepPage, Verification,
@@ -127,6 +128,9 @@ pub fn get_operation(route: Route) -> Option<Operation> {
             .with_key().with_query::<WaitOptions>(),
         Route::SearchWorkflows => define_operation::<SearchPage>("Find workflows across sessions")
             .with_query::<SearchOptions>(),
+        Route::ListMigrations => define_operation::<MigrationList>("List the registered migrations"),
+        Route::RegisterMigrations => define_operation::<MigrationList>("Register migrations, with the scope `write` for their prefix")
+            .with_body::<MigrationRegistration>(),
         Route::GetSlotMap => define_operation::<SlotMap>("Get the owner of each slot")
             .with_query::<SlotMapOptions>(),
         Route::GetCluster => define_operation::<ClusterStatus>("Get the nodes and the use of both tiers"),

@@ -88,6 +88,7 @@ pub fn create_map(version: u64) -> Arc<ClusterMap> {
         servers: BTreeMap::new(),
         slots: Vec::new(),
         cluster_version: PROTOCOL_VERSION,
+        migrations: Arc::default(),
     })
 }
 

@@ -67,6 +67,7 @@ const CLUSTER_ROUTES: &[Route] = &[
     ("GET", "/v1/sessions/acme%2Fbooks/held_work", "", Scope::Read, 200),
     ("POST", "/v1/sessions/acme%2Fbooks/release_workflows", "", Scope::Write, 200),
     ("PUT", "/v1/cluster/version", r#"{"cluster_version": 5}"#, Scope::Admin, 200),
+    ("PUT", "/v1/migrations", r#"{"migrations": []}"#, Scope::Write, 200),
     ("POST", "/v1/cluster/sequence", "", Scope::Admin, 200),
     ("PUT", "/v1/cluster/hot_budget", r#"{"hot_budget_bytes": 4000000000}"#, Scope::Admin, 200),
     ("PUT", "/v1/cluster/backup", r#"{"retention_ms": 0}"#, Scope::Admin, 200),
@@ -78,7 +79,7 @@ const CLUSTER_ROUTES: &[Route] = &[
     ("DELETE", "/v1/cluster/servers/absent", "", Scope::Admin, 404),
 ];
 
-const ANY_TOKEN_PATHS: [&str; 4] = ["/v1/sessions", "/v1/workflows", "/v1/slots", "/openapi.json"];
+const ANY_TOKEN_PATHS: [&str; 5] = ["/v1/sessions", "/v1/migrations", "/v1/workflows", "/v1/slots", "/openapi.json"];
 const PUBLIC_PATHS: [&str; 2] = ["/healthz", "/readyz"];
 
 const BOOKS: &str = "/v1/sessions/acme%2Fbooks";

@@ -64,6 +64,35 @@ async fn start_cluster() -> Cluster {
     cluster
 }
 
+async fn start_cluster_for(route: &WriteRoute) -> Cluster {
+    if route.operation_id != "register_migrations" {
+        return start_cluster().await;
+    }
+    // Compiled migrations exclude registered ones.
+    let cluster = Cluster::start_app(2, App::new, |config| config.failover_timeout = Duration::ZERO).await;
+    cluster.api(0).transact("a", &[CREATE]).await.expect_ok();
+    cluster
+}
+
+async fn build_replacement(api: &Api, migrations: Value) -> Value {
+    let revision = api.get("/v1/migrations").await.json()["revision"].take();
+    json!({"prefix": "other/", "migrations": migrations, "replaced_revision": revision})
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn compiled_and_registered_migrations_exclude_each_other() {
+    let body = json!({"prefix": "other/", "migrations": [{"version": 1, "sql": CREATE}]}).to_string();
+    let mut cluster = Cluster::start_app(1, App::new, |_| {}).await;
+    cluster.api(0).send("PUT", "/v1/migrations", None, body.clone()).await.expect_ok();
+    cluster.api(0).transact("other%2Fa", &["SELECT * FROM items"]).await.expect_ok();
+    cluster.add_node("server-1", App::new().migration(1, Migration::from_sql(CREATE)), |_| {}).await;
+    cluster.move_session("other%2Fa", 1).await;
+    cluster.api(1).transact("other%2Fa", &["SELECT 1"]).await.expect_error(409, "migration_failed");
+    wait_until(async || cluster.api(0).get("/v1/cluster").await.json().to_string().contains("server-1")).await;
+    let reply = cluster.api(0).send("PUT", "/v1/migrations", None, body.replace("other/", "third/")).await;
+    reply.expect_error(409, "migration_conflict");
+}
+
 fn build_start(step: Value) -> Value {
     json!({"name": "sql_script", "input": {"steps": [step]}})
 }
@@ -138,6 +167,7 @@ async fn prepare_write(api: &Api, route: &WriteRoute) -> (String, Bytes) {
         "set_hot_budget" => json!({"hot_budget_bytes": 1 << 28}),
         "set_cluster_version" => json!({"cluster_version": api.get("/v1/cluster").await.json()["cluster_version"]}),
         "configure_backup" => json!({"retention_ms": 60_000}),
+        "register_migrations" => build_replacement(api, json!([{"version": 1, "sql": CREATE}])).await,
         "add_store" => {
             add_stores(api).await;
             build_store(100)
@@ -169,7 +199,7 @@ async fn prepare_write(api: &Api, route: &WriteRoute) -> (String, Bytes) {
 async fn no_route_reports_not_committed_after_the_store_applied_its_command() {
     let mut wrong_replies = Vec::new();
     for route in list_write_routes().await {
-        let cluster = start_cluster().await;
+        let cluster = start_cluster_for(&route).await;
         let (path, body) = prepare_write(&cluster.api(0), &route).await;
         cluster.nodes[0].link.are_replies_lost.store(true, Ordering::Relaxed);
         let reply = cluster.api(0).send(&route.method, &path, None, body).await;
@@ -274,6 +304,7 @@ async fn read_state(api: &Api) -> Value {
         "nodes": nodes.collect::<Vec<_>>(),
         "hot_budget_bytes": cluster["hot_budget_bytes"],
         "retention_ms": cluster["backup"]["retention_ms"],
+        "migrations": api.get("/v1/migrations").await.json(),
         "session": [session["uid"], session["owner"]],
         "journal": api.get("/v1/sessions/a/journal").await.json()["entries"],
         "snapshot_count": snapshots["snapshots"].as_array().unwrap().len(),
@@ -287,6 +318,7 @@ async fn revert_write(cluster: &mut Cluster, route: &WriteRoute) {
         "move_session" => cluster.move_session("a", 0).await,
         "set_hot_budget" => _ = put(&api, "/v1/cluster/hot_budget", json!({"hot_budget_bytes": 1 << 29})).await,
         "configure_backup" => _ = put(&api, "/v1/cluster/backup", json!({"retention_ms": 120_000})).await,
+        "register_migrations" => _ = put(&api, "/v1/migrations", build_replacement(&api, json!([])).await).await,
         "add_store" => _ = api.send("DELETE", STORE_PATH, None, "").await.expect_ok(),
         "drain_store" | "remove_store" => {
             api.send("DELETE", STORE_PATH, None, "").await;
@@ -306,7 +338,7 @@ async fn delayed_duplicate_of_a_write_changes_nothing_after_its_call_has_succeed
     // No client sends a vacuum twice. The copy of a snapshot's creation has a test of its own.
     let is_tested = |route: &WriteRoute| !matches!(route.operation_id.as_str(), "vacuum_session" | "create_snapshot");
     for route in list_write_routes().await.into_iter().filter(is_tested) {
-        let mut cluster = start_cluster().await;
+        let mut cluster = start_cluster_for(&route).await;
         let write = RecordedWrite::send(&cluster, &route).await;
         revert_write(&mut cluster, &route).await;
         let (_, has_effect) = write.replay(&cluster).await;

@@ -44,6 +44,7 @@ const CLUSTER_VERSION_KEY: &[u8] = b"p";
 const LAST_CHANGES_KEY: &[u8] = b"o";
 const REFUSALS_KEY: &[u8] = b"n";
 const CRASH_TABLE_KEY: &[u8] = b"x";
+const MIGRATIONS_KEY: &[u8] = b"m";
 const MIN_SHARD_BUDGET_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +74,9 @@ pub struct ControlMachine {
     crash_table: CrashTable,
     #[serde(skip)]
     is_dirty: bool,
+    /// The catalog is large and rarely changes, so a flush omits it while it has this revision.
+    #[serde(skip)]
+    stored_migration_revision: u64,
 }
 
 impl ControlMachine {
@@ -87,6 +91,7 @@ impl ControlMachine {
             servers: BTreeMap::new(),
             slots: vec![SlotAssignment::default(); usize::from(SLOT_COUNT)],
             cluster_version: VersionRange::get_supported().max,
+            migrations: Arc::default(),
         };
         let lost_stores = BTreeSet::new();
         place_replicas(&mut map, &lost_stores);
@@ -101,6 +106,7 @@ impl ControlMachine {
             location: None,
             crash_table: CrashTable::default(),
             is_dirty: true,
+            stored_migration_revision: 0,
         }
     }
 
@@ -121,17 +127,22 @@ impl ControlMachine {
         if let Some(value) = storage.get(CRASH_TABLE_KEY)? {
             machine.crash_table = decode_value(CRASH_TABLE_KEY, value)?;
         }
+        if let Some(value) = storage.get(MIGRATIONS_KEY)? {
+            Arc::make_mut(&mut machine.map).migrations = decode_value(MIGRATIONS_KEY, value)?;
+            machine.stored_migration_revision = machine.map.migrations.revision;
+        }
         Ok(Some(machine))
     }
 
     /// Makes the next flush rewrite the stored state.
     pub fn discard_stored_state(&mut self) {
-        self.is_dirty = true;
+        (self.is_dirty, self.stored_migration_revision) = (true, 0);
     }
 
     /// Returns everything that changed since the last flush.
     pub fn flush(&mut self) -> StateChanges {
         let snapshot = std::mem::take(&mut self.is_dirty).then(|| self.clone());
+        self.stored_migration_revision = self.map.migrations.revision;
         Box::new(snapshot.into_iter().flat_map(|machine| {
             let identity = machine.identity.map(|identity| encode_value(IDENTITY_KEY.to_vec(), &identity));
             let location = machine.location.as_ref().map(|location| encode_value(LOCATION_KEY.to_vec(), location));
@@ -141,12 +152,16 @@ impl ControlMachine {
             let last_changes = last_changes.map(|changes| encode_value(LAST_CHANGES_KEY.to_vec(), changes));
             let refusals = Some(&machine.refusals).filter(|refusals| !refusals.is_empty());
             let refusals = refusals.map(|refusals| encode_value(REFUSALS_KEY.to_vec(), refusals));
+            let migrations = Some(&machine.map.migrations)
+                .filter(|catalog| catalog.revision != machine.stored_migration_revision)
+                .map(|catalog| encode_value(MIGRATIONS_KEY.to_vec(), catalog));
             std::iter::once(encode_value(STATE_KEY.to_vec(), &machine))
                 .chain(identity)
                 .chain(cluster_version)
                 .chain(last_changes)
                 .chain(refusals)
                 .chain(location)
+                .chain(migrations)
                 .chain([encode_value(CRASH_TABLE_KEY.to_vec(), &machine.crash_table)])
         }))
     }
@@ -278,6 +293,12 @@ impl ControlMachine {
             }
             ControlCommand::AllocateSequence | ControlCommand::Sequenced { .. } | ControlCommand::Crash(_) => {}
             ControlCommand::Refuse(reason) => return Err(Rejection::Invalid(reason)),
+            ControlCommand::SetMigrations(mut catalog) => {
+                if catalog.revision == map.migrations.revision {
+                    Arc::make_mut(&mut catalog).revision = map.version;
+                    map.migrations = catalog;
+                }
+            }
             ControlCommand::FinishStartup => self.is_starting = map.servers.values().all(|info| info.is_draining),
             ControlCommand::SetHotBudget { hot_budget_bytes } => {
                 let minimum_bytes = MIN_SHARD_BUDGET_BYTES * u64::from(map.settings.shard_count);

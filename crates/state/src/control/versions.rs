@@ -9,12 +9,13 @@ use std::sync::Arc;
 use quirelog_protocol::control::{
     ClusterMap, ClusterSettings, ControlCommand, NodeId, ServerId, ServerInfo, SlotAssignment, StoreInfo,
 };
+use quirelog_protocol::migration_catalog::MigrationCatalog;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// A node that has been silent for longer may have been replaced by an older release.
 const REPORT_TIMEOUT_MS: u64 = 2_000;
 
-/// The map as directory version 4 stored it. The cluster version has a key of its own.
+/// The map as directory version 4 stored it. The cluster version and the migrations have keys of their own.
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "ClusterMap")]
 struct StoredMap {
@@ -27,6 +28,8 @@ struct StoredMap {
     slots: Vec<SlotAssignment>,
     #[serde(skip)]
     cluster_version: u32,
+    #[serde(skip)]
+    migrations: Arc<MigrationCatalog>,
 }
 
 pub(super) fn serialize_map<S: Serializer>(map: &Arc<ClusterMap>, serializer: S) -> Result<S::Ok, S::Error> {

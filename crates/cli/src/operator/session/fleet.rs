@@ -1,6 +1,6 @@
 //! Commands that visit many sessions at a limited rate: `migrate-all`, `query-all` and `release-all`.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::File;
 use std::io::{ErrorKind, Read, Write};
 use std::num::{NonZeroU32, NonZeroUsize};
@@ -146,8 +146,15 @@ pub async fn migrate_sessions(
         versions.len() == 1,
         "the serving processes have the schema versions {versions:?}; finish the rollout first"
     );
-    let version = versions.into_iter().next().filter(|&version| version > 0);
-    let version = version.context("the application registers no migration")?;
+    // By prefix. The list is in order of version, and compiled migrations cover every session.
+    let registered = client.list_migrations().await?.migrations.into_iter();
+    let mut latest_versions: BTreeMap<_, _> =
+        registered.map(|entry| (entry.prefix, u64::from(entry.version))).collect();
+    latest_versions.extend(versions.into_iter().find(|&version| version > 0).map(|version| (String::new(), version)));
+    latest_versions.retain(|prefix, _| prefix.starts_with(&options.prefix) || options.prefix.starts_with(prefix));
+    let version = *latest_versions.values().max().context("the application registers no migration")?;
+    let get_version =
+        |id: &str| latest_versions.iter().find(|(prefix, _)| id.starts_with(*prefix)).map_or(0, |entry| *entry.1);
 
     let open_file =
         |path: PathBuf| ProgressFile::open(&path).with_context(|| format!("cannot open {}", path.display()));
@@ -156,7 +163,7 @@ pub async fn migrate_sessions(
     // A forced recovery keeps the cluster id and the uids, and may lose migrations. Each starts a generation of the map.
     let generation = get_generation(cluster["map_version"].as_u64().unwrap_or_default());
     let history_id = if generation == 0 { cluster_id.to_owned() } else { format!("{cluster_id}-{generation}") };
-    let format_line = |session: &ListedSession| format!("{history_id} {version} {}", session.uid);
+    let format_line = |session: &ListedSession| format!("{history_id} {} {}", get_version(&session.id), session.uid);
     let (mut migrated_count, mut skipped_count, mut errors) = (0_u64, 0_u64, Vec::new());
     let visit = async |id: &str| client.session(id).migrate().await;
     let run = async {
@@ -168,6 +175,7 @@ pub async fn migrate_sessions(
         let (progress, mut results) =
             (start_progress("listing", None), pin!(options.visit_sessions(client, sessions, &visit)));
         while let Some((session, result)) = results.try_next().await? {
+            let version = get_version(&session.id);
             let result = result.map_err(anyhow::Error::from).and_then(|session_version| {
                 ensure!(u64::from(session_version) >= version, "its owner lacks migration {version}");
                 Ok(())
@@ -186,7 +194,9 @@ pub async fn migrate_sessions(
         anyhow::Ok(())
     };
     let result = run.await;
-    let mut text = format!("{migrated_count} sessions have migration {version}, and {skipped_count} were done earlier");
+    let subject =
+        if latest_versions.len() == 1 { format!("migration {version}") } else { "their last migration".into() };
+    let mut text = format!("{migrated_count} sessions have {subject}, and {skipped_count} were done earlier");
     if !errors.is_empty() {
         text = format!("{text}\n{}", format_items(&errors, &["session", "error"]));
     }

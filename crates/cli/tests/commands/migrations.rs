@@ -1,0 +1,28 @@
+use crate::cli::start_cluster;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn directory_is_applied_to_its_prefix_and_all_of_its_sessions_are_migrated() {
+    let (cluster, cli) = start_cluster(1).await;
+    let directory = cluster.directory().join("migrations");
+    std::fs::create_dir(&directory).unwrap();
+    let write_file = |name: &str, sql: &str| std::fs::write(directory.join(name), sql).unwrap();
+    let apply = ["migrations", "apply", "migrations", "--prefix=eu/"];
+    write_file("0000_create.sql", "CREATE TABLE a (b);\n--> statement-breakpoint\nCREATE INDEX c ON a (b);");
+    assert_eq!(cli.expect_text(&apply), "the prefix \"eu/\" has 1 migrations");
+    cli.expect_text(&["sql", "eu/1", "INSERT INTO a VALUES (1)"]);
+    cli.expect_text(&["sql", "us/1", "CREATE TABLE a (b)"]);
+
+    let migrate_all = ["session", "migrate-all", "--progress-file=progress"];
+    assert_eq!(cli.expect_json(&migrate_all)["migrated_count"], 2);
+    write_file("0001_add.sql", "ALTER TABLE a ADD COLUMN d");
+    cli.expect_text(&apply);
+    assert_eq!(cli.expect_json(&migrate_all)["migrated_count"], 1);
+    assert_eq!(cli.expect_text(&["sql", "eu/1", "--no-migrate", "SELECT count(d) AS n FROM a"]), "n\n0");
+
+    write_file("0001_add.sql", "ALTER TABLE a ADD COLUMN e");
+    cli.expect_error(&apply, "migration 2 of the prefix \"eu/\" is registered with the checksum");
+    cli.expect_text(&[&apply[..], &["--replace"]].concat());
+    cli.expect_text(&["sql", "eu/2", "INSERT INTO a (e) VALUES (1)"]);
+    assert_eq!(cli.expect_text(&["migrations", "list"]).lines().count(), 3);
+    assert_eq!(cli.expect_text(&["migrations", "remove", "eu/"]), "the prefix \"eu/\" has 0 migrations");
+}
