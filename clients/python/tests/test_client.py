@@ -51,6 +51,12 @@ def test_session_without_migrations_has_schema_version_zero(client: Client) -> N
     assert session.migrate() == 0
 
 
+def test_session_runs_the_registered_migrations(client: Client) -> None:
+    assert client.register_migrations({1: "CREATE TABLE t (a)"}, prefix="migrated/") == client.list_migrations()
+    client.get_session("migrated/1").transact("INSERT INTO t VALUES (1)")
+    assert client.get_session("migrated/1").migrate() == 1
+
+
 def test_key_returns_first_reply_and_errors_commit_nothing(client: Client) -> None:
     session = client.get_session("keys")
     session.transact("CREATE TABLE t (a)")

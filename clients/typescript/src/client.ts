@@ -1,6 +1,6 @@
 import { stringifyJson } from "./json.js";
 import { decodeObject, ignoreReply, type Operation } from "./operations.js";
-import type { BackupStatus, ClusterStatus, SessionStatus, Workflow } from "./replies.js";
+import type { BackupStatus, ClusterStatus, MigrationList, SessionStatus, Workflow } from "./replies.js";
 import { Session, type WorkflowFilter } from "./session.js";
 import type { SlotMap } from "./slots.js";
 import { type ClientOptions, Transport } from "./transport.js";
@@ -56,6 +56,19 @@ export class Client {
   /** Lets the workflows of a restored cluster run. */
   releaseWorkflows(): Promise<void> {
     return this.#run({ method: "POST", path: "/v1/cluster/release_workflows", decode: ignoreReply });
+  }
+
+  /** Each session whose id starts with `prefix` runs the migrations that it lacks before its next step. */
+  async registerMigrations(
+    migrations: readonly { version: number; sql: string }[],
+    { prefix = "" } = {},
+  ): Promise<MigrationList> {
+    const body = stringifyJson({ prefix, migrations });
+    return await this.#run({ method: "PUT", path: "/v1/migrations", decode: decodeObject<MigrationList>, body });
+  }
+
+  listMigrations(): Promise<MigrationList> {
+    return this.#run({ method: "GET", path: "/v1/migrations", decode: decodeObject<MigrationList> });
   }
 
   /** Yields the status of each session whose id starts with `prefix`, in id order. */

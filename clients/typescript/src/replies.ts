@@ -101,6 +101,11 @@ export interface HeldWork {
   targets: { session: string; state: "present" | "missing" | "unconfirmed"; messageCount: number; callCount: number }[];
 }
 
+export interface MigrationList {
+  revision: number;
+  migrations: { prefix: string; version: number; checksum: string }[];
+}
+
 export interface BackupStatus {
   state: string;
   retentionMs: number;

@@ -73,6 +73,13 @@ test("a failed workflow is listed, found and retried", async () => {
   assert.equal((await session.getWorkflow("w", { waitMs: 60_000 })).status, "completed");
 });
 
+test("a session runs the registered migrations", async () => {
+  const migrations = [{ version: 1, sql: "CREATE TABLE t (a)" }];
+  assert.deepEqual(await client.registerMigrations(migrations, { prefix: "migrated/" }), await client.listMigrations());
+  await client.getSession("migrated/1").transact("INSERT INTO t VALUES (1)");
+  assert.equal(await client.getSession("migrated/1").migrate(), 1);
+});
+
 test("a past state is read, cloned and purged", async () => {
   const session = client.getSession("past");
   assert.equal((await client.setBackupRetention(3_600_000)).retentionMs, 3_600_000);

@@ -1,7 +1,7 @@
 """The options of both clients, and their routes that belong to no session."""
 
 import ssl
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any, Generic, TypeVar
 
 from .base_transport import BaseTransport
@@ -76,6 +76,18 @@ class ClusterRoutes(Generic[TransportT]):
     def release_workflows(self) -> Operation[None]:
         """Lets the workflows of a restored cluster run."""
         return Operation("POST", "/v1/cluster/release_workflows", ignore_reply)
+
+    @declare_operation
+    def register_migrations(self, migrations: Mapping[int, str], *, prefix: str = "") -> Operation[dict[str, Any]]:
+        """Takes the SQL by version. Each session whose id starts with `prefix` runs those that it lacks before its next step."""
+        items = [{"version": version, "sql": sql} for version, sql in sorted(migrations.items())]
+        body = encode_json({"prefix": prefix, "migrations": items})
+        return Operation("PUT", "/v1/migrations", Response.parse_json, body)
+
+    @declare_operation
+    def list_migrations(self) -> Operation[dict[str, Any]]:
+        """Returns the `revision`, and the `prefix`, `version` and `checksum` of each of the registered `migrations`."""
+        return Operation("GET", "/v1/migrations", Response.parse_json)
 
     @declare_listing
     def list_sessions(self, *, prefix: str = "") -> Listing[dict[str, Any]]:
