@@ -20,6 +20,8 @@ pub enum ErrorCode {
     MigrationFailed,
     MigrationConflict,
     PreconditionFailed,
+    TransactionConflict,
+    TransactionLost,
     WorkflowEnded,
     SnapshotExpired,
     LimitExceeded,

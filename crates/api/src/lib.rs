@@ -13,6 +13,7 @@ pub mod snapshot;
 pub mod sql;
 #[cfg(feature = "rusqlite")]
 mod sqlite;
+pub mod transaction;
 pub mod workflow;
 
 use schemars::JsonSchema;

@@ -101,7 +101,8 @@ fn get_status(code: ErrorCode) -> StatusCode {
         AlreadyExists | IdempotencyConflict | Superseded | MigrationFailed | MigrationConflict | WorkflowEnded => {
             StatusCode::CONFLICT
         }
-        SnapshotExpired => StatusCode::GONE,
+        TransactionConflict => StatusCode::CONFLICT,
+        SnapshotExpired | TransactionLost => StatusCode::GONE,
         PreconditionFailed => StatusCode::PRECONDITION_FAILED,
         LimitExceeded => StatusCode::PAYLOAD_TOO_LARGE,
         StepTimeout => StatusCode::UNPROCESSABLE_ENTITY,
