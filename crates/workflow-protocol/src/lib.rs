@@ -11,6 +11,7 @@ mod activation;
 mod command;
 mod error;
 mod step_id;
+pub mod worker;
 
 pub use activation::{Activation, Job, Marker, RunInput};
 pub use command::{AttemptPolicy, Command, MessageRequest, Request, Timer};
