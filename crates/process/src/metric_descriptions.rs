@@ -67,6 +67,8 @@ pub const METRIC_DESCRIPTIONS: &[(&str, &str)] = &[
     ("quirelog_http_refused_connections_total", "HTTP connections refused at the limit or after a failed TLS handshake"),
     ("quirelog_http_unread_replies_total", "Connections closed because the client did not read its reply"),
     ("quirelog_hung_threads", "Threads in workflow code that has exceeded the hang timeout"),
+    ("quirelog_interactive_lock_timeouts_total", "Locks that an interactive transaction released because its client was silent"),
+    ("quirelog_interactive_replayed_statements_total", "Statements of interactive transactions that ran again"),
     ("quirelog_maintenance_failures_total", "Maintenance jobs that failed"),
     ("quirelog_maintenance_paced_bytes_total", "Bytes charged to the shards' maintenance rate limits"),
     ("quirelog_receipt_file_failures_total", "Failed opens and writes of the file of receipts in the cache directory"),

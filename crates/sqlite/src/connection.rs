@@ -134,17 +134,55 @@ impl PooledConnection {
         request: Request,
         body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<(T, Option<WriteSet>), Error<E>> {
-        let budget = MemoryBudget::start(request.limits);
-        let (handle, context) = (&self.handle, self.handle.context());
-        if self.state != request.state {
-            handle.reset_page_cache();
-        }
-        context.attach_source(request.source, request.limits);
-        let result = run_with_allocation_check(context, || {
-            let value = self.run_body(request.access, body)?;
-            Ok((value, self.commit(request.access).map_err(Failure::widen)?))
-        });
+        let Request { access, state, limits, .. } = request;
+        self.run_to_end(access, state, limits, |connection| {
+            connection.attach_request(request);
+            connection.begin(access).map_err(Failure::widen)?;
+            connection.run_body(body)
+        })
+    }
 
+    pub fn get_context(&self) -> &Context {
+        self.handle.context()
+    }
+
+    pub fn add_retained_bytes(&mut self, size_bytes: i64) {
+        self.retained_bytes += size_bytes;
+    }
+
+    pub fn attach_request(&self, request: Request) {
+        if self.state != request.state {
+            self.handle.reset_page_cache();
+        }
+        self.handle.context().attach_source(request.source, request.limits);
+    }
+
+    /// Runs `code`, the rest of a transaction on `state`, and then commits it or rolls it back.
+    pub fn run_to_end<T, E>(
+        &mut self,
+        access: Access,
+        state: StateKey,
+        limits: &Limits,
+        code: impl FnOnce(&Self) -> Result<T, Error<E>>,
+    ) -> Result<(T, Option<WriteSet>), Error<E>> {
+        let budget = MemoryBudget::start(limits);
+        let result = run_with_allocation_check(self.handle.context(), || {
+            let value = code(self)?;
+            Ok((value, self.commit(access).map_err(Failure::widen)?))
+        });
+        self.clean_up(access, state, result.as_ref().map(|(_, write_set)| write_set.as_ref()), budget);
+        result
+    }
+
+    /// Ends a transaction on `state`, and sets `is_reusable`.
+    pub fn clean_up<E>(
+        &mut self,
+        access: Access,
+        state: StateKey,
+        result: Result<Option<&WriteSet>, &Error<E>>,
+        budget: MemoryBudget,
+    ) {
+        let (handle, context) = (&self.handle, self.handle.context());
         // A rollback may need memory even when the transaction has exhausted its budget.
         let (used_bytes, has_exhausted_memory) = (budget.get_used_bytes(), get_exceeded_memory_limit().is_some());
         let cleanup_budget = MemoryBudget::start_unlimited();
@@ -160,8 +198,8 @@ impl PooledConnection {
         }
 
         self.retained_bytes += used_bytes + cleanup_budget.get_used_bytes();
-        self.state = request.state.apply(result.as_ref().ok().and_then(|(_, write_set)| write_set.as_ref()));
-        let may_be_inconsistent = match &result {
+        self.state = state.apply(result.ok().flatten());
+        let may_be_inconsistent = match result {
             Ok(_) | Err(Error::Body(_)) => false,
             Err(Error::Page(_) | Error::InlineBudgetExceeded) => self.properties.is_bound_to_state,
             Err(_) => true,
@@ -170,35 +208,41 @@ impl PooledConnection {
             && !may_be_inconsistent
             && !has_exhausted_memory
             && !context.has_refused_allocation.get()
-            && request.access != Access::Autocommit
-            && request.state.page_count > 0
+            && access != Access::Autocommit
+            && state.page_count > 0
             && self.retained_bytes <= MAX_RETAINED_BYTES
             && !context.sandbox.has_compiled_ddl.get()
             && !context.sandbox.has_set_pragma.get()
             && !context.sandbox.savepoint_names.is_full()
             && !handle.have_settings_changed();
-        result
     }
 
-    fn run_body<T, E>(
-        &self,
-        access: Access,
-        body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
-    ) -> Result<T, Error<E>> {
+    /// Makes `changes()` 0 in a transaction of its own.
+    pub fn reset_changes(&self) -> Result<(), Failure> {
+        let context = self.handle.context();
+        context.is_read_only.set(false);
+        context.may_commit.set(true);
+        context.resolve_result(reset_changes(&self.handle))
+    }
+
+    pub fn begin(&self, access: Access) -> Result<(), Failure> {
         let (handle, context) = (&self.handle, self.handle.context());
         if context.limits.get().allows_long_patterns {
-            context.resolve_result(handle.replace_pattern_functions()).map_err(Failure::widen)?;
+            context.resolve_result(handle.replace_pattern_functions())?;
         }
-        context.is_read_only.set(false);
         if access == Access::Read {
-            context.may_commit.set(true);
-            context.resolve_result(reset_changes(handle)).map_err(Failure::widen)?;
-            context.is_read_only.set(true);
+            self.reset_changes()?;
         }
+        context.is_read_only.set(access == Access::Read);
         if access != Access::Autocommit {
-            context.resolve_result(execute_cached(handle, "BEGIN")).map_err(Failure::widen)?;
+            context.resolve_result(execute_cached(handle, "BEGIN"))?;
         }
         context.may_commit.set(access == Access::Autocommit);
+        Ok(())
+    }
+
+    pub fn run_body<T, E>(&self, body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>) -> Result<T, Error<E>> {
+        let (handle, context) = (&self.handle, self.handle.context());
         context.is_interruptible.set(true);
         let outcome = catch_unwind(AssertUnwindSafe(|| body(&mut Transaction::new(handle, self.properties))));
         context.is_interruptible.set(false);

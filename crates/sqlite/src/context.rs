@@ -17,6 +17,7 @@ use crate::failure_mode::{FailedStatementCounter, FailureMode};
 use crate::ffi::{postpone_allocation_check, take_long_pattern_flag};
 use crate::memory_budget::get_exceeded_memory_limit;
 use crate::overlay::Overlay;
+use crate::random::RandomSource;
 use crate::sandbox::Sandbox;
 use crate::spill_file::SpillFile;
 use crate::{Limits, PoolOptions};
@@ -40,6 +41,7 @@ pub(crate) struct Context {
     pub total_changes_at_start: Cell<u64>,
     /// The Unix time that SQL reads in this transaction instead of the system clock.
     pub fixed_time_ms: Cell<Option<u64>>,
+    pub random: RandomSource,
     /// A panic of the page source, which must not unwind through SQLite.
     pub source_panic: Cell<Option<Box<dyn Any + Send>>>,
     /// The file that `VACUUM INTO` writes, while it runs.
@@ -65,6 +67,7 @@ impl Context {
             has_run_step: Cell::new(false),
             total_changes_at_start: Cell::new(0),
             fixed_time_ms: Cell::new(None),
+            random: RandomSource::default(),
             source_panic: Cell::new(None),
             vacuum_output: RefCell::new(None),
             failed_statements: FailedStatementCounter::default(),
@@ -78,14 +81,25 @@ impl Context {
     /// Starts a transaction on `source`.
     pub fn attach_source(&self, source: Arc<dyn PageSource>, limits: &Limits) {
         self.borrow_overlay().reset(source.state(), self.options.page_size);
-        self.source.replace(Some(source));
-        self.limits.set(*limits);
         self.fixed_time_ms.take();
+        self.random.set_seed(None);
         self.failure.take();
         self.failed_statements.reset();
         self.is_rolled_back.set(false);
         self.has_run_step.set(false);
+        self.resume_source(source, limits);
+    }
+
+    /// Continues the transaction on the calling thread. `source` must have the state that it started from.
+    pub fn resume_source(&self, source: Arc<dyn PageSource>, limits: &Limits) {
+        self.source.replace(Some(source));
+        self.limits.set(*limits);
         self.timer.replace(ExecutionTimer::start(limits));
+    }
+
+    /// Releases the source and keeps the overlay.
+    pub fn suspend_source(&self) {
+        self.source.take();
     }
 
     /// Gives the rest of the transaction `execution_timeout`, whatever it has used so far.

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use quirelog_format::{PageSource, WriteSet};
 
-use crate::connection::{Access, Request, StateKey};
+use crate::connection::{Access, PooledConnection, Request, StateKey};
 use crate::error::Failure;
 use crate::ffi::run_on_sql_stack;
 use crate::schema::SchemaFingerprint;
@@ -17,7 +17,7 @@ const KNOWN_STATE_COUNT: usize = 4;
 
 /// A session's handle. Its transactions may run concurrently: each sees only its own `source`.
 pub struct Database {
-    pool: ConnectionPool,
+    pub(crate) pool: ConnectionPool,
     id: u64,
     known_schema: Mutex<Option<KnownSchema>>,
 }
@@ -79,22 +79,42 @@ impl Database {
         access: Access,
         body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<(T, Option<WriteSet>), Error<E>> {
-        let base = source.state();
-        let state = StateKey { database_id: self.id, page_count: base.page_count, checksum: base.checksum };
-        let schema = self.get_schema(&*source, state).map_err(Failure::widen)?;
-        let request = Request { source, limits, access, state, schema };
+        let request = self.create_request(source, limits, access).map_err(Failure::widen)?;
         let mut connection = self.pool.acquire_connection(&request).map_err(Failure::widen)?;
+        let state = request.state;
         let result = connection.run(request, body);
-        if connection.is_reusable {
-            // A reusable connection changed no schema.
-            let write_set = result.as_ref().ok().and_then(|(_, write_set)| write_set.as_ref());
-            self.record_schema([state, state.apply(write_set)], schema);
-            self.pool.release_connection(connection);
-        }
+        self.release_connection(connection, state, &result);
         result
     }
 
-    fn record_schema(&self, states: [StateKey; 2], schema: SchemaFingerprint) {
+    pub(crate) fn create_request<'a>(
+        &self,
+        source: Arc<dyn PageSource>,
+        limits: &'a Limits,
+        access: Access,
+    ) -> Result<Request<'a>, Failure> {
+        let base = source.state();
+        let state = StateKey { database_id: self.id, page_count: base.page_count, checksum: base.checksum };
+        let schema = self.get_schema(&*source, state)?;
+        Ok(Request { source, limits, access, state, schema })
+    }
+
+    /// Takes the connection of a transaction that started from `state` and ended with `result`.
+    pub(crate) fn release_connection<T, E>(
+        &self,
+        connection: Box<PooledConnection>,
+        state: StateKey,
+        result: &Result<(T, Option<WriteSet>), Error<E>>,
+    ) {
+        if connection.is_reusable {
+            // A reusable connection changed no schema.
+            let write_set = result.as_ref().ok().and_then(|(_, write_set)| write_set.as_ref());
+            self.record_schema([state, state.apply(write_set)], connection.schema);
+            self.pool.release_connection(connection);
+        }
+    }
+
+    pub(crate) fn record_schema(&self, states: [StateKey; 2], schema: SchemaFingerprint) {
         let mut known = self.known_schema.lock();
         known.take_if(|known| known.schema != schema);
         let known = known.get_or_insert(KnownSchema { states: [states[0]; KNOWN_STATE_COUNT], schema });

@@ -65,7 +65,8 @@ pub enum LimitExceeded {
 pub(crate) type Failure = Error<Infallible>;
 
 impl Failure {
-    pub(crate) fn widen<E>(self) -> Error<E> {
+    /// Converts it to the error type of any closure.
+    pub fn widen<E>(self) -> Error<E> {
         self.replace_body(|never| match never {})
     }
 }

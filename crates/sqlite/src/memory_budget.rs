@@ -1,6 +1,6 @@
 //! Bounds the memory of each transaction, and of all transactions of the process together.
 //!
-//! A transaction runs on one thread from start to end, so a thread-local counter bounds it without a lock. Its first
+//! A transaction, or one call of a suspended one, runs on one thread, so a thread-local counter bounds it without a lock. Its first
 //! bytes are its own, so large transactions never make a small one fail. It borrows the rest from the process.
 
 use std::cell::Cell;
@@ -23,6 +23,8 @@ thread_local! {
 struct Account {
     private_bytes: i64,
     borrowed_bytes: i64,
+    /// The sum of `reserve_transaction_memory`.
+    external_bytes: i64,
     limit_bytes: i64,
     process_limit_bytes: i64,
     exceeded_limit: Option<LimitExceeded>,
@@ -32,6 +34,7 @@ impl Account {
     const UNLIMITED: Self = Self {
         private_bytes: UNLIMITED_BYTES,
         borrowed_bytes: 0,
+        external_bytes: 0,
         limit_bytes: UNLIMITED_BYTES,
         process_limit_bytes: 0,
         exceeded_limit: None,
@@ -114,6 +117,11 @@ impl MemoryBudget {
         let account = ACCOUNT.get();
         account.private_bytes + account.borrowed_bytes - REMAINING_BYTES.get()
     }
+
+    /// As `get_used_bytes`, without the memory outside SQLite.
+    pub fn get_sqlite_bytes(&self) -> i64 {
+        self.get_used_bytes() - ACCOUNT.get().external_bytes
+    }
 }
 
 impl Drop for MemoryBudget {
@@ -131,6 +139,8 @@ impl Drop for MemoryBudget {
 pub fn reserve_transaction_memory(size_bytes: usize) -> Result<(), LimitExceeded> {
     if admit_growth(size_bytes as i64) {
         charge_bytes(size_bytes as i64);
+        let account = ACCOUNT.get();
+        ACCOUNT.set(Account { external_bytes: account.external_bytes + size_bytes as i64, ..account });
     }
     get_exceeded_memory_limit().map_or(Ok(()), Err)
 }

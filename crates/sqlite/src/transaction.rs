@@ -10,6 +10,13 @@ use crate::ffi::{Handle, RESET_CHANGES_SQL};
 use crate::foreign_keys::DROP_ORPHAN_LIST_SQL;
 use crate::sandbox::{check_user_schema, count_reserved_objects};
 use crate::step_check::StepRecord;
+use crate::suspended::ApplicationSql;
+
+/// What the end of a step's application SQL needs from its start.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SuspendedStep {
+    reserved_object_count: i64,
+}
 
 /// The borrow rules keep the two connections apart: no engine statement is reachable while user code runs.
 pub struct Transaction<'a> {
@@ -58,11 +65,47 @@ impl<'a> Transaction<'a> {
         &mut self,
         body: impl FnOnce(&Connection) -> Result<T, E>,
     ) -> Result<T, E> {
-        let (handle, context) = (self.handle, self.handle.context());
-        let has_earlier_writes = handle.has_written();
-        self.check_alive()?;
-        self.require_success(execute_cached(handle, "SAVEPOINT _quirelog_step"))?;
+        let has_earlier_writes = self.handle.has_written();
+        self.open_step_savepoint()?;
         let result = self.run_in_sandbox(body);
+        self.close_step_savepoint(result, has_earlier_writes)
+    }
+
+    /// Starts what `run_application_sql` does, as the transaction's first operation.
+    pub(crate) fn begin_suspended_step(&self) -> rusqlite::Result<SuspendedStep> {
+        self.open_step_savepoint()?;
+        Ok(SuspendedStep { reserved_object_count: self.require_success(self.enter_sandbox())? })
+    }
+
+    /// Continues after `begin_suspended_step`.
+    pub(crate) fn resume_sandbox<T>(&self, body: impl FnOnce(&ApplicationSql<'_>) -> T) -> T {
+        let context = self.handle.context();
+        self.handle.set_max_value_size(context.limits.get().max_value_size_bytes);
+        context.sandbox.is_active.set(true);
+        body(&ApplicationSql(self.handle))
+    }
+
+    /// The release of the step's savepoint also releases those that the application has left open.
+    pub(crate) fn finish_suspended_step<T, E: From<rusqlite::Error>>(
+        &self,
+        step: SuspendedStep,
+        body: impl FnOnce(&ApplicationSql<'_>) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let result = self.resume_sandbox(body);
+        self.close_step_savepoint(self.leave_sandbox(step.reserved_object_count, result), false)
+    }
+
+    fn open_step_savepoint(&self) -> rusqlite::Result<()> {
+        self.check_alive()?;
+        self.require_success(execute_cached(self.handle, "SAVEPOINT _quirelog_step"))
+    }
+
+    fn close_step_savepoint<T, E: From<rusqlite::Error>>(
+        &self,
+        result: Result<T, E>,
+        has_earlier_writes: bool,
+    ) -> Result<T, E> {
+        let (handle, context) = (self.handle, self.handle.context());
         if context.has_failed() {
             return result;
         }
@@ -116,8 +159,21 @@ impl<'a> Transaction<'a> {
         body: impl FnOnce(&Connection) -> Result<T, E>,
     ) -> Result<T, E> {
         let reserved_object_count = self.require_success(self.enter_sandbox())?;
-        let result = body(self.handle.get_application_connection())
-            .and_then(|value| Ok(self.finish_user_sql().map(|()| value)?));
+        let result = body(self.handle.get_application_connection()).and_then(|value| {
+            self.check_alive()?;
+            self.handle.context().sandbox.savepoint_names.check_released(self.get_engine_connection())?;
+            Ok(value)
+        });
+        self.leave_sandbox(reserved_object_count, result)
+    }
+
+    /// `result` is that of the application's SQL.
+    fn leave_sandbox<T, E: From<rusqlite::Error>>(
+        &self,
+        reserved_object_count: i64,
+        result: Result<T, E>,
+    ) -> Result<T, E> {
+        let result = result.and_then(|value| Ok(self.flush_virtual_tables().map(|()| value)?));
         let has_missed_index_entry = result.is_err() && self.handle.has_missed_index_entry();
         self.handle.context().sandbox.is_active.set(false);
         self.handle.set_row_hook(false);
@@ -148,9 +204,8 @@ impl<'a> Transaction<'a> {
         sandbox.violation.take().map_or(Ok(()), Err).inspect_err(|_| self.handle.context().is_rolled_back.set(true))
     }
 
-    fn finish_user_sql(&self) -> rusqlite::Result<()> {
+    fn flush_virtual_tables(&self) -> rusqlite::Result<()> {
         self.check_alive()?;
-        self.handle.context().sandbox.savepoint_names.check_released(self.get_engine_connection())?;
         // FTS tables buffer their writes until the next savepoint or the commit, and writing them can fire triggers.
         if self.properties.may_have_virtual_table(self.handle.context()) && self.handle.has_written() {
             execute_cached(self.handle, "SAVEPOINT flush")?;

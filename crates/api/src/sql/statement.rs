@@ -39,6 +39,21 @@ pub struct Statement<'a> {
     pub mode: Option<StatementMode>,
 }
 
+impl Statement<'_> {
+    /// Copies what the statement borrows from its JSON text.
+    pub fn into_owned(self) -> Statement<'static> {
+        let params = match self.params {
+            Parameters::Positional(values) => {
+                Parameters::Positional(values.into_iter().map(SqlValue::into_owned).collect())
+            }
+            Parameters::Named(values) => {
+                Parameters::Named(values.into_iter().map(|(name, value)| (name, value.into_owned())).collect())
+            }
+        };
+        Statement { sql: self.sql.into_owned().into(), params, expect_changes: self.expect_changes, mode: self.mode }
+    }
+}
+
 /// What a database driver needs beyond a statement's rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]

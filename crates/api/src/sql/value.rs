@@ -42,6 +42,16 @@ impl JsonSchema for SqlValue<'_> {
 }
 
 impl<'a> SqlValue<'a> {
+    pub fn into_owned(self) -> SqlValue<'static> {
+        match self {
+            Self::Null => SqlValue::Null,
+            Self::Integer(integer) => SqlValue::Integer(integer),
+            Self::Real(real) => SqlValue::Real(real),
+            Self::Text(text) => SqlValue::Text(text.into_owned().into()),
+            Self::Blob(bytes) => SqlValue::Blob(bytes),
+        }
+    }
+
     /// Works on the value's JSON text, because the JSON parser would turn an oversized integer into a real.
     fn parse(json: &'a str) -> Result<Self, String> {
         match json.as_bytes() {

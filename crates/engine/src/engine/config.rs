@@ -76,6 +76,13 @@ pub struct Limits {
     pub request_memory_bytes: usize,
     /// Memory for the replays of workflows, for imports and for clones.
     pub work_memory_bytes: usize,
+    /// Memory for all open interactive transactions. One session may use half of it.
+    pub transaction_memory_bytes: usize,
+    /// Memory for one interactive transaction: its statements, its last results and its SQLite connection.
+    pub max_transaction_bytes: usize,
+    pub max_transaction_duration: Duration,
+    /// How long an interactive transaction stays open without a request.
+    pub transaction_idle_timeout: Duration,
     /// How long a client may keep a request's body or a reply waiting.
     pub transfer_timeout: Duration,
     /// How long a step may wait while its session is throttled.
@@ -100,6 +107,10 @@ impl Default for Limits {
             max_result_bytes: 32 << 20,
             request_memory_bytes: 256 << 20,
             work_memory_bytes: 512 << 20,
+            transaction_memory_bytes: 512 << 20,
+            max_transaction_bytes: 128 << 20,
+            max_transaction_duration: Duration::from_secs(600),
+            transaction_idle_timeout: Duration::from_secs(60),
             transfer_timeout: Duration::from_secs(30),
             throttle_timeout: Duration::from_secs(10),
             max_blocking_steps: 512,

@@ -12,16 +12,16 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use metrics::{Counter, counter};
 use quirelog_admission::{Admission, AdmissionLimits, MAX_SESSION_THREAD_COUNT, Permit, Pool, SessionKey};
-use quirelog_format::{Epoch, PageNumber, PageSource, SLOT_COUNT, WorkflowSummary, WriteSet};
+use quirelog_format::{Epoch, PageNumber, PageSource, SLOT_COUNT, WorkflowSummary};
 use quirelog_pages::View;
-use quirelog_sqlite::{ConnectionPool, Database, Error as SqliteError};
+use quirelog_sqlite::{ConnectionPool, Database, Error as SqliteError, Transaction};
 use quirelog_watchdog::{run_blocking, run_watched};
 use tokio_util::sync::CancellationToken;
 
 use super::blocking_pages::BlockingPages;
 use super::journal_tasks::JournalTaskQueue;
 use super::migration_hang::HungMigrations;
-use super::step_error::{Attempt, BodyError, Rerun, classify_result};
+use super::step_error::{Attempt, BodyError, Rerun, WriteAttempt, classify_result};
 use super::warm_up::DecompressionMeter;
 use super::write_lock::ReleasableLock;
 use super::{StartPrefetch, Step};
@@ -51,6 +51,7 @@ pub struct TransactionResources {
     /// Steps since the last heartbeat, by slot.
     pub step_counts: Box<[AtomicU32]>,
     pub(super) pool: ConnectionPool,
+    pub(super) transaction_memory: Pool,
     pub(super) hung_migrations: HungMigrations,
     /// Their map has the registered migrations.
     pub(super) routes: Arc<ArcSwap<Routes>>,
@@ -69,6 +70,11 @@ impl TransactionResources {
             clock,
             step_counts: (0..SLOT_COUNT).map(|_| AtomicU32::new(0)).collect(),
             pool,
+            transaction_memory: Pool::with_session_limit(
+                "memory for open transactions",
+                limits.transaction_memory_bytes,
+                limits.transaction_memory_bytes / 2,
+            ),
             routes,
             hung_migrations: HungMigrations::default(),
             crash_monitor: OnceLock::new(),
@@ -130,7 +136,7 @@ impl SessionExecutor {
             execution.inline_budget /= BUSY_SESSION_BUDGET_DIVISOR;
         }
         loop {
-            if execution.is_blocking {
+            if execution.history.is_blocking {
                 execution.cancellation = prepare_cancellation().await;
             }
             let permit = execution.acquire_thread(threads).await;
@@ -148,15 +154,21 @@ impl SessionExecutor {
     }
 }
 
+/// What the earlier runs of a transaction have shown.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RunHistory {
+    pub is_blocking: bool,
+    miss_count: u32,
+    has_bulk_miss: bool,
+    allows_long_patterns: bool,
+}
+
 /// The progress of one transaction across its runs.
 pub(super) struct TransactionRetryState<'a> {
     executor: &'a SessionExecutor,
-    miss_count: u32,
-    has_bulk_miss: bool,
+    history: RunHistory,
     inline_budget: Duration,
-    is_blocking: bool,
     has_private_memory: bool,
-    allows_long_patterns: bool,
     cancellation: Option<CancellationToken>,
     start_prefetch: Option<StartPrefetch<'a>>,
     prefetch: Option<AbortOnDropHandle<()>>,
@@ -167,20 +179,41 @@ impl<'a> TransactionRetryState<'a> {
         let inline_budget = executor.resources.limits.inline_budget;
         Self {
             executor,
-            miss_count: 0,
-            has_bulk_miss: false,
+            history: RunHistory::default(),
             inline_budget,
-            is_blocking: false,
             has_private_memory: true,
-            allows_long_patterns: false,
             cancellation: None,
             start_prefetch,
             prefetch: None,
         }
     }
 
+    /// Continues a transaction that spans several requests.
+    pub fn with_history(self, history: RunHistory) -> Self {
+        Self { history, ..self }
+    }
+
+    pub fn get_history(&self) -> RunHistory {
+        self.history
+    }
+
+    /// For a write on `view`.
+    pub fn create_step<'step>(
+        &self,
+        transaction: Transaction<'step>,
+        view: &View,
+        summary: WorkflowSummary,
+    ) -> Step<'step>
+    where
+        'a: 'step,
+    {
+        let mut step = Step::new(transaction, self.executor, view.state().lsn.next(), summary);
+        step.initial_size_bytes = view.state().size_bytes();
+        step
+    }
+
     pub async fn acquire_thread(&mut self, threads: &Pool) -> Option<Permit> {
-        if !self.is_blocking {
+        if !self.history.is_blocking {
             return None;
         }
         let permit = threads.acquire(self.executor.key, 1).await;
@@ -194,12 +227,11 @@ impl<'a> TransactionRetryState<'a> {
         summary: WorkflowSummary,
         body: &mut impl FnMut(&mut Step<'_>) -> Result<T, E>,
         lock: Option<&ReleasableLock>,
-    ) -> Attempt<(T, Option<WriteSet>, WorkflowSummary), E> {
-        let (executor, lsn) = (self.executor, view.state().lsn.next());
+    ) -> WriteAttempt<T, E> {
+        let executor = self.executor;
         self.run(view, lock, |source, limits| {
             let ((value, summary), write_set) = executor.database.write(source, limits, |transaction| {
-                let mut step = Step::new(transaction.reborrow(), executor, lsn, summary);
-                step.initial_size_bytes = view.state().size_bytes();
+                let mut step = self.create_step(transaction.reborrow(), view, summary);
                 executor.decompression_meter.measure_run(|| body(&mut step)).map(|value| (value, step.summary()))
             })?;
             Ok((value, write_set, summary))
@@ -212,12 +244,12 @@ impl<'a> TransactionRetryState<'a> {
         }
         match rerun {
             Rerun::PageMiss(page) => self.fetch_page(page, view).await?,
-            Rerun::InlineBudgetExceeded => self.is_blocking = true,
-            Rerun::LongPattern => self.allows_long_patterns = true,
+            Rerun::InlineBudgetExceeded => self.history.is_blocking = true,
+            Rerun::LongPattern => self.history.allows_long_patterns = true,
         }
         // A blocking run would occupy a thread to wait for the same pages, one at a time. A transaction that has
         // missed none is probably warm, so its prefetch only runs beside it.
-        if let Some(prefetch) = self.prefetch.take_if(|_| self.is_blocking && self.miss_count > 0) {
+        if let Some(prefetch) = self.prefetch.take_if(|_| self.history.is_blocking && self.history.miss_count > 0) {
             prefetch.await.ok();
         }
         Ok(())
@@ -226,29 +258,31 @@ impl<'a> TransactionRetryState<'a> {
     async fn fetch_page(&mut self, page: PageNumber, view: View) -> Result<()> {
         let resources = &self.executor.resources;
         resources.miss_counter.increment(1);
-        resources.waiting_counter.increment(u64::from(self.miss_count == 0));
-        if !self.has_bulk_miss && view.needs_bulk_read(page) {
-            self.has_bulk_miss = true;
+        resources.waiting_counter.increment(u64::from(self.history.miss_count == 0));
+        if !self.history.has_bulk_miss && view.needs_bulk_read(page) {
+            self.history.has_bulk_miss = true;
             resources.bulk_waiting_counter.increment(1);
         }
-        self.miss_count += 1;
-        if self.miss_count > MAX_MISS_COUNT {
+        self.history.miss_count += 1;
+        if self.history.miss_count > MAX_MISS_COUNT {
             return Err(Error::unavailable(format!("the transaction missed {MAX_MISS_COUNT} pages")));
         }
-        self.is_blocking = resources.can_block && self.miss_count > MAX_INLINE_MISS_COUNT;
+        self.history.is_blocking = resources.can_block && self.history.miss_count > MAX_INLINE_MISS_COUNT;
         Ok(view.into_page_fetch(page).await?)
     }
 
-    fn run<T, E: BodyError>(
+    pub fn run<T, E: BodyError>(
         &self,
         view: &View,
         lock: Option<&ReleasableLock>,
         transaction: impl FnOnce(Arc<dyn PageSource>, &quirelog_sqlite::Limits) -> Result<T, SqliteError<E>>,
     ) -> Attempt<T, E> {
         let resources = &self.executor.resources;
-        let mut limits =
-            quirelog_sqlite::Limits { allows_long_patterns: self.allows_long_patterns, ..resources.limits.sqlite };
-        if !self.is_blocking {
+        let mut limits = quirelog_sqlite::Limits {
+            allows_long_patterns: self.history.allows_long_patterns,
+            ..resources.limits.sqlite
+        };
+        if !self.history.is_blocking {
             limits.inline_budget = resources.can_block.then_some(self.inline_budget);
             return classify_result(run_watched(|| transaction(view.to_source(), &limits)), None, identity);
         }

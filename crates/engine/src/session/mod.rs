@@ -1,12 +1,13 @@
 //! An open session: one epoch of one database on its owner.
 //!
 //! Writes are serialized by the write lock, which is held while SQL runs but not while a step waits for a page or for
-//! durability. Only a long step that others overtook during such a wait keeps it throughout its second run. Every
-//! future here may be dropped at any await without leaving half a step.
+//! durability. Only a long step that others overtook during such a wait keeps it throughout its second run, and an
+//! interactive transaction may keep it between its requests. Every future here may be dropped at any await without leaving half a step.
 
 mod blocking_pages;
 mod execution;
 mod gate;
+mod interactive;
 mod journal_tasks;
 mod lifecycle;
 mod migration;
@@ -26,6 +27,7 @@ use std::time::Duration;
 use execution::TransactionRetryState;
 pub use execution::{SessionExecutor, TransactionResources};
 pub use gate::Gated;
+pub use interactive::{Ending, Execution, InteractiveTransaction, TransactionAccess, TransactionOptions};
 use journal_tasks::JournalTaskQueue;
 pub use lifecycle::SMALL_IMPORT_BYTES;
 use migration::MigrationState;
@@ -37,6 +39,7 @@ use quirelog_format::{Lsn, PageSource, SessionId, WorkflowSummary, WriteSet, Wri
 use quirelog_pages::{CommitError, Gate, OwnedSession, View};
 use quirelog_process::{Stage, StageTimer};
 pub use step::Step;
+use step_error::WriteAttempt;
 pub use step_error::{BodyError, StepError};
 use step_queue::StepQueue;
 use tokio::sync::{Mutex, OwnedMutexGuard};
@@ -60,6 +63,8 @@ pub struct Session {
     owned: OwnedSession,
     executor: SessionExecutor,
     write_lock: Arc<Mutex<()>>,
+    /// Held by the interactive transaction that has the write lock, or is the next to get it.
+    transaction_turn: Arc<Mutex<()>>,
     step_queue: StepQueue,
     /// The total time for which holders of the write lock have waited for the page layer to admit them.
     throttled_us: AtomicU64,
@@ -81,6 +86,7 @@ impl Session {
             executor: SessionExecutor { journal_tasks: JournalTaskQueue::new(session.clone()), ..executor },
             owned,
             write_lock: Arc::default(),
+            transaction_turn: Arc::default(),
             step_queue: StepQueue::default(),
             throttled_us: AtomicU64::new(0),
             closed,
@@ -153,20 +159,41 @@ impl Session {
     ) -> Result<Gated<Result<T, E>>> {
         let has_read_early_time = AtomicBool::new(false);
         let mut body = detect_early_time(&mut body, &has_read_early_time);
+        let run_step = |execution: &TransactionRetryState<'_>, view: &View, lock: Option<&ReleasableLock>| {
+            execution.write(view, self.summary(), &mut body, lock)
+        };
+        let execution = TransactionRetryState::new(&self.executor, start_prefetch);
+        self.run_write(execution, None, &has_read_early_time, run_step).await
+    }
+
+    /// Calls `run_step` under the lock until it needs no rerun, and commits its result. A caller that passes `held_lock`
+    /// keeps it throughout.
+    async fn run_write<T: Send, E: BodyError>(
+        &self,
+        mut execution: TransactionRetryState<'_>,
+        mut held_lock: Option<OwnedMutexGuard<()>>,
+        has_read_early_time: &AtomicBool,
+        mut run_step: impl FnMut(&TransactionRetryState<'_>, &View, Option<&ReleasableLock>) -> WriteAttempt<T, E> + Send,
+    ) -> Result<Gated<Result<T, E>>> {
         let mut timer = StageTimer::start_sampled();
         self.owned.wait_for_backlog_capacity().await?;
-        let mut execution = TransactionRetryState::new(&self.executor, start_prefetch);
+        let keeps_lock = held_lock.is_some();
         let mut was_overtaken = false;
         loop {
-            let mut lock = self.admit_and_lock().await?;
+            let mut lock = match held_lock.take() {
+                Some(lock) => {
+                    self.owned.admit_step().await.map(|()| lock).map_err(|error| self.convert_early_error(error))?
+                }
+                None => self.admit_and_lock().await?,
+            };
             wait_briefly_for_clock_check(&*self.executor.resources.clock).await;
             let view = self.get_view().await?;
             timer.end_stage(Stage::SessionLock);
             let attempt;
             let permit = execution.acquire_thread(&self.get_admission().step_threads).await;
-            if permit.is_some() && !was_overtaken {
+            if permit.is_some() && !was_overtaken && !keeps_lock {
                 let releasable = ReleasableLock::new(lock);
-                attempt = execution.write(&view, self.summary(), &mut body, Some(&releasable))?;
+                attempt = run_step(&execution, &view, Some(&releasable))?;
                 drop(permit);
                 lock = match releasable.into_guard() {
                     Some(lock) => lock,
@@ -177,7 +204,7 @@ impl Session {
                     continue;
                 }
             } else {
-                attempt = execution.write(&view, self.summary(), &mut body, None)?;
+                attempt = run_step(&execution, &view, None)?;
                 drop(permit);
             }
             match attempt {
@@ -192,7 +219,7 @@ impl Session {
                 }
                 Ok(result) => return Ok(self.gate_on_view(result.map(|(value, ..)| value), &view)),
                 Err(rerun) => {
-                    drop(lock);
+                    held_lock = keeps_lock.then_some(lock);
                     execution.prepare_rerun(rerun, view).await.map_err(|error| self.convert_early_error(error))?;
                     timer.end_stage(Stage::PageFetch);
                     // A step that `StepQueue` started goes on in its own task, since it may block.
@@ -291,10 +318,12 @@ impl Session {
         value.ok_or_else(|| Error::ownership_lost("the session's epoch has ended"))
     }
 
+    fn check_open(&self) -> Result<()> {
+        if self.is_closed() { Err(Error::ownership_lost("the session's epoch has ended")) } else { Ok(()) }
+    }
+
     async fn get_view(&self) -> Result<View> {
-        if self.is_closed() {
-            return Err(Error::ownership_lost("the session's epoch has ended"));
-        }
+        self.check_open()?;
         self.owned.get_view().await.map_err(|error| self.convert_early_error(error))
     }
 

@@ -24,6 +24,9 @@ pub struct Step<'a> {
     pub(super) has_read_early_time: Cell<bool>,
     /// The database's size before a `write`.
     pub(super) initial_size_bytes: u64,
+    /// Only in `InteractiveTransaction::finish`, until the body takes it.
+    pub(super) transaction_result: Option<Result<Vec<u8>>>,
+    pub(super) has_transaction_written: bool,
 }
 
 impl<'a> Step<'a> {
@@ -41,6 +44,8 @@ impl<'a> Step<'a> {
             is_journaled: false,
             has_read_early_time: false.into(),
             initial_size_bytes: 0,
+            transaction_result: None,
+            has_transaction_written: false,
         }
     }
 
@@ -60,6 +65,19 @@ impl<'a> Step<'a> {
             .transaction
             .user_or_abort(|connection| execute_statements(connection, statements, max_result_bytes, output));
         result.map_err(|error| Error { detail: self.add_denial_reason(error.detail), ..error })
+    }
+
+    /// In the body of `InteractiveTransaction::finish`, makes the transaction part of this step. Returns the JSON list of
+    /// the results of its last statements. After an error, which may be `transaction_conflict`, its SQL is undone and the
+    /// step can still commit.
+    pub fn take_transaction_result(&mut self) -> Result<Vec<u8>> {
+        let result = self.transaction_result.take();
+        result.unwrap_or_else(|| Err(Error::internal("the step has no result of an interactive transaction")))
+    }
+
+    /// Whether the step commits an interactive transaction that has run a write.
+    pub fn has_transaction_written(&self) -> bool {
+        self.has_transaction_written
     }
 
     /// Completes the `message` of an error from `user` with the sandbox rule that caused it, if one did.

@@ -1,6 +1,6 @@
 //! Separates a step's own failures, which may be recorded as its result, from the faults of the engine, which never are.
 
-use quirelog_format::{PageNumber, PageReadError};
+use quirelog_format::{PageNumber, PageReadError, WorkflowSummary, WriteSet};
 use quirelog_pages::BlockingSource;
 use quirelog_sqlite::{Error as SqliteError, LimitExceeded};
 
@@ -40,6 +40,9 @@ pub(super) enum Rerun {
 
 /// One run: the engine's fault, a reason to run again, or the transaction's own result.
 pub(super) type Attempt<T, E> = Result<Result<Result<T, E>, Rerun>>;
+
+/// A run of a write, whose result has the changed pages and the new summary.
+pub(super) type WriteAttempt<T, E> = Attempt<(T, Option<WriteSet>, WorkflowSummary), E>;
 
 pub(super) fn classify_result<T, B, E: From<StepError>>(
     result: Result<T, SqliteError<B>>,

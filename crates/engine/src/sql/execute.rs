@@ -34,14 +34,15 @@ pub fn execute_statements(
         if index > 0 {
             output.push(b',');
         }
-        execute_statement(connection, statement, max_result_bytes, output).map_err(|error| Error {
-            detail: format!("statement {index}: {}", error.detail),
-            statement_index: Some(index),
-            ..error
-        })?;
+        execute_statement(connection, statement, max_result_bytes, output)
+            .map_err(|error| add_statement_index(error, index))?;
     }
     output.push(b']');
     Ok(())
+}
+
+pub(crate) fn add_statement_index(error: Error, index: usize) -> Error {
+    Error { detail: format!("statement {index}: {}", error.detail), statement_index: Some(index), ..error }
 }
 
 /// Converts a JSON list of results to the form that the journal stores.
@@ -63,7 +64,7 @@ pub fn restore_results(stored: &[u8]) -> Vec<u8> {
     String::from_utf8_lossy(stored).replace(EMPTY_RESULT_MARKER, EMPTY_RESULT_PREFIX).into_bytes()
 }
 
-fn execute_statement(
+pub(crate) fn execute_statement(
     connection: &Connection,
     statement: &Statement<'_>,
     max_result_bytes: usize,

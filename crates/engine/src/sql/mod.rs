@@ -7,6 +7,7 @@ mod statement;
 mod text;
 mod value;
 
+pub(crate) use execute::{add_statement_index, execute_statement};
 pub use execute::{execute_statements, restore_results, shorten_results};
 pub use quirelog_api::sql::Statement;
 pub use statement::{hash_statements, validate_statements};

@@ -14,7 +14,7 @@ use super::check_result_code;
 use super::counters::install_counters;
 use super::excerpt_functions::install_excerpt_functions;
 use super::hooks::{install_hooks, install_trace_callback, remove_trace_callback, set_row_hook};
-use super::random_blob::install_random_blob;
+use super::random::install_random_functions;
 use super::text_functions::{install_pattern_functions, install_text_functions};
 use super::vfs::Vfs;
 use crate::context::Context;
@@ -301,7 +301,7 @@ impl Owner {
             check_result_code(ffi::sqlite3_db_config(self.raw, ffi::SQLITE_DBCONFIG_LOOKASIDE, no_buffer, 0, 0))?;
             install_hooks(self.raw, self.context)?;
             install_counters(self.raw, self.context)?;
-            install_random_blob(self.raw)?;
+            install_random_functions(self.raw, self.context)?;
             install_text_functions(self.raw, self.context)?;
             let (user, engine) = (Connection::from_handle(self.raw)?, Connection::from_handle(self.raw)?);
             user.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);

@@ -9,7 +9,7 @@ mod excerpt_functions;
 mod handle;
 mod hooks;
 mod long_patterns;
-mod random_blob;
+mod random;
 mod row_change;
 mod stack;
 mod text_functions;

@@ -1,0 +1,58 @@
+//! The session's write lock, as an interactive transaction holds it between requests.
+//!
+//! It only makes conflicts unlikely. The commit validates the transaction whether or not it has kept the lock.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::OwnedMutexGuard;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::error::Result;
+use crate::session::Session;
+
+pub(super) struct TransactionLock {
+    pub write_guard: OwnedMutexGuard<()>,
+    pub turn_guard: OwnedMutexGuard<()>,
+}
+
+/// A lock that is released after a timeout, or when the session closes.
+pub(super) struct IdleLock {
+    lock: Arc<Mutex<Option<TransactionLock>>>,
+    _timer: AbortOnDropHandle<()>,
+}
+
+impl TransactionLock {
+    /// Transactions wait for their turn first, so at most one is ahead of an ordinary step, however many have stalled.
+    pub async fn acquire(session: &Arc<Session>) -> Result<Self> {
+        let turn_guard = session.run_until_closed(session.transaction_turn.clone().lock_owned()).await?;
+        // Outside the queue, successive transactions would let only one queued step pass each.
+        let write_guard = if session.is_busy() {
+            let queued_session = session.clone();
+            session.run_in_queue(async move { queued_session.admit_and_lock().await }).await?
+        } else {
+            session.admit_and_lock().await?
+        };
+        Ok(Self { write_guard, turn_guard })
+    }
+
+    pub fn start_idle_timer(self, session: &Session, idle_timeout: Duration) -> IdleLock {
+        let lock = Arc::new(Mutex::new(Some(self)));
+        let (timed_lock, closed) = (Arc::downgrade(&lock), session.closed.clone());
+        let timer = tokio::spawn(async move {
+            closed.run_until_cancelled(tokio::time::sleep(idle_timeout)).await;
+            if timed_lock.upgrade().and_then(|lock| lock.lock().take()).is_some() {
+                metrics::counter!("quirelog_interactive_lock_timeouts_total").increment(1);
+            }
+        });
+        IdleLock { lock, _timer: AbortOnDropHandle::new(timer) }
+    }
+}
+
+impl IdleLock {
+    /// Returns `None` if the lock has been released.
+    pub fn resume(self) -> Option<TransactionLock> {
+        self.lock.lock().take()
+    }
+}

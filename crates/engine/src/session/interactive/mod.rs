@@ -1,0 +1,317 @@
+//! An interactive transaction: a statement log on a private view, validated at its commit. See
+//! journal/interactive-transactions.md.
+//!
+//! The log and the view define the transaction. The open SQLite transaction only caches the effect of the first on the
+//! second, so it can be discarded at any time, as after a page miss, and rebuilt by a run of the log.
+
+mod finish;
+mod lock;
+mod log;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use finish::Ending;
+use lock::{IdleLock, TransactionLock};
+use log::{BatchRun, StatementBatch, StatementLog};
+use quirelog_admission::Permit;
+use quirelog_format::{Lsn, PageSource};
+use quirelog_pages::View;
+use quirelog_sqlite::{Error as SqliteError, Limits as SqliteLimits, SuspendedTransaction};
+use tokio::time::Instant;
+
+use super::Session;
+use super::execution::{RunHistory, TransactionRetryState};
+use crate::error::{Error, Result};
+use crate::sql::Statement;
+
+/// For the connection. It also bounds the number of open transactions.
+const MIN_CHARGED_BYTES: usize = 128 << 10;
+/// After the first conflict. It doubles with each further one, so that a slow function finishes too.
+const MIN_LOCK_IDLE_TIMEOUT: Duration = Duration::from_millis(10);
+const MAX_LOCK_IDLE_TIMEOUT: Duration = Duration::from_millis(750);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransactionAccess {
+    ReadOnly,
+    /// The client can run its function again, and has done so after `conflict_count` conflicts.
+    Rerunnable {
+        conflict_count: u32,
+    },
+    /// A conflict would reach the application, so the transaction takes the lock at once.
+    Locking,
+}
+
+impl TransactionAccess {
+    /// `None` if the transaction takes the lock only to commit.
+    fn get_lock_idle_timeout(self) -> Option<Duration> {
+        match self {
+            Self::ReadOnly | Self::Rerunnable { conflict_count: 0 } => None,
+            Self::Rerunnable { conflict_count } => {
+                Some((MIN_LOCK_IDLE_TIMEOUT * 2_u32.saturating_pow(conflict_count - 1)).min(MAX_LOCK_IDLE_TIMEOUT))
+            }
+            Self::Locking => Some(MAX_LOCK_IDLE_TIMEOUT),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct TransactionOptions {
+    pub access: TransactionAccess,
+    /// SQL's `'now'`. The default is the time of the first statement.
+    pub time_ms: Option<u64>,
+    /// Whether results wait for the output gate. Only code without outside effects may run ahead of it.
+    pub is_gated: bool,
+}
+
+/// The reply to one request's statements.
+pub struct Execution {
+    /// A JSON list, up to the statement that failed.
+    pub results: Vec<u8>,
+    pub error: Option<Error>,
+    /// False if `error` has rolled back the transaction.
+    pub is_open: bool,
+}
+
+/// Dropping it rolls it back.
+pub struct InteractiveTransaction {
+    session: Arc<Session>,
+    options: TransactionOptions,
+    started_at: Instant,
+    log: StatementLog,
+    /// `None` before the first request, and after an attempt to finish.
+    view: Option<View>,
+    /// The last state on which the whole log has had its results.
+    validated_lsn: Option<Lsn>,
+    /// Has run the log on `view`.
+    suspended: Option<SuspendedTransaction>,
+    history: RunHistory,
+    has_written: bool,
+    /// Why the transaction has rolled back.
+    fatal_error: Option<Error>,
+    lock: Option<IdleLock>,
+    memory: Permit,
+}
+
+impl Session {
+    /// It reads nothing and takes no lock before the first `execute`.
+    pub fn begin_transaction(self: &Arc<Self>, options: TransactionOptions) -> Result<InteractiveTransaction> {
+        let resources = &self.executor.resources;
+        Ok(InteractiveTransaction {
+            memory: resources.transaction_memory.try_acquire(self.get_key(), MIN_CHARGED_BYTES)?,
+            session: self.clone(),
+            options,
+            started_at: Instant::now(),
+            log: StatementLog::new(resources.limits.max_result_bytes),
+            view: None,
+            validated_lsn: None,
+            suspended: None,
+            history: RunHistory::default(),
+            has_written: false,
+            fatal_error: None,
+            lock: None,
+        })
+    }
+}
+
+impl InteractiveTransaction {
+    pub fn get_session(&self) -> &Arc<Session> {
+        &self.session
+    }
+
+    /// The LSN of the state that the transaction has read, if it has run no statement that writes.
+    pub fn get_read_only_lsn(&self) -> Option<Lsn> {
+        self.validated_lsn.or(self.view.as_ref().map(|view| view.state().lsn)).filter(|_| !self.has_written)
+    }
+
+    /// Runs `statements` up to the first that fails. The first `deferred_count` have no result, and an error in one of them
+    /// rolls back the transaction. An `Err` is a fault of the engine. It leaves the transaction as it was, and so does
+    /// dropping the future.
+    pub async fn execute(&mut self, statements: &[Statement<'_>], deferred_count: usize) -> Result<Execution> {
+        let batch = StatementBatch { statements, deferred_count };
+        if let Err(error) = self.check_usable(batch) {
+            return Ok(self.roll_back(error, b"[]".into()));
+        }
+        self.memory.try_resize(MIN_CHARGED_BYTES + self.estimate_size_bytes(batch))?;
+        let lock = self.resume_lock().await?;
+        let view = self.prepare_view().await?;
+        let execution = match statements.is_empty() {
+            true => Execution { results: b"[]".into(), error: None, is_open: true },
+            false => match self.run_with_retries(view, batch).await? {
+                Ok((suspended, run)) => self.record_run(suspended, batch, run)?,
+                Err(error) => self.roll_back(error, b"[]".into()),
+            },
+        };
+        let lock = lock.zip(self.options.access.get_lock_idle_timeout()).filter(|_| execution.is_open);
+        self.lock = lock.map(|(lock, idle_timeout)| lock.start_idle_timer(&self.session, idle_timeout));
+        Ok(execution)
+    }
+
+    /// Fails if the transaction has rolled back, or cannot take `batch` within its limits.
+    fn check_usable(&self, batch: StatementBatch<'_>) -> Result<()> {
+        self.fatal_error.clone().map_or(Ok(()), Err)?;
+        let max_duration = self.session.executor.resources.limits.max_transaction_duration;
+        if self.started_at.elapsed() > max_duration {
+            return Err(Error::limit_exceeded(format!("the transaction has been open for more than {max_duration:?}")));
+        }
+        self.check_size(self.estimate_size_bytes(batch))
+    }
+
+    /// The transaction's memory once `batch` is in its log.
+    fn estimate_size_bytes(&self, batch: StatementBatch<'_>) -> usize {
+        let sqlite_bytes = self.suspended.as_ref().map_or(0, SuspendedTransaction::get_memory_bytes);
+        self.log.get_size_bytes() + batch.estimate_size_bytes() + sqlite_bytes
+    }
+
+    fn check_size(&self, size_bytes: usize) -> Result<()> {
+        let limit_bytes = self.session.executor.resources.limits.max_transaction_bytes;
+        if size_bytes > limit_bytes {
+            return Err(Error::limit_exceeded(format!(
+                "the transaction would hold {size_bytes} bytes of memory, over its limit of {limit_bytes}; split it into \
+                 smaller transactions"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns the lock unless another step has committed since the transaction's view. To take it even then would need a run
+    /// of the whole log, possibly for every request.
+    async fn resume_lock(&mut self) -> Result<Option<TransactionLock>> {
+        if let Some(lock) = self.lock.take().and_then(IdleLock::resume) {
+            return Ok(Some(lock));
+        }
+        if self.options.access.get_lock_idle_timeout().is_none() || (self.is_overtaken() && !self.log.is_empty()) {
+            return Ok(None);
+        }
+        let lock = TransactionLock::acquire(&self.session).await?;
+        if self.is_overtaken() && self.log.is_empty() {
+            (self.view, self.suspended) = (None, None);
+        }
+        Ok((!self.is_overtaken()).then_some(lock))
+    }
+
+    fn is_overtaken(&self) -> bool {
+        self.view.as_ref().is_some_and(|view| view.state().lsn != self.session.owned.get_state().lsn)
+    }
+
+    /// One gate covers all results from a view. It is awaited first, so that no await follows a statement's effect.
+    async fn prepare_view(&mut self) -> Result<View> {
+        self.session.check_open()?;
+        if let Some(view) = &self.view {
+            return Ok(view.clone());
+        }
+        let view = self.session.get_view().await?;
+        if self.options.is_gated {
+            self.session.gate_on_view((), &view).wait().await.map_err(Error::mark_not_committed)?;
+        }
+        Ok(self.view.insert(view).clone())
+    }
+
+    /// The inner error is the transaction's own, such as a timeout.
+    async fn run_with_retries(
+        &mut self,
+        view: View,
+        batch: StatementBatch<'_>,
+    ) -> Result<Result<(SuspendedTransaction, BatchRun)>> {
+        let session = self.session.clone();
+        let threads = match self.options.access {
+            TransactionAccess::ReadOnly => &session.get_admission().query_threads,
+            _ => &session.get_admission().step_threads,
+        };
+        let mut execution = TransactionRetryState::new(&session.executor, None).with_history(self.history);
+        loop {
+            let permit = execution.acquire_thread(threads).await;
+            let attempt = execution.run(&view, None, |source, limits| self.run_batch(source, limits, batch));
+            drop(permit);
+            match attempt.map_err(|error| session.convert_early_error(error))? {
+                Ok(result) => return Ok(result),
+                Err(rerun) => {
+                    let preparation = execution.prepare_rerun(rerun, view.clone()).await;
+                    self.history = execution.get_history();
+                    preparation.map_err(|error| session.convert_early_error(error))?;
+                }
+            }
+        }
+    }
+
+    fn run_batch(
+        &mut self,
+        source: Arc<dyn PageSource>,
+        limits: &SqliteLimits,
+        batch: StatementBatch<'_>,
+    ) -> Result<(SuspendedTransaction, BatchRun), SqliteError<Error>> {
+        let (suspended, needs_replay) = self.take_suspended(&source, limits).map_err(SqliteError::widen)?;
+        let resumed = suspended.resume(source, limits, |sql| {
+            if needs_replay {
+                self.log.replay_statements(sql)?;
+            }
+            let run = self.log.run_batch(sql, batch);
+            Ok((run, sql.has_written()))
+        });
+        let (suspended, result) = resumed.map_err(SqliteError::widen)?;
+        let (run, has_written) = result.map_err(SqliteError::Body)?;
+        self.has_written |= has_written;
+        Ok((suspended, run))
+    }
+
+    /// Returns the SQLite transaction, and whether it has yet to run the log.
+    fn take_suspended(
+        &mut self,
+        source: &Arc<dyn PageSource>,
+        limits: &SqliteLimits,
+    ) -> Result<(SuspendedTransaction, bool), SqliteError<Infallible>> {
+        if let Some(suspended) = self.suspended.take() {
+            return Ok((suspended, false));
+        }
+        let executor = &self.session.executor;
+        let time_ms = *self.options.time_ms.get_or_insert_with(|| executor.resources.clock.now_ms());
+        let is_read_only = self.options.access == TransactionAccess::ReadOnly;
+        let suspended = executor.database.begin_suspended(source.clone(), limits, is_read_only, time_ms)?;
+        Ok((suspended, !self.log.is_empty()))
+    }
+
+    fn record_run(
+        &mut self,
+        suspended: SuspendedTransaction,
+        batch: StatementBatch<'_>,
+        run: BatchRun,
+    ) -> Result<Execution> {
+        self.suspended = Some(suspended);
+        // The caller keeps the results for a retry of the request.
+        let size_bytes = self.estimate_size_bytes(batch) + run.results.len();
+        if let Err(error) = self.check_size(size_bytes) {
+            return Ok(self.roll_back(error, b"[]".into()));
+        }
+        self.memory.try_resize(MIN_CHARGED_BYTES + size_bytes).inspect_err(|_| self.discard_suspended())?;
+        self.log.append_batch(batch, &run);
+        self.validated_lsn = self.view.as_ref().map(|view| view.state().lsn);
+        Ok(match run.failure {
+            Some(failure) if failure.is_fatal => self.roll_back(failure.error, run.results),
+            failure => Execution { results: run.results, error: failure.map(|failure| failure.error), is_open: true },
+        })
+    }
+
+    /// It keeps the log, which `finish` can still validate.
+    fn roll_back(&mut self, error: Error, results: Vec<u8>) -> Execution {
+        self.lock = None;
+        self.discard_suspended();
+        self.fatal_error = Some(error.clone());
+        Execution { results, error: Some(error), is_open: false }
+    }
+
+    fn discard_suspended(&mut self) {
+        // The rollback of a transaction that needed a blocking thread can take as long as its writes did.
+        if let Some(suspended) = self.suspended.take().filter(|_| self.history.is_blocking)
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            runtime.spawn_blocking(move || drop(suspended));
+        }
+    }
+}
+
+impl Drop for InteractiveTransaction {
+    fn drop(&mut self) {
+        self.discard_suspended();
+    }
+}
