@@ -9,6 +9,7 @@ import type { Sequences } from "./sequences.js";
 const INITIAL_BACKOFF_MS = 10;
 const MAX_BACKOFF_MS = 1_000;
 const LONG_RUNNING_TIMEOUT_MS = 3_600_000;
+const BEST_EFFORT_TIMEOUTS = { timeoutMs: 1_000, retryTimeoutMs: 0 };
 const BOUND_SEQUENCE_HEADER = "quirelog-bound-sequence";
 const CHANGE_SEQUENCE_HEADER = "quirelog-change-sequence";
 
@@ -34,7 +35,7 @@ export class Call {
     sessionId: string | undefined,
     private readonly operation: Operation<unknown>,
   ) {
-    const { method, path, body, upload, download, key, requestId, waitMs = 0 } = operation;
+    const { method, path, body, statements, upload, download, key, requestId, waitMs = 0 } = operation;
     const headers = { ...policy.headers };
     if (key !== undefined) {
       if (typeof key !== "string" || !key.isWellFormed() || /[^\t -~\x80-\uffff]/.test(key)) {
@@ -45,10 +46,12 @@ export class Call {
     if (requestId !== undefined) {
       headers["quirelog-request-id"] = requestId;
     }
-    const timeoutMs = operation.isLongRunning ? LONG_RUNNING_TIMEOUT_MS : policy.timeoutMs + waitMs;
-    this.request = { method, path, timeoutMs, headers, body, upload, download };
-    this.boundId = method === "GET" || operation.isQuery ? undefined : (operation.targetId ?? sessionId);
-    this.#deadline = performance.now() + waitMs + policy.retryTimeoutMs;
+    const { timeoutMs: shortTimeoutMs, retryTimeoutMs } = operation.isBestEffort ? BEST_EFFORT_TIMEOUTS : policy;
+    const timeoutMs = operation.isLongRunning ? LONG_RUNNING_TIMEOUT_MS : shortTimeoutMs + waitMs;
+    const needsHttp = operation.isLongRunning || download !== undefined;
+    this.request = { method, path, timeoutMs, headers, body, statements, upload, download, needsHttp };
+    this.boundId = method === "GET" || operation.needsNoSequence ? undefined : (operation.targetId ?? sessionId);
+    this.#deadline = performance.now() + waitMs + retryTimeoutMs;
   }
 
   /** Replaces the request, because a stalled attempt must keep its sequence. */
@@ -61,7 +64,7 @@ export class Call {
   tryStartCopy(): boolean {
     const isAllowed =
       !this.operation.isSentOnce && this.request.download === undefined && performance.now() < this.#deadline;
-    this.#mayHaveCommitted ||= isAllowed;
+    this.#mayHaveCommitted ||= isAllowed && !this.operation.cannotCommit;
     return isAllowed;
   }
 
@@ -80,7 +83,7 @@ export class Call {
 
   /** Returns the delay in milliseconds before the next attempt, or throws `error` with the outcome of all attempts. */
   handleError(error: QuirelogError, minDelayMs = 0): number {
-    this.#mayHaveCommitted ||= error.outcome === "unknown";
+    this.#mayHaveCommitted ||= error.outcome === "unknown" && !this.operation.cannotCommit;
     const delayMs = this.#backoff.takeDelayMs(minDelayMs);
     const mayRepeat = !this.operation.isSentOnce || !this.#mayHaveCommitted;
     if (error.retryable && mayRepeat && performance.now() + delayMs <= this.#deadline) {

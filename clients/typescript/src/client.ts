@@ -3,6 +3,7 @@ import { decodeObject, ignoreReply, type Operation } from "./operations.js";
 import type { BackupStatus, ClusterStatus, MigrationList, SessionStatus, Workflow } from "./replies.js";
 import { Session, type WorkflowFilter } from "./session.js";
 import type { SlotMap } from "./slots.js";
+import type { StreamConnection, WorkerHandler } from "./stream.js";
 import { type ClientOptions, Transport } from "./transport.js";
 
 /** The connections to one cluster. Share one in a program. While it is idle, it does not keep the program running. */
@@ -99,6 +100,11 @@ export class Client {
       query,
       isLongRunning: true,
     });
+  }
+
+  /** For the worker SDK. The stream has this client's token and cluster identity, and its caller closes it. */
+  openWorkerStream(url: string, handler: WorkerHandler): Promise<StreamConnection> {
+    return this.#transport.openWorkerStream(url, handler);
   }
 
   /** Closes the connections. Calls in progress fail. */

@@ -8,6 +8,7 @@ import { urlToHttpOptions } from "node:url";
 import { TimeoutError, TransportError } from "./errors.js";
 import { ImportSource, writeExport } from "./files.js";
 import { type Exchange, type Request, Response } from "./messages.js";
+import { joinStatement } from "./values.js";
 
 export const CONNECT_TIMEOUT_MS = 2_000;
 // A firewall may have dropped an older connection without telling either side.
@@ -77,7 +78,8 @@ class HttpExchange implements Exchange {
   }
 
   #sendRequest(source: ImportSource | undefined): http.ClientRequest {
-    const { method, path, upload, body, isBackground } = this.request;
+    const { method, path, upload, isBackground } = this.request;
+    const body = buildBody(this.request);
     const content = upload instanceof Uint8Array ? upload : Buffer.from(body ?? "");
     const headers: http.OutgoingHttpHeaders = { "content-length": source?.sizeBytes ?? content.length };
     for (const [name, value] of Object.entries(this.request.headers)) {
@@ -165,6 +167,11 @@ class HttpExchange implements Exchange {
     const cause = this.#aborter.signal.reason ?? error;
     throw cause instanceof FileFailure ? cause.error : new TransportError(this.url, cause, this.#isConnected);
   };
+}
+
+function buildBody({ body, statements }: Request): string | undefined {
+  const otherFields = body === undefined ? "}" : `,${body.slice(1)}`;
+  return statements ? `{"statements":[${statements.map(joinStatement).join(",")}]${otherFields}` : body;
 }
 
 /** Marks an error of the uploaded file, which is not the connection's and is not retried. */

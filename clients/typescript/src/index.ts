@@ -6,6 +6,7 @@ export type * from "./replies.js";
 export type { ImportOptions, KeyOptions, PastPoint, Statements, TransactOptions, WorkflowFilter } from "./session.js";
 export { Session } from "./session.js";
 export type { SlotMap } from "./slots.js";
+export type { Transaction, TransactionOptions, WorkflowActions } from "./transaction.js";
 export type { ClientOptions } from "./transport.js";
 export type { Result, SqlParameter, SqlParameters, SqlValue, Statement, StatementObject } from "./values.js";
 export { Real } from "./values.js";

@@ -98,7 +98,7 @@ function isRealSymbol(code: number): boolean {
 }
 
 /** Returns the index after the string that starts at `start`. */
-function findStringEnd(text: string, start: number): number {
+export function findStringEnd(text: string, start: number): number {
   for (let end = text.indexOf('"', start + 1); end >= 0; end = text.indexOf('"', end + 1)) {
     let backslashCount = 0;
     while (text.charCodeAt(end - 1 - backslashCount) === 0x5c) {

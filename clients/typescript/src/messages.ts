@@ -2,6 +2,7 @@
 
 import { decodeProblem, QuirelogError } from "./errors.js";
 import { parseJson } from "./json.js";
+import type { EncodedStatement } from "./values.js";
 
 export type Headers = Readonly<Record<string, string>>;
 
@@ -13,10 +14,14 @@ export interface Request {
   headers: Headers;
   /** JSON text. */
   body?: string;
+  /** The field `statements` of the body, which is an object or absent. */
+  statements?: readonly EncodedStatement[];
   /** The path of a SQLite file to send, or its contents. */
   upload?: string | Uint8Array;
   /** The path of the file that receives the body of a success. */
   download?: string;
+  /** A stream carries no file, and stays with one process behind a load balancer. */
+  needsHttp?: boolean;
   /** Whether the program may exit before the response. */
   isBackground?: boolean;
 }

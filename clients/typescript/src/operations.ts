@@ -8,7 +8,9 @@ export interface CallOptions {
   signal?: AbortSignal;
 }
 
-export interface Operation<T> extends CallOptions, Pick<Request, "method" | "path" | "body" | "upload" | "download"> {
+export interface Operation<T>
+  extends CallOptions,
+    Pick<Request, "method" | "path" | "body" | "statements" | "upload" | "download"> {
   /** Throws for a body that is truncated or has another shape. */
   decode: (response: Response) => T;
   key?: string;
@@ -19,8 +21,12 @@ export interface Operation<T> extends CallOptions, Pick<Request, "method" | "pat
   isLongRunning?: boolean;
   /** The request is not sent again while an attempt may commit. */
   isSentOnce?: boolean;
-  /** Every request other than a GET is a write, unless this is set. */
-  isQuery?: boolean;
+  /** Every request other than a GET is bound to a sequence of its session, unless this is set. */
+  needsNoSequence?: boolean;
+  /** An attempt leaves the outcome "not_committed", whatever becomes of it. */
+  cannotCommit?: boolean;
+  /** It gets one short attempt. */
+  isBestEffort?: boolean;
   /** The session that the write concerns, if it is not the one in the path. */
   targetId?: string;
   /** Reads the session's sequence first. A refusal would come too late for an upload, or for copies without a key. */

@@ -22,7 +22,7 @@ const MAX_STALL_CHECK_INTERVAL_MS = 1_000;
 export type FetchPath = (endpoint: Endpoint, path: string, timeoutMs: number) => Promise<Response | undefined>;
 
 /** Returns whether requests to `url` are encrypted or stay on this machine. */
-function isConfidential(url: string): boolean {
+export function isConfidential(url: string): boolean {
   const { protocol, hostname } = new URL(url);
   const isLoopback =
     hostname === "localhost" || hostname === "[::1]" || (isIPv4(hostname) && hostname.startsWith("127."));

@@ -24,8 +24,9 @@ import type {
   WorkflowJournalEntry,
   WorkflowStatus,
 } from "./replies.js";
+import { encodeWorkflowActions, Transaction, type TransactionOptions, type WorkflowActions } from "./transaction.js";
 import type { Transport } from "./transport.js";
-import type { Statement } from "./values.js";
+import type { EncodedStatement, Statement } from "./values.js";
 
 /** One statement without parameters, or a list. */
 export type Statements = string | readonly Statement[];
@@ -38,6 +39,8 @@ export interface KeyOptions extends CallOptions {
 export interface TransactOptions extends KeyOptions {
   /** An earlier reply's `version`. The call fails with `precondition_failed` after any other step. */
   ifVersion?: SessionVersion;
+  /** Workflows to start and signal in the same commit. */
+  workflows?: WorkflowActions;
 }
 
 /** A past state from the backup. The default is the current one. */
@@ -88,18 +91,33 @@ export class Session {
   }
 
   /** Commits `statements` as one step, at most once per `key`. A repeated call returns the first reply. */
-  async transact(
-    statements: Statements,
-    { key = generateKey(), ifVersion, signal }: TransactOptions = {},
-  ): Promise<Reply> {
-    const body = this.#encodeStatements(statements, ifVersion);
-    return await this.#run("POST", "/transactions", { decode: this.#decodeReply, body, key, signal });
+  async transact(statements: Statements, options: TransactOptions = {}): Promise<Reply> {
+    const { key = generateKey(), ifVersion, workflows = {}, signal } = options;
+    const fields = encodeWorkflowActions(this.#transport.codec, workflows);
+    if (ifVersion) {
+      fields.push(`"if_lsn":${BigInt(ifVersion.lsn)},"if_timeline":${BigInt(ifVersion.timeline)}`);
+    }
+    const body = fields.length === 0 ? undefined : `{${fields}}`;
+    return await this.#run("POST", "/transactions", {
+      decode: this.#decodeReply,
+      statements: this.#encodeStatements(statements),
+      body,
+      key,
+      signal,
+    });
+  }
+
+  /**
+   * Runs `body` in a serializable transaction, and commits that if `body` returns. After a conflict or a failover, `body`
+   * runs again, so it must have no effect outside the transaction.
+   */
+  runTransaction<T>(body: (transaction: Transaction) => T | Promise<T>, options: TransactionOptions = {}): Promise<T> {
+    return Transaction.runFunction(this.#transport, this.id, body, options);
   }
 
   /** Runs `statements` read-only on the latest committed state. */
-  async query(statements: Statements, { signal }: CallOptions = {}): Promise<Reply> {
-    const body = this.#encodeStatements(statements);
-    return await this.#run("POST", "/query", { decode: this.#decodeReply, body, isQuery: true, signal });
+  query(statements: Statements, options: CallOptions = {}): Promise<Reply> {
+    return this.#runQuery("/query", statements, options);
   }
 
   getStatus(): Promise<SessionStatus> {
@@ -200,14 +218,8 @@ export class Session {
     });
   }
 
-  async querySnapshot(snapshotId: string, statements: Statements, { signal }: CallOptions = {}): Promise<Reply> {
-    const body = this.#encodeStatements(statements);
-    return await this.#run("POST", `/snapshots/${encodeId(snapshotId)}/query`, {
-      decode: this.#decodeReply,
-      body,
-      isQuery: true,
-      signal,
-    });
+  async querySnapshot(snapshotId: string, statements: Statements, options: CallOptions = {}): Promise<Reply> {
+    return await this.#runQuery(`/snapshots/${encodeId(snapshotId)}/query`, statements, options);
   }
 
   /** Returns the live snapshots, oldest first, also after the session was deleted. */
@@ -297,10 +309,18 @@ export class Session {
     return this.#transport.iterateListing(this.id, { ...listing, path: this.#path + listing.path });
   }
 
-  #encodeStatements(statements: Statements, version?: SessionVersion): string {
+  async #runQuery(path: string, statements: Statements, { signal }: CallOptions): Promise<Reply> {
+    return await this.#run("POST", path, {
+      decode: this.#decodeReply,
+      statements: this.#encodeStatements(statements),
+      needsNoSequence: true,
+      signal,
+    });
+  }
+
+  #encodeStatements(statements: Statements): EncodedStatement[] {
     const list = typeof statements === "string" ? [statements] : statements;
-    const precondition = version ? `,"if_lsn":${BigInt(version.lsn)},"if_timeline":${BigInt(version.timeline)}` : "";
-    return `{"statements":[${list.map((statement) => this.#transport.codec.encodeStatement(statement)).join(",")}]${precondition}}`;
+    return list.map((statement) => this.#transport.codec.encodeStatement(statement));
   }
 
   readonly #decodeReply = (response: Response): Reply => {

@@ -5,14 +5,15 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { AttemptSet } from "./attempts.js";
 import { Call, type RetryPolicy } from "./call.js";
 import { IDENTITY_HEADER } from "./cluster-identity.js";
+import { ConnectionPool } from "./connections.js";
 import type { Endpoint } from "./endpoint.js";
 import { QuirelogError } from "./errors.js";
-import { HttpPool } from "./http.js";
-import { type Exchange, type JsonObject, type Request, Response } from "./messages.js";
+import { type Exchange, type Headers, type JsonObject, type Request, Response } from "./messages.js";
 import { appendQuery, convertFieldNames, encodeId, getField, type Listing, type Operation } from "./operations.js";
-import { Router } from "./router.js";
+import { isConfidential, Router } from "./router.js";
 import { Sequences } from "./sequences.js";
 import { computeSlot } from "./slots.js";
+import { StreamConnection, type WorkerHandler } from "./stream.js";
 import { ValueCodec } from "./values.js";
 
 export interface ClientOptions {
@@ -26,16 +27,19 @@ export interface ClientOptions {
   retryTimeoutMs?: number;
   /** Never contacts the URLs that serving processes advertise. Otherwise it uses those that answer a probe. */
   usesOnlyGivenUrls?: boolean;
+  /** The default is true: requests share a WebSocket to each process, and use HTTP where a proxy refuses that. */
+  usesStream?: boolean;
   /** Makes every INTEGER a `bigint` and every REAL a `number`, in results and in parameters. */
   usesBigInts?: boolean;
 }
 
 export class Transport {
   readonly codec: ValueCodec;
-  readonly #policy: RetryPolicy;
+  readonly policy: RetryPolicy;
   readonly #router: Router;
   readonly #sequences = new Sequences();
-  readonly #httpPool: HttpPool;
+  readonly #ca: Buffer | undefined;
+  readonly #pool: ConnectionPool;
   #isClosed = false;
 
   constructor(urls: readonly string[], options: ClientOptions) {
@@ -43,13 +47,14 @@ export class Transport {
     this.codec = new ValueCodec(options.usesBigInts);
     // `trim` also removes a byte order mark.
     const headers: Record<string, string> = token === undefined ? {} : { authorization: `Bearer ${token.trim()}` };
-    this.#policy = { headers, timeoutMs, retryTimeoutMs };
+    this.policy = { headers, timeoutMs, retryTimeoutMs };
     this.#router = new Router(urls, token !== undefined, usesOnlyGivenUrls, this.#fetchPath);
-    this.#httpPool = new HttpPool(caFile === undefined ? undefined : readFileSync(caFile));
+    this.#ca = caFile === undefined ? undefined : readFileSync(caFile);
+    this.#pool = new ConnectionPool(this.#ca, options.usesStream ?? true);
   }
 
   async runOperation<T>(sessionId: string | undefined, operation: Operation<T>): Promise<T> {
-    const call = new Call(this.#policy, this.#sequences, sessionId, operation);
+    const call = new Call(this.policy, this.#sequences, sessionId, operation);
     const slot = sessionId === undefined ? undefined : await computeSlot(sessionId);
     const { signal } = operation;
     if (operation.isClusterChange) {
@@ -57,7 +62,7 @@ export class Transport {
     } else if (call.boundId !== undefined && operation.readsSequence) {
       call.setSequence(await this.#readSequence("GET", `/v1/sessions/${encodeId(call.boundId)}/sequence`, signal));
     } else if (call.boundId !== undefined && slot !== undefined) {
-      if (!operation.isSentOnce && this.#policy.retryTimeoutMs > 0) {
+      if (!operation.isSentOnce && this.policy.retryTimeoutMs > 0) {
         await this.#sequences.refreshIfDue((path, timeoutMs) => this.#fetchSequences(slot, path, timeoutMs));
       }
       call.setSequence(this.#sequences.getSequence(call.boundId, slot));
@@ -99,9 +104,16 @@ export class Transport {
     }
   }
 
+  async openWorkerStream(url: string, handler: WorkerHandler): Promise<StreamConnection> {
+    if (this.policy.headers.authorization !== undefined && !isConfidential(url)) {
+      throw new TypeError(`url ${url} would send the token unencrypted; use https://`);
+    }
+    return await StreamConnection.open(url, this.#addIdentity(this.policy.headers), this.#ca, handler);
+  }
+
   close(): void {
     this.#isClosed = true;
-    this.#httpPool.close();
+    this.#pool.close();
   }
 
   async #readSequence(method: string, path: string, signal: AbortSignal | undefined): Promise<bigint> {
@@ -141,11 +153,14 @@ export class Transport {
     }
   }
 
-  /** A process of another cluster refuses the request. */
-  readonly #startExchange = (endpoint: Endpoint, request: Request): Exchange => {
+  /** A process of another cluster refuses a request with the result. */
+  #addIdentity(headers: Headers): Headers {
     const identity = this.#router.cluster.value;
-    const headers = identity === undefined ? request.headers : { ...request.headers, [IDENTITY_HEADER]: identity };
-    return this.#httpPool.startExchange(endpoint.url, { ...request, headers });
+    return identity === undefined ? headers : { ...headers, [IDENTITY_HEADER]: identity };
+  }
+
+  readonly #startExchange = (endpoint: Endpoint, request: Request): Exchange => {
+    return this.#pool.startExchange(endpoint, { ...request, headers: this.#addIdentity(request.headers) });
   };
 
   async #fetchSequences(slot: number, path: string, timeoutMs: number): Promise<Response | undefined> {
@@ -155,7 +170,7 @@ export class Transport {
   }
 
   readonly #fetchPath = async (endpoint: Endpoint, path: string, timeoutMs: number, isBackground = true) => {
-    const request = { method: "GET", path, timeoutMs, headers: this.#policy.headers, isBackground };
+    const request = { method: "GET", path, timeoutMs, headers: this.policy.headers, needsHttp: true, isBackground };
     return this.#isClosed ? undefined : await this.#startExchange(endpoint, request).response.catch(() => undefined);
   };
 }

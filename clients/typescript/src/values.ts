@@ -28,6 +28,17 @@ export interface Result {
   changes: number;
 }
 
+/** JSON text, in the two parts that a stream can send separately. */
+export interface EncodedStatement {
+  /** The fields other than `params`, without braces. */
+  template: string;
+  parameters: string;
+}
+
+export function joinStatement({ template, parameters }: EncodedStatement): string {
+  return `{${template},"params":${parameters}}`;
+}
+
 const MAX_INTEGER = 2n ** 63n - 1n;
 const LONG_INTEGER = /[,:[]-?\d{16}/;
 
@@ -72,6 +83,9 @@ function encodeReal(value: number): string {
  * whole `number` binds as an INTEGER, and an INTEGER is read as a `bigint` only beyond 2^53.
  */
 export class ValueCodec {
+  /** A bulk insert repeats its SQL. */
+  #lastSql = { text: "", field: '"sql":""' };
+
   constructor(readonly usesBigInts = false) {}
 
   encodeValue(value: SqlParameter): string {
@@ -115,21 +129,17 @@ export class ValueCodec {
     return `{${fields.join(",")}}`;
   }
 
-  /** Returns the JSON object of the HTTP API. */
-  encodeStatement(statement: Statement): string {
-    const object = normalizeStatement(statement);
-    return `{"sql":${encodeText(object.sql)}${this.encodeStatementFields(object)}}`;
-  }
-
-  /** Returns the fields that follow a statement's SQL, each after a comma. */
-  encodeStatementFields({ parameters, expectChanges }: StatementObject): string {
+  encodeStatement(statement: Statement): EncodedStatement {
+    const { sql, parameters = [], expectChanges } = normalizeStatement(statement);
     if (expectChanges !== undefined && !(Number.isSafeInteger(expectChanges) && expectChanges >= 0)) {
       throw new RangeError(`expectChanges must be a row count, not ${expectChanges}`);
     }
-    return (
-      (parameters === undefined ? "" : `,"params":${this.encodeParameters(parameters)}`) +
-      (expectChanges === undefined ? "" : `,"expect_changes":${expectChanges}`)
-    );
+    if (sql !== this.#lastSql.text) {
+      this.#lastSql = { text: sql, field: `"sql":${encodeText(sql)}` };
+    }
+    const { field } = this.#lastSql;
+    const template = expectChanges === undefined ? field : `${field},"expect_changes":${expectChanges}`;
+    return { template, parameters: this.encodeParameters(parameters) };
   }
 
   /** The `params` of a `sql_script` are SQL values, and any other input is plain JSON. */
