@@ -24,9 +24,9 @@ from quirelog import Client, QuirelogError
 from quirelog.aio import AsyncClient
 from quirelog.files import ImportSource
 from quirelog.messages import Request, Response, TransportError
+from quirelog.operations import generate_key
 from quirelog.retries import Call
 from quirelog.router import Router
-from quirelog.session_routes import generate_key
 
 Servers = list[dict[str, Any]]
 # Runs a method of either client, and collects the items of a listing.
@@ -372,7 +372,7 @@ def requests(monkeypatch: pytest.MonkeyPatch) -> list[Request]:
 
 
 def send_copy(url: str, request: Request) -> httpx.Response:
-    content = request.upload if isinstance(request.upload, bytes) else request.body
+    content = request.upload if isinstance(request.upload, bytes) else request.build_http_body()
     headers = {name.encode(): value for name, value in request.headers.items()}
     return httpx.request(request.method, url + request.path, headers=headers, content=content, timeout=60)
 
@@ -400,7 +400,7 @@ def test_late_copy_of_any_write_is_refused_by_a_later_incarnation(
         "retry_workflow": lambda: session.retry_workflow("w"),
     }
     # A snapshot's id is never used again, so its release needs no protection.
-    other_prefixes = ("_", "get_", "list_", "query", "export_", "release_snapshot")
+    other_prefixes = ("_", "get_", "list_", "query", "export_", "release_snapshot", "begin", "run_transaction")
     assert {name for name in dir(type(session)) if not name.startswith(other_prefixes)} == set(writes)
     error_codes = {}
     for name, write in writes.items():

@@ -87,9 +87,9 @@ def test_failed_workflow_is_found_and_retried(client: Client) -> None:
 
 
 def test_retry_does_not_recreate_a_deleted_session(
-    client: Client, servers: list[dict[str, Any]], monkeypatch: pytest.MonkeyPatch
+    servers: list[dict[str, Any]], monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    session = client.get_session("deleted")
+    session = Client(servers[0]["url"], uses_stream=False).get_session("deleted")
     session_url = f"{servers[0]['url']}/v1/sessions/deleted"
 
     get_response = HTTPConnection.getresponse

@@ -3,7 +3,6 @@
 import itertools
 import os
 import signal
-import socket
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -14,9 +13,9 @@ from urllib.parse import urlsplit
 import pytest
 
 from quirelog import Client
-from quirelog.connections import Connection
-from quirelog.messages import Request
-from quirelog.router import compute_slot
+from quirelog.connections import Connection, Stream
+from quirelog.messages import Request, Response
+from quirelog.router import Attempt, Router, compute_slot
 
 Servers = list[dict[str, Any]]
 
@@ -30,13 +29,14 @@ SESSION_IDS = (f"ledger-{index}" for index in itertools.count())
 def sent_urls(monkeypatch: pytest.MonkeyPatch) -> list[str]:
     """The URL of every request that a client sends."""
     urls: list[str] = []
-    write_request = Connection.write_request
+    originals: dict[type, Any] = {Connection: Connection.write_request, Stream: Stream.write_request}
 
     def record_and_write(connection: Connection, request: Request) -> None:
         urls.append(connection.url + request.path)
-        write_request(connection, request)
+        originals[type(connection)](connection, request)
 
-    monkeypatch.setattr(Connection, "write_request", record_and_write)
+    for connection_type in originals:
+        monkeypatch.setattr(connection_type, "write_request", record_and_write)
     return urls
 
 
@@ -73,20 +73,23 @@ def test_first_request_of_a_session_goes_to_its_owner(servers: Servers, sent_url
         assert session.get_status()["slot"] == compute_slot(session.id)
 
 
-def test_prompt_step_stays_on_the_calling_thread(servers: Servers, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("uses_stream", [False, True])
+def test_prompt_step_stays_on_the_calling_thread(
+    servers: Servers, uses_stream: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
     reading_threads: list[threading.Thread] = []
-    receive = socket.SocketIO.readinto
+    record_response = Router.record_response
 
-    def record_and_receive(stream: socket.SocketIO, buffer: Any) -> int | None:
+    def record_thread(router: Router, attempt: Attempt, response: Response) -> None:
         reading_threads.append(threading.current_thread())
-        return receive(stream, buffer)
+        record_response(router, attempt, response)
 
     def run_step() -> bool:
         session.transact("SELECT 1")
         return threading.current_thread() in reading_threads
 
-    monkeypatch.setattr(socket.SocketIO, "readinto", record_and_receive)
-    with Client(servers[0]["url"]) as client:
+    monkeypatch.setattr(Router, "record_response", record_thread)
+    with Client(servers[0]["url"], uses_stream=uses_stream) as client:
         session = client.get_session("inline")
         wait_until(run_step)
 

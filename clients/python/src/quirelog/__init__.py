@@ -1,12 +1,26 @@
 """Python client for Quirelog's HTTP API."""
 
 from .client import Client, Session
+from .client_transaction import ClientTransaction
 from .messages import QuirelogError
-from .values import CheckedStatement, Reply, Result, SessionVersion, SqlValue, Statement, Workflow
+from .transaction import AsyncTransaction, Transaction
+from .values import (
+    CheckedStatement,
+    Reply,
+    Result,
+    SessionVersion,
+    SqlValue,
+    Statement,
+    Workflow,
+    WorkflowSignal,
+    WorkflowStart,
+)
 
 __all__ = [
+    "AsyncTransaction",
     "CheckedStatement",
     "Client",
+    "ClientTransaction",
     "QuirelogError",
     "Reply",
     "Result",
@@ -14,5 +28,8 @@ __all__ = [
     "SessionVersion",
     "SqlValue",
     "Statement",
+    "Transaction",
     "Workflow",
+    "WorkflowSignal",
+    "WorkflowStart",
 ]

@@ -14,6 +14,7 @@ from .process import get_process_token
 from .retries import Call, RetryPolicy
 from .router import MAP_FETCH_TIMEOUT_S, BackgroundTasks, Router
 from .sequences import SEQUENCES_PATH, ShardSequences
+from .stream_policy import StreamPolicy
 from .values import parse_payload
 
 if TYPE_CHECKING:
@@ -35,9 +36,11 @@ class BaseTransport(BackgroundTasks, ABC):
         tls_context: ssl.SSLContext,
         uses_only_given_urls: bool,
         uses_decimals: bool,
+        uses_stream: bool,
     ) -> None:
+        self._stream_policy = StreamPolicy(uses_stream)
         self.parse_payload = partial(parse_payload, uses_decimals=uses_decimals)
-        self._policy = policy
+        self.policy = policy
         self._tls_context = tls_context
         self._cluster = ClusterIdentity()
         self._sequences = ShardSequences()
@@ -61,13 +64,13 @@ class BaseTransport(BackgroundTasks, ABC):
     def _start_sequence_fetch_if_due(self, call: Call) -> Request | None:
         if not call.needs_recent_sequence or (timeout_s := self._sequences.start_fetch_if_due()) is None:
             return None
-        return self._cluster.add_header(Request("GET", SEQUENCES_PATH, timeout_s, self._policy.headers))
+        return self._cluster.add_header(Request("GET", SEQUENCES_PATH, timeout_s, self.policy.headers))
 
     def _finish_sequence_fetch(self, source: Endpoint, response: Response | None) -> None:
         self._sequences.finish_fetch(response if response and self._router.verify_response(source, response) else None)
 
     def _build_probe_request(self) -> Request:
-        return self._cluster.add_header(Request("GET", "/healthz", PROBE_TIMEOUT_S, self._policy.headers))
+        return self._cluster.add_header(Request("GET", "/healthz", PROBE_TIMEOUT_S, self.policy.headers))
 
     def _build_map_request(self, path: str) -> Request:
-        return self._cluster.add_header(Request("GET", path, MAP_FETCH_TIMEOUT_S, self._policy.headers))
+        return self._cluster.add_header(Request("GET", path, MAP_FETCH_TIMEOUT_S, self.policy.headers))

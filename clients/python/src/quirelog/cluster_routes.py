@@ -32,16 +32,19 @@ class ClusterRoutes(Generic[TransportT]):
         retry_timeout_s: float = 120,
         uses_only_given_urls: bool = False,
         uses_decimals: bool = False,
+        uses_stream: bool = True,
     ) -> None:
         """`urls` are the base URLs of one or more serving processes, or of a load balancer.
 
         The client also uses the URLs that serving processes advertise, if they answer a probe, unless
         `uses_only_given_urls` is set. With `uses_decimals`, every number with a fraction or an exponent in a workflow's
-        output is a `Decimal`.
+        output is a `Decimal`. With `uses_stream`, requests use a WebSocket unless a proxy refuses that.
         """
         urls = [urls] if isinstance(urls, str) else urls
         policy, tls_context = RetryPolicy(token, timeout_s, retry_timeout_s), ssl.create_default_context(cafile=ca_file)
-        self._transport = self._transport_type(urls, policy, tls_context, uses_only_given_urls, uses_decimals)
+        self._transport = self._transport_type(
+            urls, policy, tls_context, uses_only_given_urls, uses_decimals, uses_stream
+        )
 
     @declare_operation
     def get_cluster(self) -> Operation[dict[str, Any]]:

@@ -57,7 +57,7 @@ class ImportSource(FileIO):
 
 def open_body(request: Request) -> AbstractContextManager[Content]:
     if request.upload is None:
-        return nullcontext((request.body, request.headers))
+        return nullcontext((request.build_http_body(), request.headers))
     if isinstance(request.upload, bytes):
         return nullcontext((BytesIO(request.upload), _add_length(request.headers, len(request.upload))))
     return _open_import_source(request.upload, request.headers)

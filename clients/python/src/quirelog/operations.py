@@ -1,13 +1,16 @@
 """Describes a request and its result without doing I/O, so that the blocking and the async client share every route."""
 
 import functools
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
+import secrets
+import time
+import uuid
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Concatenate, Generic, ParamSpec, Protocol, TypeVar, cast, overload
 from urllib.parse import quote, urlencode
 
-from .messages import Response
+from .messages import EncodedStatement, Response
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -21,6 +24,13 @@ def encode_id(identifier: str) -> str:
     return quote(identifier, safe="").replace(".", "%2E")
 
 
+def generate_key() -> str:
+    """Returns a version 7 UUID, which the journal indexes by time."""
+    unix_time_ms = time.time_ns() // 1_000_000
+    bits = unix_time_ms << 80 | 0x7 << 76 | secrets.randbits(12) << 64 | 0b10 << 62 | secrets.randbits(62)
+    return str(uuid.UUID(int=bits))
+
+
 @dataclass(slots=True)
 class Operation(Generic[T]):
     method: str
@@ -29,6 +39,8 @@ class Operation(Generic[T]):
     # JSON text.
     body: str | None = None
     key: str | None = None
+    # The field `statements` of the body, which is an object or absent.
+    statements: Sequence[EncodedStatement] | None = None
     # How long the server may hold the request before it answers.
     wait_s: float = 0
     is_long_running: bool = False
@@ -38,8 +50,12 @@ class Operation(Generic[T]):
     upload: Path | bytes | None = None
     # The file that receives the body of a success.
     download: Path | None = None
-    # Every request other than a GET is a write, unless this is set.
-    is_query: bool = False
+    # Whether a request other than a GET is bound to a sequence of its session.
+    needs_sequence: bool = True
+    # If False, an attempt leaves the outcome "not_committed", whatever becomes of it.
+    can_commit: bool = True
+    # It gets one short attempt.
+    is_best_effort: bool = False
     # The session that the write concerns, if it is not the one in the path.
     target_id: str | None = None
     # Reads the session's sequence first. A refusal would come too late for an upload, or for copies without a key.

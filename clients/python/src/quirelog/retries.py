@@ -1,5 +1,6 @@
 """What each attempt of a request carries, and what follows its failure. This module does no I/O."""
 
+import re
 import time
 from dataclasses import replace
 from typing import Any
@@ -14,7 +15,9 @@ INITIAL_BACKOFF_S = 0.01
 MAX_BACKOFF_S = 1.0
 LONG_RUNNING_TIMEOUT_S = 3600
 SESSION_CACHE_CAPACITY = 100_000
-# How often a call repeats an attempt whose latency hides whether a delete preceded the call.
+BEST_EFFORT_TIMEOUT_S = 1.0
+STATEMENT_SYNTAX_BYTES = len('{,"params":},')
+CONTROL_CHARACTER = re.compile(r"[\x00-\x08\x0a-\x1f\x7f]")
 BOUND_SEQUENCE_HEADER = "quirelog-bound-sequence"
 CHANGE_SEQUENCE_HEADER = "quirelog-change-sequence"
 
@@ -22,6 +25,25 @@ CHANGE_SEQUENCE_HEADER = "quirelog-change-sequence"
 def decode_sequence(response: Response) -> int | None:
     sequence: int | None = response.parse_json()["sequence"]
     return sequence
+
+
+def build_request(operation: Operation[Any], headers: dict[str, bytes], timeout_s: float) -> Request:
+    body = None if operation.body is None else operation.body.encode()
+    size_bytes = len(operation.path) + len(headers.get("idempotency-key", b"")) + len(body or b"")
+    for template, parameters in operation.statements or ():
+        size_bytes += len(template) + len(parameters) + STATEMENT_SYNTAX_BYTES
+    return Request(
+        operation.method,
+        operation.path,
+        timeout_s,
+        headers,
+        body,
+        operation.upload,
+        operation.download,
+        statements=operation.statements,
+        needs_http=operation.is_long_running or operation.download is not None,
+        size_bytes=size_bytes,
+    )
 
 
 class RetryPolicy:
@@ -48,16 +70,18 @@ class Call:
 
     def __init__(self, policy: RetryPolicy, session_id: str | None, operation: Operation[Any]) -> None:
         headers, key, wait_s = policy.headers.copy(), operation.key, operation.wait_s
-        if operation.body is not None:
+        if operation.body is not None or operation.statements is not None:
             headers["content-type"] = b"application/json"
         elif operation.upload is not None:
             headers["content-type"] = b"application/vnd.sqlite3"
         if key is not None:
+            if CONTROL_CHARACTER.search(key):
+                raise ValueError(f"key {key!r} cannot be the value of a header")
             headers["idempotency-key"] = key.encode()
         if operation.request_id is not None:
             headers["quirelog-request-id"] = operation.request_id.encode()
         # All attempts of a write carry one sequence, so that none runs in a session that was deleted after another.
-        is_write = operation.method != "GET" and not operation.is_query
+        is_write = operation.method != "GET" and operation.needs_sequence
         self._bound_id = (operation.target_id or session_id) if is_write else None
         # The transport runs it before the first attempt, and passes the result to `finish_lookup`.
         self.lookup: Operation[int | None] | None = None
@@ -67,17 +91,19 @@ class Call:
             self.lookup = Operation("GET", f"/v1/sessions/{encode_id(self._bound_id)}/sequence", decode_sequence)
         elif self._bound_id is not None:
             headers[BOUND_SEQUENCE_HEADER] = policy.bound_sequences.get(self._bound_id, b"0")
-        body = None if operation.body is None else operation.body.encode()
         timeout_s = LONG_RUNNING_TIMEOUT_S if operation.is_long_running else policy.timeout_s + wait_s
-        upload, download = operation.upload, operation.download
-        self.request = Request(operation.method, operation.path, timeout_s, headers, body, upload, download)
+        retry_timeout_s = policy.retry_timeout_s
+        if operation.is_best_effort:
+            timeout_s, retry_timeout_s = BEST_EFFORT_TIMEOUT_S, 0
+        self.request = build_request(operation, headers, timeout_s)
+        self._can_commit = operation.can_commit
         self.needs_recent_sequence = (
             BOUND_SEQUENCE_HEADER in headers and operation.is_idempotent and policy.retry_timeout_s > 0
         )
         self._is_idempotent = operation.is_idempotent
         self._is_purge = operation.is_purge
         self.session_id = session_id
-        self.deadline = time.monotonic() + wait_s + policy.retry_timeout_s
+        self.deadline = time.monotonic() + wait_s + retry_timeout_s
         self.may_have_committed = False
         self._policy = policy
         self._key = key
@@ -109,8 +135,7 @@ class Call:
     def try_start_copy(self) -> bool:
         """Returns whether another attempt may run beside a stalled one. Two downloads would both replace the file."""
         is_allowed = self._is_idempotent and self.request.download is None and time.monotonic() < self.deadline
-        if is_allowed:
-            self.may_have_committed = True
+        self.may_have_committed |= is_allowed and self._can_commit
         return is_allowed
 
     def handle_refusal(self, response: Response) -> float:
@@ -131,7 +156,7 @@ class Call:
 
     def handle_error(self, error: QuirelogError, min_delay_s: float = 0) -> float:
         """Returns the delay in seconds before the next attempt, or raises `error` with the outcome of all attempts."""
-        self.may_have_committed |= error.outcome == "unknown"
+        self.may_have_committed |= error.outcome == "unknown" and self._can_commit
         delay_s = self._backoff.take_delay_s(min_delay_s)
         may_repeat = self._is_idempotent or not self.may_have_committed
         if error.retryable and may_repeat and time.monotonic() + delay_s <= self.deadline:

@@ -2,9 +2,6 @@
 
 import json
 import os
-import secrets
-import time
-import uuid
 from collections.abc import Sequence
 from datetime import datetime
 from pathlib import Path
@@ -13,25 +10,21 @@ from urllib.parse import urlencode
 
 from .base_transport import BaseTransport
 from .messages import Response, encode_json
-from .operations import Listing, Operation, declare_listing, declare_operation, encode_id
+from .operations import Listing, Operation, declare_listing, declare_operation, encode_id, generate_key
 from .values import (
     Reply,
     SessionVersion,
     Statement,
     Workflow,
+    WorkflowSignal,
+    WorkflowStart,
     decode_reply,
     decode_workflow,
+    encode_batch_fields,
     encode_payload,
-    encode_statements,
-    encode_workflow_start,
+    encode_statement,
+    encode_workflow_input,
 )
-
-
-def generate_key() -> str:
-    """Returns a version 7 UUID, which the journal indexes by time."""
-    unix_time_ms = time.time_ns() // 1_000_000
-    bits = unix_time_ms << 80 | 0x7 << 76 | secrets.randbits(12) << 64 | 0b10 << 62 | secrets.randbits(62)
-    return str(uuid.UUID(int=bits))
 
 
 def encode_past_point(at: datetime | str | None, lsn: int | None) -> dict[str, Any]:
@@ -50,6 +43,12 @@ def ignore_reply(response: Response) -> None:
         raise TypeError("the body is not a JSON object")
 
 
+def build_query(path: str, statements: Sequence[Statement]) -> Operation[Reply]:
+    return Operation(
+        "POST", path, decode_reply, statements=list(map(encode_statement, statements)), needs_sequence=False
+    )
+
+
 class SessionRoutes:
     def __init__(self, transport: BaseTransport, session_id: str) -> None:
         self.id = self._session_id = session_id
@@ -58,19 +57,24 @@ class SessionRoutes:
 
     @declare_operation
     def transact(
-        self, *statements: Statement, key: str | None = None, if_version: SessionVersion | None = None
+        self,
+        *statements: Statement,
+        key: str | None = None,
+        if_version: SessionVersion | None = None,
+        workflows: Sequence[WorkflowStart | WorkflowSignal] = (),
     ) -> Operation[Reply]:
         """Commits `statements` as one step, at most once per `key`. A repeated call returns the first reply.
 
         With an earlier reply's `version` as `if_version`, it fails with `precondition_failed` after any other step.
+        `workflows` take effect in the same step: first the starts, then the signals.
         """
         key = generate_key() if key is None else key
-        body = encode_statements(statements, if_version)
-        return Operation("POST", f"{self._path}/transactions", decode_reply, body, key)
+        body, encoded = encode_batch_fields(if_version, workflows), list(map(encode_statement, statements))
+        return Operation("POST", f"{self._path}/transactions", decode_reply, body, key, encoded)
 
     @declare_operation
     def query(self, *statements: Statement) -> Operation[Reply]:
-        return Operation("POST", f"{self._path}/query", decode_reply, encode_statements(statements), is_query=True)
+        return build_query(f"{self._path}/query", statements)
 
     @declare_operation
     def get_status(self) -> Operation[dict[str, Any]]:
@@ -182,8 +186,7 @@ class SessionRoutes:
 
     @declare_operation
     def query_snapshot(self, snapshot_id: str, *statements: Statement) -> Operation[Reply]:
-        path = f"{self._path}/snapshots/{encode_id(snapshot_id)}/query"
-        return Operation("POST", path, decode_reply, encode_statements(statements), is_query=True)
+        return build_query(f"{self._path}/snapshots/{encode_id(snapshot_id)}/query", statements)
 
     @declare_operation
     def list_snapshots(self) -> Operation[list[dict[str, Any]]]:
@@ -200,7 +203,7 @@ class SessionRoutes:
 
         If that id is in use, also by a workflow that has ended, it returns that workflow with `is_started` false.
         """
-        body = encode_workflow_start(name, workflow_input)
+        body = f'{{"name":{encode_json(name)},"input":{encode_workflow_input(name, workflow_input)}}}'
         return Operation("PUT", self._build_workflow_path(workflow_id), self._decode_workflow, body, generate_key())
 
     @declare_operation

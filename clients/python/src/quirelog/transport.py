@@ -22,11 +22,11 @@ T = TypeVar("T")
 
 class Transport(BaseTransport):
     def _create_pool(self, tls_context: ssl.SSLContext) -> None:
-        self._pool = ConnectionPool(tls_context)
+        self._pool = ConnectionPool(tls_context, self._stream_policy)
 
     def run_operation(self, session_id: str | None, operation: Operation[T]) -> T:
         self._reset_if_forked()
-        call = Call(self._policy, session_id, operation)
+        call = Call(self.policy, session_id, operation)
         try:
             return self._run_call(call, operation)
         finally:

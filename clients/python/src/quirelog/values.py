@@ -2,17 +2,22 @@
 
 import base64
 import json
-from collections.abc import Mapping, Sequence
+import math
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from decimal import Decimal
-from typing import Any, TypeAlias
+from typing import Any, Literal, TypeAlias
 
+import msgspec
 import simplejson
 
-from .messages import Response
+from .messages import EncodedStatement, Response, encode_json
 
 SqlValue: TypeAlias = None | int | float | str | bytes
 Parameters: TypeAlias = Sequence[SqlValue] | Mapping[str, SqlValue]
+StatementMode: TypeAlias = Literal["driver"]
+
+_PLAIN_TYPES = frozenset([type(None), bool, int, str])
 
 
 @dataclass(frozen=True)
@@ -33,6 +38,32 @@ class Result:
     columns: list[str]
     rows: list[tuple[SqlValue, ...]]
     changes: int
+    column_types: list[str | None] | None = None
+    """The declared types. As `last_insert_rowid`, only with the `statement_mode` "driver"."""
+    last_insert_rowid: int | None = None
+
+    @property
+    def rowcount(self) -> int:
+        """DB-API's name for `changes`."""
+        return self.changes
+
+
+@dataclass(frozen=True)
+class WorkflowStart:
+    """Starts workflow `name` in a transaction's commit."""
+
+    workflow_id: str
+    name: str
+    input: Any = None
+
+
+@dataclass(frozen=True)
+class WorkflowSignal:
+    """Sends signal `name` in a transaction's commit."""
+
+    workflow_id: str
+    name: str
+    payload: Any = None
 
 
 @dataclass(frozen=True)
@@ -103,50 +134,109 @@ _statement_encoder = json.JSONEncoder(
 )
 
 
-def encode_workflow_start(name: str, workflow_input: Any) -> str:
+def encode_workflow_input(name: str, workflow_input: Any) -> str:
     """The values in a `sql_script` are SQL parameters, and the server would bind a JSON number as a float."""
-    encode = _statement_encoder.encode if name == "sql_script" else encode_payload
-    return encode({"name": name, "input": workflow_input})
+    return _statement_encoder.encode(workflow_input) if name == "sql_script" else encode_payload(workflow_input)
 
 
-def decode_value(value: Any) -> SqlValue:
-    decoded: SqlValue = base64.b64decode(value["$base64"]) if isinstance(value, dict) else value
-    return decoded
+def encode_workflow_action(action: WorkflowStart | WorkflowSignal) -> str:
+    if isinstance(action, WorkflowStart):
+        value = f'"input":{encode_workflow_input(action.name, action.input)}'
+    else:
+        value = f'"payload":{encode_payload(action.payload)}'
+    return f'{{"id":{encode_json(action.workflow_id)},"name":{encode_json(action.name)},{value}}}'
 
 
-def encode_statement(statement: Statement) -> dict[str, Any]:
-    if isinstance(statement, str):
-        return {"sql": statement}
-    if isinstance(statement, CheckedStatement):
-        return encode_statement((statement.sql, statement.parameters)) | {"expect_changes": statement.expect_changes}
-    sql, parameters = statement
+def join_workflow_actions(starts: Iterable[str], signals: Iterable[str]) -> msgspec.Raw:
+    return msgspec.Raw(f'{{"start":[{",".join(starts)}],"signal":[{",".join(signals)}]}}')
+
+
+def encode_batch_fields(
+    if_version: SessionVersion | None, workflows: Sequence[WorkflowStart | WorkflowSignal]
+) -> str | None:
+    """Returns the body of a batch without its statements, unless that is empty."""
+    fields: dict[str, Any] = {}
+    if if_version is not None:
+        fields |= {"if_lsn": if_version.lsn, "if_timeline": if_version.timeline}
+    if workflows:
+        fields["workflows"] = join_workflow_actions(
+            [encode_workflow_action(action) for action in workflows if isinstance(action, WorkflowStart)],
+            [encode_workflow_action(action) for action in workflows if not isinstance(action, WorkflowStart)],
+        )
+    return msgspec.json.encode(fields).decode() if fields else None
+
+
+def encode_parameters(parameters: Parameters) -> bytes:
     if not isinstance(parameters, (list, tuple, dict)):
         if isinstance(parameters, str | bytes | bytearray | memoryview | set | frozenset):
             raise TypeError(f"parameters must be a list, tuple or mapping, not {type(parameters).__name__}")
         parameters = dict(parameters) if isinstance(parameters, Mapping) else list(parameters)
-    return {"sql": sql, "params": parameters}
+    # msgspec is several times faster, but it accepts types that SQLite lacks, and writes NaN and infinity as null.
+    for value in parameters.values() if isinstance(parameters, dict) else parameters:
+        if type(value) not in _PLAIN_TYPES and not (type(value) is float and math.isfinite(value)):
+            return _statement_encoder.encode(parameters).encode()
+    return msgspec.json.encode(parameters)
 
 
-def encode_statements(statements: Sequence[Statement], if_version: SessionVersion | None = None) -> str:
-    body: dict[str, Any] = {"statements": [encode_statement(statement) for statement in statements]}
-    if if_version is not None:
-        body |= {"if_lsn": if_version.lsn, "if_timeline": if_version.timeline}
-    return _statement_encoder.encode(body)
+def encode_template(sql: str, expect_changes: int | None, mode: StatementMode | None) -> bytes:
+    template = b'"sql":' + msgspec.json.encode(sql)
+    if expect_changes is not None:
+        template += b',"expect_changes":' + msgspec.json.encode(expect_changes)
+    return template if mode is None else template + b',"mode":' + msgspec.json.encode(mode)
 
 
-def decode_row(row: list[Any]) -> tuple[SqlValue, ...]:
-    return tuple(map(decode_value, row))
+def encode_statement(statement: Statement, mode: StatementMode | None = None) -> EncodedStatement:
+    if isinstance(statement, str):
+        return encode_template(statement, None, mode), b"[]"
+    if isinstance(statement, CheckedStatement):
+        return encode_template(statement.sql, statement.expect_changes, mode), encode_parameters(statement.parameters)
+    sql, parameters = statement
+    return encode_template(sql, None, mode), encode_parameters(parameters)
+
+
+class EncodedBlob(msgspec.Struct, gc=False):
+    content: bytes = msgspec.field(name="$base64")
+
+
+class EncodedResult(msgspec.Struct, gc=False):
+    columns: list[str]
+    rows: list[tuple[None | int | float | str | EncodedBlob, ...]]
+    changes: int
+    column_types: list[str | None] | None = None
+    last_insert_rowid: int | None = None
+
+
+class EncodedReply(msgspec.Struct, gc=False):
+    lsn: int
+    results: list[EncodedResult]
+    timeline: int = 0
+
+
+_parse_reply = msgspec.json.Decoder(EncodedReply).decode
+_parse_results = msgspec.json.Decoder(list[EncodedResult]).decode
+
+
+def convert_blobs(rows: list[Any]) -> list[Any]:
+    return [tuple([value.content if type(value) is EncodedBlob else value for value in row]) for row in rows]
+
+
+def convert_results(results: list[EncodedResult], source: bytes) -> list[Result]:
+    """`source` is the JSON text that held `results`."""
+    # Without blobs, the parser has built the final rows.
+    convert_rows: Any = convert_blobs if b'"$base64"' in source else list
+    return [
+        Result(result.columns, convert_rows(result.rows), result.changes, result.column_types, result.last_insert_rowid)
+        for result in results
+    ]
+
+
+def decode_results(text: bytes) -> list[Result]:
+    return convert_results(_parse_results(text), text)
 
 
 def decode_reply(response: Response) -> Reply:
-    body = response.parse_json()
-    # Without blobs, no value needs a call of its own.
-    convert_row = decode_row if b'"$base64"' in response.body else tuple
-    results = [
-        Result(result["columns"], list(map(convert_row, result["rows"])), result["changes"])
-        for result in body["results"]
-    ]
-    return Reply(body["lsn"], results, body.get("timeline", 0))
+    reply = _parse_reply(response.body)
+    return Reply(reply.lsn, convert_results(reply.results, response.body), reply.timeline)
 
 
 def decode_workflow(body: dict[str, Any]) -> Workflow:

@@ -2,7 +2,7 @@
 
 import asyncio
 import ssl
-from collections.abc import AsyncIterator, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import suppress
 from typing import Any, TypeVar
 
@@ -11,8 +11,10 @@ from ..endpoint import PROBE_TICK_COUNT, Endpoint
 from ..messages import DECODING_ERRORS, QuirelogError, Request, Response, TransportError
 from ..operations import Listing, Operation
 from ..retries import Call
-from ..router import Attempt
+from ..router import Attempt, is_confidential
 from .connections import AsyncConnectionPool
+from .stream import AsyncStream
+from .streams import StreamPool
 
 T = TypeVar("T")
 
@@ -20,12 +22,13 @@ T = TypeVar("T")
 class AsyncTransport(BaseTransport):
     def _create_pool(self, tls_context: ssl.SSLContext) -> None:
         self._pool = AsyncConnectionPool(tls_context)
+        self._streams = StreamPool(tls_context, self._stream_policy)
         # The event loop holds only weak references to them.
         self._tasks: set[asyncio.Task[Any]] = set()
 
     async def run_operation(self, session_id: str | None, operation: Operation[T]) -> T:
         self._reset_if_forked()
-        call = Call(self._policy, session_id, operation)
+        call = Call(self.policy, session_id, operation)
         if call.lookup:
             try:
                 call.finish_lookup(await self.run_operation(None, call.lookup), self._cluster.is_known())
@@ -81,11 +84,20 @@ class AsyncTransport(BaseTransport):
         if first_error:
             raise first_error
 
+    async def open_worker_stream(
+        self, url: str, handle_message: Callable[[bytes], None], handle_drain: Callable[[], None] | None
+    ) -> AsyncStream:
+        if "authorization" in self.policy.headers and not is_confidential(url):
+            raise ValueError(f"url {url} would send the token unencrypted; use https://")
+        headers = self._build_probe_request().headers
+        return await AsyncStream.open(url, headers, self._tls_context, handle_message, handle_drain)
+
     async def close(self) -> None:
         self._reset_if_forked()
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
+        self._streams.close()
         await self._pool.close()
 
     def start_probe(self, endpoint: Endpoint) -> None:
@@ -108,7 +120,10 @@ class AsyncTransport(BaseTransport):
 
     async def _run_attempt(self, request: Request, attempt: Attempt) -> Response:
         with attempt.endpoint.suspect_on_connection_failure():
-            response = await self._pool.send_request(attempt.endpoint.url, request)
+            if stream := await self._streams.find_stream(attempt.endpoint, request):
+                response = await stream.send_request(request)
+            else:
+                response = await self._pool.send_request(attempt.endpoint.url, request)
         self._router.record_response(attempt, response)
         return response
 

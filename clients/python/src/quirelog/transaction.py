@@ -1,0 +1,99 @@
+"""The statements of an interactive transaction, in a client or in a workflow's step."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from threading import Lock
+
+from .messages import EncodedStatement
+from .values import CheckedStatement, Parameters, Result, SqlValue, Statement, StatementMode, encode_statement
+
+
+class BaseTransaction:
+    def __init__(self, statement_mode: StatementMode | None = None) -> None:
+        self._statement_mode = statement_mode
+        self._deferred_statements: list[EncodedStatement] = []
+        # Held during a request, and never waited for.
+        self._request_lock = Lock()
+        self._is_sealed = False
+
+    def defer_statement(self, sql: str, parameters: Parameters = (), *, expect_changes: int | None = None) -> None:
+        """Sends the statement with the next request or the commit.
+
+        That saves a round trip, and it cannot conflict, since it has no result. If it fails, the transaction rolls back.
+        """
+        self._check_not_sealed()
+        statement: Statement = (sql, parameters)
+        if expect_changes is not None:
+            statement = CheckedStatement(sql, parameters, expect_changes=expect_changes)
+        self._deferred_statements.append(encode_statement(statement, self._statement_mode))
+
+    @contextmanager
+    def _start_request(self, statements: Iterable[Statement]) -> Iterator[tuple[list[EncodedStatement], int]]:
+        """Yields the arguments of `_send_statements`."""
+        self._check_not_sealed()
+        encoded = [encode_statement(statement, self._statement_mode) for statement in statements]
+        if not self._request_lock.acquire(blocking=False):
+            raise RuntimeError("the transaction is running another statement; run them in turn, or use execute_batch")
+        try:
+            deferred, self._deferred_statements = self._deferred_statements, []
+            yield deferred + encoded, len(deferred)
+        finally:
+            self._request_lock.release()
+
+    def _seal(self) -> list[EncodedStatement]:
+        """Call before the commit. It refuses further statements, and returns the deferred ones that are unsent."""
+        self._is_sealed = True
+        if self._request_lock.locked():
+            raise RuntimeError("the transaction cannot commit while one of its statements is running")
+        return self._deferred_statements
+
+    def _check_not_sealed(self) -> None:
+        if self._is_sealed:
+            raise RuntimeError("the transaction has ended")
+
+
+def get_first_value(result: Result) -> SqlValue:
+    return result.rows[0][0] if result.rows else None
+
+
+class Transaction(BaseTransaction, ABC):
+    def execute(self, sql: str, parameters: Parameters = ()) -> Result:
+        """A statement that fails is undone, as in SQLite, and the transaction can continue."""
+        return self.execute_batch([(sql, parameters)])[0]
+
+    def execute_batch(self, statements: Iterable[Statement]) -> list[Result]:
+        """Runs `statements` in one round trip, up to the first that fails."""
+        with self._start_request(statements) as arguments:
+            return self._send_statements(*arguments)
+
+    def query(self, sql: str, parameters: Parameters = ()) -> list[tuple[SqlValue, ...]]:
+        return self.execute(sql, parameters).rows
+
+    def query_value(self, sql: str, parameters: Parameters = ()) -> SqlValue:
+        """Returns the first column of the first row, or None without a row."""
+        return get_first_value(self.execute(sql, parameters))
+
+    @abstractmethod
+    def _send_statements(self, statements: list[EncodedStatement], deferred_count: int) -> list[Result]:
+        """Returns the results of the statements after the first `deferred_count`, or raises the first error."""
+
+
+class AsyncTransaction(BaseTransaction, ABC):
+    """As `Transaction`, with methods to await."""
+
+    async def execute(self, sql: str, parameters: Parameters = ()) -> Result:
+        return (await self.execute_batch([(sql, parameters)]))[0]
+
+    async def execute_batch(self, statements: Iterable[Statement]) -> list[Result]:
+        with self._start_request(statements) as arguments:
+            return await self._send_statements(*arguments)
+
+    async def query(self, sql: str, parameters: Parameters = ()) -> list[tuple[SqlValue, ...]]:
+        return (await self.execute(sql, parameters)).rows
+
+    async def query_value(self, sql: str, parameters: Parameters = ()) -> SqlValue:
+        return get_first_value(await self.execute(sql, parameters))
+
+    @abstractmethod
+    async def _send_statements(self, statements: list[EncodedStatement], deferred_count: int) -> list[Result]: ...

@@ -1,0 +1,237 @@
+"""The requests of a client's interactive transaction, and when its function runs again. This module does no I/O."""
+
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from .backoff import Backoff
+from .base_transport import BaseTransport
+from .messages import EncodedStatement, Outcome, QuirelogError, Response, decode_problem
+from .operations import Operation, encode_id, generate_key
+from .transaction import BaseTransaction
+from .values import (
+    EncodedResult,
+    Result,
+    SessionVersion,
+    StatementMode,
+    WorkflowSignal,
+    WorkflowStart,
+    convert_results,
+    encode_payload,
+    encode_workflow_action,
+    join_workflow_actions,
+)
+
+
+class Commit(msgspec.Struct):
+    lsn: int
+    timeline: int = 0
+    output: str | None = None
+
+
+class InteractiveReply(msgspec.Struct):
+    results: list[EncodedResult]
+    transaction_id: str | None = None
+    error: Any = None
+    commit: Commit | None = None
+
+
+DecodedReply = tuple[InteractiveReply, list[Result]]
+
+_parse_reply = msgspec.json.Decoder(InteractiveReply).decode
+
+
+def decode_interactive_reply(response: Response) -> DecodedReply:
+    reply = _parse_reply(response.body)
+    return reply, convert_results(reply.results, response.body)
+
+
+def allows_rerun(error: BaseException | None) -> bool:
+    """After these, the transaction did not commit and never will, whatever became of its attempts."""
+    return isinstance(error, QuirelogError) and error.code in ("transaction_conflict", "transaction_lost")
+
+
+@dataclass(frozen=True)
+class TransactionOptions:
+    is_read_only: bool = False
+    key: str | None = None
+    # None if the caller cannot run the transaction again.
+    conflict_count: int | None = None
+    statement_mode: StatementMode | None = None
+
+    def __post_init__(self) -> None:
+        if self.is_read_only and self.key is not None:
+            raise ValueError("a read-only transaction takes no key")
+
+
+class TransactionState(BaseTransaction):
+    """What `ClientTransaction` and `AsyncClientTransaction` share."""
+
+    def __init__(self, transport: BaseTransport, session_id: str, options: TransactionOptions) -> None:
+        super().__init__(options.statement_mode)
+        self._transport: Any = transport
+        self._session_id = session_id
+        self._options = options
+        self._starts: list[str] = []
+        self._signals: list[str] = []
+        # Set while the server may have the transaction open.
+        self._id: str | None = None
+        self._request_index = 0
+        # Why no further statement may be sent. It decides the transaction's end even if the caller has caught it.
+        self._failure: BaseException | None = None
+        self._commit_operation: Operation[DecodedReply] | None = None
+        self._commit: Commit | None = None
+
+    @property
+    def is_active(self) -> bool:
+        """False after a commit, a rollback, or an error that has ended the transaction."""
+        return not self._is_sealed and self._failure is None
+
+    def start_workflow(self, workflow_id: str, name: str, workflow_input: Any = None) -> None:
+        """Starts workflow `name` in the transaction's commit."""
+        self._check_not_sealed()
+        self._starts.append(encode_workflow_action(WorkflowStart(workflow_id, name, workflow_input)))
+
+    def signal_workflow(self, workflow_id: str, name: str, payload: Any = None) -> None:
+        """Signals the workflow in the transaction's commit, after the starts."""
+        self._check_not_sealed()
+        self._signals.append(encode_workflow_action(WorkflowSignal(workflow_id, name, payload)))
+
+    def _build_execution(self, statements: list[EncodedStatement], deferred_count: int) -> Operation[DecodedReply]:
+        if self._failure:
+            raise self._failure
+        key = self._options.key if self._id is None else None
+        return self._build_operation({"deferred_count": deferred_count}, statements, key, can_commit=False)
+
+    def _finish_execution(self, decoded: DecodedReply, deferred_count: int) -> list[Result]:
+        reply, results = decoded
+        self._record_reply(reply)
+        if (error := decode_problem(reply.error)) and (index := error.statement_index) is not None:
+            # It counts from the caller's first statement, and a deferred one has none.
+            error.statement_index = index - deferred_count if index >= deferred_count else None
+        if reply.transaction_id is None:
+            self._failure = error or RuntimeError(f"a transaction with key {self._options.key} has committed already")
+            raise self._failure
+        if error:
+            raise error
+        return results
+
+    def _build_commit(self, output: str | None) -> Operation[DecodedReply]:
+        """After an unknown outcome, it returns the same request again."""
+        if self._commit_operation and self._may_have_committed():
+            return self._commit_operation
+        if self._failure:
+            raise self._failure
+        self._check_not_sealed()
+        statements = self._seal()
+        fields: dict[str, Any] = {"end": "commit", "deferred_count": len(statements), "output": output}
+        if self._starts or self._signals:
+            fields["workflows"] = join_workflow_actions(self._starts, self._signals)
+        is_write = not self._options.is_read_only
+        # A generated key lets the commit be repeated if it also begins the transaction, or after an unknown outcome.
+        key = generate_key() if is_write and self._options.key is None else self._options.key
+        self._commit_operation = self._build_operation(fields, statements, key, can_commit=is_write)
+        return self._commit_operation
+
+    def _finish_commit(self, decoded: DecodedReply) -> SessionVersion:
+        self._failure = None
+        self._record_reply(decoded[0])
+        assert self._commit is not None, "the reply to a commit has `commit`"
+        return SessionVersion(self._commit.timeline, self._commit.lsn)
+
+    def _build_rollback(self) -> Operation[DecodedReply] | None:
+        """The request only frees the lock and the memory sooner than their timeouts would."""
+        self._is_sealed = True
+        if self._id is None or self._commit_operation:
+            return None
+        operation = self._build_operation({"end": "rollback"}, None, None, can_commit=False)
+        operation.is_best_effort = True
+        return operation
+
+    @contextmanager
+    def _record_failure(self) -> Iterator[None]:
+        """Encloses a request. After a cancellation or an interrupt too, it is unknown which statements have run."""
+        try:
+            yield
+        except BaseException as error:
+            if isinstance(error, QuirelogError):
+                if allows_rerun(error):
+                    error.outcome, self._id = "not_committed", None
+                elif self._may_have_committed():
+                    error.outcome = "unknown"
+                self._failure = error
+            else:
+                outcome: Outcome = "unknown" if self._commit_operation else "not_committed"
+                self._failure = QuirelogError("transport", f"a request was interrupted by {error!r}", False, outcome)
+            raise
+
+    def _may_have_committed(self) -> bool:
+        return isinstance(self._failure, QuirelogError) and self._failure.outcome == "unknown"
+
+    def _record_reply(self, reply: InteractiveReply) -> None:
+        self._request_index += 1
+        self._id, self._commit = reply.transaction_id, reply.commit
+
+    def _build_operation(
+        self, fields: dict[str, Any], statements: list[EncodedStatement] | None, key: str | None, can_commit: bool
+    ) -> Operation[DecodedReply]:
+        if self._id is None:
+            fields["conflict_count"] = self._options.conflict_count
+        else:
+            fields |= {"transaction_id": self._id, "request_index": self._request_index}
+        route = "query" if self._options.is_read_only else "transactions"
+        return Operation(
+            "POST",
+            f"/v1/sessions/{encode_id(self._session_id)}/{route}/interactive",
+            decode_interactive_reply,
+            msgspec.json.encode(fields).decode(),
+            key,
+            statements,
+            # The id binds the later requests to the session.
+            needs_sequence=self._id is None and not self._options.is_read_only,
+            can_commit=can_commit,
+        )
+
+
+class FunctionRuns:
+    """The runs of one transaction's function."""
+
+    def __init__(self, transport: BaseTransport, key: str | None, is_read_only: bool) -> None:
+        self._transport = transport
+        self._key = key
+        self._is_read_only = is_read_only
+        self._conflict_count = 0
+        self._deadline = time.monotonic() + transport.policy.retry_timeout_s
+        self._backoff = Backoff(0.01, 1.0)
+
+    def build_options(self) -> TransactionOptions:
+        return TransactionOptions(self._is_read_only, self._key, self._conflict_count)
+
+    def encode_output(self, value: Any) -> str | None:
+        return None if self._key is None else encode_payload(value)
+
+    def get_result(self, transaction: TransactionState, value: Any = None) -> Any:
+        """With a key, every call returns what was stored."""
+        if self._key is None or transaction._commit is None:
+            return value
+        return self._transport.parse_payload(Response(200, {}, (transaction._commit.output or "null").encode()))
+
+    def has_stored_result(self, transaction: TransactionState) -> bool:
+        """Returns whether an earlier call with the key has committed, which has stopped the function."""
+        return self._key is not None and transaction._commit is not None
+
+    def handle_error(self, transaction: TransactionState, error: Exception) -> float:
+        """Returns the delay in seconds before the next run, or raises."""
+        failure = transaction._failure
+        if not (isinstance(failure, QuirelogError) and allows_rerun(failure)):
+            raise error
+        if time.monotonic() >= self._deadline:
+            raise failure
+        if failure.code == "transaction_lost":
+            return self._backoff.take_delay_s()
+        self._conflict_count += 1
+        return 0
