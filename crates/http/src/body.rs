@@ -15,11 +15,59 @@ use quirelog_engine::error::{Error, Result};
 use quirelog_service::{REQUEST_OVERHEAD_BYTES, TransferTimer, Upload, check_body_size};
 use tokio::time::timeout;
 
+use crate::stream::CompactBody;
+
 /// The most that an HTTP/2 client can send on a stream whose body nobody reads.
 pub const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 /// Such a body usually arrives as one chunk, with its headers.
 const MAX_SMALL_BODY_BYTES: u64 = 8 << 10;
+
+/// The body of a request that has not been read yet.
+pub enum Payload {
+    Http(Incoming),
+    Stream(CompactBody),
+}
+
+impl Payload {
+    pub fn count_buffered_bytes(&self, version: Version) -> usize {
+        match self {
+            Self::Http(body) => count_buffered_bytes(body, version),
+            Self::Stream(body) => body.count_buffered_bytes(),
+        }
+    }
+
+    pub async fn read_bytes(self, max_bytes: usize, permit: &mut Permit, timer: TransferTimer<'_>) -> Result<Bytes> {
+        match self {
+            Self::Http(mut body) => {
+                read_body(&mut body, max_bytes, permit, timer).await.inspect_err(|_| discard_body(body))
+            }
+            Self::Stream(body) => {
+                let size_bytes = body.count_expanded_bytes();
+                check_body_size(size_bytes as u64, max_bytes as u64)?;
+                permit.try_resize(REQUEST_OVERHEAD_BYTES + size_bytes)?;
+                Ok(body.expand_statements())
+            }
+        }
+    }
+
+    pub fn into_upload(self) -> Option<Upload> {
+        let Self::Http(body) = self else { return None };
+        Some(Upload { size_bytes: body.size_hint().exact(), chunks: UploadChunks(Some(body)).boxed() })
+    }
+
+    pub async fn skip(self) {
+        if let Self::Http(body) = self {
+            skip_body(body).await;
+        }
+    }
+
+    pub fn discard(self) {
+        if let Self::Http(body) = self {
+            discard_body(body);
+        }
+    }
+}
 
 pub trait RequestBody: Body<Data = Bytes, Error: Display> + Unpin {}
 
@@ -27,7 +75,7 @@ impl<B: Body<Data = Bytes, Error: Display> + Unpin> RequestBody for B {}
 
 /// The memory of a `body` that is not being read. An HTTP/1.1 body stays in the kernel meanwhile, but an HTTP/2 connection
 /// buffers each stream's window.
-pub fn count_buffered_bytes(body: &impl RequestBody, version: Version) -> usize {
+fn count_buffered_bytes(body: &impl RequestBody, version: Version) -> usize {
     let max_bytes = if version == Version::HTTP_2 { STREAM_WINDOW_BYTES.into() } else { MAX_SMALL_BODY_BYTES };
     body.size_hint().upper().map_or(max_bytes, |size_bytes| size_bytes.min(max_bytes)) as usize
 }
@@ -67,10 +115,6 @@ fn extract_chunk(frame: Option<Result<Frame<Bytes>, impl Display>>) -> Option<Re
     }
 }
 
-pub fn convert_to_upload(body: Incoming) -> Upload {
-    Upload { size_bytes: body.size_hint().exact(), chunks: UploadChunks(Some(body)).boxed() }
-}
-
 /// Discards what the service has not read. It is `None` after the end of the body.
 struct UploadChunks(Option<Incoming>);
 
@@ -93,7 +137,7 @@ impl Drop for UploadChunks {
     }
 }
 
-/// The inverse of `convert_to_upload`.
+/// The inverse of `Payload::into_upload`.
 pub fn convert_to_body(upload: Upload) -> axum::body::Body {
     axum::body::Body::new(UploadBody(upload))
 }
@@ -118,7 +162,7 @@ impl Body for UploadBody {
 }
 
 /// As `discard_body`, but without the cost of a task for a small body that arrives as one chunk.
-pub async fn skip_body(mut body: impl RequestBody + Send + 'static) {
+async fn skip_body(mut body: impl RequestBody + Send + 'static) {
     if body.size_hint().upper().is_some_and(|size_bytes| size_bytes <= MAX_SMALL_BODY_BYTES) {
         _ = timeout(DISCARD_TIMEOUT, body.frame()).await;
     }
@@ -127,7 +171,7 @@ pub async fn skip_body(mut body: impl RequestBody + Send + 'static) {
 
 /// Consumes the rest of a refused request in the background. Closing a socket with unread data resets it, and a client
 /// that is still sending would never see the error reply.
-pub fn discard_body(mut body: impl RequestBody + Send + 'static) {
+fn discard_body(mut body: impl RequestBody + Send + 'static) {
     if !body.is_end_stream() {
         tokio::spawn(timeout(DISCARD_TIMEOUT, async move { while body.frame().await.is_some_and(|f| f.is_ok()) {} }));
     }

@@ -23,7 +23,7 @@ use quirelog_service::{
 };
 use quirelog_workflow::MAX_BATCH_BYTES;
 
-use crate::body::{convert_to_upload, count_buffered_bytes, discard_body, read_body, skip_body};
+use crate::body::Payload;
 use crate::cluster_identity::IdentityHeader;
 use crate::headers::{
     ASSIGNMENT_VERSION, CHANGE_SEQUENCE, CLUSTER_IDENTITY, read_integer_header, read_request_id, read_request_options,
@@ -36,6 +36,7 @@ use crate::response::{Response, build_problem_response, get_error_counter};
 use crate::route::Route;
 use crate::security::Security;
 use crate::session_routes::SessionRequest;
+use crate::stream::{Upgrade, accept_handshake};
 use crate::{process_routes, session_routes};
 
 const OWNER: HeaderName = HeaderName::from_static("quirelog-owner");
@@ -43,8 +44,16 @@ const OWNER: HeaderName = HeaderName::from_static("quirelog-owner");
 /// What a request knows about its connection.
 pub struct Connection {
     pub has_node_certificate: bool,
-    /// Closes it.
-    pub abort_handle: AbortHandle,
+    /// Closes it. A stream has none.
+    abort_handle: Option<AbortHandle>,
+    /// Set if it continues as a stream.
+    pub upgrade: OnceLock<Upgrade>,
+}
+
+impl Connection {
+    pub fn new(has_node_certificate: bool, abort_handle: Option<AbortHandle>) -> Self {
+        Self { has_node_certificate, abort_handle, upgrade: OnceLock::new() }
+    }
 }
 
 pub struct Handler {
@@ -61,7 +70,7 @@ pub struct Handler {
 struct AuthorizedRequest {
     route: Route,
     parts: Parts,
-    body: Incoming,
+    body: Payload,
     grant: Grant,
     id: Option<RequestId>,
 }
@@ -98,7 +107,8 @@ impl Handler {
         let cluster_check = expected_identity.as_ref().map_or(Ok(()), |identity| self.check_cluster(identity));
         // The sender compares for equality, also if only one side knows the second part of the value.
         let accepted_identity = expected_identity.filter(|_| cluster_check.is_ok());
-        self.serve_request(request, connection, cluster_check).map(move |mut response| {
+        let (parts, body) = request.into_parts();
+        self.serve_request(parts, Payload::Http(body), connection, cluster_check).map(move |mut response| {
             if let Some(identity) = accepted_identity.or_else(|| Some(self.member.get()?.1.get_value())) {
                 response.headers_mut().insert(CLUSTER_IDENTITY, identity);
             }
@@ -116,15 +126,17 @@ impl Handler {
         })
     }
 
-    async fn serve_request(
+    pub(crate) async fn serve_request(
         &self,
-        request: Request<Incoming>,
+        parts: Parts,
+        body: Payload,
         connection: &Connection,
         cluster_check: Result<()>,
     ) -> Response {
-        let (parts, body) = request.into_parts();
         let is_forwarded = parts.headers.contains_key(ASSIGNMENT_VERSION);
         let route = Route::resolve(&parts.method, parts.uri.path());
+        let route =
+            if matches!(body, Payload::Stream(_)) { route.and_then(Route::check_stream_support) } else { route };
         let is_write = route.as_ref().map_or(!parts.method.is_safe(), |route| route.is_write());
         let build_error_response = |mut error: Error| {
             get_error_counter(error.code).increment(1);
@@ -136,7 +148,7 @@ impl Handler {
         let (route, grant) = match grant.and_then(|grant| check_query_names(grant.0, &parts.uri).map(|()| grant)) {
             Ok(grant) => grant,
             Err(error) => {
-                discard_body(body);
+                body.discard();
                 let mut response = build_error_response(error);
                 if response.status() == http::StatusCode::METHOD_NOT_ALLOWED
                     && let Ok(methods) = Route::list_methods(parts.uri.path()).join(", ").try_into()
@@ -151,7 +163,7 @@ impl Handler {
         let _registration = match registration.transpose() {
             Ok(registration) => registration,
             Err(error) => {
-                skip_body(body).await;
+                body.skip().await;
                 return build_error_response(error);
             }
         };
@@ -168,7 +180,7 @@ impl Handler {
         let Some(service) = self.get_service() else { return build_error_response(create_not_joined_error()) };
         let admission = service.create_admission(&session);
         let mut timer = StageTimer::start_sampled();
-        let mut response = match admission.admit_request(count_buffered_bytes(&body, parts.version)).await {
+        let mut response = match admission.admit_request(body.count_buffered_bytes(parts.version)).await {
             Ok(permit) => {
                 timer.end_stage(Stage::Admission);
                 let request = AuthorizedRequest { route, parts, body, grant, id };
@@ -176,7 +188,7 @@ impl Handler {
                 admission.measure_work(work).await.unwrap_or_else(build_error_response)
             }
             Err(error) => {
-                skip_body(body).await;
+                body.skip().await;
                 match error {
                     AdmissionError::Memory(error) => build_error_response(error),
                     AdmissionError::Cpu(refusal) => self.refusal_replies.build_response(refusal, is_write),
@@ -204,7 +216,7 @@ impl Handler {
         let context = service.create_context(session, grant, read_request_options(&parts.headers, id)?);
         let change_sequence = read_integer_header(&parts.headers, CHANGE_SEQUENCE)?;
         let (body, upload) = if route == Route::ImportDatabase {
-            (Bytes::new(), Some(convert_to_upload(body)))
+            (Bytes::new(), body.into_upload())
         } else {
             let body = self.read_body(service, route, body, &mut permit).await?;
             reserve_parsed_memory(&body, &mut permit)?;
@@ -235,6 +247,11 @@ impl Handler {
             return Ok(response);
         }
         let service = service?;
+        if route == Route::OpenStream {
+            let (response, upgrade) = accept_handshake(&parts, grant)?;
+            _ = connection.upgrade.set(upgrade);
+            return Ok(response);
+        }
         let mut permit = service.engine.resources.admission.request_memory.create_permit(SessionKey::PROCESS);
         let body = self.read_body(service, route, body, &mut permit).await?;
         let response = process_routes::dispatch_request(service, &grant, route, &parts, &body).await?;
@@ -252,14 +269,14 @@ impl Handler {
         &self,
         service: &SessionService,
         route: Route,
-        mut body: Incoming,
+        body: Payload,
         permit: &mut Permit,
     ) -> Result<Bytes> {
         // A refused batch would block its outbox for ever, so the limit on clients' requests does not apply to it.
         let max_bytes = if route == Route::DeliverMessages { MAX_BATCH_BYTES } else { self.limits.max_request_bytes };
         let timer =
             TransferTimer::new(&service.engine.resources.admission.request_memory, self.limits.transfer_timeout);
-        read_body(&mut body, max_bytes, permit, timer).await.inspect_err(|_| discard_body(body))
+        body.read_bytes(max_bytes, permit, timer).await
     }
 }
 

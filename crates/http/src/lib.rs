@@ -2,7 +2,7 @@
 //!
 //! `listener` accepts connections. `handler` resolves a request's `route`, authenticates it and reads its body. Then
 //! `session_routes` or `process_routes` decodes it, calls one method of the service and encodes the reply. `link` does the
-//! reverse for a request that the service forwards.
+//! reverse for a request that the service forwards. `stream` brings the requests of a WebSocket to the same handler.
 
 // The depth of a connection's future exceeds the default limit when the compiler proves it `Send`.
 #![recursion_limit = "256"]
@@ -23,6 +23,7 @@ mod response;
 mod route;
 pub mod security;
 mod session_routes;
+mod stream;
 mod transport;
 
 pub use handler::Handler;

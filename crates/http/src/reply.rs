@@ -32,11 +32,12 @@ impl AsRef<[u8]> for Piece {
 }
 
 /// Hands a large or streamed `response` to a task that holds the permit, and that closes `connection` on a timeout.
+/// A stream has no `connection`: it times its own writes, and gets the permit as an extension of the response.
 pub fn attach_memory(
     engine: &Engine,
     memory: &ReplyMemory,
     mut response: Response,
-    connection: &AbortHandle,
+    connection: &Option<AbortHandle>,
     is_forwarded: bool,
 ) -> Result<Response> {
     if let Some(size_bytes) = response.body().size_hint().exact() {
@@ -44,9 +45,15 @@ pub fn attach_memory(
             return Ok(response);
         }
         memory.reserve_bytes(engine, size_bytes as usize)?;
-        response.headers_mut().insert(CONTENT_LENGTH, size_bytes.into());
     }
     let permit = memory.take_permit(engine);
+    let Some(connection) = connection else {
+        response.extensions_mut().insert(Arc::new(permit));
+        return Ok(response);
+    };
+    if let Some(size_bytes) = response.body().size_hint().exact() {
+        response.headers_mut().insert(CONTENT_LENGTH, size_bytes.into());
+    }
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let body = std::mem::replace(
         response.body_mut(),

@@ -84,6 +84,7 @@ declare_routes! {
     ListMigrations: GET "/v1/migrations";
     RegisterMigrations: PUT "/v1/migrations";
     GetSlotMap: GET "/v1/slots";
+    OpenStream: GET "/v1/stream";
     GetCluster: GET "/v1/cluster";
     AllocateChangeSequence: POST "/v1/cluster/sequence";
     SetHotBudget: PUT "/v1/cluster/hot_budget";
@@ -144,6 +145,15 @@ impl Route {
 
     pub fn is_write(self) -> bool {
         DECLARATIONS[self as usize].operation.is_write()
+    }
+
+    /// A message of a stream holds only JSON.
+    pub(crate) fn check_stream_support(self) -> Result<Self> {
+        if matches!(self, Self::ImportDatabase | Self::ExportDatabase) {
+            let (method, path) = (self.method(), self.path());
+            return Err(Error::invalid_request(format!("{method} {path} needs HTTP, not a stream")));
+        }
+        Ok(self)
     }
 
     /// Whether the route takes `Quirelog-Change-Sequence`.

@@ -72,6 +72,8 @@ declare_operations! {
     // It needs the scope `write` for its prefix.
     RegisterMigrations: AnyToken, Writes, Receiver;
     GetSlotMap: AnyToken, Reads, Receiver;
+    // Each of its messages needs the access of its own operation.
+    OpenStream: AnyToken, Reads, Receiver;
     GetCluster: Cluster(Read), Reads, Receiver;
     AllocateChangeSequence: Cluster(Admin), Writes, Receiver;
     SetHotBudget: Cluster(Admin), Writes, Receiver;

@@ -131,6 +131,8 @@ pub fn get_operation(route: Route) -> Option<Operation> {
         Route::ListMigrations => define_operation::<MigrationList>("List the registered migrations"),
         Route::RegisterMigrations => define_operation::<MigrationList>("Register migrations, with the scope `write` for their prefix")
             .with_body::<MigrationRegistration>(),
+        // OpenAPI cannot describe a WebSocket.
+        Route::OpenStream => return None,
         Route::GetSlotMap => define_operation::<SlotMap>("Get the owner of each slot")
             .with_query::<SlotMapOptions>(),
         Route::GetCluster => define_operation::<ClusterStatus>("Get the nodes and the use of both tiers"),

@@ -47,6 +47,7 @@ mod slow_uploads;
 mod snapshots;
 mod sql_edge_cases;
 mod stalled_cuts;
+mod stream;
 mod stuck_code;
 mod transactions;
 mod version_1_journals;

@@ -18,6 +18,7 @@ use tempfile::TempDir;
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::harness::{HttpReply, wait_until};
+use crate::stream::{RawStream, add_handshake_headers, build_request};
 
 const SELECT: &str = r#"{"statements": [{"sql": "SELECT 1"}]}"#;
 const CREATE: &str = r#"{"statements": [{"sql": "CREATE TABLE IF NOT EXISTS items(value)"}]}"#;
@@ -306,6 +307,31 @@ async fn changes_of_the_token_file_apply_without_a_restart() {
     std::fs::write(&cluster.token_path, original_text).unwrap();
     wait_until(async || cluster.send(&token, "GET", "/v1/sessions", "").await.status == 401).await;
     cluster.send(&cluster.admin_token, "GET", "/v1/sessions", "").await.expect_ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stream_has_the_rights_of_its_token_until_that_is_revoked() {
+    let cluster = SecureCluster::start().await;
+    cluster.create_session(BOOKS).await;
+    let original_text = std::fs::read_to_string(&cluster.token_path).unwrap();
+    let token = create_token(&cluster.token_path, "new", Scope::Read, "acme/").unwrap();
+    wait_until(async || cluster.send(&token, "GET", "/v1/sessions", "").await.status == 200).await;
+    let roots = Certificate::from_pem_bundle(&std::fs::read(cluster.tls.tls_ca.as_ref().unwrap()).unwrap()).unwrap();
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only(roots).http1_only().build().unwrap();
+    let build_handshake = || client.get(format!("{}/v1/stream", cluster.urls[1]));
+    send_request(add_handshake_headers(build_handshake())).await.expect_error(401, "unauthenticated");
+
+    let mut stream = RawStream::open_with(build_handshake().bearer_auth(&token)).await;
+    for (id, (path, expected_status)) in
+        (1..).zip([("acme%2Fbooks/query", 200), ("acme%2Fbooks/transactions", 403), ("other/query", 403)])
+    {
+        assert_eq!(stream.call(build_request(id, path, "SELECT 1")).await["status"], expected_status, "{path}");
+    }
+    let mut forwarded_query = build_request(0, "acme%2Fbooks/query", "SELECT 1");
+    forwarded_query["headers"] = json!({"quirelog-assignment-version": "1"});
+    assert_eq!(stream.call(forwarded_query).await["status"], 403);
+    std::fs::write(&cluster.token_path, original_text).unwrap();
+    assert_eq!(stream.expect_close().await["code"], "unauthenticated");
 }
 
 #[test]

@@ -1,0 +1,266 @@
+//! Reads and writes one stream's socket, and decides when the stream ends.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{SplitSink, SplitStream};
+use futures::{SinkExt, StreamExt};
+use hyper::upgrade::Upgraded;
+use hyper_util::rt::TokioIo;
+use metrics::{Counter, counter, gauge};
+use quirelog_admission::{Permit, SessionKey};
+use quirelog_engine::error::{Error, ErrorCode, Result};
+use quirelog_service::{Grant, SessionService, TransferTimer, check_body_size};
+use quirelog_stream::{
+    ClientMessage, ClientMessageType, Delivery, Outbox, Outgoing, Reassembler, Role, SocketError, SocketMessage,
+    create_socket,
+};
+use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::handshake::Upgrade;
+use super::requests::Requests;
+use super::statements::StatementTable;
+use crate::handler::Handler;
+use crate::listener::MAX_HEADER_BYTES;
+use crate::response::encode_problem;
+use crate::route::Route;
+
+/// The interval of the checks of the token and of silence. A pause of this process counts as one interval.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The reader waits while this much is unsent, so that a client that does not read cannot add replies.
+const MAX_UNSENT_BYTES: usize = 1 << 20;
+/// Closing a socket with unread data resets it, which could destroy the last messages before the client has read them.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+
+type Socket = quirelog_stream::Socket<TokioIo<Upgraded>>;
+
+/// Serves the stream until it ends. `shutdown` starts its drain.
+pub async fn serve_stream(
+    upgrade: Upgrade,
+    has_node_certificate: bool,
+    handler: Arc<Handler>,
+    shutdown: &CancellationToken,
+) {
+    let (Ok(connection), Some(service)) = (upgrade.connection.await, handler.get_service()) else { return };
+    let (sink, mut source) = create_socket(TokioIo::new(connection), Role::Server).await.split();
+    let requests = Requests::new(handler.clone(), has_node_certificate, upgrade.authorization);
+    let has_written = AtomicBool::new(false);
+    let mut writer = Writer { sink, service, has_written: &has_written };
+    let reader = Reader {
+        requests: &requests,
+        grant: upgrade.grant,
+        has_node_certificate,
+        statements: StatementTable::default(),
+        reassembler: Reassembler::default(),
+        fragment_memory: service.engine.resources.admission.request_memory.create_permit(SessionKey::PROCESS),
+        has_written: &has_written,
+        silence: Duration::ZERO,
+        message_counter: counter!("quirelog_stream_messages_total"),
+    };
+    let read_and_close = async {
+        let result = reader.read_messages(&mut source, shutdown).await;
+        requests.cancel_all();
+        requests.outbox.close();
+        match result {
+            Ok(End::Idle) => Ok(None),
+            Ok(End::Disconnected) => Err(Disconnected),
+            Err(error) => Ok(Some(error)),
+        }
+    };
+    let stream_gauge = gauge!("quirelog_streams");
+    stream_gauge.increment(1);
+    let end = tokio::try_join!(read_and_close, writer.write_messages(&requests.outbox));
+    stream_gauge.decrement(1);
+    requests.cancel_all();
+    requests.outbox.close();
+    if let Ok((error, ())) = end {
+        writer.write_close(error).await;
+    }
+    let mut socket = source.reunite(writer.sink).expect("both halves are of one socket");
+    tokio::spawn(timeout(LINGER_TIMEOUT, async move {
+        _ = socket.close(None).await;
+        tokio::io::copy(socket.get_mut(), &mut tokio::io::sink()).await
+    }));
+}
+
+/// Nothing more can be sent to the client.
+struct Disconnected;
+
+enum End {
+    /// No request is in progress, after a drain or a long silence.
+    Idle,
+    Disconnected,
+}
+
+struct Reader<'a> {
+    requests: &'a Arc<Requests>,
+    /// At the handshake.
+    grant: Grant,
+    has_node_certificate: bool,
+    statements: StatementTable,
+    reassembler: Reassembler,
+    fragment_memory: Permit,
+    /// Whether the writer has made progress since the last check.
+    has_written: &'a AtomicBool,
+    silence: Duration,
+    message_counter: Counter,
+}
+
+impl Reader<'_> {
+    async fn read_messages(mut self, source: &mut SplitStream<Socket>, shutdown: &CancellationToken) -> Result<End> {
+        let requests = self.requests;
+        let mut checks = interval(CHECK_INTERVAL);
+        checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut drain = pin!(async {
+            shutdown.cancelled().await;
+            requests.outbox.push_message(br#"{"type":"drain""#, Bytes::new(), Delivery::Unordered);
+            requests.wait_until_idle().await;
+        });
+        loop {
+            let read_message = async {
+                requests.outbox.wait_for_space(MAX_UNSENT_BYTES).await;
+                source.next().await
+            };
+            tokio::select! {
+                biased;
+                () = &mut drain => return Ok(End::Idle),
+                _ = checks.tick() => {
+                    self.check_token()?;
+                    if self.check_silence()? {
+                        return Ok(End::Idle);
+                    }
+                }
+                message = read_message => match message {
+                    Some(Ok(SocketMessage::Close(_)) | Err(SocketError::Io(_))) | None => return Ok(End::Disconnected),
+                    Some(Ok(message)) => self.handle_socket_message(message)?,
+                    Some(Err(error)) => return convert_socket_error(error),
+                },
+            }
+        }
+    }
+
+    fn check_token(&self) -> Result<()> {
+        let (security, parts) = (&self.requests.handler.security, self.requests.create_parts());
+        let (_, grant) = security.authorize_request(Ok(Route::OpenStream), &parts, self.has_node_certificate)?;
+        let reject = || Error::new(ErrorCode::Unauthenticated, "the scope or prefix of the bearer token has changed");
+        (grant == self.grant).then_some(()).ok_or_else(reject)
+    }
+
+    /// Returns whether the stream has been idle for too long.
+    fn check_silence(&mut self) -> Result<bool> {
+        let silence_timeout = self.requests.handler.limits.header_timeout;
+        // The writer has its own timeout for a client that keeps the reader waiting.
+        if self.has_written.swap(false, Ordering::Relaxed) || !self.requests.outbox.has_space(MAX_UNSENT_BYTES) {
+            self.silence = Duration::ZERO;
+        }
+        if self.silence < silence_timeout {
+            self.silence += CHECK_INTERVAL;
+            return Ok(false);
+        }
+        let reject = || Error::unavailable(format!("the client has sent nothing for {silence_timeout:?}"));
+        self.requests.is_idle().then_some(true).ok_or_else(reject)
+    }
+
+    fn handle_socket_message(&mut self, message: SocketMessage) -> Result<()> {
+        self.silence = Duration::ZERO;
+        let reject = |error| Error::invalid_request(format!("invalid stream message: {error}"));
+        match message {
+            SocketMessage::Text(text) => {
+                let messages: Vec<ClientMessage> = serde_json::from_str(&text).map_err(reject)?;
+                self.message_counter.increment(messages.len() as u64);
+                messages.iter().try_for_each(|message| self.handle_message(message))
+            }
+            SocketMessage::Binary(fragment) => {
+                let text = self.reassembler.add_fragment(&fragment).map_err(Error::invalid_request)?;
+                let buffered_bytes = self.reassembler.count_buffered_bytes();
+                // The body's own limit is checked later, where only its request fails.
+                let max_bytes = self.requests.handler.limits.max_request_bytes + MAX_HEADER_BYTES as usize;
+                check_body_size(text.as_ref().map_or(buffered_bytes, Vec::len) as u64, max_bytes as u64)?;
+                self.fragment_memory.try_resize(buffered_bytes)?;
+                let Some(text) = text else { return Ok(()) };
+                self.message_counter.increment(1);
+                self.handle_message(&serde_json::from_slice(&text).map_err(reject)?)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn handle_message(&mut self, message: &ClientMessage) -> Result<()> {
+        let get_id = || message.id.ok_or_else(|| Error::invalid_request("invalid stream message: missing field `id`"));
+        match message.r#type {
+            ClientMessageType::Request => self.requests.start_request(get_id()?, message, &self.statements)?,
+            ClientMessageType::Cancel => self.requests.cancel_request(get_id()?),
+            ClientMessageType::Register => self.statements.register_statement(get_id()?, message.body)?,
+            ClientMessageType::Ping => {
+                self.requests.outbox.push_message(br#"{"type":"pong""#, Bytes::new(), Delivery::Unordered)
+            }
+        }
+        Ok(())
+    }
+}
+
+fn convert_socket_error(error: SocketError) -> Result<End> {
+    match error {
+        SocketError::Protocol(quirelog_stream::ProtocolError::ResetWithoutClosingHandshake) => Ok(End::Disconnected),
+        SocketError::Capacity(error) => {
+            Err(Error::limit_exceeded(format!("a WebSocket message is too large: {error}")))
+        }
+        error => Err(Error::invalid_request(format!("invalid WebSocket frame: {error}"))),
+    }
+}
+
+struct Writer<'a> {
+    sink: SplitSink<Socket, SocketMessage>,
+    service: &'a SessionService,
+    has_written: &'a AtomicBool,
+}
+
+impl<'a> Writer<'a> {
+    /// Returns once `outbox` is closed and empty.
+    async fn write_messages(&mut self, outbox: &Outbox) -> Result<(), Disconnected> {
+        let write_counter = counter!("quirelog_stream_writes_total");
+        while outbox.wait_for_message().await {
+            let mut timer = self.create_timer();
+            while let Some(Outgoing { message, retained_bodies: _retained_bodies }) = outbox.take_message() {
+                self.write_message(message, &mut timer).await?;
+                write_counter.increment(1);
+            }
+        }
+        Ok(())
+    }
+
+    async fn write_close(&mut self, error: Option<Error>) {
+        let text = error.map_or(r#"[{"type":"close"}]"#.into(), |error| {
+            tracing::debug!(%error, "closing a stream");
+            counter!("quirelog_stream_errors_total").increment(1);
+            format!(r#"[{{"type":"close","error":{}}}]"#, String::from_utf8_lossy(&encode_problem(&error, false)))
+        });
+        _ = self.write_message(SocketMessage::text(text), &mut self.create_timer()).await;
+    }
+
+    async fn write_message(
+        &mut self,
+        message: SocketMessage,
+        timer: &mut TransferTimer<'_>,
+    ) -> Result<(), Disconnected> {
+        let size_bytes = message.len();
+        let result = timer.wait_for_client(self.sink.send(message)).await.map_err(|error| {
+            tracing::debug!(%error, "closing a stream that does not read its replies");
+            counter!("quirelog_http_unread_replies_total").increment(1);
+            Disconnected
+        });
+        result?.map_err(|_| Disconnected)?;
+        timer.record_progress(size_bytes);
+        self.has_written.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
+    fn create_timer(&self) -> TransferTimer<'a> {
+        let engine = &self.service.engine;
+        TransferTimer::new(&engine.resources.admission.reply_memory, engine.config.limits.transfer_timeout)
+    }
+}

@@ -1,0 +1,200 @@
+//! The requests of one stream. Each has its own task, so that one stream can use every core, and so that a step on a
+//! blocking thread suspends no other.
+
+use std::collections::HashMap;
+use std::io::Write;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{AbortHandle, Abortable};
+use http::header::{AUTHORIZATION, CONTENT_TYPE};
+use http::request::Parts;
+use http::{HeaderName, HeaderValue, Method};
+use parking_lot::Mutex;
+use quirelog_admission::Permit;
+use quirelog_engine::cancellation::run_cancellable;
+use quirelog_engine::error::{Error, ErrorCode, Outcome, Result};
+use quirelog_stream::{ClientMessage, Delivery, MAX_REQUESTS_IN_PROGRESS, Outbox, write_json_string};
+use tokio::sync::Notify;
+
+use super::statements::StatementTable;
+use crate::body::Payload;
+use crate::handler::{Connection, Handler};
+use crate::listener::MAX_HEADER_BYTES;
+use crate::response::{Response, build_problem_response, get_error_counter};
+
+pub struct Requests {
+    pub handler: Arc<Handler>,
+    pub outbox: Outbox,
+    connection: Connection,
+    authorization: Option<HeaderValue>,
+    /// By id. A request leaves once its reply is in `outbox`, or once it has stopped after a cancellation.
+    in_progress: Mutex<HashMap<u64, AbortHandle>>,
+    became_idle: Notify,
+}
+
+/// Keeps a large reply inside the memory budget until it has been written.
+struct ChargedBody {
+    body: Bytes,
+    _permit: Arc<Permit>,
+}
+
+impl AsRef<[u8]> for ChargedBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
+    }
+}
+
+impl Requests {
+    pub fn new(handler: Arc<Handler>, has_node_certificate: bool, authorization: Option<HeaderValue>) -> Arc<Self> {
+        Arc::new(Self {
+            handler,
+            outbox: Outbox::default(),
+            connection: Connection::new(has_node_certificate, None),
+            authorization,
+            in_progress: Mutex::default(),
+            became_idle: Notify::new(),
+        })
+    }
+
+    /// A request that is invalid by itself gets a reply. An error ends the stream.
+    pub fn start_request(
+        self: &Arc<Self>,
+        id: u64,
+        message: &ClientMessage,
+        statements: &StatementTable,
+    ) -> Result<()> {
+        let (abort_handle, abort_registration) = AbortHandle::new_pair();
+        let mut in_progress = self.in_progress.lock();
+        if in_progress.insert(id, abort_handle).inspect(AbortHandle::abort).is_some() {
+            return Err(Error::invalid_request(format!("request id {id} is already in use")));
+        }
+        let is_over_limit = in_progress.len() > MAX_REQUESTS_IN_PROGRESS;
+        drop(in_progress);
+        let request = if is_over_limit {
+            let detail = format!("a stream can have {MAX_REQUESTS_IN_PROGRESS} requests in progress");
+            Err(Error::new(ErrorCode::Overloaded, detail))
+        } else {
+            let body = statements.build_body(message.body, message.statements.as_deref());
+            body.and_then(|body| Ok((self.build_parts(message)?, Payload::Stream(body))))
+        };
+        match request {
+            Ok((parts, payload)) => {
+                let requests = self.clone();
+                tokio::spawn(async move {
+                    let response = Abortable::new(requests.serve_request(parts, payload), abort_registration).await;
+                    requests.finish_request(id, response.ok());
+                });
+            }
+            Err(error) => self.finish_request(id, Some(build_error_response(&error, message.method != "GET"))),
+        }
+        Ok(())
+    }
+
+    pub fn cancel_request(&self, id: u64) {
+        self.in_progress.lock().get(&id).inspect(|request| request.abort());
+        self.outbox.cancel_reply(id);
+    }
+
+    pub fn cancel_all(&self) {
+        self.in_progress.lock().values().for_each(AbortHandle::abort);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.in_progress.lock().is_empty()
+    }
+
+    pub async fn wait_until_idle(&self) {
+        while !self.is_idle() {
+            self.became_idle.notified().await;
+        }
+    }
+
+    /// Returns a request that has only the stream's credentials.
+    pub fn create_parts(&self) -> Parts {
+        let (mut parts, ()) = http::Request::new(()).into_parts();
+        parts.headers.extend(self.authorization.clone().map(|value| (AUTHORIZATION, value)));
+        parts
+    }
+
+    fn build_parts(&self, ClientMessage { method, path, headers, .. }: &ClientMessage) -> Result<Parts> {
+        let header_bytes: usize = headers.0.iter().map(|(name, value)| name.len() + value.len()).sum();
+        if method.len() + path.len() + header_bytes > MAX_HEADER_BYTES as usize {
+            return Err(Error::limit_exceeded(format!("the path and headers exceed {MAX_HEADER_BYTES} bytes")));
+        }
+        let mut parts = self.create_parts();
+        let parsed_method = method.parse().ok().filter(|method| method != Method::HEAD);
+        parts.method = parsed_method.ok_or_else(|| Error::invalid_request(format!("invalid method {method:?}")))?;
+        let uri = path.parse().ok().filter(|_| path.starts_with("/v1/"));
+        parts.uri = uri.ok_or_else(|| {
+            Error::invalid_request(format!("path {path:?} must start with /v1/ and be percent-encoded"))
+        })?;
+        for (name, value) in &headers.0 {
+            // HTTP drops the whitespace around a value, and an idempotency key must be the same on both transports.
+            let header =
+                name.parse::<HeaderName>().ok().zip(HeaderValue::from_bytes(value.trim_ascii().as_bytes()).ok());
+            let header = header.filter(|(name, _)| name != AUTHORIZATION);
+            if header.is_none_or(|(name, value)| parts.headers.try_append(name, value).is_err()) {
+                return Err(Error::invalid_request(format!("header {name:?} or its value is not valid on a stream")));
+            }
+        }
+        Ok(parts)
+    }
+
+    async fn serve_request(self: &Arc<Self>, parts: Parts, payload: Payload) -> Response {
+        let is_write = !parts.method.is_safe();
+        let response = if parts.uri.path().ends_with("/query") {
+            let requests = self.clone();
+            let query =
+                async move { requests.handler.serve_request(parts, payload, &requests.connection, Ok(())).await };
+            run_cancellable(Box::pin(query)).left_future()
+        } else {
+            self.handler.serve_request(parts, payload, &self.connection, Ok(())).right_future()
+        };
+        // Over HTTP a panic closes the connection, but here that would fail every other request too.
+        AssertUnwindSafe(response).catch_unwind().await.unwrap_or_else(|_| {
+            build_error_response(&Error::internal("the request panicked").with_outcome(Outcome::Unknown), is_write)
+        })
+    }
+
+    /// A cancelled request has no `response`.
+    fn finish_request(&self, id: u64, response: Option<Response>) {
+        if let Some(response) = response {
+            let (head, body) = encode_reply(id, response);
+            self.outbox.push_message(&head, body, Delivery::Reply(id));
+        }
+        let mut in_progress = self.in_progress.lock();
+        in_progress.remove(&id);
+        if in_progress.is_empty() {
+            self.became_idle.notify_one();
+        }
+    }
+}
+
+fn build_error_response(error: &Error, is_write: bool) -> Response {
+    get_error_counter(error.code).increment(1);
+    build_problem_response(error, is_write)
+}
+
+/// Returns the reply's text up to its body, and the body.
+fn encode_reply(id: u64, response: Response) -> (Vec<u8>, Bytes) {
+    let (mut parts, body) = response.into_parts();
+    let mut head = Vec::with_capacity(192);
+    write!(head, r#"{{"type":"reply","id":{id},"status":{},"headers":{{"#, parts.status.as_str())
+        .expect("writing to a vector cannot fail");
+    for (index, (name, value)) in parts.headers.iter().filter(|(name, _)| *name != CONTENT_TYPE).enumerate() {
+        head.extend((index > 0).then_some(b','));
+        write_json_string(&mut head, name.as_str());
+        head.push(b':');
+        write_json_string(&mut head, &String::from_utf8_lossy(value.as_bytes()));
+    }
+    head.extend_from_slice(br#"},"body":"#);
+    let body = axum::body::to_bytes(body, usize::MAX).now_or_never().and_then(Result::ok);
+    let body = body.expect("`Route::check_stream_support` refuses the routes with a streamed reply");
+    match parts.extensions.remove::<Arc<Permit>>() {
+        Some(permit) => (head, Bytes::from_owner(ChargedBody { body, _permit: permit })),
+        None => (head, body),
+    }
+}
