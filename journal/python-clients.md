@@ -17,7 +17,7 @@ Routing, retries and probes were already free of I/O, so the async transport rep
 - aiohttp resends a PUT or a DELETE once after a disconnect. A delete whose reply was lost would then run twice, perhaps on a session that was created again.
   Without the middleware that prevents this, the test sees 5 requests instead of 3.
 - `http.client` returns a truncated body without an error when it is read in chunks, so an export checks the remaining length.
-- The standard JSON encoder cannot write a `Decimal` as a number, so workflow values go through simplejson.
+- The standard JSON encoder cannot write a `Decimal` as a number, so workflow values go through msgspec, which also knows dataclasses. It replaced simplejson.
 - The first version of the import uploaded any path, so a database with a `-wal` file would have lost its last commits without an error.
   It now makes the command line's checks, and repeats them before it sends the last chunk.
 

@@ -1,4 +1,4 @@
-"""Python client for Quirelog's HTTP API."""
+"""Quirelog's Python client, and its SDK for workflows."""
 
 from .client import Client, Session
 from .client_transaction import ClientTransaction
@@ -15,21 +15,36 @@ from .values import (
     WorkflowSignal,
     WorkflowStart,
 )
+from .workflow.context import Context
+from .workflow.definition import WorkflowDefinition
+from .workflow.errors import NotRunError, OutcomeUnknownError, TerminalError, WorkflowCancelledError, WorkflowError
+from .workflow.options import Attempt, RetryPolicy, Schedule, Signal
 
 __all__ = [
     "AsyncTransaction",
+    "Attempt",
     "CheckedStatement",
     "Client",
     "ClientTransaction",
+    "Context",
+    "NotRunError",
+    "OutcomeUnknownError",
     "QuirelogError",
     "Reply",
     "Result",
+    "RetryPolicy",
+    "Schedule",
     "Session",
     "SessionVersion",
+    "Signal",
     "SqlValue",
     "Statement",
+    "TerminalError",
     "Transaction",
     "Workflow",
+    "WorkflowCancelledError",
+    "WorkflowDefinition",
+    "WorkflowError",
     "WorkflowSignal",
     "WorkflowStart",
 ]

@@ -11,6 +11,7 @@ from urllib.parse import urlencode
 from .base_transport import BaseTransport
 from .messages import Response, encode_json
 from .operations import Listing, Operation, declare_listing, declare_operation, encode_id, generate_key
+from .payloads import encode_payload
 from .values import (
     Reply,
     SessionVersion,
@@ -21,7 +22,6 @@ from .values import (
     decode_reply,
     decode_workflow,
     encode_batch_fields,
-    encode_payload,
     encode_statement,
     encode_workflow_input,
 )
@@ -231,7 +231,7 @@ class SessionRoutes:
         self, workflow_id: str, name: str, payload: Any = None, key: str | None = None
     ) -> Operation[None]:
         path = f"{self._build_workflow_path(workflow_id)}/signals/{encode_id(name)}"
-        body = None if payload is None else encode_payload(payload)
+        body = None if payload is None else encode_payload(payload).decode()
         key = generate_key() if key is None else key
         return Operation("POST", path, ignore_reply, body, key, request_id=generate_key())
 

@@ -4,8 +4,9 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from threading import Lock
+from typing import Any
 
-from .messages import EncodedStatement
+from .messages import EncodedStatement, QuirelogError, decode_problem
 from .values import CheckedStatement, Parameters, Result, SqlValue, Statement, StatementMode, encode_statement
 
 
@@ -53,7 +54,14 @@ class BaseTransaction:
             raise RuntimeError("the transaction has ended")
 
 
-def get_first_value(result: Result) -> SqlValue:
+def decode_statement_error(problem: Any, deferred_count: int) -> QuirelogError | None:
+    """Its `statement_index` counts from the caller's first statement, and a deferred one has none."""
+    if (error := decode_problem(problem)) and (index := error.statement_index) is not None:
+        error.statement_index = index - deferred_count if index >= deferred_count else None
+    return error
+
+
+def get_first_value(result: Result) -> Any:
     return result.rows[0][0] if result.rows else None
 
 
@@ -70,7 +78,7 @@ class Transaction(BaseTransaction, ABC):
     def query(self, sql: str, parameters: Parameters = ()) -> list[tuple[SqlValue, ...]]:
         return self.execute(sql, parameters).rows
 
-    def query_value(self, sql: str, parameters: Parameters = ()) -> SqlValue:
+    def query_value(self, sql: str, parameters: Parameters = ()) -> Any:
         """Returns the first column of the first row, or None without a row."""
         return get_first_value(self.execute(sql, parameters))
 
@@ -92,7 +100,7 @@ class AsyncTransaction(BaseTransaction, ABC):
     async def query(self, sql: str, parameters: Parameters = ()) -> list[tuple[SqlValue, ...]]:
         return (await self.execute(sql, parameters)).rows
 
-    async def query_value(self, sql: str, parameters: Parameters = ()) -> SqlValue:
+    async def query_value(self, sql: str, parameters: Parameters = ()) -> Any:
         return get_first_value(await self.execute(sql, parameters))
 
     @abstractmethod

@@ -10,9 +10,10 @@ import msgspec
 
 from .backoff import Backoff
 from .base_transport import BaseTransport
-from .messages import EncodedStatement, Outcome, QuirelogError, Response, decode_problem
+from .messages import EncodedStatement, Outcome, QuirelogError, Response
 from .operations import Operation, encode_id, generate_key
-from .transaction import BaseTransaction
+from .payloads import encode_payload
+from .transaction import BaseTransaction, decode_statement_error
 from .values import (
     EncodedResult,
     Result,
@@ -21,7 +22,6 @@ from .values import (
     WorkflowSignal,
     WorkflowStart,
     convert_results,
-    encode_payload,
     encode_workflow_action,
     join_workflow_actions,
 )
@@ -110,9 +110,7 @@ class TransactionState(BaseTransaction):
     def _finish_execution(self, decoded: DecodedReply, deferred_count: int) -> list[Result]:
         reply, results = decoded
         self._record_reply(reply)
-        if (error := decode_problem(reply.error)) and (index := error.statement_index) is not None:
-            # It counts from the caller's first statement, and a deferred one has none.
-            error.statement_index = index - deferred_count if index >= deferred_count else None
+        error = decode_statement_error(reply.error, deferred_count)
         if reply.transaction_id is None:
             self._failure = error or RuntimeError(f"a transaction with key {self._options.key} has committed already")
             raise self._failure
@@ -212,7 +210,7 @@ class FunctionRuns:
         return TransactionOptions(self._is_read_only, self._key, self._conflict_count)
 
     def encode_output(self, value: Any) -> str | None:
-        return None if self._key is None else encode_payload(value)
+        return None if self._key is None else encode_payload(value).decode()
 
     def get_result(self, transaction: TransactionState, value: Any = None) -> Any:
         """With a key, every call returns what was stored."""

@@ -9,9 +9,9 @@ from decimal import Decimal
 from typing import Any, Literal, TypeAlias
 
 import msgspec
-import simplejson
 
 from .messages import EncodedStatement, Response, encode_json
+from .payloads import encode_payload, parse_real
 
 SqlValue: TypeAlias = None | int | float | str | bytes
 Parameters: TypeAlias = Sequence[SqlValue] | Mapping[str, SqlValue]
@@ -100,20 +100,9 @@ class Workflow:
     warning: str | None = None
 
 
-def parse_real(text: str) -> float | Decimal:
-    """Returns a float unless that would change the number."""
-    real, exact = float(text), Decimal(text)
-    return real if Decimal(repr(real)) == exact else exact
-
-
 def parse_payload(response: Response, uses_decimals: bool) -> Any:
     """Parses a reply that holds a workflow's values, which can have more digits than a float."""
     return json.loads(response.body, parse_float=Decimal if uses_decimals else parse_real)
-
-
-def encode_payload(payload: Any) -> str:
-    """Writes a `Decimal` as a number with all its digits, which the standard encoder cannot."""
-    return str(simplejson.dumps(payload, ensure_ascii=False, separators=(",", ":"), namedtuple_as_object=False))
 
 
 def encode_parameter(value: object) -> Any:
@@ -136,14 +125,16 @@ _statement_encoder = json.JSONEncoder(
 
 def encode_workflow_input(name: str, workflow_input: Any) -> str:
     """The values in a `sql_script` are SQL parameters, and the server would bind a JSON number as a float."""
-    return _statement_encoder.encode(workflow_input) if name == "sql_script" else encode_payload(workflow_input)
+    return (
+        _statement_encoder.encode(workflow_input) if name == "sql_script" else encode_payload(workflow_input).decode()
+    )
 
 
 def encode_workflow_action(action: WorkflowStart | WorkflowSignal) -> str:
     if isinstance(action, WorkflowStart):
         value = f'"input":{encode_workflow_input(action.name, action.input)}'
     else:
-        value = f'"payload":{encode_payload(action.payload)}'
+        value = f'"payload":{encode_payload(action.payload).decode()}'
     return f'{{"id":{encode_json(action.workflow_id)},"name":{encode_json(action.name)},{value}}}'
 
 

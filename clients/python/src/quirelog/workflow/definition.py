@@ -1,0 +1,45 @@
+"""A registered workflow function."""
+
+import inspect
+from collections.abc import Callable, Coroutine
+from functools import cached_property, update_wrapper
+from typing import TYPE_CHECKING, Any, Generic, TypeVar
+
+from ..payloads import PayloadCodec
+from .annotations import get_annotation_codec
+
+if TYPE_CHECKING:
+    from .context import Context
+
+InputT = TypeVar("InputT")
+OutputT = TypeVar("OutputT")
+
+MAX_NAME_BYTES = 256
+
+
+class WorkflowDefinition(Generic[InputT, OutputT]):
+    """What `App.workflow` returns. In place of a name, it gives `Context.call` the types of the input and the output."""
+
+    def __init__(self, name: str, function: Callable[..., Coroutine[Any, Any, OutputT]]) -> None:
+        if not 1 <= len(name.encode()) <= MAX_NAME_BYTES:
+            raise ValueError(f"workflow name {name!r} must have 1 to {MAX_NAME_BYTES} bytes")
+        parameter_names = list(inspect.signature(function).parameters)
+        if not inspect.iscoroutinefunction(function) or not 1 <= len(parameter_names) <= 2:
+            raise TypeError(f"workflow {name!r} must be an `async def` that takes a Context and at most one input")
+        update_wrapper(self, function)
+        self.name = name
+        self._function: Callable[..., Coroutine[Any, Any, OutputT]] = function
+        self._input_name = parameter_names[1] if len(parameter_names) == 2 else None
+
+    def __call__(self, context: "Context", workflow_input: InputT) -> Coroutine[Any, Any, OutputT]:
+        """Runs the function as part of the workflow that `context` belongs to."""
+        return self._function(context, workflow_input) if self._input_name else self._function(context)
+
+    # An annotation may name a class that is defined after the function.
+    @cached_property
+    def input_codec(self) -> PayloadCodec:
+        return get_annotation_codec(self._function, self._input_name) if self._input_name else PayloadCodec(None)
+
+    @cached_property
+    def output_codec(self) -> PayloadCodec:
+        return get_annotation_codec(self._function, "return")

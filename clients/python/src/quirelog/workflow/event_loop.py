@@ -1,0 +1,189 @@
+"""The private event loop of one workflow. It has no clock and no I/O, so its order depends only on the code.
+
+asyncio keeps tasks in sets, for example in `wait` and `TaskGroup`. This loop's tasks and futures hash as their ordinals
+instead of their addresses, so those sets have the same order in every process.
+"""
+
+import asyncio
+import logging
+import sys
+import traceback
+from collections import deque
+from collections.abc import Callable, Coroutine
+from contextvars import Context as Variables
+from contextvars import copy_context
+from types import FrameType
+from typing import Any, NoReturn
+
+from .errors import Defect, WorkflowError, describe_exception, format_location
+
+# Code that catches `BaseException` in a loop would never let go.
+MAX_UNWIND_COUNT = 100
+
+_logger = logging.getLogger("quirelog.worker")
+_TASKS_GLOBALS = vars(asyncio.tasks)
+
+
+class Evicted(BaseException):
+    """Unwinds the coroutines of a workflow that leaves the worker's memory."""
+
+
+class _Future(asyncio.Future[Any]):
+    __slots__ = ("ordinal",)
+    ordinal: int
+
+    def __hash__(self) -> int:
+        return self.ordinal
+
+
+class _Task(asyncio.Task[Any]):
+    __slots__ = ("ordinal", "variables")
+    ordinal: int
+    variables: Variables
+
+    def __hash__(self) -> int:
+        return self.ordinal
+
+
+def _refuse(description: str) -> Any:
+    def refuse_call(loop: "WorkflowLoop", *arguments: object, **keywords: object) -> NoReturn:
+        loop.raise_defect(description)
+
+    return refuse_call
+
+
+class WorkflowLoop(asyncio.AbstractEventLoop):
+    def __init__(self) -> None:
+        self._ready: deque[tuple[Callable[..., object], tuple[Any, ...], Variables]] = deque()
+        self._tasks: list[_Task] = []
+        self._task_count_after_pruning = 0
+        self._task_count = 0
+        self._future_count = 0
+        self._is_evicted = False
+        self.turn_count = 0
+        self.exit_command: dict[str, Any] | None = None
+        """Set once, after which no more code runs."""
+
+    def run_until_idle(self) -> None:
+        """The caller has made this the running loop."""
+        self.turn_count += 1
+        ready = self._ready
+        while ready and self.exit_command is None:
+            callback, arguments, variables = ready.popleft()
+            try:
+                variables.run(callback, *arguments)
+            except BaseException as error:  # noqa: BLE001 - `sys.exit` in one workflow must not end the worker
+                self.pause(describe_exception(error))
+
+    def set_exit(self, command: dict[str, Any]) -> None:
+        self.exit_command = self.exit_command or command
+
+    def pause(self, reason: str) -> None:
+        self.set_exit({"type": "pause", "reason": reason})
+
+    def raise_defect(self, description: str) -> NoReturn:
+        """Pauses the workflow, even if its code catches the exception, and names the calling line."""
+        reason = description + format_location(traceback.walk_stack(sys._getframe()))
+        self.pause(reason)
+        raise Defect(reason)
+
+    def evict(self) -> None:
+        """Unwinds every task. The caller has made this the running loop, and discards the steps that they start."""
+        self._is_evicted = True
+        for _ in range(MAX_UNWIND_COUNT):
+            tasks, self._tasks = self._tasks, []
+            for task in tasks:
+                if not task.done():
+                    self._unwind_task(task)
+            if not self._tasks:
+                break
+        self._ready.clear()
+
+    def _unwind_task(self, task: _Task) -> None:
+        # `cancel` alone would run the code's handlers of a cancellation that did not happen.
+        try:
+            task.variables.run(task.get_coro().throw, Evicted())
+            self._tasks.append(task)
+        except BaseException:  # noqa: BLE001, S110 - the coroutine has ended, and nothing awaits its outcome
+            pass
+        # This breaks the reference cycle between the task and the future that it awaits.
+        task.cancel()
+
+    def is_cancelling(self, coroutine: Coroutine[Any, Any, Any]) -> bool:
+        return any(task.cancelling() and task.get_coro() is coroutine for task in self._tasks)
+
+    def create_step_future(self) -> asyncio.Future[Any]:
+        """For a future that the code never sees."""
+        return asyncio.Future(loop=self)
+
+    def call_soon(self, callback: Callable[..., object], *arguments: Any, context: Any = None) -> Any:  # type: ignore[override]
+        if asyncio._get_running_loop() is not self and not self._is_evicted:
+            self.raise_defect("a step's function or another thread used a task, lock or queue of the workflow")
+        if context is not None:
+            # Futures and tasks, which need no handle.
+            self._ready.append((callback, arguments, context))
+            return None
+        handle = asyncio.Handle(callback, arguments, self)
+        self._ready.append((lambda: handle.cancelled() or callback(*arguments), (), copy_context()))
+        return handle
+
+    def create_future(self) -> asyncio.Future[Any]:
+        caller = sys._getframe(1)
+        if caller.f_globals is _TASKS_GLOBALS and caller.f_code.co_name == "_wait":
+            self._check_ordered(caller.f_locals["fs"], "asyncio.wait")
+        future = _Future(loop=self)
+        future.ordinal = self._future_count = self._future_count + 1
+        return future
+
+    def create_task(self, coro: Any, *, name: str | None = None, context: Any = None, **_: Any) -> asyncio.Task[Any]:
+        frame: FrameType | None = sys._getframe(1)
+        while frame is not None and frame.f_globals is _TASKS_GLOBALS:
+            # It wraps coroutines in the order of their addresses.
+            if frame.f_code.co_qualname.startswith(("as_completed", "_AsCompletedIterator")):
+                self._check_ordered([coro], "asyncio.as_completed")
+            frame = frame.f_back
+        return self.start_task(coro, name, copy_context() if context is None else context)
+
+    def start_task(self, coroutine: Coroutine[Any, Any, Any], name: str | None, variables: Variables) -> _Task:
+        # The constructor already needs the hash.
+        task = _Task.__new__(_Task)
+        task.ordinal = self._task_count = self._task_count + 1
+        task.variables = variables
+        task.__init__(coroutine, loop=self, name=name or f"Task-{task.ordinal}", context=variables)  # type: ignore[misc]
+        if len(self._tasks) > 2 * self._task_count_after_pruning + 8:
+            self._tasks = [other for other in self._tasks if not other.done()]
+            self._task_count_after_pruning = len(self._tasks)
+        self._tasks.append(task)
+        return task
+
+    def _check_ordered(self, awaitables: Any, function_name: str) -> None:
+        if not all(isinstance(awaitable, _Task | _Future) for awaitable in awaitables):
+            self.raise_defect(
+                f"{function_name} has a repeatable order only for tasks; pass it the results of asyncio.create_task"
+            )
+
+    def call_exception_handler(self, context: dict[str, Any]) -> None:
+        """Reports the exception of a task that nothing has awaited."""
+        error = context.get("exception")
+        if error is not None and not isinstance(error, WorkflowError | Defect | Evicted):
+            _logger.error("%s", context["message"], exc_info=error)
+
+    def get_debug(self) -> bool:
+        return False
+
+    def is_running(self) -> bool:
+        return asyncio._get_running_loop() is self
+
+    def is_closed(self) -> bool:
+        return self._is_evicted
+
+    time = call_later = call_at = _refuse(
+        "workflow code cannot use asyncio's clock; use `context.sleep`, or the `timeout` of `wait_for_signal`"
+    )
+    run_in_executor = call_soon_threadsafe = _refuse("workflow code cannot use threads; do that in `context.run`")
+    getaddrinfo = getnameinfo = create_connection = create_unix_connection = create_datagram_endpoint = _refuse(
+        "workflow code cannot use a socket; do that in `context.run`"
+    )
+    create_server = create_unix_server = sock_connect = sock_accept = sock_recv = sock_sendall = getaddrinfo
+    add_reader = add_writer = getaddrinfo
+    subprocess_exec = subprocess_shell = _refuse("workflow code cannot start a process; do that in `context.run`")

@@ -1,0 +1,127 @@
+"""One run of a workflow: turns activations into turns of its event loop, and returns what its code did as commands."""
+
+import asyncio
+from collections.abc import Callable
+from contextvars import Context as Variables
+from typing import Any
+
+from ..payloads import PayloadError, encode_payload
+from .context import Context
+from .definition import WorkflowDefinition
+from .errors import (
+    WorkflowError,
+    describe_exception,
+    encode_error,
+    select_error,
+    truncate_message,
+)
+from .steps import Command, Step, StepTable, get_step_key
+
+
+class WorkflowInstance:
+    def __init__(
+        self, definition: WorkflowDefinition[Any, Any], session_id: str, workflow_id: str, input_json: str
+    ) -> None:
+        self._definition = definition
+        self._input_json = input_json
+        self._steps = StepTable()
+        self._context = Context(session_id, workflow_id, self._steps)
+
+    @property
+    def has_exited(self) -> bool:
+        return self._steps.loop.exit_command is not None
+
+    def activate(self, activation: dict[str, Any]) -> list[Command]:
+        """Runs the code until all of it waits. The job is not `start_attempt`, which the code does not notice."""
+        self._steps.is_replay = activation["is_replay"]
+        markers = activation.get("markers", ())
+        self._steps.recorded_versions = {get_step_key(marker["step"]): marker["version"] for marker in markers}
+        self._run_on_loop(self._run_job, activation["job"])
+        commands, self._steps.commands = self._steps.commands, []
+        if (exit_command := self._steps.loop.exit_command) is None:
+            return commands
+        if exit_command["type"] == "pause":
+            return [{"type": "pause", "reason": truncate_message(exit_command["reason"])}]
+        return [*commands, exit_command]
+
+    def get_step(self, step_id: dict[str, Any]) -> Step | None:
+        """Returns the step if it is in progress."""
+        return self._steps.steps_by_key.get(get_step_key(step_id))
+
+    def is_in_progress(self, step: Step) -> bool:
+        return step.key in self._steps.steps_by_key
+
+    def find_oldest_transact_step(self) -> Step | None:
+        steps = self._steps.transact_steps
+        while steps and not self.is_in_progress(steps[0]):
+            steps.popleft()
+        return steps[0] if steps else None
+
+    def take_withdrawn_steps(self) -> list[Step]:
+        """Returns the `run` steps that have been dropped or cancelled since the last call."""
+        steps, self._steps.withdrawn_run_steps = self._steps.withdrawn_run_steps, []
+        return steps
+
+    def get_pause_reason(self) -> str | None:
+        exit_command = self._steps.loop.exit_command
+        return exit_command and exit_command.get("reason")  # type: ignore[return-value]
+
+    def evict(self) -> None:
+        """Frees the coroutines. Their `finally` blocks run, but take no step."""
+        self._steps.loop.pause("the workflow was evicted")
+        self._steps.is_replay = True
+        self._run_on_loop(self._steps.loop.evict)
+        self._steps.awaits.close_coroutines()
+        self._steps.clear()
+
+    def _run_on_loop(self, function: Callable[..., None], *arguments: object) -> None:
+        outer_loop = asyncio._get_running_loop()
+        asyncio._set_running_loop(self._steps.loop)
+        try:
+            function(*arguments)
+        finally:
+            asyncio._set_running_loop(outer_loop)
+
+    def _run_job(self, job: dict[str, Any]) -> None:
+        loop = self._steps.loop
+        match job["type"]:
+            case "deliver":
+                self._steps.end_step(get_step_key(job["step"]), job["outcome"])
+            case "start":
+                # The worker's own context variables would differ between replays.
+                loop.start_task(self._run_function(), None, Variables())
+            case "cancel":
+                self._steps.cancel_steps()
+            case job_type:
+                raise ValueError(f"unknown job type {job_type!r}")
+        loop.run_until_idle()
+        if reason := self._steps.awaits.find_dropped_call():
+            loop.pause(reason)
+        if not self._steps.steps_by_key and loop.exit_command is None:
+            loop.pause("the code waits for something that is not a step, and no step is in progress")
+
+    async def _run_function(self) -> None:
+        loop = self._steps.loop
+        try:
+            workflow_input = self._definition.input_codec.decode(self._input_json)
+        except Exception as error:  # noqa: BLE001 - a validator can raise any
+            return loop.pause(f"invalid workflow input: {error}")
+        self._input_json = ""
+        try:
+            outcome = self._encode_output(await self._definition(self._context, workflow_input))
+            if reason := self._steps.awaits.find_unstarted_call(loop):
+                loop.pause(reason)
+        except BaseException as group:  # noqa: BLE001 - it becomes the workflow's outcome
+            cause = select_error(group)
+            if not isinstance(cause, WorkflowError):
+                return None if loop.exit_command else loop.pause(describe_exception(cause))
+            outcome = encode_error(cause)
+        loop.set_exit({"type": "finish", "outcome": outcome})
+
+    def _encode_output(self, output: object) -> dict[str, Any]:
+        try:
+            output_json = encode_payload(output)
+        except PayloadError as error:
+            self._steps.loop.pause(f"the output cannot be stored: {error}")
+            return {}
+        return {"Ok": output_json.decode()}

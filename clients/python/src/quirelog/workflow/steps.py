@@ -1,0 +1,163 @@
+"""The steps that a workflow has in progress, and the commands that announce them."""
+
+import asyncio
+import json
+from collections import deque
+from collections.abc import Callable
+from contextvars import ContextVar
+from dataclasses import dataclass
+from typing import Any, TypeAlias
+
+from ..messages import EncodedStatement
+from ..payloads import PayloadCodec
+from .await_check import AwaitCheck
+from .errors import Defect
+from .event_loop import WorkflowLoop
+
+Command: TypeAlias = dict[str, Any]
+StepKey: TypeAlias = tuple[str, str, int]
+"""The kind, name and occurrence."""
+
+_UNCANCELLABLE_KINDS = ("time", "random")
+_CANCELLATION = {"Err": {"kind": "cancelled", "message": "the workflow was cancelled"}}
+
+
+@dataclass(slots=True)
+class StepBody:
+    """The function of a `transact` or `run` step. It runs outside the workflow's event loop."""
+
+    function: Callable[..., Any]
+    arguments: tuple[Any, ...]
+    result_codec: PayloadCodec
+    timeout_s: float = 0
+
+
+@dataclass(slots=True, eq=False)
+class Step:
+    key: StepKey
+    id: dict[str, Any]
+    future: asyncio.Future[Any]
+    """Its result is the outcome. Two steps share one if the first to end drops the other."""
+    body: StepBody | list[EncodedStatement] | None
+    is_ended: bool = False
+
+    def encode_result(self, value: object) -> str:
+        """Raises `Defect` for a result of the step's function that would come back as another."""
+        assert isinstance(self.body, StepBody)
+        try:
+            return self.body.result_codec.encode_checked(value).decode()
+        except Exception as error:  # A validator can raise any.
+            raise Defect(f"{self}: its result cannot be stored: {error}") from error
+
+    def __str__(self) -> str:
+        kind, name, occurrence = self.key
+        description = f"{kind} {json.dumps(name, ensure_ascii=False)}"
+        return f"{description} (occurrence {occurrence + 1})" if occurrence else description
+
+
+enclosing_step: ContextVar[Step] = ContextVar("enclosing_step")
+"""Set while a `StepBody` runs."""
+
+
+def get_step_key(step_id: dict[str, Any]) -> StepKey:
+    return step_id["kind"], step_id["name"], step_id["occurrence"]
+
+
+class StepTable:
+    def __init__(self) -> None:
+        self.loop = WorkflowLoop()  # type: ignore[abstract]
+        self.commands: list[Command] = []
+        self.steps_by_key: dict[StepKey, Step] = {}
+        """In the order of their starts."""
+        self.transact_steps: deque[Step] = deque()
+        """In the same order. It may still have some that have ended."""
+        self.withdrawn_run_steps: list[Step] = []
+        """Those that were dropped or cancelled, whose attempts the worker has yet to cancel."""
+        self.is_replay = False
+        self.recorded_versions: dict[StepKey, int] = {}
+        """Those of the current activation."""
+        self._returned_versions: dict[tuple[str, int], int] = {}
+        self._occurrence_counts: dict[tuple[str, str], int] = {}
+        self._deferral_count = 0
+        self.awaits = AwaitCheck()
+
+    def check_caller(self, description: str) -> None:
+        if asyncio._get_running_loop() is not self.loop:
+            step = enclosing_step.get(None)
+            caller = f"inside {step}" if step else "outside the workflow's tasks"
+            self.loop.raise_defect(f"only workflow code can take steps, but {description} began {caller}")
+
+    def _create_key(self, kind: str, name: str) -> StepKey:
+        if not isinstance(name, str):
+            raise TypeError(f"the name of a {kind} step must be a str, not {name!r}")
+        if not name.isascii():
+            # A lone surrogate must fail in the workflow's code, and not when the worker encodes its message.
+            name.encode()
+        if asyncio._get_running_loop() is not self.loop:
+            self.check_caller(f'{kind} "{name}"')
+        occurrence = self._occurrence_counts.get((kind, name), 0)
+        self._occurrence_counts[kind, name] = occurrence + 1
+        return kind, name, occurrence
+
+    def start_step(
+        self,
+        kind: str,
+        name: str,
+        request: dict[str, Any],
+        argument_hash: int | None = None,
+        body: StepBody | list[EncodedStatement] | None = None,
+        future: asyncio.Future[Any] | None = None,
+    ) -> Step:
+        """The caller must call `drop_step` when it stops waiting."""
+        key = self._create_key(kind, name)
+        step_id = {"kind": kind, "name": name, "occurrence": key[2]}
+        step = self.steps_by_key[key] = Step(key, step_id, future or self.loop.create_step_future(), body)
+        command: Command = {"type": "start", "step": step_id, "request": request}
+        if argument_hash is not None:
+            command["argument_hash"] = argument_hash
+        self.commands.append(command)
+        if kind == "transact":
+            self.transact_steps.append(step)
+        return step
+
+    def drop_step(self, step: Step) -> None:
+        """It has no effect on a step that has ended."""
+        if self.steps_by_key.pop(step.key, None):
+            self.commands.append({"type": "drop", "step": step.id})
+            if step.key[0] == "run":
+                self.withdrawn_run_steps.append(step)
+
+    def end_step(self, key: StepKey, outcome: dict[str, Any]) -> None:
+        if step := self.steps_by_key.pop(key, None):
+            step.is_ended = True
+            if not step.future.done():
+                step.future.set_result(outcome)
+
+    def cancel_steps(self) -> None:
+        self.withdrawn_run_steps += [step for key, step in self.steps_by_key.items() if key[0] == "run"]
+        for key in [key for key in self.steps_by_key if key[0] not in _UNCANCELLABLE_KINDS]:
+            self.end_step(key, _CANCELLATION)
+
+    def clear(self) -> None:
+        """Breaks the reference cycles through the steps' functions."""
+        self.steps_by_key.clear()
+        self.transact_steps.clear()
+        self.withdrawn_run_steps.clear()
+        self.commands.clear()
+
+    def pass_marker(self, name: str, current_version: int) -> int:
+        key = self._create_key("version", name)
+        version = self.recorded_versions.pop(key, None)
+        if version is None and self.is_replay:
+            self._returned_versions.setdefault((name, current_version), 0)
+            return 0
+        if version is None:
+            version = self._returned_versions.get((name, current_version), current_version)
+        self._returned_versions[name, current_version] = version
+        step_id = {"kind": "version", "name": name, "occurrence": key[2]}
+        self.commands.append({"type": "pass_marker", "step": step_id, "version": version})
+        return version
+
+    def add_cancellation_deferrals(self, count: int) -> None:
+        self._deferral_count += count
+        self.commands.append({"type": "defer_cancellation", "is_deferred": self._deferral_count > 0})
