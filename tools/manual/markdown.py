@@ -17,6 +17,8 @@ PARSER = MarkdownIt("commonmark").enable("table")
 class CodeBlock:
     language: str
     text: str
+    introduction: str = ""
+    """The source text of the paragraph before it."""
 
 
 class Page:
@@ -48,7 +50,13 @@ class Page:
         return [unquote(str(values[name])) for values in attributes for name in ("href", "src") if name in values]
 
     def list_code_blocks(self) -> list[CodeBlock]:
-        return [CodeBlock(token.info.split(",")[0], token.content) for token in self._tokens if token.type == "fence"]
+        blocks, introduction = [], ""
+        for token in self._tokens:
+            if token.type == "inline":
+                introduction = token.content
+            elif token.type == "fence":
+                blocks.append(CodeBlock(token.info.split(",")[0], token.content, introduction))
+        return blocks
 
 
 def build_anchor(heading: str) -> str:

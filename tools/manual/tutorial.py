@@ -1,9 +1,13 @@
-"""Runs the `console` blocks of a tutorial, and compares each command's output with the page."""
+"""Runs the `console` blocks of a tutorial, and compares each command's output with the page.
+
+A block whose introduction ends with "`FILE`:" is the content of that file, or a change of it if its language is `diff`.
+"""
 
 import re
 import shlex
 import subprocess
-from contextlib import ExitStack
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -24,21 +28,65 @@ class Example:
         return re.fullmatch(pattern, " ".join(output.split())) is not None
 
 
-def list_examples(page: Page) -> list[Example]:
+@dataclass(frozen=True)
+class FileEdit:
+    path: str
+    text: str
+    is_diff: bool
+
+    def apply(self, working_directory: Path) -> None:
+        path, text = working_directory / self.path, self.text
+        if self.is_diff:
+            lines = self.text.splitlines(keepends=True)
+            old_text, new_text = ("".join(line[1:] for line in lines if line[0] != sign) for sign in "+-")
+            if (text := path.read_text()).count(old_text) != 1:
+                raise AssertionError(f"{self.path} does not have exactly one copy of:\n{old_text}")
+            text = text.replace(old_text, new_text)
+        path.write_text(text)
+
+
+def list_examples(page: Page) -> list[Example | FileEdit]:
     """A command follows `$ `, and continues after a backslash. The lines up to the next command are its output."""
     pattern = re.compile(r"^\$ ((?:.*\\\n)*.*)\n((?:(?!\$ ).*\n)*)", re.MULTILINE)
-    blocks = (block for block in page.list_code_blocks() if block.language == "console")
-    return [Example(*match.groups()) for block in blocks for match in pattern.finditer(block.text)]
+    examples: list[Example | FileEdit] = []
+    for block in page.list_code_blocks():
+        if block.language == "console":
+            examples += [Example(*match.groups()) for match in pattern.finditer(block.text)]
+        elif file_name := re.search(r"`([\w/-]+\.[\w.]+)`:$", block.introduction):
+            examples.append(FileEdit(file_name[1], block.text, block.language == "diff"))
+    return examples
 
 
-def run_examples(examples: list[Example], working_directory: Path) -> None:
-    """Each `quirelog dev` stops the previous one and uses free ports, and later commands address that cluster."""
-    if not examples or not examples[0].command.startswith("quirelog dev"):
+@contextmanager
+def run_worker(command: str, working_directory: Path, environment: dict[str, str]) -> Iterator[None]:
+    with subprocess.Popen(shlex.split(command), cwd=working_directory, env=environment) as process:
+        try:
+            yield
+            if process.poll() is not None:
+                raise AssertionError(f"$ {command}\nexited with {process.returncode}")
+        finally:
+            process.terminate()
+
+
+def run_examples(examples: Sequence[Example | FileEdit], working_directory: Path, worker_command: str = "") -> None:
+    """Each `quirelog dev` stops the previous one and uses free ports, and later commands address that cluster.
+
+    `worker_command` runs in the background, until its next occurrence.
+    """
+    commands = [example.command for example in examples if isinstance(example, Example)]
+    if not commands or not commands[0].startswith("quirelog dev"):
         raise ValueError("the first example must start `quirelog dev`, so that no command reaches another cluster")
     environment = build_environment()
     environment["PATH"] = f"{BINARY.parent}:{environment['PATH']}"
-    with ExitStack() as cluster:
+    with ExitStack() as cluster, ExitStack() as worker:
         for example in examples:
+            if isinstance(example, FileEdit):
+                example.apply(working_directory)
+                continue
+            if example.command == worker_command:
+                worker.close()
+                worker.enter_context(run_worker(worker_command, working_directory, environment))
+                continue
             if example.command.startswith("quirelog dev"):
                 cluster.close()
                 arguments = shlex.split(example.command)[2:]

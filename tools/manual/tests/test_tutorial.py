@@ -5,7 +5,7 @@ import pytest
 from manual.cluster import BINARY
 from manual.markdown import Page
 from manual.repository import ROOT
-from manual.tutorial import Example, list_examples, run_examples
+from manual.tutorial import Example, FileEdit, list_examples, run_examples
 
 RUST_TUTORIAL = Page.read_file(ROOT / "docs/tutorial-rust.md")
 START_CLUSTER = Example("quirelog dev --servers 1 --stores 1", "")
@@ -25,6 +25,16 @@ def test_commands_of_the_rust_tutorial_print_what_it_shows(tmp_path: Path) -> No
 def test_examples_are_split_at_each_prompt() -> None:
     page = Page("```console\n$ a \\\n  b\nc\n$ d\n```\n\n```sh\n$ e\n```\n")
     assert list_examples(page) == [Example("a \\\n  b", "c\n"), Example("d", "")]
+
+
+def test_files_are_written_and_changed(tmp_path: Path) -> None:
+    page = Page("In `a.py`:\n\n```python\nb\nc\n```\n\nChange `a.py`:\n\n```diff\n-b\n+d\n c\n```\n")
+    content, change = (edit for edit in list_examples(page) if isinstance(edit, FileEdit))
+    content.apply(tmp_path)
+    change.apply(tmp_path)
+    assert (tmp_path / "a.py").read_text() == "d\nc\n"
+    with pytest.raises(AssertionError, match="exactly one copy"):
+        change.apply(tmp_path)
 
 
 @pytest.mark.parametrize(
