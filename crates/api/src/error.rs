@@ -35,6 +35,29 @@ pub enum ErrorCode {
     InternalError,
 }
 
+impl ErrorCode {
+    /// The HTTP status code.
+    pub fn get_status(self) -> u16 {
+        use ErrorCode::*;
+        match self {
+            InvalidRequest | SqlError | InvalidDatabase => 400,
+            Unauthenticated => 401,
+            Forbidden => 403,
+            NotFound | SessionDeleted => 404,
+            MethodNotAllowed => 405,
+            AlreadyExists | IdempotencyConflict | Superseded | MigrationFailed | MigrationConflict => 409,
+            TransactionConflict | WorkflowEnded => 409,
+            SnapshotExpired | TransactionLost => 410,
+            PreconditionFailed => 412,
+            LimitExceeded => 413,
+            StepTimeout => 422,
+            Overloaded => 429,
+            CorruptData | InternalError => 500,
+            HotTierFull | BulkUnavailable | Unavailable | InProgress => 503,
+        }
+    }
+}
+
 /// What is known about a write that failed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]

@@ -1,5 +1,6 @@
 //! The engine's error type, which is also the body of every HTTP error reply.
 
+use quirelog_api::error::Problem;
 pub use quirelog_api::error::{ErrorCode, Outcome};
 use quirelog_format::SessionId;
 use quirelog_protocol::StoreError;
@@ -84,6 +85,20 @@ impl Error {
     /// For the failure of a lookup or another preparation, which precedes every command that carries the write.
     pub fn mark_not_committed(self) -> Self {
         self.with_outcome(Outcome::NotCommitted)
+    }
+
+    /// Only the error of a write states an outcome.
+    pub fn to_problem(&self, is_write: bool) -> Problem {
+        Problem {
+            status: self.code.get_status(),
+            code: self.code,
+            detail: self.detail.clone(),
+            retryable: self.is_retryable(),
+            outcome: is_write.then_some(self.outcome),
+            statement_index: self.statement_index,
+            sqlite_code: self.sqlite_code,
+            next_cursor: None,
+        }
     }
 
     /// Whether the same request may succeed later.

@@ -11,9 +11,10 @@ pub const BOUND_SEQUENCE: HeaderName = HeaderName::from_static("quirelog-bound-s
 pub const CHANGE_SEQUENCE: HeaderName = HeaderName::from_static("quirelog-change-sequence");
 pub const CLUSTER_IDENTITY: HeaderName = HeaderName::from_static("quirelog-cluster-identity");
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
-/// Marks a forwarded request whose client sent a key but no sequence.
+/// These three carry the fields of `Forwarding`.
 const UNBOUND: HeaderName = HeaderName::from_static("quirelog-unbound");
-const UNBOUND_KEY: HeaderName = HeaderName::from_static("quirelog-unbound-key");
+const CLIENT_KEY: HeaderName = HeaderName::from_static("quirelog-client-key");
+const TOKEN_ID: HeaderName = HeaderName::from_static("quirelog-token-id");
 const REQUEST_ID: HeaderName = HeaderName::from_static("quirelog-request-id");
 const COPY_OF: HeaderName = HeaderName::from_static("quirelog-copy-of");
 
@@ -25,10 +26,12 @@ pub fn read_request_id(headers: &HeaderMap) -> Option<RequestId> {
 }
 
 pub fn read_request_options(headers: &HeaderMap, request_id: Option<RequestId>) -> Result<RequestOptions> {
+    let token_id = read_integer_header(headers, TOKEN_ID)?.unwrap_or_default();
     let forwarding = read_integer_header(headers, ASSIGNMENT_VERSION)?.map(|assignment_version| Forwarding {
         assignment_version,
         is_unbound: headers.contains_key(UNBOUND),
-        has_unbound_key: headers.contains_key(UNBOUND_KEY),
+        has_client_key: headers.contains_key(CLIENT_KEY),
+        token_id,
     });
     let keys = headers.get_all(IDEMPOTENCY_KEY).iter().map(HeaderValue::as_bytes);
     Ok(RequestOptions {
@@ -51,8 +54,11 @@ pub fn write_forwarding_headers(
     if context.is_unbound {
         builder = builder.header(UNBOUND, 1);
     }
-    if context.has_unbound_key {
-        builder = builder.header(UNBOUND_KEY, 1);
+    if context.has_client_key {
+        builder = builder.header(CLIENT_KEY, 1);
+    }
+    if context.token_id != 0 {
+        builder = builder.header(TOKEN_ID, context.token_id);
     }
     builder
         .header(IDEMPOTENCY_KEY, encode_forwarded_key(&context.idempotency_key))

@@ -57,16 +57,7 @@ pub fn encode_problem(error: &Error, is_write: bool) -> Bytes {
 
 fn encode_problem_with_cursor(error: &Error, is_write: bool, next_cursor: Option<&str>) -> Bytes {
     let status = get_status(error.code);
-    let problem = Problem {
-        status: status.as_u16(),
-        code: error.code,
-        detail: error.detail.clone(),
-        retryable: error.is_retryable(),
-        outcome: is_write.then_some(error.outcome),
-        statement_index: error.statement_index,
-        sqlite_code: error.sqlite_code,
-        next_cursor: next_cursor.map(Box::from),
-    };
+    let problem = Problem { next_cursor: next_cursor.map(Box::from), ..error.to_problem(is_write) };
     let title = status.canonical_reason().unwrap_or_default();
     serde_json::to_vec(&ProblemDetails { title, problem, is_ownership_lost: error.is_ownership_lost })
         .expect("a problem serializes to JSON")
@@ -91,23 +82,5 @@ pub fn build_encoded_problem_response(error: &Error, body: Bytes) -> Response {
 }
 
 fn get_status(code: ErrorCode) -> StatusCode {
-    use ErrorCode::*;
-    match code {
-        InvalidRequest | SqlError | InvalidDatabase => StatusCode::BAD_REQUEST,
-        Unauthenticated => StatusCode::UNAUTHORIZED,
-        Forbidden => StatusCode::FORBIDDEN,
-        NotFound | SessionDeleted => StatusCode::NOT_FOUND,
-        MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
-        AlreadyExists | IdempotencyConflict | Superseded | MigrationFailed | MigrationConflict | WorkflowEnded => {
-            StatusCode::CONFLICT
-        }
-        TransactionConflict => StatusCode::CONFLICT,
-        SnapshotExpired | TransactionLost => StatusCode::GONE,
-        PreconditionFailed => StatusCode::PRECONDITION_FAILED,
-        LimitExceeded => StatusCode::PAYLOAD_TOO_LARGE,
-        StepTimeout => StatusCode::UNPROCESSABLE_ENTITY,
-        Overloaded => StatusCode::TOO_MANY_REQUESTS,
-        HotTierFull | BulkUnavailable | Unavailable | InProgress => StatusCode::SERVICE_UNAVAILABLE,
-        CorruptData | InternalError => StatusCode::INTERNAL_SERVER_ERROR,
-    }
+    StatusCode::from_u16(code.get_status()).expect("an error code has a valid status")
 }

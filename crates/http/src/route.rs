@@ -47,6 +47,8 @@ macro_rules! declare_routes {
 declare_routes! {
     Transact: POST "/v1/sessions/{session}/transactions";
     Query: POST "/v1/sessions/{session}/query";
+    TransactInteractively: POST "/v1/sessions/{session}/transactions/interactive";
+    QueryInteractively: POST "/v1/sessions/{session}/query/interactive";
     StartWorkflow: PUT "/v1/sessions/{session}/workflows/{id}";
     SignalWorkflow: POST "/v1/sessions/{session}/workflows/{id}/signals/{name}";
     DeliverMessages: POST "/v1/sessions/{session}/workflow-messages";

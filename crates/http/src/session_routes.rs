@@ -11,8 +11,8 @@ use quirelog_api::EmptyRequest;
 use quirelog_engine::error::{Error, Result};
 use quirelog_format::SessionId;
 use quirelog_service::{
-    Export, Maintenance, OwnerRequest, Reply, RequestContext, SessionService, StatementRequest, Statements, Upload,
-    parse_json,
+    Export, InteractiveBody, Maintenance, OwnerRequest, Reply, RequestContext, SessionService, StatementRequest,
+    Statements, Upload, parse_json,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -99,6 +99,10 @@ fn dispatch_boxed<'a>(
         Route::Query => {
             encode_reply(async move { service.execute_query(context, &request.decode_statements()?).await })
         }
+        Route::TransactInteractively | Route::QueryInteractively => encode_reply(async move {
+            let body = InteractiveBody { json: body.clone(), is_read_only: *route == Route::QueryInteractively };
+            service.execute_interactive(context, &body).await
+        }),
         Route::ListJournal => encode_reply(async move { service.list_journal(context, &parse_query(uri)?).await }),
         Route::StartWorkflow => encode_reply(async move {
             service.start_workflow(context, &decode("{id}")?, &parse_json(body)?, &parse_query(uri)?).await
@@ -219,6 +223,7 @@ pub fn encode_request(session: &SessionId, request: OwnerRequest<'_>) -> Result<
         Transact(request) | Query(request) => {
             (encode_query(&request.options), request.statements.encode_json()?.into())
         }
+        Interactive(body) => (String::new(), body.json.clone().into()),
         StartWorkflow { workflow, options, .. } => (encode_query(options), encode_body(workflow)),
         SignalWorkflow { payload, .. } => (String::new(), encode_body(payload)),
         GetWorkflow { options, .. } | RetryWorkflow { options, .. } => (encode_query(options), Body::empty()),

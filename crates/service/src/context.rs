@@ -30,8 +30,10 @@ pub struct Forwarding {
     pub assignment_version: u64,
     /// `RequestContext::is_unbound` in the forwarding process.
     pub is_unbound: bool,
-    /// `RequestContext::has_unbound_key` in the forwarding process.
-    pub has_unbound_key: bool,
+    /// `RequestContext::has_client_key` in the forwarding process.
+    pub has_client_key: bool,
+    /// `RequestContext::token_id` in the forwarding process.
+    pub token_id: u64,
 }
 
 pub struct RequestContext {
@@ -40,8 +42,10 @@ pub struct RequestContext {
     pub idempotency_key: String,
     /// Whether the client chose no sequence, so that a retry from before a delete looks like a new request.
     pub is_unbound: bool,
-    /// Whether it chose the key nevertheless.
-    pub has_unbound_key: bool,
+    /// Whether the client chose the key.
+    pub has_client_key: bool,
+    /// Tells the client's token from the others. It is 0 without one.
+    pub token_id: u64,
     pub request_id: Option<RequestId>,
     pub reply_memory: ReplyMemory,
     pub(crate) grant: Grant,
@@ -62,8 +66,8 @@ impl RequestContext {
             reply_memory: ReplyMemory::new((&session).into()),
             session,
             is_unbound: forwarding.map_or(bound_sequence.is_none(), |forwarding| forwarding.is_unbound),
-            has_unbound_key: forwarding.is_some_and(|forwarding| forwarding.has_unbound_key)
-                || (idempotency_key.is_some() && bound_sequence.is_none()),
+            has_client_key: forwarding.map_or(idempotency_key.is_some(), |forwarding| forwarding.has_client_key),
+            token_id: forwarding.map_or(grant.get_token_id(), |forwarding| forwarding.token_id),
             idempotency_key: idempotency_key.unwrap_or_else(generate_key),
             request_id,
             grant,
@@ -100,7 +104,7 @@ impl RequestContext {
         BoundSession {
             id: &self.session,
             sequence: self.get_bound_sequence(),
-            is_unbound_retryable: self.has_unbound_key,
+            is_unbound_retryable: self.is_unbound && self.has_client_key,
         }
     }
 

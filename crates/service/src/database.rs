@@ -99,7 +99,7 @@ impl SessionService {
         let bound_sequence = context.fixed_sequence.map(|sequence| sequence.0);
         let target_options = RequestOptions { bound_sequence, ..RequestOptions::default() };
         let mut target_context = self.create_context(target, Grant::Peer, target_options);
-        target_context.has_unbound_key = context.has_unbound_key;
+        (target_context.is_unbound, target_context.has_client_key) = (context.is_unbound, context.has_client_key);
         self.copy_database(&target_context, &source).await
     }
 

@@ -18,6 +18,7 @@ mod cluster_status;
 mod context;
 mod database;
 mod incarnation;
+mod interactive;
 mod json;
 mod link;
 mod migration_registry;
@@ -42,6 +43,7 @@ pub use admission::{AdmissionError, REQUEST_OVERHEAD_BYTES, RequestAdmission, re
 pub use authorization::{Access, Grant, Scope, TokenFile, create_token};
 pub use context::{Forwarding, RequestContext, RequestOptions, parse_session_id};
 pub use database::Export;
+pub use interactive::InteractiveBody;
 pub use json::parse_json;
 pub use link::{CopySource, Maintenance, OwnerRequest, PeerLink, ProcessDescription};
 pub use operation::Operation;

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use crate::context::RequestContext;
+use crate::interactive::InteractiveBody;
 use crate::operation::Operation;
 use crate::statements::StatementRequest;
 use crate::transfer::UploadSlot;
@@ -45,6 +46,7 @@ pub trait PeerLink: Send + Sync + 'static {
 pub enum OwnerRequest<'a> {
     Transact(&'a StatementRequest),
     Query(&'a StatementRequest),
+    Interactive(&'a InteractiveBody),
     ListJournal(&'a PageOptions),
     StartWorkflow { id: &'a str, workflow: &'a NewWorkflow<'a>, options: &'a WaitOptions },
     GetWorkflow { id: &'a str, options: &'a WaitOptions },
@@ -98,6 +100,8 @@ impl OwnerRequest<'_> {
         match self {
             Self::Transact(_) => Operation::Transact,
             Self::Query(_) => Operation::Query,
+            Self::Interactive(body) if body.is_read_only => Operation::QueryInteractively,
+            Self::Interactive(_) => Operation::TransactInteractively,
             Self::ListJournal(_) => Operation::ListJournal,
             Self::StartWorkflow { .. } => Operation::StartWorkflow,
             Self::GetWorkflow { .. } => Operation::GetWorkflow,

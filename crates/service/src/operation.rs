@@ -31,6 +31,8 @@ macro_rules! declare_operations {
 declare_operations! {
     Transact: Session(Write), Writes, Owner;
     Query: Session(Read), Reads, Owner;
+    TransactInteractively: Session(Write), Writes, Owner;
+    QueryInteractively: Session(Read), Reads, Owner;
     StartWorkflow: Session(Write), Writes, Owner;
     SignalWorkflow: Session(Write), Writes, Owner;
     DeliverMessages: Peer, Writes, Owner;

@@ -72,7 +72,9 @@ impl Router {
             }
             let is_first_attempt = deadline.is_none();
             let deadline = *deadline.get_or_insert_with(|| Instant::now() + engine.config.failover_timeout);
-            if error.code == ErrorCode::SessionDeleted && can_retry(request, outcome) {
+            let is_refused_by_sequence =
+                error.code == ErrorCode::SessionDeleted && error.outcome == Outcome::NotCommitted;
+            if is_refused_by_sequence && can_retry(request, outcome) {
                 let refusal = error.with_outcome(outcome);
                 rebind_request(engine, context, refusal, is_first_attempt, sequence_on_arrival).boxed().await?;
                 continue;

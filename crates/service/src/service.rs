@@ -12,6 +12,7 @@ use quirelog_workflow::{Registry, Runtime};
 use crate::admission::RequestAdmission;
 use crate::authorization::Grant;
 use crate::context::{RequestContext, RequestOptions};
+use crate::interactive::TransactionTable;
 use crate::link::PeerLink;
 use crate::peers::Peers;
 use crate::routing::Router;
@@ -24,6 +25,7 @@ pub struct SessionService {
     pub(crate) registry: Arc<Registry>,
     pub(crate) peers: Arc<Peers>,
     pub(crate) router: Router,
+    pub(crate) transactions: TransactionTable,
     /// The last revision of the registered migrations that every serving process is known to have.
     pub(crate) propagated_migration_revision: AtomicU64,
     running_requests: RunningRequests,
@@ -37,6 +39,7 @@ impl SessionService {
             peers: Peers::new(engine.clone(), registry.clone(), link.clone()),
             router: Router::new(engine.clone(), link),
             propagated_migration_revision: AtomicU64::new(0),
+            transactions: TransactionTable::default(),
             running_requests: RunningRequests::default(),
             registry,
             engine,

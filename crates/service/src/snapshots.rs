@@ -44,7 +44,7 @@ impl SessionService {
             return Err(Error::invalid_request(format!("ttl_ms must be 1 to {MAX_TTL_MS}, but is {ttl_ms}")));
         }
         wait_for_current_history(engine, &context.session).await?;
-        if context.fixed_sequence.is_some() || context.has_unbound_key {
+        if context.fixed_sequence.is_some() || context.has_client_key {
             check_last_delete(engine, context).await?;
         }
         let (request_id, sequence) = (context.get_request_id_text().unwrap_or_default(), context.fixed_sequence);

@@ -11,6 +11,7 @@ use quirelog_engine::session::{Session, Step};
 use quirelog_engine::sql::{hash_statements, restore_results, shorten_results};
 use quirelog_engine::{Engine, journal};
 use quirelog_format::Lsn;
+use quirelog_workflow::PreparedActions;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::context::RequestContext;
@@ -68,6 +69,7 @@ impl SessionService {
 
     async fn run_transaction(&self, context: &RequestContext, request: &StatementRequest) -> Result<Reply<StepReply>> {
         let (engine, key, list) = (&self.engine, &context.idempotency_key, request.statements.decode_list()?);
+        let actions = self.prepare_workflow_actions(context, &list.borrow_dependent().workflows, key).await?;
         let session = engine.open_or_create_session(context.get_write_target()).await?;
         // A migration would create the session.
         if list.borrow_dependent().if_lsn.is_some() && !session.exists() {
@@ -83,12 +85,15 @@ impl SessionService {
         };
         session.warm_up_statements(&list.borrow_dependent().statements).await;
         if !session.is_busy() {
-            return commit_statements(engine, &session, key, &context.reply_memory, list, migration).await;
+            return commit_statements(engine, &session, key, &context.reply_memory, list, actions, migration).await;
         }
         let (engine, queued_session, key) = (engine.clone(), session.clone(), key.clone());
         let step = async move {
             let reply_memory = ReplyMemory::new(queued_session.get_key());
-            (commit_statements(&engine, &queued_session, &key, &reply_memory, list, migration).await, reply_memory)
+            (
+                commit_statements(&engine, &queued_session, &key, &reply_memory, list, actions, migration).await,
+                reply_memory,
+            )
         };
         let (result, reply_memory) = Box::pin(session.run_in_queue(step)).await;
         context.reply_memory.take_permit_from(reply_memory);
@@ -123,10 +128,13 @@ async fn commit_statements(
     key: &str,
     reply_memory: &ReplyMemory,
     decoded: Arc<DecodedStatements>,
+    actions: Option<PreparedActions>,
     migration: MigrationStatus,
 ) -> Result<Reply<StepReply>> {
     let list = decoded.borrow_dependent();
-    let (request_hash, timeline) = (hash_statements(list), session.pages().get_timeline());
+    let (statements_hash, timeline) = (hash_statements(list), session.pages().get_timeline());
+    let request_hash = actions.as_ref().map_or(statements_hash, |actions| actions.extend_hash(statements_hash));
+    let mut writer = actions.as_ref().map(|actions| actions.create_writer(session));
     let run_statements = |step: &mut Step<'_>| {
         if let Some(recorded) = step.find_keyed_step(key, request_hash)? {
             let mut reply = start_reply(recorded.lsn);
@@ -143,16 +151,21 @@ async fn commit_statements(
         let results_offset = reply.len();
         step.execute_statements(&list.statements, &mut reply)?;
         append_timeline(&mut reply, timeline);
+        writer.as_mut().map_or(Ok(()), |writer| writer.write_actions(step))?;
         step.append_keyed_journal("transaction", key, request_hash, &shorten_results(&reply[results_offset..]))?;
         finish_reply(engine, reply_memory, reply)
     };
     let gated = session.write_with_prefetch(run_statements, Some(&|| start_prefetch(session, &decoded))).await?;
+    let (result, gate) = gated.split();
+    if let (Ok(_), Some(writer)) = (&result, writer) {
+        writer.wake_workflows();
+    }
     // The next request reuses this memory while it is still in the CPU's cache.
     drop(decoded);
     if matches!(migration, MigrationStatus::Skipped) {
         Box::pin(session.reset_migrations_after_repair()).await;
     }
-    gated.wait().await?
+    gate.wait().await.and(result)
 }
 
 /// A transaction that waits for the session's lock suspends its task. A prefetch in that task would stop too, and keep
@@ -172,6 +185,9 @@ pub fn read_statements(
     timeline: u64,
     list: &StatementList<'_>,
 ) -> Result<Reply<StepReply>> {
+    if !list.workflows.is_empty() {
+        return Err(Error::invalid_request("a query cannot start or signal workflows"));
+    }
     check_version(list, SessionVersion { timeline, lsn: step.lsn().0 })?;
     let mut reply = start_reply(step.lsn());
     step.execute_statements(&list.statements, &mut reply)?;

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use quirelog_api::hold::{HeldWork, ReleaseChoices};
+use quirelog_api::transaction::WorkflowActions;
 use quirelog_api::workflow::{
     CancelOptions, JournalPage, NewWorkflow, WaitOptions, WorkflowInfo, WorkflowListOptions, WorkflowPage,
 };
 use quirelog_api::{EmptyReply, PageOptions};
 use quirelog_engine::error::{Error, Result};
 use quirelog_format::SessionId;
-use quirelog_workflow::{MessageBatch, PageRange, Peer, SessionWorkflows};
+use quirelog_workflow::{MessageBatch, PageRange, Peer, PreparedActions, SessionWorkflows};
 use serde_json::value::RawValue;
 
 use crate::authorization::Grant;
@@ -160,6 +161,24 @@ impl SessionService {
     /// Tells another process which workflows this one has.
     pub fn describe_process(&self, grant: &Grant) -> Result<ProcessDescription> {
         grant.check_access(Operation::DescribeProcess.get_access()).map(|()| self.peers.describe_process())
+    }
+
+    /// Validates what a transaction's commit does to workflows. Returns `None` if that is nothing.
+    pub(crate) async fn prepare_workflow_actions(
+        &self,
+        context: &RequestContext,
+        actions: &WorkflowActions,
+        idempotency_key: &str,
+    ) -> Result<Option<PreparedActions>> {
+        if actions.is_empty() {
+            return Ok(None);
+        }
+        let validate_start = |name: &str, input| {
+            let workflow = NewWorkflow { name: name.into(), input };
+            async move { self.peers.validate_start(&context.session, &workflow).await }
+        };
+        // The future would enlarge that of every step.
+        Box::pin(PreparedActions::new(&self.workflows, actions, idempotency_key, validate_start)).await.map(Some)
     }
 
     fn select_for_read<'a>(&'a self, context: &'a RequestContext) -> SessionWorkflows<'a> {

@@ -51,7 +51,8 @@ impl PeerLink for DirectLink {
                 forwarding: Some(Forwarding {
                     assignment_version,
                     is_unbound: context.is_unbound,
-                    has_unbound_key: context.has_unbound_key,
+                    has_client_key: context.has_client_key,
+                    token_id: context.token_id,
                 }),
             };
             let owner = self.find_service(owner_url)?;
@@ -163,10 +164,11 @@ async fn service_enforces_the_scope_and_prefix_of_a_grant() {
     for session in ["acme/a", "other"] {
         transact(service, session, "key", &select).await.unwrap();
     }
-    let [reader, writer] = [Scope::Read, Scope::Write].map(|scope| Grant::Client { scope, prefix: "acme/".into() });
+    let [reader, writer] =
+        [Scope::Read, Scope::Write].map(|scope| Grant::Client { scope, prefix: "acme/".into(), token_id: 1 });
     let (own, foreign) = (create_context(service, "acme/a", &writer), create_context(service, "other", &writer));
     let read_only = create_context(service, "acme/a", &reader);
-    let forwarding = Some(Forwarding { assignment_version: 1, is_unbound: false, has_unbound_key: false });
+    let forwarding = Some(Forwarding { assignment_version: 1, is_unbound: false, has_client_key: false, token_id: 0 });
     let options = RequestOptions { forwarding, ..RequestOptions::default() };
     let forwarded = service.create_context(own.session.clone(), writer.clone(), options);
     let clone_to = |target: &str| CloneOptions { target: target.into(), ..CloneOptions::default() };

@@ -3,6 +3,7 @@
 //! An SDK runs the workflows' code behind [`Definition`] and [`Instance`]. [`Run`] and [`Operations`] are public only for the
 //! replay of journal version 1. See journal/engine-owned-branches.md.
 
+mod actions;
 mod engine_state;
 mod entry;
 mod events;
@@ -24,6 +25,7 @@ mod time;
 pub mod version_1;
 mod work;
 
+pub use actions::{ActionWriter, PreparedActions};
 pub use engine_state::{EngineState, import_engine_state};
 pub use entry::{Defect, Entry, EntryKind};
 pub use instance::{Definition, Instance};

@@ -10,16 +10,15 @@ use quirelog_engine::error::{Error, ErrorCode, Outcome, Result};
 use quirelog_engine::idempotency_key::canonicalize_key;
 use quirelog_engine::session::{Session, Step};
 use rusqlite::Connection;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::entry::MAX_VALUE_BYTES;
-use super::message::MAX_PAYLOAD_BYTES;
+use super::actions::{StartRequest, validate_signal};
 use super::request_hash::hash_request;
 use super::runtime::{Runtime, Task, WakeGuard, WorkflowSession};
-use super::tables::lifecycle::{self, NewWorkflow, WorkflowRow, build_ended_error};
+use super::tables::lifecycle::{self, WorkflowRow, build_ended_error};
 use super::tables::{self, import_marks, listing, signals};
 use super::time::convert_to_ms;
-use super::{Status, WorkflowInfo, check_name, events};
+use super::{Status, WorkflowInfo, events};
 use crate::{JournalPage, WorkflowPage};
 
 const MAX_WAIT: Duration = Duration::from_secs(600);
@@ -146,40 +145,17 @@ impl SessionWorkflows<'_> {
         validation: Result<()>,
         wait_timeout: Duration,
     ) -> Result<WorkflowInfo> {
-        check_name("workflow id", id)?;
-        check_size("input", input, MAX_VALUE_BYTES)?;
-        let start_hash = hash_request(&[name], input)? as i64;
-        let start_key_hash = xxh3_64(canonicalize_key(idempotency_key).as_bytes()) as i64;
+        let request = StartRequest::new(id, name, input, idempotency_key, validation)?;
         let session = self.runtime.engine.open_or_create_session(self.target).await?;
         let (is_inserted, is_started) = (AtomicBool::new(false), AtomicBool::new(true));
         let write = self.write(&session, |step, tasks| {
-            let db = step.get_engine_connection();
-            tables::ensure_tables(db, session.id())?;
-            if let Some(row) = lifecycle::find_by_id(db, id)? {
-                if row.start_hash != start_hash {
-                    let detail = format!("workflow {id:?} was started with a different name or input");
-                    return Err(Error::new(ErrorCode::IdempotencyConflict, detail));
-                }
-                is_started.store(
-                    lifecycle::is_started_by(step.get_engine_connection(), row.key, start_key_hash)?,
-                    Ordering::Relaxed,
-                );
-                return Ok(Ok(row.key));
+            let (key, is_new) = request.insert_workflow(step, session.id(), tasks)?;
+            if is_new {
+                step.append_journal("workflow_start", id)?;
             }
-            validation.clone()?;
-            let workflow = NewWorkflow {
-                id,
-                name,
-                input,
-                start_hash,
-                start_key_hash: Some(start_key_hash),
-                sender: None,
-                caller: None,
-            };
-            tasks.extend(lifecycle::insert_workflow(db, &workflow, step.now_ms())?);
-            let key = find_workflow(db, id)?.key;
-            step.append_journal("workflow_start", id)?;
-            is_inserted.store(true, Ordering::Relaxed);
+            is_inserted.store(is_new, Ordering::Relaxed);
+            let is_own = is_new || lifecycle::is_started_by(step.get_engine_connection(), key, request.key_hash)?;
+            is_started.store(is_own, Ordering::Relaxed);
             Ok(Ok(key))
         });
         let workflow = write.await?;
@@ -269,10 +245,8 @@ impl SessionWorkflows<'_> {
         idempotency_key: &str,
         request_id: Option<&str>,
     ) -> Result<WorkflowInfo> {
-        check_name("signal name", name)?;
-        check_size("signal payload", payload, MAX_PAYLOAD_BYTES)?;
         let request =
-            KeyedRequest::new(id, signals::JOURNAL_KIND, hash_request(&[id, name], payload)?, idempotency_key);
+            KeyedRequest::new(id, signals::JOURNAL_KIND, validate_signal(id, name, payload)?, idempotency_key);
         // Only a UUID is unique for as long as the journal keeps it.
         let refusal_key = request_id.filter(|id| uuid::Uuid::try_parse(id).is_ok());
         let request = KeyedRequest { refusal_key, ..request };
@@ -447,7 +421,7 @@ impl SessionWorkflows<'_> {
     }
 }
 
-fn find_workflow(db: &Connection, id: &str) -> Result<WorkflowRow> {
+pub(crate) fn find_workflow(db: &Connection, id: &str) -> Result<WorkflowRow> {
     let row = if tables::has_tables(db)? { lifecycle::find_by_id(db, id)? } else { None };
     row.ok_or_else(|| Error::not_found(format!("workflow {id:?} does not exist")))
 }
@@ -467,7 +441,7 @@ fn find_retryable_workflow(step: &Step<'_>, id: &str) -> Result<WorkflowRow> {
     Err(Error::invalid_request(format!("workflow {id:?} cannot be retried, because {reason}")))
 }
 
-fn check_size(description: &str, json: &str, limit_bytes: usize) -> Result<()> {
+pub(crate) fn check_size(description: &str, json: &str, limit_bytes: usize) -> Result<()> {
     if json.len() > limit_bytes {
         return Err(Error::limit_exceeded(format!(
             "{description} has {} bytes, over the limit of {limit_bytes}",

@@ -10,9 +10,10 @@ use serde::de::{MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::value::SqlValue;
+use crate::transaction::WorkflowActions;
 
 /// The body of a transaction or a query.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct StatementList<'a> {
     #[serde(borrow)]
@@ -23,6 +24,9 @@ pub struct StatementList<'a> {
     /// The `timeline` of the reply that had `if_lsn`. The default is 0.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub if_timeline: Option<u64>,
+    /// Only for a transaction.
+    #[serde(default, skip_serializing_if = "WorkflowActions::is_empty")]
+    pub workflows: WorkflowActions,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]

@@ -10,4 +10,4 @@ mod value;
 pub(crate) use execute::{add_statement_index, execute_statement};
 pub use execute::{execute_statements, restore_results, shorten_results};
 pub use quirelog_api::sql::Statement;
-pub use statement::{hash_statements, validate_statements};
+pub use statement::{check_statement_count, extend_hash_with_statements, hash_statements, validate_statements};

@@ -13,6 +13,7 @@ use quirelog_api::session::{
 };
 use quirelog_api::snapshot::{Snapshot, SnapshotList, SnapshotOptions};
 use quirelog_api::sql::{MigrationOptions, StatementList, StepReply};
+use quirelog_api::transaction::{InteractiveReply, InteractiveRequest};
 use quirelog_api::workflow::{
     CancelOptions, JournalPage, NewWorkflow, SearchOptions, SearchPage, WaitOptions, WorkflowInfo, WorkflowListOptions,
     WorkflowPage,
@@ -80,6 +81,10 @@ pub fn get_operation(route: Route) -> Option<Operation> {
             .with_body::<StatementList>().with_key().with_query::<MigrationOptions>(),
         Route::Query => define_operation::<StepReply>("Read one committed state")
             .with_body::<StatementList>().with_query::<MigrationOptions>(),
+        Route::TransactInteractively => define_operation::<InteractiveReply>("Begin, continue or end an interactive transaction")
+            .with_body::<InteractiveRequest>().with_key(),
+        Route::QueryInteractively => define_operation::<InteractiveReply>("Begin, continue or end a read-only interactive transaction")
+            .with_body::<InteractiveRequest>(),
         Route::MigrateSession => define_operation::<MigrationReply>("Run the migrations that it lacks"),
         Route::ListJournal => define_operation::<StepPage>("List the committed steps")
             .with_query::<PageOptions>(),

@@ -72,7 +72,7 @@ impl Security {
         };
         let grant = match &self.tokens {
             Some(tokens) if access != Access::Public => authenticate_request(tokens, parts)?,
-            _ => Grant::Client { scope: Scope::Admin, prefix: String::new() },
+            _ => Grant::Client { scope: Scope::Admin, prefix: String::new(), token_id: 0 },
         };
         let route = route?;
         match access {

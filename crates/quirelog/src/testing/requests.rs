@@ -74,7 +74,7 @@ impl TestEngine {
             let options = RequestOptions { idempotency_key: Some(key.clone()), ..RequestOptions::default() };
             let mut context = service.create_context(session.clone(), Grant::Peer, options);
             // No request is in flight during another, so none can be a retry from before a delete.
-            (context.is_unbound, context.has_unbound_key) = (false, false);
+            context.is_unbound = false;
             call(service, &context).await
         });
         Ok(result.await??)

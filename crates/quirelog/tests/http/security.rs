@@ -32,6 +32,8 @@ const SESSION_ROUTES: &[Route] = &[
     ("GET", "", "", Scope::Read, 200),
     ("POST", "/transactions", CREATE, Scope::Write, 200),
     ("POST", "/query", SELECT, Scope::Read, 200),
+    ("POST", "/transactions/interactive", r#"{"end": "commit"}"#, Scope::Write, 200),
+    ("POST", "/query/interactive", SELECT, Scope::Read, 200),
     ("GET", "/journal", "", Scope::Read, 200),
     ("GET", "/sequence", "", Scope::Read, 200),
     ("POST", "/snapshots", "", Scope::Read, 200),
@@ -406,4 +408,18 @@ async fn workflow_search_stays_within_the_prefix_of_the_token() {
     let foreign_cursor = search(token, "limit=1").await.expect_ok()["next_cursor"].take();
     let query = format!("cursor={}", foreign_cursor.as_str().unwrap());
     search(prefixed_token, &query).await.expect_error(400, "invalid_request");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn interactive_transaction_belongs_to_its_token() {
+    let cluster = SecureCluster::start().await;
+    cluster.create_session(BOOKS).await;
+    let (path, token) = (format!("{BOOKS}/transactions/interactive"), &cluster.tokens[1].1);
+    let id = cluster.send(token, "POST", &path, CREATE).await.expect_ok()["transaction_id"].take();
+    let build_end = |end| json!({"transaction_id": id, "request_index": 1, "end": end}).to_string();
+    for (node_index, end) in [(0, "commit"), (1, "commit"), (1, "rollback")] {
+        let request = cluster.build_request(node_index, "POST", &path, &build_end(end));
+        send_request(request.bearer_auth(&cluster.admin_token)).await.expect_error(403, "forbidden");
+    }
+    send_request(cluster.build_request(0, "POST", &path, &build_end("commit")).bearer_auth(token)).await.expect_ok();
 }

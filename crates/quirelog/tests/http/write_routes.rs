@@ -42,7 +42,7 @@ async fn list_write_routes() -> Vec<WriteRoute> {
     for (path_template, operations) in document["paths"].as_object().unwrap() {
         for (method, operation) in operations.as_object().unwrap() {
             let operation_id = operation["operationId"].as_str().unwrap().to_owned();
-            if method != "get" && !matches!(operation_id.as_str(), "query" | "query_snapshot") {
+            if method != "get" && !matches!(operation_id.as_str(), "query" | "query_snapshot" | "query_interactively") {
                 routes.push(WriteRoute {
                     operation_id,
                     method: method.to_uppercase(),
@@ -124,6 +124,10 @@ async fn prepare_write(api: &Api, route: &WriteRoute) -> (String, Bytes) {
         "transact" => {
             path += "?migrate=false";
             build_statements(&[CREATE, "INSERT INTO items VALUES (1)"])
+        }
+        "transact_interactively" => {
+            api.send_bound("a", "POST", &format!("{SESSION_PATH}/migrate"), None, "").await.expect_ok();
+            json!({"statements": [{"sql": CREATE}, {"sql": "INSERT INTO items VALUES (1)"}], "end": "commit"})
         }
         "start_workflow" => build_start(json!({"signal": "approval"})),
         "signal_workflow" | "cancel_workflow" | "resume_workflow" => {

@@ -35,14 +35,14 @@ impl Access {
 pub enum Grant {
     /// Another node, or this process itself.
     Peer,
-    /// `prefix` is the start of every session id that the client may use.
-    Client { scope: Scope, prefix: String },
+    /// `prefix` is the start of every session id that the client may use. `token_id` is part of the token's hash.
+    Client { scope: Scope, prefix: String, token_id: u64 },
 }
 
 impl Grant {
     /// Returns `None` for an unknown or revoked `token`.
     pub fn from_token(tokens: &TokenFile, token: &str) -> Option<Self> {
-        tokens.find_grant(token).map(|(scope, prefix)| Self::Client { scope, prefix })
+        tokens.find_grant(token)
     }
 
     /// For a request that names no session, so `Access::Session` needs a grant for all of them.
@@ -84,6 +84,13 @@ impl Grant {
             return Ok(self.get_prefix().into());
         }
         self.check_session(requested_prefix).map(|()| requested_prefix.into())
+    }
+
+    pub(crate) fn get_token_id(&self) -> u64 {
+        match self {
+            Self::Peer => 0,
+            Self::Client { token_id, .. } => *token_id,
+        }
     }
 
     fn get_prefix(&self) -> &str {

@@ -75,9 +75,14 @@ impl TokenFile {
     }
 
     /// Returns the token's scope and session prefix.
-    pub(super) fn find_grant(&self, token: &str) -> Option<(Scope, String)> {
+    pub(super) fn find_grant(&self, token: &str) -> Option<super::Grant> {
         let hash: [u8; 32] = Sha256::digest(token).into();
-        self.entries.load().get(&hash).map(|entry| (entry.scope, entry.prefix.clone()))
+        let token_id = u64::from_le_bytes(std::array::from_fn(|index| hash[index]));
+        self.entries.load().get(&hash).map(|entry| super::Grant::Client {
+            scope: entry.scope,
+            prefix: entry.prefix.clone(),
+            token_id,
+        })
     }
 
     /// While the file is invalid, the last valid contents stay in force.

@@ -251,7 +251,8 @@ impl InteractiveTransaction {
         });
         let (suspended, result) = resumed.map_err(SqliteError::widen)?;
         let (run, has_written) = result.map_err(SqliteError::Body)?;
-        self.has_written |= has_written;
+        // A read-only transaction can write only TEMP tables.
+        self.has_written |= has_written && self.options.access != TransactionAccess::ReadOnly;
         Ok((suspended, run))
     }
 

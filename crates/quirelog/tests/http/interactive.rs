@@ -1,0 +1,467 @@
+//! The protocol of interactive transactions. Node 1 owns session `a`, and node 0 forwards to it.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use quirelog::server::Limits;
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use crate::harness::{Api, Cluster, HttpReply, build_bulk_insert, build_statements, wait_until};
+
+const INSERT: &str = "INSERT INTO items VALUES (1)";
+const COUNT: &str = "SELECT count(*) FROM items";
+
+/// The client's side of one transaction. It never retries by itself.
+#[derive(Clone)]
+pub struct Transaction {
+    pub api: Api,
+    pub key: Option<String>,
+    path: String,
+    /// The fields that identify the next request.
+    position: Value,
+}
+
+impl Transaction {
+    pub fn new(api: &Api, session: &str, conflict_count: Option<u32>) -> Self {
+        let path = format!("/v1/sessions/{session}/transactions/interactive");
+        Self { api: api.clone(), key: None, path, position: json!({"conflict_count": conflict_count}) }
+    }
+
+    pub fn new_read_only(api: &Api, session: &str) -> Self {
+        Self { path: format!("/v1/sessions/{session}/query/interactive"), ..Self::new(api, session, None) }
+    }
+
+    pub async fn send(&mut self, mut body: Value) -> HttpReply {
+        body.as_object_mut().unwrap().extend(self.position.as_object().unwrap().clone());
+        let reply = self.api.send("POST", &self.path, self.key.as_deref(), body.to_string()).await;
+        if let Some(id) = reply.json().get("transaction_id") {
+            let request_index = self.position["request_index"].as_u64().unwrap_or(0) + 1;
+            self.position = json!({"transaction_id": id, "request_index": request_index});
+        }
+        reply
+    }
+
+    pub async fn execute(&mut self, sql: &[&str]) -> Value {
+        self.send(build_statements(sql)).await.expect_ok()
+    }
+
+    pub async fn query_value(&mut self, sql: &str) -> Value {
+        self.send(build_statements(&[sql])).await.get_first_value()
+    }
+
+    pub async fn commit(&mut self, deferred_sql: &[&str]) -> HttpReply {
+        let statements = &build_statements(deferred_sql)["statements"];
+        self.send(json!({"statements": statements, "deferred_count": deferred_sql.len(), "end": "commit"})).await
+    }
+}
+
+async fn start_cluster_with(configure: impl Fn(&mut Limits)) -> (Cluster, Api) {
+    let cluster = Cluster::start_with(2, |config| configure(&mut config.limits)).await;
+    cluster.create_ledger("a", 1).await;
+    let api = cluster.api(0);
+    (cluster, api)
+}
+
+async fn start_cluster() -> (Cluster, Api) {
+    start_cluster_with(|_| {}).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn writes_stay_private_until_they_commit_as_one_step() {
+    let (cluster, api) = start_cluster().await;
+    let mut transaction = Transaction::new(&api, "a", Some(0));
+    transaction.execute(&[INSERT, INSERT]).await;
+    transaction.api = cluster.api(1);
+    assert_eq!(transaction.query_value(COUNT).await, 2);
+    assert_eq!(api.query_value("a", COUNT).await, 0);
+    let reply = transaction.commit(&[INSERT]).await.expect_ok();
+    assert_eq!(reply, json!({"results": [], "commit": {"lsn": 2, "timeline": 0}}));
+    assert_eq!(api.query_value("a", COUNT).await, 3);
+
+    let mut transaction = Transaction::new(&api, "a", None);
+    transaction.execute(&[INSERT]).await;
+    for _ in 0..2 {
+        assert_eq!(transaction.send(json!({"end": "rollback"})).await.expect_ok(), json!({"results": []}));
+    }
+    assert_eq!(transaction.commit(&[]).await.expect_error(410, "transaction_lost")["outcome"], "not_committed");
+    assert_eq!(api.query_value("a", COUNT).await, 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commit_conflicts_only_if_a_received_result_has_changed() {
+    let (_cluster, api) = start_cluster().await;
+    api.transact("a", &["CREATE TABLE unique_items(value UNIQUE)", "INSERT INTO unique_items VALUES (0)"])
+        .await
+        .expect_ok();
+    let cases = [
+        ("SELECT count(*) FROM items WHERE value = 7", INSERT, false),
+        ("SELECT count(*) FROM items WHERE value = 7", "INSERT INTO items VALUES (7)", true),
+        ("UPDATE items SET value = 9 WHERE value = 8", "INSERT INTO items VALUES (8)", true),
+        ("INSERT INTO items VALUES (2)", INSERT, false),
+        ("INSERT INTO items VALUES (2) RETURNING rowid", INSERT, true),
+        ("INSERT INTO unique_items VALUES (1)", "INSERT INTO unique_items VALUES (1)", true),
+        ("INSERT INTO unique_items VALUES (1)", INSERT, false),
+        ("INSERT INTO unique_items VALUES (1)", "DELETE FROM unique_items", true),
+        ("SELECT * FROM unique_items", "ALTER TABLE unique_items ADD COLUMN other", true),
+    ];
+    for (sql, other_sql, is_conflict) in cases {
+        let mut transaction = Transaction::new(&api, "a", Some(0));
+        transaction.execute(&[sql]).await;
+        let lsn = api.transact("a", &[other_sql]).await.expect_ok()["lsn"].as_u64().unwrap();
+        let reply = transaction.commit(&[INSERT]).await;
+        if is_conflict {
+            assert_eq!(reply.expect_error(409, "transaction_conflict")["outcome"], "not_committed", "{sql}");
+        } else {
+            assert_eq!(reply.expect_ok()["commit"]["lsn"], lsn + 1, "{sql}");
+        }
+        assert_eq!(api.query("a", COUNT).await.json()["lsn"], lsn + u64::from(!is_conflict));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn time_and_random_values_repeat_in_the_second_run() {
+    let (_cluster, api) = start_cluster().await;
+    api.transact("a", &["CREATE TABLE draws(value)", "CREATE TABLE other(value)"]).await.expect_ok();
+    let insert = "INSERT INTO draws VALUES (random()), (hex(randomblob(9))), (unixepoch('subsec')) RETURNING value";
+    let mut transaction = Transaction::new(&api, "a", Some(0));
+    // It draws one more value in the second run.
+    let deferred =
+        json!({"statements": [{"sql": "INSERT INTO other SELECT random() FROM items"}], "deferred_count": 1});
+    transaction.send(deferred).await.expect_ok();
+    let rows = transaction.execute(&[insert]).await["results"][0]["rows"].take();
+    assert_ne!(transaction.query_value("SELECT random()").await, rows[0][0]);
+    assert_ne!(
+        Transaction::new(&api, "a", Some(0)).execute(&["SELECT 1", insert]).await["results"][1]["rows"][0],
+        rows[0]
+    );
+    api.transact("a", &[INSERT]).await.expect_ok();
+    wait_until(async || api.query_value("a", "SELECT unixepoch('subsec')").await != rows[2][0]).await;
+    transaction.commit(&[]).await.expect_ok();
+    assert_eq!(api.query("a", "SELECT value FROM draws").await.json()["results"][0]["rows"], rows);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_statement_and_savepoints_behave_as_in_sqlite_in_both_runs() {
+    let (_cluster, api) = start_cluster().await;
+    for is_overtaken in [false, true] {
+        let mut transaction = Transaction::new(&api, "a", Some(0));
+        transaction.execute(&["DROP TABLE IF EXISTS t", "CREATE TABLE t(v UNIQUE)", "SAVEPOINT outer_point"]).await;
+        let reply =
+            transaction.execute(&["INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2), (1)", "DELETE FROM t"]).await;
+        assert_eq!(reply["results"].as_array().unwrap().len(), 1);
+        assert_eq!([&reply["error"]["statement_index"], &reply["error"]["sqlite_code"]], [1, 2067]);
+        transaction.execute(&["SAVEPOINT inner_point", "INSERT INTO t VALUES (3)"]).await;
+        transaction.execute(&["ROLLBACK TO inner_point", "INSERT INTO t VALUES (4)"]).await;
+        assert_eq!(transaction.query_value("SELECT last_insert_rowid() + 10 * changes()").await, 12);
+        for sql in ["COMMIT", "DELETE FROM _quirelog_journal", "RELEASE _quirelog_step", "ATTACH ':memory:' AS other"] {
+            let reply = transaction.execute(&[sql]).await;
+            assert!(reply["error"]["detail"].as_str().unwrap().contains("not authorized: "), "{reply}");
+        }
+        if is_overtaken {
+            api.transact("a", &[INSERT]).await.expect_ok();
+        }
+        transaction.commit(&[]).await.expect_ok();
+        assert_eq!(api.query_value("a", "SELECT group_concat(v) FROM t").await, "1,4");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn error_that_sqlite_does_not_undo_by_itself_ends_the_transaction() {
+    let (_cluster, api) = start_cluster().await;
+    api.transact("a", &["CREATE TABLE t(v NOT NULL)"]).await.expect_ok();
+    for body in [
+        build_statements(&["INSERT OR ROLLBACK INTO t VALUES (NULL)"]),
+        build_statements(&["INSERT INTO t VALUES (1e999) RETURNING v"]),
+        json!({"statements": [{"sql": INSERT, "expect_changes": 2}]}),
+        json!({"statements": [{"sql": "INSERT INTO t VALUES (NULL)"}], "deferred_count": 1}),
+    ] {
+        let mut transaction = Transaction::new(&api, "a", None);
+        transaction.execute(&[INSERT]).await;
+        let reply = transaction.send(body).await.expect_ok();
+        assert!(reply["error"].is_object() && reply.get("transaction_id").is_none(), "{reply}");
+        transaction.commit(&[]).await.expect_error(410, "transaction_lost");
+    }
+    assert_eq!(api.query("a", COUNT).await.json()["lsn"], 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commit_applies_the_rules_of_a_step_to_the_whole_transaction() {
+    let (_cluster, api) = start_cluster().await;
+    let schema = [
+        "CREATE TABLE parent(id INTEGER PRIMARY KEY)",
+        "CREATE TABLE child(id REFERENCES parent ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED)",
+    ];
+    api.transact("a", &schema).await.expect_ok();
+    let rebuild = [
+        "PRAGMA foreign_keys = OFF",
+        "CREATE TABLE new_parent(id INTEGER PRIMARY KEY)",
+        "INSERT INTO new_parent SELECT id FROM parent",
+        "DROP TABLE parent",
+        "ALTER TABLE new_parent RENAME TO parent",
+    ];
+    let cases: [(&[&str], bool); 5] = [
+        (&["INSERT INTO child VALUES (1)", "INSERT OR IGNORE INTO parent VALUES (1)"], true),
+        (&rebuild, true),
+        (&["INSERT INTO child VALUES (2)"], false),
+        (&["PRAGMA foreign_keys = OFF", "DELETE FROM parent"], false),
+        (&["CREATE TABLE t(v)", "ALTER TABLE t RENAME TO _quirelog_t"], false),
+    ];
+    for ((sql, is_valid), is_overtaken) in cases.into_iter().flat_map(|case| [(case, false), (case, true)]) {
+        let mut transaction = Transaction::new(&api, "a", Some(0));
+        for sql in sql {
+            assert_eq!(transaction.execute(&[sql]).await["error"], Value::Null);
+        }
+        if is_overtaken {
+            api.transact("a", &[INSERT]).await.expect_ok();
+        }
+        let reply = transaction.commit(&[]).await;
+        drop(if is_valid { reply.expect_ok() } else { reply.expect_error(400, "sql_error") });
+    }
+    assert_eq!(api.query_value("a", "SELECT count(*) FROM child JOIN parent USING (id)").await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_gets_the_first_reply_and_another_request_with_its_index_is_refused() {
+    let (_cluster, api) = start_cluster().await;
+    let mut transaction = Transaction::new(&api, "a", Some(0));
+    transaction.execute(&[]).await;
+    let (mut retry, sql) = (transaction.clone(), ["INSERT INTO items VALUES (1) RETURNING rowid"]);
+    let first = transaction.execute(&sql).await;
+    assert_eq!(retry.clone().execute(&sql).await, first);
+    retry.send(build_statements(&[COUNT])).await.expect_error(400, "invalid_request");
+    retry.commit(&sql).await.expect_error(400, "invalid_request");
+    transaction.execute(&[COUNT]).await;
+    retry.send(build_statements(&sql)).await.expect_error(400, "invalid_request");
+
+    let replies = join_all((0..8).map(async |_| transaction.clone().commit(&[INSERT]).await.expect_ok())).await;
+    assert!(replies.iter().all(|reply| reply["commit"]["lsn"] == 2), "{replies:?}");
+    assert_eq!(api.query_value("a", COUNT).await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_owner_tells_whether_a_transaction_has_committed() {
+    let (mut cluster, api) = start_cluster().await;
+    let [mut committed, mut open] = [0, 0].map(|count| Transaction::new(&api, "a", Some(count)));
+    committed.execute(&[INSERT]).await;
+    open.execute(&[INSERT]).await;
+    cluster.nodes[1].link.are_replies_held.send_replace(true);
+    let mut first_attempt = committed.clone();
+    let first_attempt = tokio::spawn(async move { first_attempt.commit(&[]).await });
+    wait_until(async || api.get("/v1/sessions").await.json()["sessions"][0]["lsn"] == 2).await;
+    cluster.crash_node(1);
+    assert_eq!(first_attempt.await.unwrap().expect_ok()["commit"]["lsn"], 2);
+    assert_eq!(committed.commit(&[]).await.expect_ok()["commit"]["lsn"], 2);
+    open.clone().send(build_statements(&[COUNT])).await.expect_error(410, "transaction_lost");
+    assert_eq!(open.commit(&[]).await.expect_error(410, "transaction_lost")["outcome"], "not_committed");
+    assert_eq!(api.query_value("a", COUNT).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transaction_from_before_a_delete_is_never_reported_as_lost() {
+    let (_cluster, api) = start_cluster().await;
+    let [mut committed, mut open] = [0, 0].map(|count| Transaction::new(&api, "a", Some(count)));
+    committed.execute(&[INSERT]).await;
+    open.execute(&[INSERT]).await;
+    committed.commit(&[]).await.expect_ok();
+    api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
+    for _ in 0..2 {
+        for transaction in [&mut committed, &mut open] {
+            let reply = transaction.commit(&[]).await;
+            assert_eq!(reply.expect_error(404, "session_deleted")["outcome"], "unknown");
+            assert!(!reply.headers.contains_key("quirelog-bound-sequence"));
+        }
+        api.transact("a", &["CREATE TABLE IF NOT EXISTS items(value)"]).await.expect_ok();
+    }
+    let mut transaction = Transaction::new(&api, "a", None);
+    assert_eq!(transaction.query_value(COUNT).await, 0);
+    assert_ne!(transaction.commit(&[INSERT]).await.expect_ok()["commit"]["timeline"], 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_key_commits_one_transaction_and_returns_its_output() {
+    let (_cluster, api) = start_cluster().await;
+    let keyed = Transaction { key: Some("key".into()), ..Transaction::new(&api, "a", Some(0)) };
+    let (mut first, mut conflicting, mut valid) = (keyed.clone(), keyed.clone(), keyed.clone());
+    first.execute(&[INSERT]).await;
+    conflicting.execute(&[COUNT]).await;
+    valid.execute(&["INSERT INTO items VALUES (2)"]).await;
+    let reply = first.send(json!({"end": "commit", "output": "\"first\""})).await.expect_ok();
+    assert_eq!(reply["commit"]["output"], "\"first\"");
+    assert_eq!(conflicting.commit(&[INSERT]).await.expect_ok(), reply);
+    assert_eq!(valid.commit(&[INSERT]).await.expect_ok(), reply);
+    assert_eq!(keyed.clone().execute(&[COUNT]).await, reply);
+    assert_eq!(api.query("a", COUNT).await.json()["lsn"], 2);
+    api.transact_with_key("a", "key", &[INSERT]).await.expect_error(409, "idempotency_conflict");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_and_errors_wait_until_their_state_is_durable() {
+    let (cluster, api) = start_cluster().await;
+    cluster.nodes[1].link.are_replies_held.send_replace(true);
+    let writer = api.clone();
+    let write = tokio::spawn(async move { writer.transact("a", &[INSERT]).await });
+    wait_until(async || api.get("/v1/sessions").await.json()["sessions"][0]["lsn"] == 2).await;
+    let transactions = [Transaction::new(&api, "a", Some(0)), Transaction::new_read_only(&api, "a")];
+    let requests = transactions.iter().flat_map(|transaction| {
+        [COUNT, "SELECT * FROM absent"].map(async |sql| transaction.clone().execute(&[sql]).await).map(Box::pin)
+    });
+    let mut first_reply = futures::future::select_all(requests);
+    assert!(timeout(Duration::from_millis(300), &mut first_reply).await.is_err());
+    cluster.nodes[1].link.are_replies_held.send_replace(false);
+    join_all(first_reply.await.2).await;
+    write.await.unwrap().expect_ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transaction_without_a_write_takes_no_step_and_creates_no_session() {
+    let (_cluster, api) = start_cluster().await;
+    let tables = "SELECT count(*) FROM sqlite_schema";
+    for mut transaction in [Transaction::new(&api, "b", None), Transaction::new_read_only(&api, "b")] {
+        assert_eq!(transaction.clone().commit(&[tables]).await.expect_ok()["commit"]["lsn"], 0);
+        assert_eq!(transaction.query_value(tables).await, 0);
+        assert_eq!(transaction.commit(&[]).await.expect_ok()["commit"]["lsn"], 0);
+        api.query("b", tables).await.expect_error(404, "not_found");
+    }
+    assert_eq!(api.get("/v1/sessions").await.json()["sessions"].as_array().unwrap().len(), 1);
+    let mut transaction = Transaction::new(&api, "b", None);
+    transaction.execute(&["CREATE TABLE items(value)"]).await;
+    assert_eq!(transaction.commit(&[INSERT]).await.expect_ok()["commit"]["lsn"], 1);
+
+    // The pooled connection's last statement has changed a row.
+    api.transact("b", &[INSERT]).await.expect_ok();
+    for mut transaction in [Transaction::new(&api, "b", Some(0)), Transaction::new_read_only(&api, "b")] {
+        let (count, lsn) = (transaction.query_value(COUNT).await, api.query("b", COUNT).await.json()["lsn"].take());
+        api.transact("b", &[INSERT]).await.expect_ok();
+        assert_eq!(transaction.query_value(COUNT).await, count);
+        assert_eq!(transaction.commit(&[]).await.expect_ok()["commit"]["lsn"], lsn);
+    }
+    assert_eq!(Transaction::new_read_only(&api, "b").execute(&[INSERT]).await["error"]["sqlite_code"], 8);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drivers_on_one_row_neither_lose_an_update_nor_conflict() {
+    let (cluster, api) = start_cluster().await;
+    api.transact("a", &["INSERT INTO items VALUES (0)"]).await.expect_ok();
+    let increment = async |index: usize| {
+        for _ in 0..20 {
+            let mut transaction = Transaction::new(&cluster.api(index % 2), "a", None);
+            let value = transaction.query_value("SELECT value FROM items").await.as_u64().unwrap();
+            transaction.execute(&[&format!("UPDATE items SET value = {}", value + 1)]).await;
+            transaction.commit(&[]).await.expect_ok();
+        }
+    };
+    join_all((0..16).map(increment)).await;
+    assert_eq!(api.query_value("a", "SELECT value FROM items").await, 320);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stalled_client_loses_the_lock_and_is_validated_at_its_commit() {
+    let (_cluster, api) = start_cluster().await;
+    for (conflict_count, sql, status) in [(None, COUNT, 409), (Some(1), COUNT, 409), (Some(u32::MAX), "SELECT 1", 200)]
+    {
+        let mut transaction = Transaction::new(&api, "a", conflict_count);
+        let value = transaction.query_value(sql).await;
+        api.transact("a", &[INSERT]).await.expect_ok();
+        assert_eq!(transaction.query_value(sql).await, value);
+        assert_eq!(transaction.commit(&[INSERT]).await.status, status);
+    }
+    // One that has read nothing starts from the current state.
+    let mut transaction = Transaction::new(&api, "a", Some(1));
+    transaction.execute(&[]).await;
+    api.transact("a", &[INSERT]).await.expect_ok();
+    assert_eq!(transaction.query_value(COUNT).await, 5);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn page_misses_and_a_move_to_a_blocking_thread_are_invisible() {
+    let (cluster, api) = start_cluster().await;
+    api.transact("a", &[&build_bulk_insert(12_000)]).await.expect_ok();
+    api.run_maintenance("a", "promote").await;
+    for (owner_index, is_overtaken) in [(0, false), (1, true)] {
+        cluster.move_session("a", owner_index).await;
+        let mut transaction = Transaction::new(&api, "a", Some(0));
+        for rowid in (1..12_000).step_by(300) {
+            let sql =
+                format!("UPDATE items SET value = random() WHERE rowid = {} RETURNING value", rowid + owner_index);
+            assert!(transaction.query_value(&sql).await.is_i64());
+        }
+        transaction.execute(&[&build_bulk_insert(6_000)]).await;
+        let sql = format!("SELECT total(value), count(*) FILTER (WHERE value LIKE '{}') FROM items", "_".repeat(300));
+        let expected = transaction.execute(&[&sql]).await["results"].take();
+        if is_overtaken {
+            api.transact("a", &["CREATE TABLE other(value)"]).await.expect_ok();
+            api.run_maintenance("a", "promote").await;
+            api.run_maintenance("a", "compact").await;
+            assert_eq!(transaction.execute(&[&sql]).await["results"], expected);
+        }
+        transaction.commit(&[]).await.expect_ok();
+        assert_eq!(api.query("a", &sql).await.json()["results"], expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn size_and_count_are_bounded() {
+    let configure =
+        |limits: &mut Limits| (limits.max_transaction_bytes, limits.transaction_memory_bytes) = (1 << 20, 8 << 20);
+    let (_cluster, api) = start_cluster_with(configure).await;
+    let large = json!({"statements": [{"sql": "SELECT length(?)", "params": ["x".repeat(600_000)]}]});
+    let mut transaction = Transaction::new(&api, "a", Some(0));
+    assert_eq!(transaction.send(large.clone()).await.get_first_value(), 600_000);
+    let reply = transaction.send(large).await.expect_ok();
+    assert_eq!((&reply["error"]["code"], reply.get("transaction_id")), (&json!("limit_exceeded"), None));
+
+    let mut transactions = vec![Transaction::new(&api, "a", Some(0)); 32];
+    for transaction in &mut transactions {
+        transaction.execute(&[]).await;
+    }
+    let refusal = Transaction::new(&api, "a", Some(0)).send(json!({})).await.expect_error(429, "overloaded");
+    assert!(refusal["detail"].as_str().unwrap().ends_with("memory for open transactions"), "{refusal}");
+    // A refused request leaves its transaction open.
+    transactions[0].send(build_statements(&[INSERT])).await.expect_error(429, "overloaded");
+    for transaction in &mut transactions[1..] {
+        transaction.send(json!({"end": "rollback"})).await.expect_ok();
+    }
+    transactions[0].execute(&[INSERT]).await;
+    transactions[0].commit(&[]).await.expect_ok();
+    assert_eq!(api.query_value("a", COUNT).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn duration_and_idle_time_are_bounded() {
+    let (_cluster, api) = start_cluster_with(|limits| limits.max_transaction_duration = Duration::from_secs(1)).await;
+    let mut transaction = Transaction::new(&api, "a", None);
+    wait_until(async || transaction.execute(&[INSERT]).await["error"]["code"] == "limit_exceeded").await;
+
+    let (_cluster, api) =
+        start_cluster_with(|limits| limits.transaction_idle_timeout = Duration::from_millis(50)).await;
+    let mut transaction = Transaction::new(&api, "a", None);
+    transaction.execute(&[INSERT]).await;
+    // A refused request does not count as a use.
+    transaction.position["request_index"] = json!(9);
+    wait_until(async || transaction.send(json!({})).await.status == 410).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn malformed_request_names_its_cause_and_leaves_the_transaction_open() {
+    let (_cluster, api) = start_cluster().await;
+    let mut transaction = Transaction::new(&api, "a", Some(0));
+    transaction.execute(&[INSERT]).await;
+    for (body, expected) in [
+        (json!({"deferred_count": 1}), "deferred_count is 1"),
+        (json!({"conflict_count": 1}), "conflict_count belongs"),
+        (json!({"output": "1"}), "output and workflows belong"),
+        (json!({"end": "rollback", "statements": [{"sql": INSERT}]}), "takes no statements"),
+        (json!({"end": "abort"}), "unknown variant"),
+    ] {
+        let problem = transaction.send(body).await.expect_error(400, "invalid_request");
+        assert!(problem["detail"].as_str().unwrap().contains(expected), "{problem}");
+    }
+    let move_to = |other: Transaction| Transaction { position: transaction.position.clone(), ..other };
+    move_to(Transaction::new(&api, "b", None)).commit(&[]).await.expect_error(410, "transaction_lost");
+    move_to(Transaction::new_read_only(&api, "a")).commit(&[]).await.expect_error(400, "invalid_request");
+    for body in [json!({"request_index": 1}), json!({"transaction_id": "x", "request_index": 1})] {
+        api.post(&transaction.path, body).await.expect_error(400, "invalid_request");
+    }
+    transaction.commit(&[]).await.expect_ok();
+}

@@ -1,0 +1,92 @@
+//! The commit of a client's interactive transaction, and its record in the journal.
+
+use bytes::Bytes;
+use quirelog_api::transaction::{InteractiveRequest, TransactionCommit};
+use quirelog_engine::error::{Error, Result};
+use quirelog_engine::session::{Ending, Session, Step};
+use quirelog_engine::sql::{restore_results, shorten_results};
+use quirelog_format::Lsn;
+
+use super::reply::ReplyBuilder;
+use super::table::OpenTransaction;
+use crate::context::RequestContext;
+use crate::service::SessionService;
+
+/// The stored hash of every interactive transaction, since another run of a function may send other statements.
+const REQUEST_HASH: u64 = u64::from_le_bytes(*b"interact");
+
+impl SessionService {
+    /// After a retryable error that is `NotCommitted`, `open` can still commit.
+    pub(super) async fn commit_transaction(
+        &self,
+        context: &RequestContext,
+        open: &mut OpenTransaction,
+        request: &InteractiveRequest<'_>,
+        is_read_only: bool,
+        key: &str,
+    ) -> Result<Bytes> {
+        let (statements, deferred_count) = (&*request.statements, request.deferred_count);
+        let session = open.transaction.get_session().clone();
+        let needs_record = request.output.is_some() || !request.workflows.is_empty();
+        let build_reply = |results: &[u8], Lsn(lsn)| {
+            let commit =
+                TransactionCommit { lsn, timeline: session.pages().get_timeline(), output: request.output.clone() };
+            ReplyBuilder::new(results).add_field("commit", &commit).finish()
+        };
+        // Without a write, the transaction is serialized at the state that it read, and needs no validation.
+        if let Some(lsn) = open.transaction.get_read_only_lsn().filter(|_| statements.is_empty() && !needs_record) {
+            return Ok(build_reply(b"[]", lsn));
+        }
+        if is_read_only {
+            let execution = open.transaction.execute(statements, deferred_count).await?;
+            execution.error.map_or(Ok(()), Err)?;
+            let lsn = open.transaction.get_read_only_lsn().expect("a read-only transaction has a view after a request");
+            return Ok(build_reply(&execution.results, lsn));
+        }
+        let actions = self.prepare_workflow_actions(context, &request.workflows, key).await?;
+        let mut writer = actions.as_ref().map(|actions| actions.create_writer(&session));
+        let may_be_imported_later = open.may_be_imported_later;
+        let write_step = |step: &mut Step<'_>| {
+            if let Some(reply) = find_recorded_reply(step, key)? {
+                return Ok((reply, false));
+            }
+            let results = step.take_transaction_result()?;
+            if may_be_imported_later && step.lsn() > Lsn(1) {
+                step.check_no_breaking_migration()?;
+            }
+            if !step.has_transaction_written() && !needs_record {
+                return Ok((build_reply(&results, Lsn(step.lsn().0 - 1)), false));
+            }
+            let reply = build_reply(&results, step.lsn());
+            context.reply_memory.reserve_bytes(&self.engine, reply.len())?;
+            writer.as_mut().map_or(Ok(()), |writer| writer.write_actions(step))?;
+            step.append_keyed_journal("transaction", key, REQUEST_HASH, &shorten_results(&reply))?;
+            Ok::<_, Error>((reply, true))
+        };
+        let (result, gate) =
+            open.transaction.finish(Ending::Commit { statements, deferred_count }, write_step).await?.split();
+        if let (Ok((_, true)), Some(writer)) = (&result, writer) {
+            writer.wake_workflows();
+        }
+        gate.wait().await.and(result).map(|(reply, _)| reply)
+    }
+}
+
+/// Returns the reply to the durable commit under `key`, if the session has one by now.
+pub(super) async fn find_commit(session: &Session, key: &str) -> Result<Option<Bytes>> {
+    if !session.exists() {
+        return Ok(None);
+    }
+    let Some(reply) = session.read_ungated(|step| find_recorded_reply(step, key)).await? else { return Ok(None) };
+    session.confirm().await?.wait().await.map(|_| Some(reply))
+}
+
+/// As `find_commit`, but `None` is final for a transaction that is no longer open: the write lock awaits a commit in
+/// progress, and the gate proves that no later owner has one.
+pub(super) async fn resolve_commit(session: &Session, key: &str) -> Result<Option<Bytes>> {
+    session.write(|step| find_recorded_reply(step, key)).await?.wait().await?
+}
+
+fn find_recorded_reply(step: &mut Step<'_>, key: &str) -> Result<Option<Bytes>> {
+    Ok(step.find_keyed_step(key, REQUEST_HASH)?.map(|recorded| restore_results(&recorded.reply).into()))
+}
