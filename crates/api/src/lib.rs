@@ -14,6 +14,7 @@ pub mod sql;
 #[cfg(feature = "rusqlite")]
 mod sqlite;
 pub mod transaction;
+pub mod worker;
 pub mod workflow;
 
 use schemars::JsonSchema;

@@ -73,6 +73,8 @@ pub enum WaitKind {
     Predecessor,
     /// The release of its session, which is held after an import.
     Release,
+    /// A worker that runs workflows of this name.
+    Worker,
 }
 
 /// The state of one workflow.

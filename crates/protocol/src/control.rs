@@ -10,6 +10,7 @@ use crate::crash::{CodeId, CrashCommand, CrashState};
 pub use crate::map_update::MapUpdate;
 use crate::migration_catalog::MigrationCatalog;
 use crate::shard::Receipt;
+use crate::worker_workflows::{WorkerWorkflow, WorkerWorkflows};
 
 /// The load of a serving process whose workers are never idle.
 pub const FULL_LOAD: u32 = 100_000;
@@ -137,6 +138,11 @@ pub enum ControlCommand {
     Refuse(String),
     /// Replaces the catalog if that still has the `revision` of this one, and gives it a new revision.
     SetMigrations(Arc<MigrationCatalog>),
+    /// A worker runs these workflows at `now_ms`.
+    RenewWorkerWorkflows {
+        workflows: Vec<WorkerWorkflow>,
+        now_ms: u64,
+    },
 }
 
 /// The one copy of the cluster's objects that serving processes may use.
@@ -208,6 +214,7 @@ pub struct ClusterMap {
     /// The protocol version whose commands, messages and stored formats nodes may use. It only rises.
     pub cluster_version: u32,
     pub migrations: Arc<MigrationCatalog>,
+    pub worker_workflows: Arc<WorkerWorkflows>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,6 +11,7 @@ pub mod net;
 pub mod shard;
 mod store;
 pub mod version;
+pub mod worker_workflows;
 
 pub use client::{StoreClient, StoreClientConfig};
 pub use store::{ReceiptPublisher, Store, StoreError, StoreFuture};

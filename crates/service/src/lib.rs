@@ -36,6 +36,7 @@ mod snapshots;
 mod statements;
 mod transactions;
 mod transfer;
+mod workers;
 mod workflow_search;
 mod workflows;
 
@@ -47,6 +48,7 @@ pub use interactive::InteractiveBody;
 pub use json::parse_json;
 pub use link::{CopySource, Maintenance, OwnerRequest, PeerLink, ProcessDescription};
 pub use operation::Operation;
+pub use quirelog_workflow::WorkerConnection;
 pub use reply::{MIN_CHARGED_REPLY_BYTES, Reply, ReplyMemory};
 pub use running_requests::{Registration, RequestId};
 pub use service::SessionService;

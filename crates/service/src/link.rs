@@ -7,6 +7,7 @@ use futures::future::BoxFuture;
 use quirelog_api::PageOptions;
 use quirelog_api::hold::ReleaseChoices;
 use quirelog_api::session::ImportOptions;
+use quirelog_api::worker::WorkerInfo;
 use quirelog_api::workflow::{CancelOptions, NewWorkflow, WaitOptions, WorkflowListOptions};
 use quirelog_engine::PastPoint;
 use quirelog_engine::error::Result;
@@ -91,6 +92,8 @@ pub struct ProcessDescription {
     /// Of the registered migrations in its map.
     pub(crate) migration_revision: u64,
     pub(crate) workflow_names: BTreeSet<String>,
+    /// Those that are connected to it.
+    pub(crate) workers: Vec<WorkerInfo>,
     /// The workflows that it has seen in the cluster, each with the time at which it may be forgotten.
     pub(crate) name_expiries_ms: BTreeMap<String, u64>,
 }

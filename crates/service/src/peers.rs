@@ -12,7 +12,7 @@ use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_format::SessionId;
 use quirelog_protocol::control::{ClusterMap, ServerId};
-use quirelog_workflow::Registry;
+use quirelog_workflow::{Registry, Runtime};
 
 use crate::link::{PeerLink, ProcessDescription};
 
@@ -23,6 +23,7 @@ const NAME_RETENTION_MS: u64 = 86_400_000;
 pub struct Peers {
     engine: Arc<Engine>,
     registry: Arc<Registry>,
+    workflows: Arc<Runtime>,
     link: Arc<dyn PeerLink>,
     state: Mutex<State>,
 }
@@ -52,8 +53,13 @@ impl State {
 }
 
 impl Peers {
-    pub fn new(engine: Arc<Engine>, registry: Arc<Registry>, link: Arc<dyn PeerLink>) -> Arc<Self> {
-        Arc::new(Self { engine, registry, link, state: Mutex::default() })
+    pub fn new(
+        engine: Arc<Engine>,
+        registry: Arc<Registry>,
+        workflows: Arc<Runtime>,
+        link: Arc<dyn PeerLink>,
+    ) -> Arc<Self> {
+        Arc::new(Self { engine, registry, workflows, link, state: Mutex::default() })
     }
 
     /// Asks each process for its description when it joins, since it may be gone by the time that it is needed.
@@ -77,6 +83,7 @@ impl Peers {
             schema_version: self.registry.migrations.len(),
             migration_revision: self.engine.membership.get_routes().map.migrations.revision,
             workflow_names: self.registry.list_names().into_iter().map(str::to_owned).collect(),
+            workers: self.workflows.workers.list_workers(),
             name_expiries_ms: state.name_expiries_ms.clone(),
         }
     }
@@ -96,10 +103,18 @@ impl Peers {
 
     /// Succeeds if some process can run `workflow`, or recently had a workflow of that name that none has now.
     pub async fn validate_start(&self, session: &SessionId, workflow: &NewWorkflow<'_>) -> Result<()> {
-        match self.validate_locally(Some(session), workflow).await {
-            Ok(()) => Ok(()),
-            Err(reason) => Box::pin(self.validate_on_peers(workflow, Error::invalid_request(reason))).await,
+        let is_compiled = self.registry.get_definition(&workflow.name).is_some();
+        // A worker checks the input when it runs the workflow.
+        if !is_compiled && self.workflows.is_worker_workflow(session, &workflow.name) {
+            return Ok(());
         }
+        let Err(mut reason) = self.validate_locally(Some(session), workflow).await else { return Ok(()) };
+        let recorded = self.engine.membership.get_routes().map.worker_workflows.clone();
+        let worker_names = BTreeSet::from_iter(recorded.list_names(session.as_str(), self.engine.clock.now_ms()));
+        if !is_compiled && !worker_names.is_empty() {
+            reason = format!("{reason}; workers run: {}", Vec::from_iter(worker_names).join(", "));
+        }
+        Box::pin(self.validate_on_peers(workflow, Error::invalid_request(reason))).await
     }
 
     /// Returns why this process cannot run `workflow`, if there is a reason. `session` is `None` if a peer asks.

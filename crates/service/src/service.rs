@@ -17,6 +17,7 @@ use crate::link::PeerLink;
 use crate::peers::Peers;
 use crate::routing::Router;
 use crate::running_requests::{Registration, RequestId, RunningRequests};
+use crate::workers::record_worker_workflows;
 
 /// An engine and its workflow runtime, as a member of the cluster.
 pub struct SessionService {
@@ -34,19 +35,25 @@ pub struct SessionService {
 impl SessionService {
     /// Starts `engine`, and returns once the process has joined the cluster. Workflows run while the result exists.
     pub async fn start(engine: Arc<Engine>, registry: Arc<Registry>, link: Arc<dyn PeerLink>) -> Arc<Self> {
-        let service = Arc::new_cyclic(|service: &Weak<Self>| Self {
-            workflows: Arc::new(Runtime::new(engine.clone(), registry.clone(), service.clone())),
-            peers: Peers::new(engine.clone(), registry.clone(), link.clone()),
-            router: Router::new(engine.clone(), link),
-            propagated_migration_revision: AtomicU64::new(0),
-            transactions: TransactionTable::default(),
-            running_requests: RunningRequests::default(),
-            registry,
-            engine,
+        let service = Arc::new_cyclic(|service: &Weak<Self>| {
+            let workflows = Arc::new(Runtime::new(engine.clone(), registry.clone(), service.clone()));
+            Self {
+                peers: Peers::new(engine.clone(), registry.clone(), workflows.clone(), link.clone()),
+                workflows,
+                router: Router::new(engine.clone(), link),
+                propagated_migration_revision: AtomicU64::new(0),
+                transactions: TransactionTable::default(),
+                running_requests: RunningRequests::default(),
+                registry,
+                engine,
+            }
         });
         service.engine.start(Arc::<Runtime>::downgrade(&service.workflows)).await;
         service.workflows.spawn_tasks();
         service.engine.spawn_task(&tokio::runtime::Handle::current(), |_| service.peers.clone().watch_members());
+        service.engine.spawn_task(&tokio::runtime::Handle::current(), |engine| {
+            record_worker_workflows(service.workflows.clone(), engine)
+        });
         service
     }
 

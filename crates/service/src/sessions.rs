@@ -191,7 +191,7 @@ fn describe_session(engine: &Engine, status: &shard::SessionStatus) -> SessionSt
         shard: status.uid.shard().0,
         wake_at: status.summary.get_deadline_ms().map(format_time),
         is_held: status.summary.is_held(),
-        paused_workflow_count: status.summary.paused_count.into(),
+        paused_workflow_count: status.summary.get_paused_count().into(),
         failed_workflow_count: status.summary.failed_count.into(),
     }
 }

@@ -17,6 +17,7 @@ pub enum ClientMessageType {
     Cancel,
     Register,
     Ping,
+    Worker,
 }
 
 #[derive(Deserialize)]

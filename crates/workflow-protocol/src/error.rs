@@ -34,7 +34,7 @@ enum ErrorKind {
 }
 
 /// Longer messages are truncated, since each one is stored.
-const MAX_MESSAGE_BYTES: usize = 16 << 10;
+pub const MAX_ERROR_BYTES: usize = 16 << 10;
 
 impl Error {
     /// A failure. Returned from a `run` attempt, it is retried under the step's policy.
@@ -92,7 +92,7 @@ impl Error {
     }
 
     fn with_kind(kind: ErrorKind, mut message: String) -> Self {
-        message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
+        message.truncate(message.floor_char_boundary(MAX_ERROR_BYTES));
         Self { kind, message, retry_at_ms: None }
     }
 

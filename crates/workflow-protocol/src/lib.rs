@@ -15,7 +15,7 @@ pub mod worker;
 
 pub use activation::{Activation, Job, Marker, RunInput};
 pub use command::{AttemptPolicy, Command, MessageRequest, Request, Timer};
-pub use error::{Error, Outcome, Result};
+pub use error::{Error, MAX_ERROR_BYTES, Outcome, Result};
 pub use quirelog_api::workflow::EntryKind;
 pub use step_id::{BranchPath, StepId};
 

@@ -94,6 +94,7 @@ pub enum ServerMessage<'a> {
     },
     StatementResults {
         run_id: RunId,
+        step: &'a StepId,
         results: &'a RawValue,
         #[serde(skip_serializing_if = "Option::is_none")]
         error: Option<Problem>,
@@ -101,6 +102,7 @@ pub enum ServerMessage<'a> {
     },
     RestartTransaction {
         run_id: RunId,
+        step: &'a StepId,
     },
     StartAttempt {
         run_id: RunId,

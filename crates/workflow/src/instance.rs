@@ -10,7 +10,7 @@ use rusqlite::Connection;
 
 use crate::entry::{Defect, Outcome, StepId};
 use crate::version_1::JournalOrder;
-use crate::{HangGuard, Registry, Run};
+use crate::{HangGuard, Registry, Run, WorkerInstance};
 
 /// The code of one workflow name, in any language.
 pub trait Definition: Any + Send + Sync {
@@ -43,4 +43,9 @@ pub trait Instance: Send {
     /// Runs the SQL of the `transact` step in the session's transaction, which the core may roll back and repeat. It must
     /// not wait for another process. The step stays in progress until its outcome is delivered.
     fn run_transaction(&mut self, step: &StepId, connection: &Connection) -> Result<Outcome, Defect>;
+
+    /// The core replays such an instance in pages, and serves its transactions interactively.
+    fn as_worker_instance(&mut self) -> Option<&mut WorkerInstance> {
+        None
+    }
 }

@@ -24,6 +24,7 @@ mod tables;
 mod time;
 pub mod version_1;
 mod work;
+mod workers;
 
 pub use actions::{ActionWriter, PreparedActions};
 pub use engine_state::{EngineState, import_engine_state};
@@ -41,6 +42,7 @@ pub use schedule::Schedule;
 pub use tables::journal::StoredEntry;
 pub use time::{convert_to_ms, convert_to_timestamp};
 pub use work::{AttemptStage, Continuation, Queue, Work};
+pub use workers::{MessageSink, WorkerConnection, WorkerInstance, WorkerPermissions, WorkerPool};
 
 const MAX_NAME_BYTES: usize = 256;
 

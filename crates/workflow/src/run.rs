@@ -4,6 +4,7 @@ use futures::future::BoxFuture;
 use quirelog_engine::error::Result;
 use rusqlite::Connection;
 
+use crate::WorkerInstance;
 use crate::entry::{Defect, Entry, Outcome};
 use crate::operations::{OperationId, Operations};
 use crate::tables::journal::StoredEntry;
@@ -42,6 +43,10 @@ pub trait Run: Send {
 
     /// Runs the SQL of operation `id`, which stays pending. Returns `None` if the code turns out not to await it.
     fn run_transaction(&mut self, id: OperationId, connection: &Connection) -> Option<Result<Outcome, Defect>>;
+
+    fn as_worker_instance(&mut self) -> Option<&mut WorkerInstance> {
+        None
+    }
 
     /// The attempt begins with the next `advance`.
     fn start_attempt(&mut self, id: OperationId, idempotency_key: String, number: u32);

@@ -32,6 +32,13 @@ pub(super) struct ScheduledTimer {
     pub deadline: Timestamp,
 }
 
+impl ScheduledTimer {
+    /// The value of its `sleep` step.
+    pub fn format_output(&self) -> String {
+        format!("\"{}\"", self.occurrence)
+    }
+}
+
 impl Schedule {
     /// Parses `expression` (`minute hour day month weekday`, optionally preceded by seconds; `L` is the last day of
     /// the month) and the IANA name `time_zone`.

@@ -9,12 +9,12 @@ use quirelog_workflow_protocol::{Activation, Command, Job, Marker, Request};
 use rusqlite::Connection;
 use rustc_hash::FxHashMap;
 
-use crate::Instance;
 use crate::entry::{Defect, Entry, EntryKind, Outcome, StepId};
 use crate::operations::{Exit, OperationId, Operations};
 use crate::run::{ReplayEnd, Run};
 use crate::tables::journal::StoredEntry;
 use crate::work::{AttemptStage, Continuation, Queue, Work};
+use crate::{Instance, WorkerInstance};
 
 /// The kind in a step's id, with that of its other entries.
 const OTHER_ENTRY_KINDS: [(EntryKind, EntryKind); 4] = [
@@ -23,6 +23,12 @@ const OTHER_ENTRY_KINDS: [(EntryKind, EntryKind); 4] = [
     (EntryKind::Call, EntryKind::Reply),
     (EntryKind::SendSignal, EntryKind::SignalReceipt),
 ];
+
+/// Converts the id of an entry to that of its step.
+pub fn convert_to_sdk_step(step: StepId) -> StepId {
+    let kinds = OTHER_ENTRY_KINDS.into_iter().find(|(_, entry_kind)| *entry_kind == step.kind);
+    StepId { kind: kinds.map_or(step.kind, |(kind, _)| kind), ..step }
+}
 
 pub struct SdkRun {
     instance: Box<dyn Instance>,
@@ -68,6 +74,9 @@ impl SdkRun {
             Command::Suspend { step } => self.operations.suspend(self.find_operation(&step)?),
             Command::Resume { step } => _ = self.operations.resume(self.find_operation(&step)?),
             Command::Drop { step } => _ = self.operations.remove(self.find_operation(&step)?),
+            Command::PassMarker(Marker { step, .. }) if self.operations.find(&step).is_some() => {
+                return Some(Exit::Paused(Defect(format!("the SDK passed {step} twice"))));
+            }
             Command::PassMarker(Marker { step, version }) => {
                 if self.recorded_markers.remove(&step).is_none() {
                     self.operations.insert(step.replace_kind(EntryKind::Version), Work::Marker(version), None);
@@ -148,6 +157,9 @@ impl SdkRun {
 impl Run for SdkRun {
     fn replay_page(&mut self, page: Vec<StoredEntry>) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move {
+            if let Some(instance) = self.instance.as_worker_instance().filter(|_| self.operations.exit.is_none()) {
+                instance.prefetch_answers(&page).await?;
+            }
             for StoredEntry { index, entry, .. } in page {
                 if !self.is_mismatch {
                     self.replay_entry(index, entry).await?;
@@ -191,9 +203,7 @@ impl Run for SdkRun {
             }
             // The code has passed a marker before its entry.
             Some(Continuation::End(outcome)) if step.kind != EntryKind::Version => {
-                let kinds = OTHER_ENTRY_KINDS.into_iter().find(|(_, entry_kind)| *entry_kind == step.kind);
-                let step = StepId { kind: kinds.map_or(step.kind, |(kind, _)| kind), ..step };
-                self.jobs.push_back(Job::Deliver { step, outcome });
+                self.jobs.push_back(Job::Deliver { step: convert_to_sdk_step(step), outcome });
             }
             _ => {}
         }
@@ -201,6 +211,10 @@ impl Run for SdkRun {
 
     fn run_transaction(&mut self, id: OperationId, connection: &Connection) -> Option<Result<Outcome, Defect>> {
         Some(self.instance.run_transaction(&self.operations.get(id)?.step, connection))
+    }
+
+    fn as_worker_instance(&mut self) -> Option<&mut WorkerInstance> {
+        self.instance.as_worker_instance()
     }
 
     fn start_attempt(&mut self, id: OperationId, idempotency_key: String, number: u32) {

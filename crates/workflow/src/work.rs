@@ -187,8 +187,8 @@ impl Work {
     pub(crate) fn continue_after(self, outcome: Outcome) -> Result<Continuation, Defect> {
         let next_work = match (self, outcome) {
             (Self::StartTimer(Timer::Schedule { .. }), Ok(json)) => {
-                let ScheduledTimer { occurrence, deadline } = decode_entry(&json, "scheduled timer")?;
-                Self::Sleep { until_ms: convert_deadline_to_ms(deadline), output: format!("\"{occurrence}\"") }
+                let timer: ScheduledTimer = decode_entry(&json, "scheduled timer")?;
+                Self::Sleep { until_ms: convert_deadline_to_ms(timer.deadline), output: timer.format_output() }
             }
             (Self::StartTimer(_), Ok(json)) => {
                 let deadline: Timestamp = decode_entry(&json, "deadline")?;

@@ -455,6 +455,7 @@ mod tests {
             servers: Default::default(),
             slots: Vec::new(),
             migrations: Default::default(),
+            worker_workflows: Default::default(),
             cluster_version: 4,
         };
         let (clock, transport) = (create_clock_after_jump(), TcpTransport::new(&Default::default()).unwrap());

@@ -13,7 +13,7 @@ use hyper_util::rt::TokioIo;
 use metrics::{Counter, counter, gauge};
 use quirelog_admission::{Permit, SessionKey};
 use quirelog_engine::error::{Error, ErrorCode, Result};
-use quirelog_service::{Grant, SessionService, TransferTimer, check_body_size};
+use quirelog_service::{Grant, SessionService, TransferTimer, WorkerConnection, check_body_size};
 use quirelog_stream::{
     ClientMessage, ClientMessageType, Delivery, Outbox, Outgoing, Reassembler, Role, SocketError, SocketMessage,
     create_socket,
@@ -31,6 +31,8 @@ use crate::route::Route;
 
 /// The interval of the checks of the token and of silence. A pause of this process counts as one interval.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A silent worker is lost at the next check after this, so within 2.5 s.
+const WORKER_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The reader waits while this much is unsent, so that a client that does not read cannot add replies.
 const MAX_UNSENT_BYTES: usize = 1 << 20;
 /// Closing a socket with unread data resets it, which could destroy the last messages before the client has read them.
@@ -54,6 +56,8 @@ pub async fn serve_stream(
         requests: &requests,
         grant: upgrade.grant,
         has_node_certificate,
+        service,
+        worker: None,
         statements: StatementTable::default(),
         reassembler: Reassembler::default(),
         fragment_memory: service.engine.resources.admission.request_memory.create_permit(SessionKey::PROCESS),
@@ -101,6 +105,9 @@ struct Reader<'a> {
     /// At the handshake.
     grant: Grant,
     has_node_certificate: bool,
+    service: &'a SessionService,
+    /// From the first `worker` message.
+    worker: Option<WorkerConnection>,
     statements: StatementTable,
     reassembler: Reassembler,
     fragment_memory: Permit,
@@ -152,9 +159,15 @@ impl Reader<'_> {
 
     /// Returns whether the stream has been idle for too long.
     fn check_silence(&mut self) -> Result<bool> {
-        let silence_timeout = self.requests.handler.limits.header_timeout;
-        // The writer has its own timeout for a client that keeps the reader waiting.
-        if self.has_written.swap(false, Ordering::Relaxed) || !self.requests.outbox.has_space(MAX_UNSENT_BYTES) {
+        let (has_written, is_reading) =
+            (self.has_written.swap(false, Ordering::Relaxed), self.requests.outbox.has_space(MAX_UNSENT_BYTES));
+        let (silence_timeout, is_excused) = match self.worker {
+            // The socket of a paused worker still accepts writes, until its buffer is full.
+            Some(_) => (WORKER_SILENCE_TIMEOUT, has_written && !is_reading),
+            // The writer has its own timeout for a client that keeps the reader waiting.
+            None => (self.requests.handler.limits.header_timeout, has_written || !is_reading),
+        };
+        if is_excused {
             self.silence = Duration::ZERO;
         }
         if self.silence < silence_timeout {
@@ -162,7 +175,7 @@ impl Reader<'_> {
             return Ok(false);
         }
         let reject = || Error::unavailable(format!("the client has sent nothing for {silence_timeout:?}"));
-        self.requests.is_idle().then_some(true).ok_or_else(reject)
+        (self.requests.is_idle() && self.worker.is_none()).then_some(true).ok_or_else(reject)
     }
 
     fn handle_socket_message(&mut self, message: SocketMessage) -> Result<()> {
@@ -198,8 +211,24 @@ impl Reader<'_> {
             ClientMessageType::Ping => {
                 self.requests.outbox.push_message(br#"{"type":"pong""#, Bytes::new(), Delivery::Unordered)
             }
+            ClientMessageType::Worker => self.handle_worker_message(message)?,
         }
         Ok(())
+    }
+
+    fn handle_worker_message(&mut self, message: &ClientMessage) -> Result<()> {
+        let worker = match &mut self.worker {
+            Some(worker) => worker,
+            None => {
+                let requests = self.requests.clone();
+                let sink =
+                    move |body| requests.outbox.push_message(br#"{"type":"worker","body":"#, body, Delivery::Ordered);
+                self.worker.insert(self.service.connect_worker(&self.grant, Box::new(sink))?)
+            }
+        };
+        let body = self.statements.build_body(message.body, message.statements.as_deref())?;
+        check_body_size(body.count_expanded_bytes() as u64, self.requests.handler.limits.max_request_bytes as u64)?;
+        worker.handle_message(&body.expand_statements())
     }
 }
 

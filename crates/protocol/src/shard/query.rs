@@ -124,4 +124,5 @@ pub enum SessionFilter {
     HasPausedWorkflows,
     HasFailedWorkflows,
     HasHeldWorkflows,
+    AwaitsWorker,
 }

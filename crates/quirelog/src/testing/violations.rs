@@ -9,7 +9,9 @@ use super::TestEngine;
 impl TestEngine {
     /// Reports each such pause once, so that a test can go on to deploy a fix and resume the workflow.
     pub(super) async fn check_violations(&mut self) -> Result<()> {
-        for (session, _) in self.list_summaries().await?.into_iter().filter(|(_, summary)| summary.paused_count > 0) {
+        for (session, _) in
+            self.list_summaries().await?.into_iter().filter(|(_, summary)| summary.get_paused_count() > 0)
+        {
             for workflow in self.read_workflows(&session, Some(Status::Paused)).await? {
                 let Some(reason) = workflow.error.filter(|reason| reason.starts_with(VIOLATION_PREFIX)) else {
                     continue;

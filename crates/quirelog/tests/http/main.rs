@@ -52,6 +52,7 @@ mod stream;
 mod stuck_code;
 mod transactions;
 mod version_1_journals;
+mod workers;
 mod workflow_actions;
 mod workflow_limits;
 mod workflow_search;

@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use futures::{SinkExt, StreamExt};
-use quirelog_stream::{Reassembler, Role, Socket, SocketMessage, create_socket};
+use quirelog_stream::{Reassembler, Role, Socket, SocketError, SocketMessage, create_socket};
 use reqwest::RequestBuilder;
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 
-use crate::harness::{Cluster, build_statements, wait_until};
+use crate::harness::{Api, Cluster, build_statements, wait_until};
 use crate::security::send_request;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -30,13 +30,21 @@ pub fn add_handshake_headers(request: RequestBuilder) -> RequestBuilder {
 }
 
 fn build_plain_request(cluster: &Cluster) -> RequestBuilder {
+    build_stream_request(&cluster.api(0))
+}
+
+fn build_stream_request(api: &Api) -> RequestBuilder {
     let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
-    client.get(format!("{}/v1/stream", cluster.api(0).url))
+    client.get(format!("{}/v1/stream", api.url))
 }
 
 impl RawStream {
     async fn open(cluster: &Cluster) -> Self {
         Self::open_with(build_plain_request(cluster)).await
+    }
+
+    pub async fn open_at(api: &Api) -> Self {
+        Self::open_with(build_stream_request(api)).await
     }
 
     pub async fn open_with(request: RequestBuilder) -> Self {
@@ -48,11 +56,15 @@ impl RawStream {
     }
 
     async fn send(&mut self, messages: Value) {
-        self.socket.send(SocketMessage::text(messages.to_string())).await.unwrap();
+        self.try_send(messages).await.unwrap();
+    }
+
+    pub async fn try_send(&mut self, messages: Value) -> Result<(), SocketError> {
+        self.socket.send(SocketMessage::text(messages.to_string())).await
     }
 
     /// Returns `None` at the end of the stream.
-    async fn try_receive(&mut self) -> Option<Value> {
+    pub async fn try_receive(&mut self) -> Option<Value> {
         while self.received.is_empty() {
             match timeout(TIMEOUT, self.socket.next()).await.expect("a message arrives")?.ok()? {
                 SocketMessage::Text(text) => self.received = serde_json::from_str(&text).unwrap(),

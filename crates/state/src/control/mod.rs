@@ -45,6 +45,7 @@ const LAST_CHANGES_KEY: &[u8] = b"o";
 const REFUSALS_KEY: &[u8] = b"n";
 const CRASH_TABLE_KEY: &[u8] = b"x";
 const MIGRATIONS_KEY: &[u8] = b"m";
+const WORKER_WORKFLOWS_KEY: &[u8] = b"u";
 const MIN_SHARD_BUDGET_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +93,7 @@ impl ControlMachine {
             slots: vec![SlotAssignment::default(); usize::from(SLOT_COUNT)],
             cluster_version: VersionRange::get_supported().max,
             migrations: Arc::default(),
+            worker_workflows: Arc::default(),
         };
         let lost_stores = BTreeSet::new();
         place_replicas(&mut map, &lost_stores);
@@ -131,6 +133,9 @@ impl ControlMachine {
             Arc::make_mut(&mut machine.map).migrations = decode_value(MIGRATIONS_KEY, value)?;
             machine.stored_migration_revision = machine.map.migrations.revision;
         }
+        if let Some(value) = storage.get(WORKER_WORKFLOWS_KEY)? {
+            Arc::make_mut(&mut machine.map).worker_workflows = decode_value(WORKER_WORKFLOWS_KEY, value)?;
+        }
         Ok(Some(machine))
     }
 
@@ -155,6 +160,9 @@ impl ControlMachine {
             let migrations = Some(&machine.map.migrations)
                 .filter(|catalog| catalog.revision != machine.stored_migration_revision)
                 .map(|catalog| encode_value(MIGRATIONS_KEY.to_vec(), catalog));
+            let worker_workflows = Some(&machine.map.worker_workflows).filter(|workflows| !workflows.is_empty());
+            let worker_workflows =
+                worker_workflows.map(|workflows| encode_value(WORKER_WORKFLOWS_KEY.to_vec(), workflows));
             std::iter::once(encode_value(STATE_KEY.to_vec(), &machine))
                 .chain(identity)
                 .chain(cluster_version)
@@ -162,6 +170,7 @@ impl ControlMachine {
                 .chain(refusals)
                 .chain(location)
                 .chain(migrations)
+                .chain(worker_workflows)
                 .chain([encode_value(CRASH_TABLE_KEY.to_vec(), &machine.crash_table)])
         }))
     }
@@ -298,6 +307,9 @@ impl ControlMachine {
                     Arc::make_mut(&mut catalog).revision = map.version;
                     map.migrations = catalog;
                 }
+            }
+            ControlCommand::RenewWorkerWorkflows { workflows, now_ms } => {
+                Arc::make_mut(&mut map.worker_workflows).renew_workflows(workflows, now_ms)
             }
             ControlCommand::FinishStartup => self.is_starting = map.servers.values().all(|info| info.is_draining),
             ControlCommand::SetHotBudget { hot_budget_bytes } => {

@@ -10,12 +10,13 @@ use quirelog_protocol::control::{
     ClusterMap, ClusterSettings, ControlCommand, NodeId, ServerId, ServerInfo, SlotAssignment, StoreInfo,
 };
 use quirelog_protocol::migration_catalog::MigrationCatalog;
+use quirelog_protocol::worker_workflows::WorkerWorkflows;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// A node that has been silent for longer may have been replaced by an older release.
 const REPORT_TIMEOUT_MS: u64 = 2_000;
 
-/// The map as directory version 4 stored it. The cluster version and the migrations have keys of their own.
+/// The map as directory version 4 stored it. Its later fields have keys of their own.
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "ClusterMap")]
 struct StoredMap {
@@ -30,6 +31,8 @@ struct StoredMap {
     cluster_version: u32,
     #[serde(skip)]
     migrations: Arc<MigrationCatalog>,
+    #[serde(skip)]
+    worker_workflows: Arc<WorkerWorkflows>,
 }
 
 pub(super) fn serialize_map<S: Serializer>(map: &Arc<ClusterMap>, serializer: S) -> Result<S::Ok, S::Error> {

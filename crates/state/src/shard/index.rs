@@ -35,6 +35,7 @@ pub struct IndexEntry {
     has_paused_workflows: bool,
     has_failed_workflows: bool,
     has_held_workflows: bool,
+    awaits_worker: bool,
     needs_compaction: bool,
     is_mergeable: bool,
     has_epoch_resources: bool,
@@ -66,9 +67,10 @@ impl SessionRecord {
             is_visible: self.is_visible(),
             wake_at_ms: self.summary.get_deadline_ms(),
             size_class: self.get_unpromoted_bytes().checked_ilog2(),
-            has_paused_workflows: self.summary.paused_count > 0,
+            has_paused_workflows: self.summary.get_paused_count() > 0,
             has_failed_workflows: self.summary.failed_count > 0,
             has_held_workflows: self.summary.is_held(),
+            awaits_worker: self.summary.awaits_worker(),
             needs_compaction: self.bytes.bulk_page_count > 2 * u64::from(self.state.page_count),
             is_mergeable: self.get_unpromoted_bytes() > 2 * self.state.size_bytes() + MERGE_SLACK_BYTES,
             has_epoch_resources: self.owner.is_some() && (!self.is_visible() || self.bytes.epoch_pack_count > 0),
@@ -93,6 +95,7 @@ pub struct SessionIndex {
     pub paused: BTreeSet<SessionId>,
     pub failed: BTreeSet<SessionId>,
     pub held: BTreeSet<SessionId>,
+    pub awaiting_worker: BTreeSet<SessionId>,
     /// Sessions whose bulk packs hold over twice their pages.
     pub needing_compaction: BTreeSet<(SlotId, SessionUid)>,
     /// Sessions that a checkpoint and a merge of hot packs would at least halve.
@@ -134,6 +137,7 @@ impl SessionIndex {
         move_key(&mut self.by_bulk_size_class, old.bulk_size_class, new.bulk_size_class, |class| (class, uid));
         toggle_key(&mut self.paused, old.has_paused_workflows, new.has_paused_workflows, || id.clone());
         toggle_key(&mut self.failed, old.has_failed_workflows, new.has_failed_workflows, || id.clone());
+        toggle_key(&mut self.awaiting_worker, old.awaits_worker, new.awaits_worker, || id.clone());
         toggle_key(&mut self.held, old.has_held_workflows, new.has_held_workflows, || id.clone());
         toggle_key(&mut self.needing_compaction, old.needs_compaction, new.needs_compaction, || (id.slot(), uid));
         toggle_key(&mut self.mergeable, old.is_mergeable, new.is_mergeable, || (id.slot(), uid));

@@ -118,6 +118,7 @@ impl ShardMachine {
         let ids: &mut dyn Iterator<Item = &SessionId> = match filter {
             SessionFilter::All => &mut self.uids_by_id.range(range).map(|(id, _)| id),
             SessionFilter::HasPausedWorkflows => &mut self.index.paused.range(range),
+            SessionFilter::AwaitsWorker => &mut self.index.awaiting_worker.range(range),
             SessionFilter::HasFailedWorkflows => &mut self.index.failed.range(range),
             SessionFilter::HasHeldWorkflows => &mut self.index.held.range(range),
         };

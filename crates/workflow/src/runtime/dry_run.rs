@@ -6,7 +6,8 @@ use std::sync::Arc;
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::Session;
 
-use super::loader::{create_run, read_page};
+use super::loader::{create_run, create_worker_run, needs_worker, read_page};
+use super::worker_waits::describe_missing_worker;
 use super::{Runtime, WorkflowSession};
 use crate::entry::{Entry, EntryKind, StepId};
 use crate::operations::Exit;
@@ -16,6 +17,7 @@ use crate::tables::lifecycle::{self, WorkflowRow};
 use crate::tables::progress;
 use crate::version_1::JournalOrder;
 use crate::work::SentCall;
+use crate::workers::{Placement, RunRequest};
 
 pub struct DryRun {
     /// `None` if the code waits for a step after the last replayed entry.
@@ -31,12 +33,31 @@ pub struct Failure {
     pub callee: Option<SentCall>,
 }
 
-/// Replays the journal as the loader does. With `end_index`, it replays only the entries before that index.
+/// Replays the journal as the loader does. With `end_index`, it replays only the entries before that index. While
+/// the code of a worker pauses, it tries the other builds, but none of `excluded_builds`.
 pub async fn replay_journal(
     runtime: &Arc<Runtime>,
     session: &Arc<Session>,
     row: &WorkflowRow,
     end_index: Option<u32>,
+    mut excluded_builds: Vec<String>,
+) -> Result<DryRun> {
+    loop {
+        let mut dry_run = replay_in_one_build(runtime, session, row, end_index, &excluded_builds).await?;
+        let is_paused = matches!(dry_run.exit, Some(Exit::Paused(_)));
+        let instance = dry_run.run.as_worker_instance().filter(|_| is_paused);
+        if !instance.is_some_and(|instance| instance.exclude_build(&mut excluded_builds)) {
+            return Ok(dry_run);
+        }
+    }
+}
+
+async fn replay_in_one_build(
+    runtime: &Arc<Runtime>,
+    session: &Arc<Session>,
+    row: &WorkflowRow,
+    end_index: Option<u32>,
+    excluded_builds: &[String],
 ) -> Result<DryRun> {
     let read = session.read_ungated(|step| {
         let db = step.get_engine_connection();
@@ -45,7 +66,21 @@ pub async fn replay_journal(
     });
     let (mut source, journal_bytes, has_passed_end) = session.run_workflow_transaction(read).await?;
     let size_bytes = source.input.len() + journal_bytes;
-    let run = create_run(runtime, session, row.key, &mut source, JournalOrder::CONFIRMED);
+    let run = if needs_worker(runtime, &source) && runtime.is_worker_workflow(session.id(), &source.name) {
+        let request =
+            RunRequest { session, key: row.key, workflow_id: &source.id, name: &source.name, excluded_builds };
+        match runtime.workers.place_run(request).await {
+            Placement::Assigned(assignment) => {
+                Some(create_worker_run(runtime, session, row.key, &mut source, assignment, true))
+            }
+            Placement::NoWorker => return Err(Error::unavailable(describe_missing_worker(&source.name))),
+            Placement::Blamed(reason) => {
+                return Err(Error::invalid_request(format!("the workflow cannot be replayed, since {reason}")));
+            }
+        }
+    } else {
+        create_run(runtime, session, row.key, &mut source, JournalOrder::CONFIRMED)
+    };
     let mut run = run.ok_or_else(|| Error::invalid_request(runtime.describe_missing_code(&source.name)))?;
     let pool = &session.get_admission().work_memory;
     let _permit = pool.acquire(session.get_key(), size_bytes.min(pool.capacity() / 4)).await;

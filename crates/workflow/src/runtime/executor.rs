@@ -4,24 +4,25 @@
 
 mod inbox;
 mod transact;
+mod worker_transact;
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, LazyLock};
 
 use quirelog_engine::clock::wait_for_clock_check;
-use quirelog_engine::error::Result;
+use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::Session;
 use quirelog_faults::has_defect;
 use tokio::sync::Notify;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use self::inbox::InboxReader;
+use self::transact::StepSql;
 use super::loader::{LoadedWorkflow, load_workflow};
 use super::recorder::Recorder;
 use super::writer::Writer;
 use super::{Runtime, Task, WorkflowSession, take_notification};
 use crate::entry::{Defect, Entry, EntryKind, Outcome};
-use crate::events;
 use crate::message::{Message, OutgoingMessage, format_reply_inbox_name};
 use crate::operations::{Exit, OperationId, Operations};
 use crate::run::Run;
@@ -29,6 +30,7 @@ use crate::tables::calls::{self, CalleeRetry};
 use crate::tables::{journal, ordering};
 use crate::time::convert_to_ms;
 use crate::work::{AttemptStage, Queue, Work};
+use crate::{Release, events};
 
 /// A waiting workflow stays in memory this long for each journal entry. Replaying an entry takes about a thousandth
 /// of that, which bounds replay's share of elapsed time however long the journal grows. See journal/workflow-eviction.md.
@@ -63,6 +65,12 @@ struct Executor<'a> {
     attempt_token: Option<TaskTrackerToken>,
     /// See `Registry::evicts_at_every_step`.
     is_eviction_due: bool,
+    /// The last `transact` step whose function a worker has had to run again, and how often.
+    conflicts: Option<(OperationId, u32)>,
+    /// The builds of workers whose code would have paused the workflow.
+    excluded_builds: &'a mut Vec<String>,
+    /// Whether the workflow continues in another worker once this executor has stopped.
+    needs_other_worker: bool,
 }
 
 enum Action {
@@ -76,6 +84,7 @@ enum Action {
     ExpireTimer(OperationId),
     StartAttempts,
     Transact(OperationId),
+    LeaveWorker,
     Wait,
     Exit(Exit),
 }
@@ -86,63 +95,113 @@ const CONTINUE: Progress = Progress::Continue(());
 const STOP: Progress = Progress::Break(());
 
 pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, key: i64, notify: &Notify) -> Result<()> {
-    let Some(loaded) = load_workflow(runtime, session, key).await? else { return Ok(()) };
-    let LoadedWorkflow { run, source, entry_count, is_cancel_requested, unsent_retries } = loaded;
-    let mut executor = Executor {
-        runtime,
-        session,
-        key,
-        notify,
-        run,
-        writer: Writer::new(runtime, session, key, source.journal, entry_count),
-        recorder: Recorder::new(runtime, session, key, source.message_seed, source.identity),
-        workflow_id: source.id,
-        inbox: InboxReader::default(),
-        has_unread_events: is_cancel_requested,
-        has_unread_rows: false,
-        last_reply_name: None,
-        unsent_retries,
-        is_near_size_limit: false,
-        is_synchronized: false,
-        attempt_token: None,
-        is_eviction_due: false,
-    };
+    let mut excluded_builds = Vec::new();
     loop {
-        // The workflow reads the clock for its timers outside a step.
-        wait_for_clock_check(&*runtime.engine.clock).await;
-        executor.run.advance().await?;
-        if executor.attempt_token.is_some() && !executor.run.get_operations().has_attempt() {
-            executor.release_attempt_token().await?;
-        }
-        let progress = match executor.choose_action() {
-            Action::ReportViolation(violation) => Box::pin(executor.report_violation(violation)).await?,
-            Action::ReadInbox => Box::pin(executor.read_inbox()).await?,
-            Action::CheckSignal(id) => Box::pin(executor.check_signal(id)).await?,
-            Action::CheckTargets => {
-                Box::pin(executor.recorder.check_targets(executor.run.get_operations())).await;
-                CONTINUE
-            }
-            Action::SendRetries => Box::pin(executor.send_retries()).await?,
-            Action::Record(id) => executor.record(id).await?,
-            Action::Synchronize => executor.synchronize(false).await?,
-            Action::ExpireTimer(id) => executor.expire_timer(id).await?,
-            Action::StartAttempts => executor.start_attempts().await?,
-            Action::Transact(id) => executor.transact(id).await?,
-            Action::Wait => executor.wait().await?,
-            Action::Exit(exit) => executor.exit(&exit).await?,
+        let Some(loaded) = load_workflow(runtime, session, key, &mut excluded_builds).await? else { return Ok(()) };
+        let LoadedWorkflow { run, source, entry_count, is_cancel_requested, unsent_retries } = loaded;
+        let mut executor = Executor {
+            runtime,
+            session,
+            key,
+            notify,
+            run,
+            writer: Writer::new(runtime, session, key, source.journal, entry_count),
+            recorder: Recorder::new(runtime, session, key, source.message_seed, source.identity),
+            workflow_id: source.id,
+            inbox: InboxReader::default(),
+            has_unread_events: is_cancel_requested,
+            has_unread_rows: false,
+            last_reply_name: None,
+            unsent_retries,
+            is_near_size_limit: false,
+            is_synchronized: false,
+            attempt_token: None,
+            is_eviction_due: false,
+            conflicts: None,
+            excluded_builds: &mut excluded_builds,
+            needs_other_worker: false,
         };
-        if progress.is_break() {
+        if let Err(error) = executor.perform_actions().await {
+            Box::pin(executor.handle_error(error)).await?;
+        }
+        if !executor.needs_other_worker {
             return Ok(());
         }
-        if std::mem::take(&mut executor.is_eviction_due) && !executor.run.get_operations().has_attempt() {
-            notify.notify_one();
-            return Box::pin(executor.flush_buffer()).await.map(drop);
-        }
-        tokio::task::consume_budget().await;
     }
 }
 
 impl Executor<'_> {
+    async fn perform_actions(&mut self) -> Result<()> {
+        loop {
+            // The workflow reads the clock for its timers outside a step.
+            wait_for_clock_check(&*self.runtime.engine.clock).await;
+            self.run.advance().await?;
+            if self.attempt_token.is_some() && !self.run.get_operations().has_attempt() {
+                self.release_attempt_token().await?;
+            }
+            let progress = match self.choose_action() {
+                Action::ReportViolation(violation) => Box::pin(self.report_violation(violation)).await?,
+                Action::ReadInbox => Box::pin(self.read_inbox()).await?,
+                Action::CheckSignal(id) => Box::pin(self.check_signal(id)).await?,
+                Action::CheckTargets => {
+                    Box::pin(self.recorder.check_targets(self.run.get_operations())).await;
+                    CONTINUE
+                }
+                Action::SendRetries => Box::pin(self.send_retries()).await?,
+                Action::Record(id) => self.record(id).await?,
+                Action::Synchronize => self.synchronize(false).await?,
+                Action::ExpireTimer(id) => self.expire_timer(id).await?,
+                Action::StartAttempts => self.start_attempts().await?,
+                Action::Transact(id) if self.run.as_worker_instance().is_some() => {
+                    Box::pin(self.transact_in_worker(id)).await?
+                }
+                Action::Transact(id) => self.transact(id, StepSql::InProcess).await?,
+                Action::LeaveWorker => Box::pin(self.leave_worker()).await?,
+                Action::Wait => self.wait().await?,
+                Action::Exit(exit) => self.exit(&exit).await?,
+            };
+            if progress.is_break() {
+                return Ok(());
+            }
+            if std::mem::take(&mut self.is_eviction_due) && !self.run.get_operations().has_attempt() {
+                self.notify.notify_one();
+                return Box::pin(self.flush_buffer()).await.map(drop);
+            }
+            tokio::task::consume_budget().await;
+        }
+    }
+
+    /// Keeps the buffered results of attempts if only the worker has failed. Returns `error` unless another can continue at once.
+    async fn handle_error(&mut self, error: Error) -> Result<()> {
+        let Some(instance) = self.run.as_worker_instance().filter(|instance| instance.has_failed()) else {
+            return Err(error);
+        };
+        let is_lost = !instance.is_worker_available();
+        self.save_buffer().await?;
+        self.needs_other_worker = is_lost;
+        if is_lost { Ok(()) } else { Err(error) }
+    }
+
+    /// A draining worker may exit once the run is evicted, so the results of its attempts must be durable first.
+    async fn leave_worker(&mut self) -> Result<Progress> {
+        self.save_buffer().await?;
+        self.session.read(|_| Ok::<_, Error>(())).await?.wait().await??;
+        self.needs_other_worker = true;
+        Ok(STOP)
+    }
+
+    /// Writes the buffer before the run is dropped, unless that would separate markers that were reached together.
+    async fn save_buffer(&mut self) -> Result<()> {
+        if self.writer.has_buffered_entries() && !self.run.get_operations().has_queued(Queue::Version) {
+            _ = self.flush_buffer().await?;
+        }
+        Ok(())
+    }
+
+    fn is_worker_draining(&mut self) -> bool {
+        self.run.as_worker_instance().is_some_and(|instance| instance.is_draining())
+    }
+
     /// Markers come first, which replay relies on. Events precede timers, so that a signal that arrived in time wins
     /// against its timeout however late the workflow wakes. One that arrived later waits for the timer. Timers
     /// precede transactions, which could starve them. Events and timers precede messages and attempts, which they may
@@ -168,6 +227,7 @@ impl Executor<'_> {
         }
         let now_ms = self.runtime.engine.clock.now_ms();
         self.collect_new_events();
+        let is_draining = self.is_worker_draining();
         let operations = &*self.run.get_operations();
         let find_due = |queue| operations.find_due(queue, now_ms);
         let find_due_wait = || {
@@ -192,6 +252,8 @@ impl Executor<'_> {
             }
         } else if !operations.has_queued_operations() {
             Action::Exit(Exit::Paused(Defect("the code awaits a future that is not a step".into())))
+        } else if is_draining && !operations.has_queued(Queue::Attempt) {
+            Action::LeaveWorker
         } else if self.has_unread_events {
             Action::Synchronize
         } else if let Some(action) = find_due_wait() {
@@ -398,6 +460,9 @@ impl Executor<'_> {
 
     /// A process that is stopping starts none, and leaves the workflow to the next owner once those in progress have ended.
     async fn start_attempts(&mut self) -> Result<Progress> {
+        if self.is_worker_draining() && self.run.get_operations().has_queued(Queue::Attempt) {
+            return self.run.wait_for_attempts().await.map(Progress::Continue);
+        }
         let tracker = &self.runtime.engine.attempt_tracker;
         self.attempt_token.get_or_insert_with(|| tracker.token());
         if !tracker.is_closed() {
@@ -457,7 +522,15 @@ impl Executor<'_> {
 
     async fn exit(&mut self, exit: &Exit) -> Result<Progress> {
         let retention_ms = convert_to_ms(self.runtime.engine.config.limits.retention);
-        let release = &self.runtime.registry.release;
+        let mut worker_release = None;
+        if let (Exit::Paused(_), Some(instance)) = (exit, self.run.as_worker_instance()) {
+            if instance.exclude_build(self.excluded_builds) {
+                return Box::pin(self.leave_worker()).await;
+            }
+            worker_release =
+                Some(Release { application_version: None, build_id: Some(instance.get_build_id().into()) });
+        }
+        let release = worker_release.as_ref().unwrap_or(&self.runtime.registry.release);
         let write = self.writer.write(|transaction| {
             let (db, row) = (transaction.step.get_engine_connection(), &transaction.row);
             match exit {

@@ -7,7 +7,9 @@ use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_engine::session::Session;
 use quirelog_workflow_protocol::RunInput;
 
+use super::hang::pause_until_resumed;
 use super::import_pause::pause_marked_workflow;
+use super::worker_waits::defer_until_worker;
 use super::{HangGuard, Runtime, WorkflowSession};
 use crate::run::{ReplayEnd, Run};
 use crate::sdk_run::SdkRun;
@@ -16,7 +18,8 @@ use crate::tables::journal::{self, Journal, JournalVersion, StoredEntry};
 use crate::tables::lifecycle::{self, Cancellation, Source};
 use crate::tables::{self, ordering, progress};
 use crate::version_1::JournalOrder;
-use crate::{Wait, WaitKind};
+use crate::workers::{Assignment, Placement, RunRequest};
+use crate::{Wait, WaitKind, WorkerInstance};
 
 const PAGE_ENTRY_COUNT: u32 = 256;
 const MIN_DEFERRAL_MS: u64 = 1_000;
@@ -43,20 +46,55 @@ struct StoredWorkflow {
     unsent_retries: Vec<CalleeRetry>,
 }
 
-/// Returns `None` if the workflow is not due, if this process lacks its code, or if the session cannot be migrated.
-pub async fn load_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, key: i64) -> Result<Option<LoadedWorkflow>> {
+/// Returns `None` if the workflow is not due, if this process lacks its code, or if the session cannot be migrated. It
+/// clears `excluded_builds` if no worker has another build.
+pub async fn load_workflow(
+    runtime: &Arc<Runtime>,
+    session: &Arc<Session>,
+    key: i64,
+    excluded_builds: &mut Vec<String>,
+) -> Result<Option<LoadedWorkflow>> {
     if runtime.hung_workflows.contains(session.id(), key) {
         return Ok(None);
     }
     let pool = &session.get_admission().work_memory;
     let mut permit = pool.create_permit(session.get_key());
+    let mut awaited_placement = None;
     loop {
         let Some(mut stored) = read_due_workflow(session, key).await? else { return Ok(None) };
         if stored.source.has_import_mark {
             return Box::pin(pause_marked_workflow(runtime, session, key, &stored.source.id)).await.map(|()| None);
         }
         let input_bytes = stored.source.input.len();
-        let Some(mut run) = create_run(runtime, session, key, &mut stored.source, stored.order) else {
+        let mut run = None;
+        if needs_worker(runtime, &stored.source) {
+            let (workflow_id, name) = (&stored.source.id, &stored.source.name);
+            let request = RunRequest { session, key, workflow_id, name, excluded_builds };
+            match awaited_placement.take().or_else(|| runtime.workers.try_place_run(request)) {
+                Some(Placement::Assigned(assignment)) => {
+                    run = Some(create_worker_run(runtime, session, key, &mut stored.source, assignment, false))
+                }
+                Some(Placement::NoWorker) if !excluded_builds.is_empty() => {
+                    excluded_builds.clear();
+                    continue;
+                }
+                Some(Placement::NoWorker) if runtime.is_worker_workflow(session.id(), name) => {
+                    return Box::pin(defer_until_worker(runtime, session, key, name)).await.map(|()| None);
+                }
+                Some(Placement::NoWorker) => {}
+                Some(Placement::Blamed(reason)) => {
+                    return Box::pin(pause_until_resumed(session, key, workflow_id, &reason)).await.map(|()| None);
+                }
+                // A backlog of workflows must hold no payloads, so the rows are read again.
+                None => {
+                    drop((stored.source.input, stored.first_page));
+                    permit = pool.create_permit(session.get_key());
+                    awaited_placement = Some(Box::pin(runtime.workers.place_run(request)).await);
+                    continue;
+                }
+            }
+        }
+        let Some(mut run) = run.or_else(|| create_run(runtime, session, key, &mut stored.source, stored.order)) else {
             let reason = runtime.describe_missing_code(&stored.source.name);
             let wait = Wait { kind: WaitKind::Code, name: stored.source.name };
             return defer_workflow(session, key, &reason, wait).await.map(|()| None);
@@ -171,15 +209,37 @@ pub fn create_run(
 ) -> Option<Box<dyn Run>> {
     let (definition, registry) = (runtime.registry.get_definition(&source.name)?, &runtime.registry);
     let hang_guard = HangGuard::new(runtime, session, key, source.id.clone());
-    let input = RunInput {
+    let input = take_run_input(session, source);
+    match source.journal.version {
+        JournalVersion::One => definition.create_version_1_run(input, hang_guard, registry, order),
+        JournalVersion::Two => Some(Box::new(SdkRun::new(definition.create_instance(input, hang_guard, registry)))),
+    }
+}
+
+/// Only the Rust SDK replays journal version 1.
+pub fn needs_worker(runtime: &Runtime, source: &Source) -> bool {
+    source.journal.version == JournalVersion::Two && runtime.registry.get_definition(&source.name).is_none()
+}
+
+/// Takes the input of `source`, and sends nothing yet.
+pub fn create_worker_run(
+    runtime: &Arc<Runtime>,
+    session: &Arc<Session>,
+    key: i64,
+    source: &mut Source,
+    assignment: Assignment,
+    is_dry_run: bool,
+) -> Box<dyn Run> {
+    let input = take_run_input(session, source);
+    Box::new(SdkRun::new(Box::new(WorkerInstance::new(runtime, session, key, assignment, input, is_dry_run))))
+}
+
+fn take_run_input(session: &Session, source: &mut Source) -> RunInput {
+    RunInput {
         session_id: session.id().to_string(),
         workflow_id: source.id.clone(),
         workflow_name: source.name.clone(),
         input: std::mem::take(&mut source.input),
-    };
-    match source.journal.version {
-        JournalVersion::One => definition.create_version_1_run(input, hang_guard, registry, order),
-        JournalVersion::Two => Some(Box::new(SdkRun::new(definition.create_instance(input, hang_guard, registry)))),
     }
 }
 

@@ -18,6 +18,7 @@ mod loader;
 mod recorder;
 mod resumption;
 mod retry;
+mod worker_waits;
 mod writer;
 
 use std::panic::AssertUnwindSafe;
@@ -42,7 +43,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::futures::OwnedNotified;
 use tokio::sync::{Notify, Semaphore};
 
-use crate::{MessageBatch, Registry};
+use crate::{MessageBatch, Registry, WorkerPool};
 
 /// The limit on a session's executors, and separately on its senders. Further work stays due until a task ends.
 const MAX_TASK_COUNT: u32 = 2_048;
@@ -61,19 +62,27 @@ pub trait Peer: Send + Sync {
 pub struct Runtime {
     pub(crate) engine: Arc<Engine>,
     pub(crate) registry: Arc<Registry>,
+    pub workers: WorkerPool,
     peer: Weak<dyn Peer>,
     hung_workflows: HungWorkflows,
 }
 
 impl Runtime {
     pub fn new(engine: Arc<Engine>, registry: Arc<Registry>, peer: Weak<dyn Peer>) -> Self {
-        Self { engine, registry, peer, hung_workflows: HungWorkflows::default() }
+        Self { engine, registry, workers: WorkerPool::default(), peer, hung_workflows: HungWorkflows::default() }
     }
 
     /// Starts the background work that concerns no single session. It ends when the engine stops.
     pub fn spawn_tasks(self: &Arc<Self>) {
         self.engine
             .spawn_task(&tokio::runtime::Handle::current(), |_| resumption::resume_matching_workflows(self.clone()));
+    }
+
+    /// Whether a worker runs the workflow `name` for `session`, or has done so recently.
+    pub fn is_worker_workflow(&self, session: &SessionId, name: &str) -> bool {
+        let (recorded, session_id) = (&self.engine.membership.get_routes().map.worker_workflows, session.as_str());
+        self.workers.has_worker(session_id, name, &[])
+            || recorded.contains(name, session_id, self.engine.clock.now_ms())
     }
 
     fn describe_missing_code(&self, name: &str) -> String {

@@ -48,12 +48,12 @@ impl Runtime {
     }
 
     async fn replay_for_retry(self: &Arc<Self>, session: &Arc<Session>, row: &WorkflowRow) -> Result<RetryPlan> {
-        let mut dry_run = replay_journal(self, session, row, None).await?;
+        let mut dry_run = replay_journal(self, session, row, None, Vec::new()).await?;
         let mut exit = dry_run.exit.take();
         let failures = dry_run.into_final_failures();
         let first_removed_index = failures.last().map(|failure| failure.index);
         if first_removed_index.is_some() {
-            exit = replay_journal(self, session, row, first_removed_index).await?.exit;
+            exit = replay_journal(self, session, row, first_removed_index, Vec::new()).await?.exit;
         }
         match exit {
             Some(Exit::Paused(Defect(reason))) => {

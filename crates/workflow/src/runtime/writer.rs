@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use quirelog_engine::error::Result;
-use quirelog_engine::session::{BodyError, Gated, Session, Step};
+use quirelog_engine::session::{BodyError, Ending, Gated, InteractiveTransaction, Session, Step};
 use quirelog_faults::{Switch, has_switch};
 use rusqlite::Connection;
 
@@ -95,22 +95,24 @@ impl<'a> Writer<'a> {
         &mut self,
         body: impl FnMut(&mut Transaction<'_, '_>) -> Result<T> + Send,
     ) -> (Result<Option<T>>, Gated<()>) {
-        self.run_transaction(|step| step.remove_size_limit(), body).await
+        self.run_transaction(|step| step.remove_size_limit(), None, body).await
     }
 
     /// Writes the buffer and `body`'s changes in one transaction, without waiting for durability. It retries
     /// infrastructure errors, so that the result of an external call is not lost to them. The value is `None` if a
-    /// client has ended the workflow by force.
+    /// client has ended the workflow by force. The step ends the `interactive` transaction, if there is one.
     pub async fn write_step<T: Send, E: BodyError>(
         &mut self,
+        interactive: Option<(&mut InteractiveTransaction, Ending<'_>)>,
         body: impl FnMut(&mut Transaction<'_, '_>) -> Result<T, E> + Send,
     ) -> (Result<Option<T>, E>, Gated<()>) {
-        self.run_transaction(|_| {}, body).await
+        self.run_transaction(|_| {}, interactive, body).await
     }
 
     async fn run_transaction<T: Send, E: BodyError>(
         &mut self,
         prepare_step: fn(&mut Step<'_>),
+        mut interactive: Option<(&mut InteractiveTransaction, Ending<'_>)>,
         mut body: impl FnMut(&mut Transaction<'_, '_>) -> Result<T, E> + Send,
     ) -> (Result<Option<T>, E>, Gated<()>) {
         let messages = self.buffer.iter_mut().filter_map(|(_, outgoing)| outgoing.as_mut());
@@ -123,11 +125,16 @@ impl<'a> Writer<'a> {
             wait_for_retry(&mut backoff, self.session, &error).await;
         }
         let (result, gate) = loop {
-            let write = self.session.write(|step| {
+            let run_step = |step: &mut Step<'_>| {
                 prepare_step(step);
                 self.run_body(step, &mut body)
-            });
-            match self.session.run_workflow_transaction(write).await {
+            };
+            let result = match &mut interactive {
+                // It may hold the lock for which the session's other tasks wait, so it must not queue behind them.
+                Some((transaction, ending)) => Box::pin(transaction.finish(*ending, run_step)).await,
+                None => self.session.run_workflow_transaction(self.session.write(run_step)).await,
+            };
+            match result {
                 Ok(gated) => break gated.split(),
                 Err(error) => wait_for_retry(&mut backoff, self.session, &error).await,
             }

@@ -20,6 +20,8 @@ use crate::{Error, Release, Status, Wait};
 const EXPIRY_BUCKET_COUNT: u64 = 45;
 /// The `start_hash` of a workflow that a message has started. Earlier releases store 0.
 pub const MESSAGE_START_HASH: i64 = 1;
+/// The `wake_at_ms` of a deferred workflow that only the arrival of a worker wakes.
+pub const WORKER_WAKE_AT_MS: u64 = i64::MAX as u64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Cancellation {
@@ -161,6 +163,13 @@ pub fn find_next_paused(db: &Connection, after_key: i64) -> Result<Option<Paused
         Ok(PausedWorkflow { key: row.get(0)?, name: row.get(1)?, reason: row.get(2)?, release })
     });
     Ok(workflow.optional()?)
+}
+
+/// The keys and names of at most `limit` workflows that wait for a worker.
+pub fn list_awaiting_worker(db: &Connection, after_key: i64, limit: u32) -> Result<Vec<(i64, String)>> {
+    let sql = "SELECT key, name FROM _quirelog_workflows WHERE (status IN ('running', 'waiting')) = 1 \
+        AND wake_at_ms = ?1 AND key > ?2 AND deferred_at_ms IS NOT NULL ORDER BY key LIMIT ?3";
+    query_page(db, sql, (Millis(WORKER_WAKE_AT_MS), after_key, limit), |row| row.try_into())
 }
 
 /// The keys of at most `limit` active rows whose wake time has passed, oldest first.

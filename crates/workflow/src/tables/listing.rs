@@ -6,7 +6,7 @@ use quirelog_engine::session::Step;
 use rusqlite::{Connection, Row};
 use serde_json::value::RawValue;
 
-use super::{Json, Millis, build_corruption_error, journal, ordering, query_page};
+use super::{Json, Millis, build_corruption_error, journal, lifecycle, ordering, query_page};
 use crate::time::convert_to_timestamp;
 use crate::{JournalEntry, Status, Wait, WaitKind, WorkflowInfo};
 use crate::{JournalPage, WorkflowPage};
@@ -38,7 +38,7 @@ fn convert_row(row: &Row<'_>, is_held: bool) -> rusqlite::Result<(WorkflowInfo, 
         _ if deferred_at.is_some() => vec![Wait { kind: WaitKind::Code, name: row.get(1)? }],
         _ => Vec::new(),
     };
-    let wake_at = wake_at.filter(|_| status == Status::Waiting);
+    let wake_at = wake_at.filter(|time| status == Status::Waiting && time.0 != lifecycle::WORKER_WAKE_AT_MS);
     let version_1_key: Option<i64> = row.get(11)?;
     let workflow = WorkflowInfo {
         id: row.get(0)?,

@@ -48,15 +48,19 @@ pub fn update_summary(step: &mut Step<'_>) -> Result<()> {
         (SELECT min(wake_at_ms) FROM _quirelog_workflows \
             WHERE (status IN ('running', 'waiting')) = 0 AND wake_at_ms IS NOT NULL), \
         (SELECT created_at_ms FROM _quirelog_workflow_outbox ORDER BY sequence LIMIT 1), paused_count, failed_count, \
-        version FROM _quirelog_workflow_state";
-    let (workflow_wake, expiry, outbox_wake, paused_count, failed_count, version): (
-        _,
+        version, EXISTS (SELECT 1 FROM _quirelog_workflows WHERE (status IN ('running', 'waiting')) = 1 \
+            AND wake_at_ms = 0x7fffffffffffffff AND deferred_at_ms IS NOT NULL) FROM _quirelog_workflow_state";
+    let (workflow_wake, expiry, outbox_wake, paused_count, failed_count, version, awaits_worker): (
+        Option<Millis>,
         Option<Millis>,
         _,
         u32,
         u32,
         i64,
+        bool,
     ) = step.get_engine_connection().prepare_cached(sql)?.query_row([], |row| row.try_into())?;
+    let workflow_wake = workflow_wake.filter(|time| time.0 != lifecycle::WORKER_WAKE_AT_MS);
+    let paused_count = paused_count | if awaits_worker { WorkflowSummary::AWAITS_WORKER_FLAG } else { 0 };
     // Wake times are by this process's clock, and expiry also waits for the store nodes' clocks.
     let expiry = expiry.map(|time| Millis(time.0.saturating_add_signed(step.read_time().lead_ms.max(0))));
     let has_calls_table = schema::SchemaVersion::decode(version)?.has_calls_table;

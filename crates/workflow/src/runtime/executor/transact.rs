@@ -1,11 +1,23 @@
 //! Commits a `transact` step: the application's SQL and the journal entry, in one transaction.
 
-use quirelog_engine::error::{Error, Result};
-use quirelog_engine::session::StepError;
+use quirelog_engine::error::{Error, ErrorCode, Result};
+use quirelog_engine::session::{Ending, InteractiveTransaction, Step, StepError};
 
 use super::{CONTINUE, Executor, Progress, STOP, build_entry};
-use crate::entry::Defect;
+use crate::Run;
+use crate::entry::{Defect, MAX_VALUE_BYTES, Outcome};
 use crate::operations::{Exit, OperationId};
+
+/// Where a step's SQL comes from.
+pub(super) enum StepSql<'a> {
+    InProcess,
+    /// Without an `outcome`, the step's value is the list of the results of the last statements.
+    Interactive {
+        transaction: &'a mut InteractiveTransaction,
+        ending: Ending<'a>,
+        outcome: Option<Outcome>,
+    },
+}
 
 /// Why a `transact` step's transaction was rolled back.
 enum Rollback {
@@ -15,6 +27,8 @@ enum Rollback {
     DatabaseFull(crate::Error),
     Defect(Defect),
     NotPolled,
+    /// Another step has changed what the function has read.
+    Conflict,
 }
 
 /// Whatever its code: an error of the engine's own SQL is not the step's.
@@ -39,25 +53,23 @@ impl From<rusqlite::Error> for Rollback {
 }
 
 impl Executor<'_> {
-    pub(super) async fn transact(&mut self, id: OperationId) -> Result<Progress> {
+    pub(super) async fn transact(&mut self, id: OperationId, sql: StepSql<'_>) -> Result<Progress> {
+        let (interactive, outcome) = match sql {
+            StepSql::InProcess => (None, None),
+            StepSql::Interactive { transaction, ending, outcome } => (Some((transaction, ending)), Some(outcome)),
+        };
         let (run, is_near_size_limit) = (&mut *self.run, self.is_near_size_limit);
         let size_limit_bytes = self.runtime.engine.config.limits.sqlite.max_database_size_bytes;
-        let write = self.writer.write_step(|transaction| {
+        let write = self.writer.write_step(interactive, |transaction| {
             if let Some(entry) = transaction.take_cancellation(run.get_operations().is_cancellable())? {
                 transaction.step.remove_size_limit();
                 return Ok(entry);
             }
             let initial_size_bytes = is_near_size_limit.then(|| transaction.read_database_size_bytes()).transpose()?;
-            let output = transaction.step.run_application_sql(|connection| {
-                let result = run.run_transaction(id, connection).ok_or(Rollback::NotPolled)?;
-                result.map_err(Rollback::Defect)?.map_err(Rollback::Application)
-            });
-            let output = output.map_err(|rollback| match rollback {
-                Rollback::Application(error) => {
-                    Rollback::Application(error.map_message(|message| transaction.step.add_denial_reason(message)))
-                }
-                rollback => rollback,
-            })?;
+            let output = match &outcome {
+                None => run_function(transaction.step, run, id)?,
+                Some(outcome) => take_interactive_output(transaction.step, outcome)?,
+            };
             if let Some(initial_size_bytes) = initial_size_bytes
                 && transaction.read_database_size_bytes()? <= initial_size_bytes.max(size_limit_bytes)
             {
@@ -81,6 +93,7 @@ impl Executor<'_> {
                 self.buffer_and_deliver(id, Err(error), None).await
             }
             Err(Rollback::Defect(defect)) => self.exit(&Exit::Paused(defect)).await,
+            Err(Rollback::Conflict) => Ok(CONTINUE),
             Err(Rollback::Engine(error)) => Err(error),
             Err(Rollback::NotPolled) => {
                 self.run.get_operations().suspend(id);
@@ -88,4 +101,32 @@ impl Executor<'_> {
             }
         }
     }
+}
+
+fn run_function(step: &mut Step<'_>, run: &mut dyn Run, id: OperationId) -> Result<String, Rollback> {
+    let output = step.run_application_sql(|connection| {
+        let result = run.run_transaction(id, connection).ok_or(Rollback::NotPolled)?;
+        result.map_err(Rollback::Defect)?.map_err(Rollback::Application)
+    });
+    output.map_err(|rollback| match rollback {
+        Rollback::Application(error) => {
+            Rollback::Application(error.map_message(|message| step.add_denial_reason(message)))
+        }
+        rollback => rollback,
+    })
+}
+
+fn take_interactive_output(step: &mut Step<'_>, outcome: &Option<Outcome>) -> Result<String, Rollback> {
+    let results = step.take_transaction_result().map_err(|error| match error.code {
+        ErrorCode::TransactionConflict => Rollback::Conflict,
+        _ if error.is_retryable() => Rollback::Engine(error),
+        _ => Rollback::Application(error.into()),
+    })?;
+    let outcome = outcome.clone().unwrap_or_else(|| match results.len() {
+        0..=MAX_VALUE_BYTES => Ok(String::from_utf8(results).expect("the results are JSON text")),
+        size_bytes => {
+            Err(crate::Error::terminal(format!("value has {size_bytes} bytes, over the limit of {MAX_VALUE_BYTES}")))
+        }
+    });
+    outcome.map_err(Rollback::Application)
 }

@@ -1,0 +1,91 @@
+//! Workers of several builds and applications.
+
+use super::*;
+
+/// Leaves the workflow `x` evicted, with one entry of a `transact` step, in a wait for the signal `go`.
+async fn start_sleeping_workflow(api: &Api, worker: &mut ScriptedWorker) {
+    let step = build_step("transact", "post");
+    start_workflow(api, "x").await;
+    let run_id = worker.answer_start(json!([start_transact(&step)])).await;
+    worker.commit_insert(&run_id, &step, "1");
+    worker.answer_delivery(&step, "1", json!([start_signal_wait(&build_step("signal", "go"))])).await;
+    worker.expect("evict").await;
+}
+
+async fn replay_in_matching_build(worker: &mut ScriptedWorker) {
+    let step = build_step("transact", "post");
+    worker.answer_start(json!([start_transact(&step)])).await;
+    worker.answer_delivery(&step, "1", json!([start_signal_wait(&build_step("signal", "go"))])).await;
+}
+
+async fn replay_in_changed_build(worker: &mut ScriptedWorker) {
+    worker.answer_start(json!([start_transact(&build_step("transact", "renamed"))])).await;
+    worker.expect("evict").await;
+}
+
+async fn finish_workflow(api: &Api, worker: &mut ScriptedWorker) {
+    replay_in_matching_build(worker).await;
+    worker.answer_delivery(&build_step("signal", "go"), "2", build_finish("2")).await;
+    assert_eq!((&wait_for_end(api, "x").await["output"], api.query_value(SESSION, COUNT).await), (&json!(2), json!(1)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn mismatch_continues_in_a_build_that_matches() {
+    let (_cluster, api) = start_cluster(1).await;
+    let mut worker = ScriptedWorker::connect(&api, "old", "1").await;
+    start_sleeping_workflow(&api, &mut worker).await;
+    worker.send(json!({"type": "drain"}));
+    worker.expect("drained").await;
+
+    let mut new_worker = ScriptedWorker::connect(&api, "new", "2").await;
+    send_signal(&api, "x", "go", json!(2)).await;
+    wait_until(async || !new_worker.incoming.is_empty()).await;
+    let mut old_worker = ScriptedWorker::connect(&api, "old", "1").await;
+    replay_in_changed_build(&mut new_worker).await;
+    finish_workflow(&api, &mut old_worker).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn mismatch_pauses_with_both_steps_until_a_build_matches() {
+    let (_cluster, api) = start_cluster(1).await;
+    let mut worker = ScriptedWorker::connect(&api, "old", "1").await;
+    start_sleeping_workflow(&api, &mut worker).await;
+    worker.send(json!({"type": "drain"}));
+    worker.expect("drained").await;
+
+    let mut new_worker = ScriptedWorker::connect(&api, "new", "2").await;
+    send_signal(&api, "x", "go", json!(2)).await;
+    new_worker.answer_start(json!([start_transact(&build_step("transact", "renamed"))])).await;
+    let expected_reason = r#"replay mismatch at journal index 0: the journal has transact "post", but the code expects transact "renamed""#;
+    assert_eq!(wait_for_end(&api, "x").await["error"], expected_reason);
+    drop(new_worker);
+
+    let mut fixed_worker = ScriptedWorker::connect(&api, "fixed", "3").await;
+    replay_in_matching_build(&mut fixed_worker).await;
+    fixed_worker.expect("evict").await;
+    finish_workflow(&api, &mut fixed_worker).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn applications_serve_their_own_prefixes_and_call_each_other() {
+    let (_cluster, api) = start_cluster(1).await;
+    let mut workers = Vec::new();
+    for prefix in [SESSION, "billing-"] {
+        let mut hello = build_hello(prefix, "1");
+        hello["prefix"] = json!(prefix);
+        workers.push(ScriptedWorker::connect_with(&api, hello).await);
+    }
+    let start_body = json!({"name": WORKFLOW_NAME}).to_string();
+    api.send("PUT", "/v1/sessions/other/workflows/x", None, start_body).await.expect_error(400, "invalid_request");
+
+    let step = build_step("call", WORKFLOW_NAME);
+    let message = json!({"session_id": "billing-1", "input": "3", "create_session": true});
+    let call = json!([build_start(&step, json!({"type": "call", "message": message}))]);
+    start_workflow(&api, "x").await;
+    workers[0].answer_start(call.clone()).await;
+    workers[0].expect("evict").await;
+    workers[1].answer_start(build_finish("4")).await;
+    workers[0].answer_start(call).await;
+    workers[0].answer_delivery(&step, "4", build_finish("5")).await;
+    assert_eq!(wait_for_end(&api, "x").await["output"], 5);
+}

@@ -1,0 +1,350 @@
+//! A run whose code is in a worker.
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use quirelog_engine::error::{Error, Result};
+use quirelog_engine::session::Session;
+use quirelog_workflow_protocol::worker::{Commands, EndAttempt, RunId, ServerMessage};
+use quirelog_workflow_protocol::{Activation, Command, Job, RunInput};
+use rusqlite::Connection;
+use rustc_hash::FxHashSet;
+use serde::Deserialize;
+use tokio::time::{Instant, timeout_at};
+
+use super::mailbox::{Channel, Delivery, Interruption, Message};
+use super::replay::ReplayPlanner;
+use super::suspects::{Loss, Milestone, Probation};
+use super::validation::{CommandChecker, check_outcome, truncate_reason};
+use super::worker::Assignment;
+use crate::entry::{Defect, Outcome, StepId};
+use crate::tables::journal::StoredEntry;
+use crate::{Instance, Runtime};
+
+/// For a worker that sends its heartbeats, but nothing for this run.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_DESCRIBED_WORK_COUNT: usize = 4;
+
+static RUN_GAUGE: LazyLock<metrics::Gauge> = LazyLock::new(|| metrics::gauge!("quirelog_worker_runs"));
+
+pub struct WorkerInstance {
+    runtime: Arc<Runtime>,
+    session: Arc<Session>,
+    key: i64,
+    workflow_name: String,
+    assignment: Assignment,
+    /// Until the first message.
+    input: Option<RunInput>,
+    is_dry_run: bool,
+    /// Whether the worker runs the transaction functions.
+    is_live: bool,
+    /// Whether the worker has answered with a command that ends the run.
+    is_ended: bool,
+    /// Whether the infrastructure has failed, so that another execution follows.
+    has_failed: bool,
+    has_reported_drain: bool,
+    planner: ReplayPlanner,
+    /// The jobs of the current page of the replay that the core has not asked for, with their answers.
+    prefetched_answers: VecDeque<(Job, Vec<Command>)>,
+    /// The size of the messages from which those came.
+    prefetched_bytes: usize,
+    checker: CommandChecker,
+    running_attempts: FxHashSet<StepId>,
+}
+
+/// Why an exchange with the worker has no result.
+pub(crate) enum Failure {
+    Infrastructure(Error),
+    Defect(String),
+}
+
+/// What the core waits for.
+#[derive(Clone, Copy)]
+enum Awaited<'a> {
+    /// To a message with this last activation.
+    Answer(Option<&'a Activation>),
+    TransactionRequest(&'a StepId),
+}
+
+impl WorkerInstance {
+    pub(crate) fn new(
+        runtime: &Arc<Runtime>,
+        session: &Arc<Session>,
+        key: i64,
+        assignment: Assignment,
+        input: RunInput,
+        is_dry_run: bool,
+    ) -> Self {
+        RUN_GAUGE.increment(1);
+        Self {
+            runtime: runtime.clone(),
+            session: session.clone(),
+            key,
+            workflow_name: input.workflow_name.clone(),
+            assignment,
+            input: Some(input),
+            is_dry_run,
+            is_live: false,
+            is_ended: false,
+            has_failed: false,
+            has_reported_drain: false,
+            planner: ReplayPlanner::default(),
+            prefetched_answers: VecDeque::new(),
+            prefetched_bytes: 0,
+            checker: CommandChecker::default(),
+            running_attempts: FxHashSet::default(),
+        }
+    }
+
+    pub(crate) fn get_build_id(&self) -> &str {
+        &self.assignment.worker.info.build_id
+    }
+
+    /// Adds this run's build to `excluded_builds`, and returns whether a worker of another build can run the workflow.
+    pub(crate) fn exclude_build(&self, excluded_builds: &mut Vec<String>) -> bool {
+        excluded_builds.push(self.get_build_id().to_owned());
+        self.runtime.workers.has_worker(self.session.id().as_str(), &self.workflow_name, excluded_builds)
+    }
+
+    pub(crate) fn is_draining(&self) -> bool {
+        self.assignment.worker.is_draining.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn is_worker_available(&self) -> bool {
+        self.assignment.worker.is_accepting_runs()
+    }
+
+    pub(crate) fn has_failed(&self) -> bool {
+        self.has_failed
+    }
+
+    pub(crate) fn send_message<'a>(&self, create_message: impl FnOnce(RunId) -> ServerMessage<'a>) {
+        self.assignment.worker.send_message(&create_message(self.assignment.run_id));
+    }
+
+    /// Gets the answers to all activations that `page` implies, in one round trip.
+    pub(crate) async fn prefetch_answers(&mut self, page: &[StoredEntry]) -> Result<()> {
+        let activations = self.planner.plan_page(page);
+        if activations.is_empty() || self.is_ended {
+            return Ok(());
+        }
+        let answers = match self.exchange_activations(&activations).await {
+            Ok(answers) => answers,
+            Err(failure) => vec![convert_to_commands(Err(failure))?],
+        };
+        self.prefetched_answers.extend(activations.into_iter().map(|activation| activation.job).zip(answers));
+        Ok(())
+    }
+
+    /// Waits for the next request of a transaction function. It may be one that was abandoned, and belongs to another step.
+    pub(crate) async fn receive_transaction_message(&mut self, step: &StepId) -> Result<Message, Failure> {
+        if !std::mem::replace(&mut self.is_live, true) {
+            self.exchange_activations(&[]).await?;
+        }
+        self.receive_message(Channel::TransactionRequests, Awaited::TransactionRequest(step), Instant::now()).await
+    }
+
+    async fn run_activation(&mut self, activation: Activation) -> Result<Vec<Command>, Failure> {
+        if let Job::StartAttempt { step, number, idempotency_key } = activation.job {
+            self.running_attempts.insert(step.clone());
+            self.send_message(|run_id| ServerMessage::StartAttempt { run_id, step, number, idempotency_key });
+            return Ok(Vec::new());
+        }
+        let commands = match self.prefetched_answers.pop_front() {
+            Some((job, commands)) if job == activation.job => commands,
+            Some(_) => return Err(Failure::Defect("replay mismatch in the stages of a step".into())),
+            None => {
+                self.is_live = !self.is_dry_run;
+                self.exchange_activations(std::slice::from_ref(&activation)).await?.remove(0)
+            }
+        };
+        if self.prefetched_answers.is_empty() {
+            self.prefetched_bytes = 0;
+        }
+        let target_prefixes = &self.assignment.worker.target_prefixes;
+        self.checker.check_answer(&activation.job, &commands, target_prefixes).map_err(Failure::Defect)?;
+        self.reserve_memory()?;
+        for command in &commands {
+            if let Command::Drop { step } = command {
+                self.running_attempts.remove(step);
+                self.reach_milestone(|| Milestone::Step(step.clone()));
+            }
+        }
+        self.reach_milestone(|| Milestone::from(&activation.job));
+        Ok(commands)
+    }
+
+    /// Returns one answer for each of `activations`.
+    async fn exchange_activations(&mut self, activations: &[Activation]) -> Result<Vec<Vec<Command>>, Failure> {
+        let (run, is_live, start_time) = (self.input.take(), self.is_live, Instant::now());
+        self.send_message(|run_id| ServerMessage::Activate { run_id, run, activations, is_live });
+        let mut answers = Vec::new();
+        loop {
+            let message =
+                self.receive_message(Channel::Answers, Awaited::Answer(activations.last()), start_time).await?;
+            answers.append(&mut message.decode::<Commands>()?.answers);
+            if answers.len() >= activations.len() {
+                self.prefetched_bytes += if is_live { 0 } else { message.json.len() };
+                break;
+            }
+            self.prefetched_bytes += message.json.len();
+            self.reserve_memory()?;
+        }
+        if answers.len() > activations.len() {
+            let (answer_count, activation_count) = (answers.len(), activations.len());
+            return Err(Failure::Defect(format!(
+                "the worker sent {answer_count} answers to {activation_count} activations"
+            )));
+        }
+        self.is_ended |= answers.iter().flatten().any(|command| {
+            matches!(command, Command::Finish { .. } | Command::ContinueAsNew { .. } | Command::Pause { .. })
+        });
+        Ok(answers)
+    }
+
+    fn reserve_memory(&mut self) -> Result<(), Failure> {
+        let interruption =
+            self.assignment.mailbox.set_retained_bytes(self.checker.get_size_bytes() + self.prefetched_bytes);
+        interruption.map_or(Ok(()), |interruption| Err(self.handle_interruption(interruption, None)))
+    }
+
+    async fn receive_message(
+        &mut self,
+        channel: Channel,
+        awaited: Awaited<'_>,
+        start_time: Instant,
+    ) -> Result<Message, Failure> {
+        let interruption = loop {
+            let mailbox = &self.assignment.mailbox;
+            match mailbox.take_delivery(channel) {
+                Some(Delivery::Message(message)) => return Ok(message),
+                Some(Delivery::Interruption(interruption)) => break interruption,
+                None if timeout_at(start_time + RESPONSE_TIMEOUT, mailbox.wait_for_change()).await.is_ok() => {}
+                None => break Interruption::WorkerLost,
+            }
+        };
+        Err(self.handle_interruption(interruption, Some(awaited)))
+    }
+
+    async fn receive_attempt_result(&mut self) -> Result<Vec<Command>, Failure> {
+        loop {
+            match self.assignment.mailbox.take_delivery(Channel::AttemptResults) {
+                Some(Delivery::Message(message)) => {
+                    let EndAttempt { step, outcome } = message.decode()?;
+                    if self.running_attempts.remove(&step) {
+                        check_outcome(format_args!("the result of {step}"), &outcome).map_err(Failure::Defect)?;
+                        return Ok(vec![Command::EndAttempt { step, outcome }]);
+                    }
+                }
+                Some(Delivery::Interruption(interruption)) => return Err(self.handle_interruption(interruption, None)),
+                None if self.is_draining() && !std::mem::replace(&mut self.has_reported_drain, true) => {
+                    return Ok(Vec::new());
+                }
+                None => self.assignment.mailbox.wait_for_change().await,
+            }
+        }
+    }
+
+    fn handle_interruption(&mut self, interruption: Interruption, awaited: Option<Awaited<'_>>) -> Failure {
+        let error = match interruption {
+            Interruption::Defect(reason) => return Failure::Defect(reason),
+            Interruption::Overloaded(error) => error,
+            Interruption::WorkerLost => {
+                self.record_loss(awaited);
+                Error::unavailable(format!("worker {:?} has stopped answering", self.assignment.worker.info.id))
+            }
+        };
+        self.has_failed = true;
+        Failure::Infrastructure(error)
+    }
+
+    /// A run with no work in progress cannot have caused the loss.
+    fn record_loss(&mut self, awaited: Option<Awaited<'_>>) {
+        metrics::counter!("quirelog_worker_lost_runs_total").increment(1);
+        let awaited = awaited.and_then(|awaited| match awaited {
+            Awaited::Answer(activation) => {
+                Some(("the workflow's own code".to_owned(), Milestone::from(&activation?.job)))
+            }
+            Awaited::TransactionRequest(step) => {
+                Some((format!("the function of {step}"), Milestone::Step(step.clone())))
+            }
+        });
+        let attempts =
+            self.running_attempts.iter().map(|step| (format!("an attempt of {step}"), Milestone::Step(step.clone())));
+        let (mut descriptions, milestones): (Vec<_>, FxHashSet<_>) = awaited.into_iter().chain(attempts).unzip();
+        if !milestones.is_empty() {
+            descriptions.truncate(MAX_DESCRIBED_WORK_COUNT);
+            let loss = Loss {
+                worker_id: self.assignment.worker.info.id.clone(),
+                description: descriptions.join(" and "),
+                milestones,
+            };
+            self.runtime.workers.suspects.record_loss(
+                self.session.id(),
+                self.key,
+                self.assignment.probation.take(),
+                loss,
+            );
+        }
+    }
+
+    fn reach_milestone(&mut self, get_milestone: impl FnOnce() -> Milestone) {
+        let is_passed = |probation: &mut Probation| {
+            probation.milestones.remove(&get_milestone()) && probation.milestones.is_empty()
+        };
+        if self.assignment.probation.take_if(is_passed).is_some() {
+            self.runtime.workers.suspects.clear_workflow(self.session.id(), self.key);
+        }
+    }
+}
+
+impl Message {
+    pub(crate) fn decode<'a, T: Deserialize<'a>>(&'a self) -> Result<T, Failure> {
+        let describe_error = |error| truncate_reason(format!("the worker sent an invalid message: {error}"));
+        serde_json::from_slice(&self.json).map_err(|error| Failure::Defect(describe_error(error)))
+    }
+}
+
+fn convert_to_commands(result: Result<Vec<Command>, Failure>) -> Result<Vec<Command>> {
+    result.or_else(|failure| match failure {
+        Failure::Infrastructure(error) => Err(error),
+        Failure::Defect(reason) => Ok(vec![Command::Pause { reason }]),
+    })
+}
+
+impl Instance for WorkerInstance {
+    fn activate(&mut self, activation: Activation) -> BoxFuture<'_, Result<Vec<Command>>> {
+        Box::pin(async move { convert_to_commands(self.run_activation(activation).await) })
+    }
+
+    fn receive_commands(&mut self) -> BoxFuture<'_, Result<Vec<Command>>> {
+        Box::pin(async move { convert_to_commands(self.receive_attempt_result().await) })
+    }
+
+    fn run_transaction(&mut self, step: &StepId, _connection: &Connection) -> Result<Outcome, Defect> {
+        unreachable!("the executor runs {step} as an interactive transaction")
+    }
+
+    fn as_worker_instance(&mut self) -> Option<&mut WorkerInstance> {
+        Some(self)
+    }
+}
+
+impl Drop for WorkerInstance {
+    fn drop(&mut self) {
+        RUN_GAUGE.decrement(1);
+        if self.input.is_some() {
+            return;
+        }
+        if !self.is_ended {
+            let keeps_attempts = self.has_failed || self.session.is_closed();
+            self.send_message(|run_id| ServerMessage::Evict { run_id, keeps_attempts });
+        }
+        if self.assignment.probation.is_some() && !self.has_failed {
+            self.runtime.workers.suspects.clear_workflow(self.session.id(), self.key);
+        }
+    }
+}

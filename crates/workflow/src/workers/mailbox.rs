@@ -1,0 +1,136 @@
+//! The messages of one run that its executor has not taken yet, and the memory that the run makes this process hold.
+
+use std::collections::VecDeque;
+
+use parking_lot::Mutex;
+use quirelog_admission::Permit;
+use quirelog_engine::error::Error;
+use quirelog_workflow_protocol::worker::MessageType;
+use tokio::sync::Notify;
+
+/// A run needs no permit for this much, which keeps an ordinary one off the pool's lock.
+const UNRESERVED_BYTES: usize = 8 << 10;
+const MESSAGE_OVERHEAD_BYTES: usize = 64;
+
+pub struct Message {
+    pub message_type: MessageType,
+    pub json: Box<[u8]>,
+}
+
+/// Why a run cannot continue in its worker.
+#[derive(Clone)]
+pub enum Interruption {
+    /// The worker's stream has ended.
+    WorkerLost,
+    /// Another execution may succeed.
+    Overloaded(Error),
+    /// The reason of the workflow's pause.
+    Defect(String),
+}
+
+/// The kinds of messages, each of which is read independently of the others.
+#[derive(Clone, Copy)]
+pub enum Channel {
+    Answers,
+    AttemptResults,
+    TransactionRequests,
+}
+
+pub enum Delivery {
+    Message(Message),
+    Interruption(Interruption),
+}
+
+pub struct Mailbox {
+    state: Mutex<State>,
+    notify: Notify,
+}
+
+struct State {
+    queues: [VecDeque<Message>; 3],
+    interruption: Option<Interruption>,
+    queued_bytes: usize,
+    /// What the executor holds on behalf of the worker.
+    retained_bytes: usize,
+    permit: Permit,
+}
+
+impl Message {
+    fn get_size_bytes(&self) -> usize {
+        self.json.len() + MESSAGE_OVERHEAD_BYTES
+    }
+}
+
+impl State {
+    fn resize_permit(&mut self) {
+        let (size_bytes, limit_bytes) = (self.queued_bytes + self.retained_bytes, self.permit.pool().capacity() / 4);
+        let reserved_bytes = size_bytes.saturating_sub(UNRESERVED_BYTES);
+        if reserved_bytes > limit_bytes {
+            self.interruption.get_or_insert(Interruption::Defect(format!(
+                "the steps in progress and the worker's unread messages have {size_bytes} bytes, over the limit of {limit_bytes}"
+            )));
+        } else if reserved_bytes != self.permit.amount()
+            && let Err(error) = self.permit.try_resize(reserved_bytes)
+        {
+            self.interruption.get_or_insert(Interruption::Overloaded(error.into()));
+        }
+    }
+}
+
+impl Mailbox {
+    pub fn new(permit: Permit) -> Self {
+        let state =
+            State { queues: Default::default(), interruption: None, queued_bytes: 0, retained_bytes: 0, permit };
+        Self { state: Mutex::new(state), notify: Notify::new() }
+    }
+
+    /// Discards the message if the run is interrupted, or becomes so for lack of memory.
+    pub fn push_message(&self, channel: Channel, message: Message) {
+        let mut state = self.state.lock();
+        if state.interruption.is_none() {
+            state.queued_bytes += message.get_size_bytes();
+            state.resize_permit();
+        }
+        if state.interruption.is_none() {
+            state.queues[channel as usize].push_back(message);
+        }
+        drop(state);
+        self.notify.notify_one();
+    }
+
+    /// Only the first interruption counts.
+    pub fn interrupt_run(&self, interruption: Interruption) {
+        self.state.lock().interruption.get_or_insert(interruption);
+        self.notify.notify_one();
+    }
+
+    /// Returns the interruption if the run has one, which it gets if the memory is not available.
+    pub fn set_retained_bytes(&self, size_bytes: usize) -> Option<Interruption> {
+        let mut state = self.state.lock();
+        let is_growing = size_bytes > std::mem::replace(&mut state.retained_bytes, size_bytes);
+        state.resize_permit();
+        state
+            .interruption
+            .clone()
+            .filter(|interruption| is_growing && !matches!(interruption, Interruption::WorkerLost))
+    }
+
+    /// The messages that arrived before an interruption come before it.
+    pub fn take_delivery(&self, channel: Channel) -> Option<Delivery> {
+        let mut state = self.state.lock();
+        let Some(message) = state.queues[channel as usize].pop_front() else {
+            return state.interruption.clone().map(Delivery::Interruption);
+        };
+        state.queued_bytes -= message.get_size_bytes();
+        Some(Delivery::Message(message))
+    }
+
+    pub fn wake_reader(&self) {
+        self.notify.notify_one();
+    }
+
+    /// Resolves after any change since the last call. It may be cancelled.
+    pub async fn wait_for_change(&self) {
+        self.notify.notified().await
+    }
+}

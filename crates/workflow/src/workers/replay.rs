@@ -1,0 +1,61 @@
+//! Derives the activations of a replay from the journal alone, so that a whole page reaches the worker in one message.
+//!
+//! `SdkRun` then checks each answer as if it had asked for it. It derives the same jobs from the steps in progress, unless
+//! it finds a mismatch first.
+
+use quirelog_workflow_protocol::{Activation, Job, Marker};
+use rustc_hash::FxHashMap;
+
+use crate::entry::{Entry, EntryKind, StepId};
+use crate::schedule::ScheduledTimer;
+use crate::tables::journal::StoredEntry;
+
+pub struct ReplayPlanner {
+    /// The job of the last entry, which waits for the markers that follow that entry.
+    job: Option<Job>,
+    markers: Vec<Marker>,
+    /// The values of the scheduled timers that have not expired.
+    timer_outputs: FxHashMap<StepId, String>,
+}
+
+impl Default for ReplayPlanner {
+    fn default() -> Self {
+        Self { job: Some(Job::Start), markers: Vec::new(), timer_outputs: FxHashMap::default() }
+    }
+}
+
+impl ReplayPlanner {
+    /// The job of the journal's last entry is in no page, since only the loader knows whether it is a replay.
+    pub fn plan_page(&mut self, page: &[StoredEntry]) -> Vec<Activation> {
+        let mut activations = Vec::new();
+        for StoredEntry { entry, .. } in page {
+            if entry.step.kind == EntryKind::Version {
+                let version = entry.outcome.as_ref().ok().and_then(|json| json.parse().ok());
+                self.markers.extend(version.map(|version| Marker { step: entry.step.clone(), version }));
+                continue;
+            }
+            let (next_job, markers) = (self.derive_job(entry), std::mem::take(&mut self.markers));
+            let job = std::mem::replace(&mut self.job, next_job);
+            activations.extend(job.map(|job| Activation { job, is_replay: true, markers }));
+        }
+        activations
+    }
+
+    /// Returns `None` for an entry that is not the last of its step.
+    fn derive_job(&mut self, Entry { step, outcome, .. }: &Entry) -> Option<Job> {
+        let outcome = match (step.kind, outcome) {
+            (EntryKind::Cancel, _) => return Some(Job::Cancel),
+            (EntryKind::Timer, Ok(json)) => {
+                if let Ok(timer) = serde_json::from_str::<ScheduledTimer>(json) {
+                    self.timer_outputs.insert(step.replace_kind(EntryKind::Sleep), timer.format_output());
+                }
+                return None;
+            }
+            (EntryKind::RunKey | EntryKind::Call | EntryKind::SendSignal, Ok(_)) => return None,
+            (EntryKind::Run, Err(error)) if error.retry_at_ms.is_some() => return None,
+            (EntryKind::Sleep, Ok(_)) => Ok(self.timer_outputs.remove(step).unwrap_or_else(|| "null".into())),
+            _ => outcome.clone(),
+        };
+        Some(Job::Deliver { step: crate::sdk_run::convert_to_sdk_step(step.clone()), outcome })
+    }
+}

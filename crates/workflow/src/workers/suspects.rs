@@ -1,0 +1,167 @@
+//! Finds the workflow that keeps ending workers. See journal/worker-failures.md.
+//!
+//! Every run that had work in progress at a worker's loss is a suspect until it completes that work. A second loss limits
+//! how many suspects run at once, and a third makes each run under its worker's isolation lock. Only a loss under that lock
+//! is evidence. The records are a cache: a session's next owner starts again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quirelog_format::SessionId;
+use quirelog_workflow_protocol::Job;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::worker::IsolationLock;
+use crate::entry::StepId;
+
+const LIMITED_LOSS_COUNT: u32 = 2;
+const ISOLATED_LOSS_COUNT: u32 = 3;
+/// The losses under the isolation lock after which a workflow is paused.
+const BLAMED_LOSS_COUNT: u32 = 2;
+const LIMITED_RUN_COUNT: usize = 64;
+/// How long a suspect may keep others waiting after `LIMITED_LOSS_COUNT` losses. Each further loss quadruples it, so that
+/// work which takes minutes to end a worker is found too.
+const INITIAL_TURN_TIMEOUT: Duration = Duration::from_secs(5);
+/// For the record of a workflow that has ended or moved meanwhile.
+const RECORD_RETENTION: Duration = Duration::from_secs(86_400);
+
+pub struct Suspects {
+    records: Mutex<FxHashMap<(SessionId, i64), Record>>,
+    limited_permits: Arc<Semaphore>,
+}
+
+/// A job whose answer proves that a suspect's work has completed. That of a step covers its function and the code after it.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub enum Milestone {
+    Start,
+    Cancellation,
+    Step(StepId),
+}
+
+#[derive(Clone)]
+struct Record {
+    loss_count: u32,
+    isolated_loss_count: u32,
+    last_loss: Loss,
+    recorded_at: Instant,
+}
+
+#[derive(Clone)]
+pub struct Loss {
+    pub worker_id: String,
+    /// What the worker had been asked to do, such as `an attempt of run "charge"`.
+    pub description: String,
+    pub milestones: FxHashSet<Milestone>,
+}
+
+pub enum Admission {
+    Unsuspected,
+    Suspected(Turn),
+    Blamed(String),
+}
+
+/// A suspect's permission to run.
+pub struct Turn {
+    record: Record,
+    permit: Option<OwnedSemaphorePermit>,
+}
+
+/// The part of a suspect's run in which a loss adds to the earlier ones.
+pub struct Probation {
+    /// Those that the run has not reached.
+    pub milestones: FxHashSet<Milestone>,
+    isolation_end: Option<Instant>,
+    /// Holds the turn's permit or lock until its timeout.
+    _turn_task: AbortOnDropHandle<()>,
+}
+
+impl From<&Job> for Milestone {
+    fn from(job: &Job) -> Self {
+        match job {
+            Job::Start => Self::Start,
+            Job::Cancel => Self::Cancellation,
+            Job::Deliver { step, .. } | Job::StartAttempt { step, .. } => Self::Step(step.clone()),
+        }
+    }
+}
+
+impl Default for Suspects {
+    fn default() -> Self {
+        Self { records: Mutex::default(), limited_permits: Arc::new(Semaphore::new(LIMITED_RUN_COUNT)) }
+    }
+}
+
+impl Suspects {
+    pub fn contains(&self, session: &SessionId, key: i64) -> bool {
+        let records = self.records.lock();
+        !records.is_empty() && records.contains_key(&(session.clone(), key))
+    }
+
+    /// A blame is returned once, so that a resumed workflow starts without a record.
+    pub async fn admit_workflow(&self, session: &SessionId, key: i64) -> Admission {
+        let Some(record) = self.records.lock().get(&(session.clone(), key)).cloned() else {
+            return Admission::Unsuspected;
+        };
+        if record.isolated_loss_count >= BLAMED_LOSS_COUNT {
+            self.clear_workflow(session, key);
+            let Loss { worker_id, description, .. } = record.last_loss;
+            return Admission::Blamed(format!(
+                "its worker has ended or stopped answering {} times in a row, the last times with no other suspect; the \
+                 last worker was {worker_id:?}, during {description}",
+                record.loss_count
+            ));
+        }
+        let permit = match record.loss_count {
+            LIMITED_LOSS_COUNT => self.limited_permits.clone().acquire_owned().await.ok(),
+            _ => None,
+        };
+        Admission::Suspected(Turn { record, permit })
+    }
+
+    pub fn record_loss(&self, session: &SessionId, key: i64, probation: Option<Probation>, mut loss: Loss) {
+        let (mut records, now) = (self.records.lock(), Instant::now());
+        let id = (session.clone(), key);
+        let (mut loss_count, mut isolated_loss_count) = (1, 0);
+        if let Some((probation, record)) = probation.zip(records.get(&id)) {
+            let is_isolated = probation.isolation_end.is_some_and(|end| now < end);
+            loss_count += record.loss_count;
+            isolated_loss_count = record.isolated_loss_count + u32::from(is_isolated);
+            loss.milestones.extend(probation.milestones);
+        }
+        records.insert(id, Record { loss_count, isolated_loss_count, last_loss: loss, recorded_at: now });
+    }
+
+    pub fn clear_workflow(&self, session: &SessionId, key: i64) {
+        self.records.lock().remove(&(session.clone(), key));
+    }
+
+    pub fn remove_expired(&self) {
+        self.records.lock().retain(|_, record| record.recorded_at.elapsed() < RECORD_RETENTION);
+    }
+}
+
+impl Turn {
+    pub fn needs_isolation(&self) -> bool {
+        self.record.loss_count >= ISOLATED_LOSS_COUNT
+    }
+
+    pub fn start_probation(self, isolation_lock: Option<IsolationLock>) -> Probation {
+        let Self { record, permit } = self;
+        let growth = 4u32.saturating_pow(record.loss_count.saturating_sub(LIMITED_LOSS_COUNT));
+        let turn_end = Instant::now() + INITIAL_TURN_TIMEOUT * growth;
+        let isolation_end = isolation_lock.is_some().then_some(turn_end);
+        let turn_task = tokio::spawn(async move {
+            sleep_until(turn_end).await;
+            drop((permit, isolation_lock));
+        });
+        Probation {
+            milestones: record.last_loss.milestones,
+            isolation_end,
+            _turn_task: AbortOnDropHandle::new(turn_task),
+        }
+    }
+}

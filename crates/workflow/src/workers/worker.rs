@@ -1,0 +1,152 @@
+//! One worker's stream: what it may run, and the runs and isolation locks that it holds for this process.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use quirelog_admission::Permit;
+use quirelog_api::worker::WorkerInfo;
+use quirelog_workflow_protocol::worker::{LockId, RunId, ServerMessage};
+use rustc_hash::FxHashMap;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+use super::MessageSink;
+use super::mailbox::{Interruption, Mailbox};
+use super::suspects::Probation;
+
+pub struct Worker {
+    /// Its `workflows` are sorted. Its `run_count` and `is_draining` are not kept current.
+    pub info: WorkerInfo,
+    /// Of the sessions to which its workflows may send messages.
+    pub target_prefixes: Vec<String>,
+    /// One permit for each run that it can still take. It is closed once the worker drains or is lost.
+    pub run_permits: Arc<Semaphore>,
+    pub is_draining: AtomicBool,
+    sink: MessageSink,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    last_id: u64,
+    mailboxes: FxHashMap<RunId, Arc<Mailbox>>,
+    lock_requests: FxHashMap<LockId, oneshot::Sender<()>>,
+}
+
+/// A run's share of a worker. A draining worker is told so when its last one is dropped.
+pub struct Assignment {
+    pub worker: Arc<Worker>,
+    pub run_id: RunId,
+    pub mailbox: Arc<Mailbox>,
+    pub probation: Option<Probation>,
+    _permit: OwnedSemaphorePermit,
+}
+
+/// A request for a worker's isolation lock, granted or not.
+pub struct IsolationLock {
+    worker: Arc<Worker>,
+    lock_id: LockId,
+}
+
+impl Worker {
+    pub fn new(info: WorkerInfo, target_prefixes: Vec<String>, sink: MessageSink) -> Self {
+        let run_permits = Arc::new(Semaphore::new(info.max_run_count as usize));
+        Self { info, target_prefixes, run_permits, is_draining: AtomicBool::new(false), sink, state: Mutex::default() }
+    }
+
+    pub fn describe_worker(&self) -> WorkerInfo {
+        let run_count = self.state.lock().mailboxes.len() as u32;
+        WorkerInfo { run_count, is_draining: self.is_draining.load(Ordering::Relaxed), ..self.info.clone() }
+    }
+
+    pub fn is_accepting_runs(&self) -> bool {
+        !self.run_permits.is_closed()
+    }
+
+    pub fn has_workflow(&self, name: &str) -> bool {
+        self.info.workflows.binary_search_by(|workflow| workflow.as_str().cmp(name)).is_ok()
+    }
+
+    pub fn can_run(&self, session_id: &str, name: &str) -> bool {
+        self.is_accepting_runs() && session_id.starts_with(&self.info.prefix) && self.has_workflow(name)
+    }
+
+    pub fn send_message(&self, message: &ServerMessage<'_>) {
+        (self.sink)(serde_json::to_vec(message).expect("a message has only string keys").into());
+    }
+
+    /// Returns `None` if the worker has stopped accepting runs.
+    pub fn assign_run(self: &Arc<Self>, permit: OwnedSemaphorePermit, memory: Permit) -> Option<Assignment> {
+        let mut state = self.state.lock();
+        self.is_accepting_runs().then(|| {
+            state.last_id += 1;
+            let (run_id, mailbox) = (state.last_id, Arc::new(Mailbox::new(memory)));
+            state.mailboxes.insert(run_id, mailbox.clone());
+            Assignment { worker: self.clone(), run_id, mailbox, probation: None, _permit: permit }
+        })
+    }
+
+    pub fn find_mailbox(&self, run_id: RunId) -> Option<Arc<Mailbox>> {
+        self.state.lock().mailboxes.get(&run_id).cloned()
+    }
+
+    /// Returns `None` if the worker stops accepting runs first.
+    pub async fn acquire_isolation(self: &Arc<Self>) -> Option<IsolationLock> {
+        let (sender, receiver) = oneshot::channel();
+        let lock_id = {
+            let mut state = self.state.lock();
+            state.last_id += 1;
+            let lock_id = self.is_accepting_runs().then_some(state.last_id)?;
+            state.lock_requests.insert(lock_id, sender);
+            lock_id
+        };
+        let lock = IsolationLock { worker: self.clone(), lock_id };
+        self.send_message(&ServerMessage::AcquireIsolation { lock_id });
+        receiver.await.ok().map(|()| lock)
+    }
+
+    pub fn grant_isolation(&self, lock_id: LockId) {
+        if let Some(sender) = self.state.lock().lock_requests.remove(&lock_id) {
+            _ = sender.send(());
+        }
+    }
+
+    pub fn start_drain(&self) {
+        let mut state = self.state.lock();
+        self.run_permits.close();
+        self.is_draining.store(true, Ordering::Relaxed);
+        state.lock_requests.clear();
+        state.mailboxes.values().for_each(|mailbox| mailbox.wake_reader());
+        if state.mailboxes.is_empty() {
+            self.send_message(&ServerMessage::Drained);
+        }
+    }
+
+    /// Returns the number of runs that the worker held.
+    pub fn mark_lost(&self) -> usize {
+        let mut state = self.state.lock();
+        state.mailboxes.values().for_each(|mailbox| mailbox.interrupt_run(Interruption::WorkerLost));
+        self.run_permits.close();
+        state.lock_requests.clear();
+        state.mailboxes.drain().count()
+    }
+}
+
+impl Drop for Assignment {
+    fn drop(&mut self) {
+        let mut state = self.worker.state.lock();
+        if state.mailboxes.remove(&self.run_id).is_some()
+            && state.mailboxes.is_empty()
+            && !self.worker.is_accepting_runs()
+        {
+            self.worker.send_message(&ServerMessage::Drained);
+        }
+    }
+}
+
+impl Drop for IsolationLock {
+    fn drop(&mut self) {
+        self.worker.state.lock().lock_requests.remove(&self.lock_id);
+        self.worker.send_message(&ServerMessage::ReleaseIsolation { lock_id: self.lock_id });
+    }
+}
