@@ -82,7 +82,7 @@ names match nothing still form one group. A violation can also move to another r
 `QUIRELOG_TEST_SEED_COUNT=200` runs six generators of 80,000 steps each against plain SQLite, `foreign_key_check` and `integrity_check`. They cover `REPLACE`, collations, trees, DDL,
 imported violations and rebuilds. 306,940 steps committed, each with SQLite's rows and no new violation. 23,070 were refused that plain SQLite commits, and each of those was invalid.
 
-The generators missed the two holes of `DROP TABLE` because they never wrote `ON` or `USING`. Now they do, and a seventh varies the types and collations of a dropped key. The oracle tries each
+The generators missed the two holes of `DROP TABLE` because they never wrote `ON` or `USING`. Now they do, and on the earlier code they find the two at seeds 11 and 14. A seventh varies the types and collations of a dropped key. The oracle tries each
 `DROP TABLE` in plain SQLite under a savepoint, and the engine must refuse exactly those that change another table.
 
 ## Cost

@@ -280,7 +280,7 @@ fn random_rebuilds_have_the_result_of_sqlite_or_are_refused() {
          |INSERT INTO saved SELECT * FROM $|INSERT INTO $ SELECT id + 2, x FROM saved|DELETE FROM $|UPDATE $ SET x = NULL\
          |INSERT INTO $ VALUES (#, {{1|2|NULL}})|{{SAVEPOINT s|ROLLBACK TO s|PRAGMA foreign_keys = OFF}}\
          |PRAGMA foreign_keys = OFF; PRAGMA foreign_keys = ON|PRAGMA foreign_keys = ON\
-         |INSERT INTO saved SELECT count(*), 0 FROM $ {{JOIN (SELECT 1 AS x) USING (x)|NATURAL JOIN (SELECT 1 AS x)}} {{|; DROP TABLE $}}}}",
+         |{{|DROP TABLE ^;}} INSERT INTO saved SELECT count(*), 0 FROM $ {{JOIN (SELECT 1 AS x) USING (x)|NATURAL JOIN (SELECT 1 AS x)}} {{|; DROP TABLE $}}}}",
         define_columns("^")
     );
     check_random_steps(&schema, |generator| {
