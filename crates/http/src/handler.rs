@@ -33,11 +33,11 @@ use crate::query::check_query_names;
 use crate::refusal::RefusalReplies;
 use crate::reply::attach_memory;
 use crate::response::{Response, build_problem_response, get_error_counter};
-use crate::route::Route;
+use crate::route::{LIBSQL_PREFIX, Route};
 use crate::security::Security;
 use crate::session_routes::SessionRequest;
 use crate::stream::{Upgrade, accept_handshake};
-use crate::{process_routes, session_routes};
+use crate::{libsql, process_routes, session_routes};
 
 const OWNER: HeaderName = HeaderName::from_static("quirelog-owner");
 
@@ -128,20 +128,22 @@ impl Handler {
 
     pub(crate) async fn serve_request(
         &self,
-        parts: Parts,
+        mut parts: Parts,
         body: Payload,
         connection: &Connection,
         cluster_check: Result<()>,
     ) -> Response {
         let is_forwarded = parts.headers.contains_key(ASSIGNMENT_VERSION);
-        let route = Route::resolve(&parts.method, parts.uri.path());
+        let is_libsql = parts.uri.path().starts_with(LIBSQL_PREFIX);
+        let normalization = if is_libsql { libsql::normalize_uri(&mut parts.uri) } else { Ok(()) };
+        let route = normalization.and_then(|()| Route::resolve(&parts.method, parts.uri.path()));
         let route =
             if matches!(body, Payload::Stream(_)) { route.and_then(Route::check_stream_support) } else { route };
         let is_write = route.as_ref().map_or(!parts.method.is_safe(), |route| route.is_write());
         let build_error_response = |mut error: Error| {
             get_error_counter(error.code).increment(1);
             error.is_ownership_lost &= is_forwarded;
-            build_problem_response(&error, is_write)
+            if is_libsql { libsql::build_error_response(error) } else { build_problem_response(&error, is_write) }
         };
         let grant = cluster_check
             .and_then(|()| self.security.authorize_request(route, &parts, connection.has_node_certificate));
@@ -213,7 +215,17 @@ impl Handler {
         connection: &Connection,
     ) -> Result<Response> {
         let started_at = Instant::now();
-        let context = service.create_context(session, grant, read_request_options(&parts.headers, id)?);
+        let options = read_request_options(&parts.headers, id)?;
+        if route.is_libsql_route() {
+            let body = self.read_body(service, route, body, &mut permit).await?;
+            reserve_parsed_memory(&body, &mut permit)?;
+            let memory = ReplyMemory::new((&session).into());
+            let backend = libsql::Backend::new(service, session, grant, options, &memory)?;
+            let response = Box::pin(libsql::serve_request(backend, route, &body)).await?;
+            return attach_memory(&service.engine, &memory, response, &connection.abort_handle, false)
+                .map_err(|error| error.with_outcome(Outcome::Unknown));
+        }
+        let context = service.create_context(session, grant, options);
         let change_sequence = read_integer_header(&parts.headers, CHANGE_SEQUENCE)?;
         let (body, upload) = if route == Route::ImportDatabase {
             (Bytes::new(), body.into_upload())

@@ -12,6 +12,7 @@ mod cluster_identity;
 mod handler;
 mod headers;
 mod inline_wakes;
+mod libsql;
 mod link;
 mod listener;
 mod openapi;

@@ -10,6 +10,7 @@ use quirelog_service::{Access, Operation};
 
 const ENCODED_BYTES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-');
 pub const SESSIONS_PREFIX: &str = "/v1/sessions/";
+pub const LIBSQL_PREFIX: &str = "/libsql/";
 
 struct Declaration {
     method: Method,
@@ -81,6 +82,11 @@ declare_routes! {
     MoveSession: POST "/v1/sessions/{session}/move";
     GetSession: GET "/v1/sessions/{session}";
     DeleteSession: DELETE "/v1/sessions/{session}";
+    ExecuteLibsqlPipeline: POST "/libsql/{session}/db/v3/pipeline";
+    ExecuteLibsqlV2Pipeline: POST "/libsql/{session}/db/v2/pipeline";
+    ExecuteLibsqlCursor: POST "/libsql/{session}/db/v3/cursor";
+    CheckLibsqlVersion: GET "/libsql/{session}/db/v3";
+    CheckLibsqlV2Version: GET "/libsql/{session}/db/v2";
     ListSessions: GET "/v1/sessions";
     SearchWorkflows: GET "/v1/workflows";
     ListMigrations: GET "/v1/migrations";
@@ -142,7 +148,11 @@ impl Route {
     }
 
     pub fn is_session_route(self) -> bool {
-        self.path().starts_with(SESSIONS_PREFIX)
+        self.path().starts_with(SESSIONS_PREFIX) || self.is_libsql_route()
+    }
+
+    pub fn is_libsql_route(self) -> bool {
+        self.path().starts_with(LIBSQL_PREFIX)
     }
 
     pub fn is_write(self) -> bool {
@@ -151,7 +161,7 @@ impl Route {
 
     /// A message of a stream holds only JSON.
     pub(crate) fn check_stream_support(self) -> Result<Self> {
-        if matches!(self, Self::ImportDatabase | Self::ExportDatabase) {
+        if matches!(self, Self::ImportDatabase | Self::ExportDatabase) || self.is_libsql_route() {
             let (method, path) = (self.method(), self.path());
             return Err(Error::invalid_request(format!("{method} {path} needs HTTP, not a stream")));
         }

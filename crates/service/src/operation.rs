@@ -68,6 +68,12 @@ declare_operations! {
     MoveSession: Cluster(Admin), Writes, Receiver;
     GetSession: Session(Read), Reads, Owner;
     DeleteSession: Session(Admin), Writes, Owner;
+    // Each of their statements needs the access of the operation that runs it.
+    ExecuteLibsqlPipeline: Session(Read), Writes, Receiver;
+    ExecuteLibsqlV2Pipeline: Session(Read), Writes, Receiver;
+    ExecuteLibsqlCursor: Session(Read), Writes, Receiver;
+    CheckLibsqlVersion: Session(Read), Reads, Receiver;
+    CheckLibsqlV2Version: Session(Read), Reads, Receiver;
     ListSessions: AnyToken, Reads, Receiver;
     SearchWorkflows: AnyToken, Reads, Receiver;
     ListMigrations: AnyToken, Reads, Receiver;

@@ -71,12 +71,14 @@ fn refer_to<T: JsonSchema>() -> Body {
     Body::Json(SchemaGenerator::subschema_for::<T>)
 }
 
-/// Returns `None` for an internal route.
+/// Returns `None` for an internal route, and for one that libSQL specifies.
 #[rustfmt::skip]
 pub fn get_operation(route: Route) -> Option<Operation> {
     Some(match route {
         Route::DeliverMessages | Route::CopyDatabase | Route::ArmFaultPoints => return None,
         Route::DescribeProcess | Route::ValidateStart => return None,
+        Route::ExecuteLibsqlPipeline | Route::ExecuteLibsqlV2Pipeline | Route::ExecuteLibsqlCursor => return None,
+        Route::CheckLibsqlVersion | Route::CheckLibsqlV2Version => return None,
         Route::Transact => define_operation::<StepReply>("Commit statements as one step")
             .with_body::<StatementList>().with_key().with_query::<MigrationOptions>(),
         Route::Query => define_operation::<StepReply>("Read one committed state")

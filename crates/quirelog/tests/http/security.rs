@@ -423,3 +423,26 @@ async fn interactive_transaction_belongs_to_its_token() {
     }
     send_request(cluster.build_request(0, "POST", &path, &build_end("commit")).bearer_auth(token)).await.expect_ok();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn libsql_statements_need_the_scope_of_their_operations() {
+    let cluster = SecureCluster::start().await;
+    cluster.create_session(BOOKS).await;
+    let send = |token, sql: &str| {
+        let body = json!({"requests": [{"type": "sequence", "sql": sql}]}).to_string();
+        let cluster = &cluster;
+        async move { cluster.send(token, "POST", "/libsql/acme/books/db/v2/pipeline", &body).await }
+    };
+    assert_eq!(send("unknown", "SELECT 1").await.status, 401);
+    assert_eq!(send(&cluster.foreign_token, "SELECT 1").await.json()["code"], "FORBIDDEN");
+    for (sql, is_write) in [
+        ("SELECT 1", false),
+        ("BEGIN TRANSACTION READONLY; SELECT 1", false),
+        ("DELETE FROM items", true),
+        ("BEGIN; DELETE FROM items", true),
+    ] {
+        let read_result = send(&cluster.tokens[0].1, sql).await.json()["results"][0].take();
+        assert_eq!(read_result["error"]["code"].as_str(), is_write.then_some("FORBIDDEN"), "{sql}");
+        assert_eq!(send(&cluster.tokens[1].1, sql).await.json()["results"][0]["type"], "ok", "{sql}");
+    }
+}

@@ -1,0 +1,230 @@
+//! Runs a batch as SQLite would on one connection, in as few calls of the service as possible.
+//!
+//! A call takes a *run*: the next statements that execute if none of them fails. A run from `BEGIN` to `COMMIT` is one
+//! ordinary step. Only if that fails, and so has no effect, does it need an interactive transaction.
+
+use quirelog_api::sql::Statement;
+use quirelog_engine::error::{Error, ErrorCode, Outcome};
+
+use super::backend::{Backend, TransactionHandle};
+use super::error::HranaError;
+use super::output::{StepOutcome, StepResult};
+use super::state::{ConnectionState, TransactionState};
+use super::step::{Pragma, Step, StepKind};
+
+const COUNTER_REFUSAL: &str = "last_insert_rowid(), changes() and total_changes() do not see earlier transactions; put the \
+    statements between BEGIN and COMMIT, or use RETURNING";
+
+pub struct BatchRunner<'a, 'b> {
+    backend: &'a mut Backend<'b>,
+    state: &'a mut ConnectionState,
+    steps: &'a [Step<'a>],
+    /// A script stops at its first error, and its consecutive statements outside a transaction are one run.
+    is_script: bool,
+    outcomes: Vec<StepOutcome>,
+    /// Shrinks after an error, so that a batch of many failing statements does not send its rest for each.
+    max_run_length: usize,
+}
+
+impl<'a, 'b> BatchRunner<'a, 'b> {
+    pub fn new(backend: &'a mut Backend<'b>, state: &'a mut ConnectionState, steps: &'a [Step<'a>]) -> Self {
+        Self { backend, state, steps, is_script: false, outcomes: Vec::new(), max_run_length: usize::MAX }
+    }
+
+    /// Returns one outcome for each step.
+    pub async fn run_batch(mut self) -> Vec<StepOutcome> {
+        while self.outcomes.len() < self.steps.len() {
+            self.run_next_steps().await;
+        }
+        self.outcomes
+    }
+
+    pub async fn run_script(mut self) -> Result<(), HranaError> {
+        self.is_script = true;
+        while self.outcomes.len() < self.steps.len() {
+            self.run_next_steps().await;
+            if let Some(Some(Err(error))) = self.outcomes.last() {
+                return Err(error.clone());
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds at least one outcome. Only the last of them can be an error.
+    async fn run_next_steps(&mut self) {
+        use TransactionState::*;
+        let index = self.outcomes.len();
+        if !self.is_enabled(index) {
+            return self.outcomes.push(None);
+        }
+        let refuse = |message| Err(HranaError::from_message(message));
+        let result = match (&self.steps[index].kind, &self.state.transaction) {
+            (StepKind::Invalid(error), _) => Err(error.clone()),
+            (&StepKind::Begin { is_read_only }, Autocommit) => {
+                self.state.transaction = Open(TransactionHandle::new(is_read_only));
+                Ok(())
+            }
+            (StepKind::Begin { .. }, _) => refuse("cannot start a transaction within a transaction"),
+            (StepKind::Commit, Autocommit) => refuse("cannot commit - no transaction is active"),
+            (StepKind::Rollback, Autocommit) => refuse("cannot rollback - no transaction is active"),
+            (StepKind::Commit, _) => match self.state.end_transaction() {
+                Open(handle) => self.backend.commit_transaction(&handle).await.map_err(HranaError::from_write_error),
+                Aborted(error) => Err(error),
+                Autocommit => Ok(()),
+            },
+            (StepKind::Rollback, _) => {
+                if let Open(handle) = self.state.end_transaction() {
+                    self.backend.roll_back_transaction(&handle).await;
+                }
+                Ok(())
+            }
+            (_, Aborted(error)) => Err(error.clone()),
+            (&StepKind::SetPragma(pragma, value), Autocommit) => {
+                self.state.set_pragma(pragma, value);
+                Ok(())
+            }
+            _ => match self.execute_run(self.plan_run()).await {
+                Ok(()) => return,
+                error => error,
+            },
+        };
+        self.outcomes.push(Some(result.map(|()| StepResult::default())));
+    }
+
+    /// Whether the step at `index` runs, provided that those before it that have no outcome yet succeed.
+    fn is_enabled(&self, index: usize) -> bool {
+        let has_succeeded = |step: usize| match self.outcomes.get(step) {
+            Some(outcome) => outcome.as_ref().map(Result::is_ok),
+            None => (step < index).then_some(true),
+        };
+        self.steps[index]
+            .condition
+            .is_none_or(|condition| condition.evaluate(&has_succeeded, self.state.is_autocommit()))
+    }
+
+    fn plan_run(&self) -> &'a [Step<'a>] {
+        let first_index = self.outcomes.len();
+        let max_length = if self.state.is_autocommit() && !self.is_script { 1 } else { self.max_run_length };
+        let mut updated_counter = self.state.updated_counter;
+        let rest = &self.steps[first_index..];
+        let run = rest.iter().take(max_length).zip(first_index..).take_while(|(step, index)| {
+            let is_included = step.is_statement()
+                && self.is_enabled(*index)
+                && (!self.state.has_earlier_write || step.find_read_counter() <= updated_counter);
+            updated_counter = updated_counter.max(step.find_updated_counter());
+            is_included
+        });
+        &rest[..run.count()]
+    }
+
+    /// Adds the outcomes of the statements that succeed. An error is that of the next one.
+    async fn execute_run(&mut self, run: &[Step<'_>]) -> Result<(), HranaError> {
+        if run.is_empty() {
+            return Err(HranaError::from_message(COUNTER_REFUSAL));
+        }
+        let TransactionState::Open(handle) = &self.state.transaction else {
+            return self.execute_outside_transaction(run).await;
+        };
+        let handle = handle.clone();
+        let next_index = self.outcomes.len() + run.len();
+        if !handle.has_begun()
+            && self.steps.get(next_index).is_some_and(|next| matches!(next.kind, StepKind::Commit))
+            && self.is_enabled(next_index)
+        {
+            match self.execute_step(run, handle.is_read_only).await {
+                Ok(()) => {
+                    self.outcomes.push(Some(Ok(StepResult::default())));
+                    return Ok(());
+                }
+                Err(error) if is_statement_error(&error) => {}
+                Err(error) => return Err(self.abort_transaction(HranaError::from_write_error(error))),
+            }
+        }
+        self.execute_in_transaction(run, &handle).await
+    }
+
+    async fn execute_outside_transaction(&mut self, run: &[Step<'_>]) -> Result<(), HranaError> {
+        let prelude_length = self.state.pragmas.len();
+        let Err(error) = self.execute_step(run, false).await else { return Ok(()) };
+        // SQLite keeps the statements of a script that precede an error.
+        let success_count = error.statement_index.map_or(0, |index| index.saturating_sub(prelude_length));
+        if is_statement_error(&error)
+            && success_count > 0
+            && let Err(error) = self.execute_step(&run[..success_count], false).await
+            && !is_statement_error(&error)
+        {
+            return Err(HranaError::from_write_error(error));
+        }
+        Err(HranaError::from_write_error(error))
+    }
+
+    /// Commits `run`, which is a whole transaction.
+    async fn execute_step(&mut self, run: &[Step<'_>], is_read_only: bool) -> Result<(), Error> {
+        let (prelude_length, is_write) = (self.state.pragmas.len(), !is_read_only && run.iter().any(Step::is_write));
+        let results = self.backend.execute_step(self.build_statements(run, true), is_write).await?;
+        self.record_results(run, results.into_iter().skip(prelude_length));
+        self.state.end_transaction();
+        Ok(())
+    }
+
+    async fn execute_in_transaction(&mut self, run: &[Step<'_>], handle: &TransactionHandle) -> Result<(), HranaError> {
+        let prelude_length = if handle.has_begun() { 0 } else { self.state.pragmas.len() };
+        let statements = self.build_statements(run, !handle.has_begun());
+        let reply = match self.backend.execute_in_transaction(handle, statements).await {
+            Ok(reply) => reply,
+            Err(error) => {
+                self.backend.roll_back_transaction(handle).await;
+                return Err(self.abort_transaction(error.into()));
+            }
+        };
+        let success_count = reply.results.len().saturating_sub(prelude_length);
+        self.record_results(run, reply.results.into_iter().skip(prelude_length));
+        self.max_run_length =
+            if reply.error.is_some() { 2 * success_count + 1 } else { self.max_run_length.saturating_mul(2) };
+        let Some(handle) = reply.handle else {
+            let error = reply.error.unwrap_or_else(|| Error::internal("the transaction has ended without an error"));
+            return Err(self.abort_transaction(error.into()));
+        };
+        self.state.transaction = TransactionState::Open(handle);
+        reply.error.map_or(Ok(()), |error| Err(error.into()))
+    }
+
+    /// Returns `cause`.
+    fn abort_transaction(&mut self, cause: HranaError) -> HranaError {
+        self.state.transaction = TransactionState::Aborted(cause.convert_to_abort());
+        cause
+    }
+
+    /// The first run of a transaction has a prelude, which sets the stream's pragmas.
+    fn build_statements(&self, run: &[Step<'_>], has_prelude: bool) -> Vec<Statement<'static>> {
+        let prelude =
+            self.state.pragmas.iter().filter(|_| has_prelude).map(|(pragma, value)| pragma.build_statement(*value));
+        let statements = run.iter().map(|step| match step.kind {
+            StepKind::SetPragma(pragma, value) => pragma.build_statement(self.get_effective_value(pragma, value)),
+            _ => step.build_statement(),
+        });
+        prelude.chain(statements).collect()
+    }
+
+    /// SQLite ignores `PRAGMA foreign_keys` in a transaction, and Drizzle's migrations depend on that.
+    fn get_effective_value(&self, pragma: Pragma, value: bool) -> bool {
+        if pragma == Pragma::ForeignKeys && !self.state.is_autocommit() { self.state.get_pragma(pragma) } else { value }
+    }
+
+    fn record_results(&mut self, run: &[Step<'_>], results: impl Iterator<Item = StepResult>) {
+        for (step, mut result) in run.iter().zip(results) {
+            if let StepKind::SetPragma(pragma, value) = step.kind {
+                self.state.set_pragma(pragma, self.get_effective_value(pragma, value));
+            }
+            self.state.updated_counter = self.state.updated_counter.max(step.find_updated_counter());
+            if !step.needs_rows() {
+                result.rows.clear();
+            }
+            self.outcomes.push(Some(Ok(result)));
+        }
+    }
+}
+
+fn is_statement_error(error: &Error) -> bool {
+    error.code == ErrorCode::SqlError && error.outcome == Outcome::NotCommitted
+}

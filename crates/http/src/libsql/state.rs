@@ -1,0 +1,81 @@
+//! What SQLite would keep in a connection. The baton holds all of it, so any serving process can continue a stream, and
+//! an idle stream costs nothing and never expires.
+//!
+//! A baton is not signed. It grants nothing, since the service authorizes each call with the request's token.
+
+use std::collections::BTreeMap;
+
+use base64::Engine as _;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use quirelog_engine::error::{Error, Result};
+use quirelog_format::SessionId;
+use serde::{Deserialize, Serialize};
+
+use super::backend::TransactionHandle;
+use super::error::HranaError;
+use super::step::{Counter, Pragma};
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct StreamState {
+    session: String,
+    pub stored_sql: BTreeMap<i32, String>,
+    pub connection: ConnectionState,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct ConnectionState {
+    pub transaction: TransactionState,
+    /// Those that differ from their defaults.
+    pub pragmas: BTreeMap<Pragma, bool>,
+    /// An earlier transaction has changed rows, so in SQLite the counters would not start at 0.
+    pub has_earlier_write: bool,
+    /// The highest that the current transaction has set.
+    pub updated_counter: Option<Counter>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub enum TransactionState {
+    #[default]
+    Autocommit,
+    /// The service hears of a `BEGIN` only with the first statement.
+    Open(TransactionHandle),
+    /// It has been rolled back, but the client has not ended it. Its later statements must not commit by themselves.
+    Aborted(HranaError),
+}
+
+impl StreamState {
+    pub fn decode_baton(baton: Option<&str>, session: &SessionId) -> Result<Self> {
+        let Some(baton) = baton else { return Ok(Self { session: session.as_str().into(), ..Self::default() }) };
+        let state =
+            BASE64_URL_SAFE_NO_PAD.decode(baton).ok().and_then(|json| serde_json::from_slice::<Self>(&json).ok());
+        state
+            .filter(|state| state.session == session.as_str())
+            .ok_or_else(|| Error::invalid_request("baton is not from a reply for this session"))
+    }
+
+    pub fn encode_baton(&self) -> String {
+        BASE64_URL_SAFE_NO_PAD.encode(serde_json::to_vec(self).expect("the state serializes to JSON"))
+    }
+}
+
+impl ConnectionState {
+    pub fn is_autocommit(&self) -> bool {
+        matches!(self.transaction, TransactionState::Autocommit)
+    }
+
+    pub fn get_pragma(&self, pragma: Pragma) -> bool {
+        self.pragmas.get(&pragma).copied().unwrap_or(pragma.get_default())
+    }
+
+    pub fn set_pragma(&mut self, pragma: Pragma, value: bool) {
+        self.pragmas.insert(pragma, value);
+        self.pragmas.retain(|pragma, value| *value != pragma.get_default());
+    }
+
+    /// Returns the state that it had.
+    pub fn end_transaction(&mut self) -> TransactionState {
+        self.pragmas.remove(&Pragma::DeferForeignKeys);
+        self.has_earlier_write |= self.updated_counter.take().is_some();
+        std::mem::take(&mut self.transaction)
+    }
+}

@@ -1,0 +1,206 @@
+//! One statement of a batch, with what its text says about the stream's state.
+
+use quirelog_api::sql::text::{Token, Tokens, has_prefix, is_query, matches_any, read_statement};
+use quirelog_api::sql::{Parameters, Statement, StatementMode};
+use serde::{Deserialize, Serialize};
+
+use super::error::HranaError;
+use super::request::{Condition, StatementMessage};
+
+/// No statement that controls a transaction or sets a pragma is longer, with its semicolon.
+const MAX_CONTROL_TOKEN_COUNT: usize = 8;
+
+/// The pragmas that last one step in the sandbox, and for the whole connection in SQLite.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Pragma {
+    ForeignKeys,
+    DeferForeignKeys,
+    LegacyAlterTable,
+    RecursiveTriggers,
+}
+
+impl Pragma {
+    const ALL: [Self; 4] = [Self::ForeignKeys, Self::DeferForeignKeys, Self::LegacyAlterTable, Self::RecursiveTriggers];
+
+    fn get_name(self) -> &'static str {
+        ["foreign_keys", "defer_foreign_keys", "legacy_alter_table", "recursive_triggers"][self as usize]
+    }
+
+    pub fn get_default(self) -> bool {
+        self == Self::ForeignKeys
+    }
+
+    pub fn build_statement(self, value: bool) -> Statement<'static> {
+        let sql = format!("PRAGMA {} = {}", self.get_name(), u8::from(value));
+        Statement { sql: sql.into(), mode: Some(StatementMode::Driver), ..Statement::default() }
+    }
+}
+
+/// The functions that report on a connection's earlier statements, but start at 0 in each step. A statement that sets one
+/// also sets the lower ones.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Counter {
+    Changes,
+    LastRowid,
+    TotalChanges,
+}
+
+pub enum StepKind {
+    Begin {
+        is_read_only: bool,
+    },
+    Commit,
+    Rollback,
+    SetPragma(Pragma, bool),
+    Query,
+    Write,
+    /// The statement is only compiled.
+    Describe,
+    Invalid(HranaError),
+}
+
+pub struct Step<'a> {
+    pub kind: StepKind,
+    pub condition: Option<&'a Condition>,
+    sql: &'a str,
+    message: Option<&'a StatementMessage<'a>>,
+}
+
+impl<'a> Step<'a> {
+    pub fn from_sql(sql: &'a str) -> Self {
+        Self { kind: classify_statement(sql), condition: None, sql, message: None }
+    }
+
+    pub fn from_message(
+        sql: Result<&'a str, HranaError>,
+        message: &'a StatementMessage<'a>,
+        condition: Option<&'a Condition>,
+    ) -> Self {
+        let has_both_forms =
+            message.args.iter().flatten().next().and(message.named_args.iter().flatten().next()).is_some();
+        let (kind, sql) = match sql {
+            Ok(_) if has_both_forms => {
+                (StepKind::Invalid(HranaError::from_message("a statement cannot have both args and named_args")), "")
+            }
+            Ok(sql) => (classify_statement(sql), sql),
+            Err(error) => (StepKind::Invalid(error), ""),
+        };
+        Self { kind, condition, sql, message: Some(message) }
+    }
+
+    /// Whether the service runs it, and not the stream.
+    pub fn is_statement(&self) -> bool {
+        matches!(self.kind, StepKind::SetPragma(..) | StepKind::Query | StepKind::Write | StepKind::Describe)
+    }
+
+    pub fn is_write(&self) -> bool {
+        matches!(self.kind, StepKind::Write)
+    }
+
+    pub fn needs_rows(&self) -> bool {
+        self.message.is_some_and(|message| message.want_rows != Some(false))
+    }
+
+    /// The highest counter whose value no longer depends on earlier statements once this one has run.
+    pub fn find_updated_counter(&self) -> Option<Counter> {
+        let keyword = Tokens::new(self.sql).next().filter(|_| self.is_write())?;
+        let is_row_change = matches_any(&keyword, &["UPDATE", "DELETE", "WITH"]);
+        if matches_any(&keyword, &["INSERT", "REPLACE"]) {
+            Some(Counter::LastRowid)
+        } else {
+            is_row_change.then_some(Counter::Changes)
+        }
+    }
+
+    /// The highest counter that it reads. A definition only stores the call.
+    pub fn find_read_counter(&self) -> Option<Counter> {
+        use Counter::*;
+        let (mut tokens, mut highest) = (Tokens::new(self.sql).peekable(), None);
+        if matches!(self.kind, StepKind::Describe) || tokens.peek()?.matches("CREATE") {
+            return None;
+        }
+        while let Some(token) = tokens.next() {
+            let functions = [("changes", Changes), ("last_insert_rowid", LastRowid), ("total_changes", TotalChanges)];
+            if let Some((_, counter)) = functions.into_iter().find(|(name, _)| token.is_name(name))
+                && tokens.next_if(|next| next.matches("(")).is_some()
+                && tokens.next_if(|next| next.matches(")")).is_some()
+            {
+                highest = highest.max(Some(counter));
+            }
+        }
+        highest
+    }
+
+    pub fn build_statement(&self) -> Statement<'static> {
+        let params = match self.message {
+            Some(StatementMessage { named_args: Some(arguments), .. }) if !arguments.is_empty() => Parameters::Named(
+                arguments.iter().map(|argument| (argument.name.clone(), argument.value.copy_value())).collect(),
+            ),
+            Some(StatementMessage { args: Some(values), .. }) => {
+                Parameters::Positional(values.iter().map(|value| value.copy_value()).collect())
+            }
+            _ => Parameters::default(),
+        };
+        let mode =
+            if matches!(self.kind, StepKind::Describe) { StatementMode::Describe } else { StatementMode::Driver };
+        Statement { sql: self.sql.to_owned().into(), params, mode: Some(mode), ..Statement::default() }
+    }
+}
+
+/// Returns the text of each statement in `script`.
+pub fn split_script(script: &str) -> impl Iterator<Item = &str> {
+    let mut script_tokens = Tokens::new(script);
+    std::iter::from_fn(move || read_statement(&mut script_tokens)).filter(|tokens| !tokens[0].matches(";")).map(
+        |tokens| {
+            let last = tokens[tokens.len() - 1];
+            &script[tokens[0].offset..last.offset + last.text.len()]
+        },
+    )
+}
+
+/// Anything malformed counts as a query or a write, so that the error is SQLite's or the sandbox's.
+fn classify_statement(sql: &str) -> StepKind {
+    let mut tokens: Vec<_> =
+        Tokens::new(sql).skip_while(|token| token.matches(";")).take(MAX_CONTROL_TOKEN_COUNT + 1).collect();
+    let is_complete = tokens.len() <= MAX_CONTROL_TOKEN_COUNT;
+    while is_complete && tokens.pop_if(|token| token.matches(";")).is_some() {}
+    let Some((keyword, rest)) = tokens.split_first() else { return StepKind::Query };
+    let has_only = |words: &[&str]| is_complete && rest.iter().all(|token| matches_any(token, words));
+    if keyword.matches("BEGIN") && has_only(&["DEFERRED", "IMMEDIATE", "EXCLUSIVE", "TRANSACTION", "READONLY"]) {
+        StepKind::Begin { is_read_only: rest.iter().any(|token| token.matches("READONLY")) }
+    } else if matches_any(keyword, &["COMMIT", "END"]) && has_only(&["TRANSACTION"]) {
+        StepKind::Commit
+    } else if keyword.matches("ROLLBACK") && has_only(&["TRANSACTION"]) {
+        StepKind::Rollback
+    } else if let Some(kind) = parse_pragma_assignment(&tokens) {
+        kind
+    } else {
+        if keyword.matches("WITH") {
+            tokens =
+                Tokens::new(sql).filter(|token| matches_any(token, &["WITH", "INTO", "UPDATE", "DELETE"])).collect();
+        }
+        if is_query(&tokens) { StepKind::Query } else { StepKind::Write }
+    }
+}
+
+fn parse_pragma_assignment(tokens: &[Token<'_>]) -> Option<StepKind> {
+    let (name, value) = match tokens.get(1..).filter(|_| has_prefix(tokens, &["PRAGMA"]))? {
+        [_, dot, rest @ ..] if dot.matches(".") => rest.split_first()?,
+        rest => rest.split_first()?,
+    };
+    let pragma = Pragma::ALL.into_iter().find(|pragma| name.is_name(pragma.get_name()))?;
+    let value = match value {
+        [] => return None,
+        [sign, value] if sign.matches("=") => value.text,
+        [open, value, close] if open.matches("(") && close.matches(")") => value.text,
+        _ => "",
+    };
+    Some(match &*value.trim_matches(['\'', '"']).to_ascii_lowercase() {
+        "on" | "1" | "true" | "yes" => StepKind::SetPragma(pragma, true),
+        "off" | "0" | "false" | "no" => StepKind::SetPragma(pragma, false),
+        _ => StepKind::Invalid(HranaError::from_message(format!(
+            "PRAGMA {} must be set to ON or OFF",
+            pragma.get_name()
+        ))),
+    })
+}

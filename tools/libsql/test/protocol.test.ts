@@ -1,0 +1,148 @@
+/** What the clients do not send. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { startFixture } from "./fixture.ts";
+
+const { openLedger, queryRows } = await startFixture();
+
+interface Failure {
+  message: string;
+  code: string;
+  extended_code?: string;
+}
+
+interface Reply extends Failure {
+  baton: string | null;
+  results: {
+    error?: Failure;
+    response?: {
+      is_autocommit: boolean;
+      result: { rows: unknown; step_results: unknown[]; step_errors: (Failure | null)[] };
+    };
+  }[];
+}
+
+async function sendPipeline(
+  url: string,
+  requests: object[],
+  baton: string | null = null,
+  headers = {},
+): Promise<Reply> {
+  const body = JSON.stringify({ baton, requests });
+  return (await (await fetch(`${url}/v3/pipeline`, { method: "POST", body, headers })).json()) as Reply;
+}
+
+const execute = (sql: string, fields = {}): object => ({ type: "execute", stmt: { sql, ...fields } });
+const listMessages = (reply: Reply): string[] => reply.results.map((result) => result.error?.message ?? "ok");
+
+test("the server has versions 2 and 3 in JSON only", async () => {
+  const { url } = openLedger();
+  const statuses = ["v2", "v3", "v3-protobuf"].map(async (version) => (await fetch(url + version)).status);
+  assert.deepEqual(await Promise.all(statuses), [200, 200, 404]);
+});
+
+test("conditions see the real outcomes, also of statements that were sent together", async () => {
+  const { url, session } = openLedger();
+  const insert = (value: number, condition?: object): object => ({
+    stmt: { sql: `INSERT INTO t VALUES (${value})` },
+    condition,
+  });
+  const steps = [
+    { stmt: { sql: "BEGIN" } },
+    insert(1),
+    insert(1),
+    insert(2, { type: "ok", step: 2 }),
+    insert(3, { type: "or", conds: [{ type: "ok", step: 3 }, { type: "error", step: 3 }, { type: "is_autocommit" }] }),
+    insert(4, {
+      type: "and",
+      conds: [
+        { type: "error", step: 2 },
+        { type: "not", cond: { type: "ok", step: 4 } },
+      ],
+    }),
+    { stmt: { sql: "end transaction;" } },
+    insert(5, { type: "is_autocommit" }),
+  ];
+  const reply = await sendPipeline(url, [execute("CREATE TABLE t (a UNIQUE)"), { type: "batch", batch: { steps } }]);
+  const result = reply.results[1]?.response?.result;
+  assert.deepEqual(result?.step_results.map(Boolean), [true, true, false, false, false, true, true, true]);
+  assert.equal(result?.step_errors[2]?.extended_code, "SQLITE_CONSTRAINT_UNIQUE");
+  assert.deepEqual(await queryRows(session, "SELECT * FROM t"), [[1], [4], [5]]);
+});
+
+test("the baton carries stored SQL and pragmas, for one session", async () => {
+  const { url } = openLedger();
+  const stored = { type: "store_sql", sql_id: 7, sql: "PRAGMA foreign_keys" };
+  const { baton } = await sendPipeline(url, [stored, execute("PRAGMA main.foreign_keys('no')")]);
+  const read = { type: "execute", stmt: { sql_id: 7 } };
+  const reply = await sendPipeline(
+    url,
+    [read, stored, { type: "close_sql", sql_id: 7 }, read, { type: "close" }, read],
+    baton,
+  );
+  assert.deepEqual(reply.results[0]?.response?.result.rows, [[{ type: "integer", value: "0" }]]);
+  assert.deepEqual(listMessages(reply), [
+    "ok",
+    "sql_id 7 is already stored",
+    "ok",
+    "sql_id 7 is not stored",
+    "ok",
+    "the stream is closed",
+  ]);
+  assert.equal(reply.baton, null);
+  assert.match((await sendPipeline(openLedger().url, [], baton)).message, /baton is not from a reply for this session/);
+});
+
+test("describe sees the transaction's schema and runs nothing", async () => {
+  const describe = { type: "describe", sql: "INSERT INTO t VALUES (:a) RETURNING a" };
+  const requests = [
+    execute("BEGIN"),
+    execute("CREATE TABLE t (a)"),
+    describe,
+    execute("SELECT * FROM t"),
+    { type: "close" },
+  ];
+  const { results } = await sendPipeline(openLedger().url, requests);
+  const cols = [{ name: "a", decltype: null }];
+  assert.deepEqual(results[2]?.response?.result, {
+    params: [{ name: ":a" }],
+    cols,
+    is_explain: false,
+    is_readonly: false,
+  });
+  assert.deepEqual(results[3]?.response?.result.rows, []);
+});
+
+test("bad input gets an error that names its cause", async () => {
+  const { url } = openLedger();
+  const one = { type: "integer", value: "1" };
+  const cases: [object, RegExp][] = [
+    [execute("COMMIT"), /no transaction is active/],
+    [execute("BEGIN; SELECT 1"), /BEGIN is not allowed/],
+    [execute("PRAGMA foreign_keys = of"), /must be set to ON or OFF/],
+    [execute("SELECT ?"), /^expected 1 params, but got 0/],
+    [execute("SELECT ?, :a", { args: [one], named_args: [{ name: "a", value: one }] }), /both args and named_args/],
+    [execute("SELECT 1", { sql_id: 1 }), /exactly one of sql and sql_id/],
+    [execute("SELECT ?", { args: [{ type: "integer", value: "9223372036854775808" }] }), /64-bit integer/],
+    [execute("SELECT ?", { args: [{ type: "blob", base64: "!" }] }), /valid base64/],
+    [{ type: "batch" }, /has no batch/],
+    [{ type: "open_cursor" }, /unknown variant/],
+    [{ type: "store_sql", sql_id: 1, sql: " ".repeat(2 ** 20 + 1) }, /stores at most/],
+    [{ type: "sequence", sql: "END;".repeat(100_001) }, /limit of 100000 statements/],
+  ];
+  for (const [request, expected] of cases) {
+    const reply = await sendPipeline(url, [request]);
+    assert.match(reply.message ?? listMessages(reply)[0], expected);
+  }
+  assert.match((await sendPipeline(url, [], null, { "Idempotency-Key": "a" })).message, /Idempotency-Key/);
+});
+
+test("a small request cannot make the server hold much more than its limits", async () => {
+  const { url } = openLedger();
+  const stored = { type: "store_sql", sql_id: 1, sql: `SELECT 1 -- ${"a".repeat(1_000_000)}` };
+  const expanded = await sendPipeline(url, [stored, ...Array(20).fill({ type: "execute", stmt: { sql_id: 1 } })]);
+  assert.match(listMessages(expanded).at(-1) ?? "", /with each sql_id expanded/);
+  const results = await sendPipeline(url, Array(5).fill(execute("SELECT zeroblob(9000000)")));
+  assert.match(listMessages(results).join(), /^ok,ok,ok,.*exceed the limit/);
+});
