@@ -15,6 +15,6 @@ Found by an independent model tester of the clients.
 
 Giving `sql` the ordinary attempt timeout was rejected: a step may take 30 s, or an hour with a migration, and would never finish within the default `--retry-timeout`.
 
-**Tests.** The two `long_running_request_` tests in `crates/client/tests/replies.rs`.
+**Tests.** The two `long_running_request_` tests in `crates/client/tests/mock_servers/replies.rs`.
 
 **Cost.** Behind a load balancer, a request that takes over 10 s is sent again, and a later error of it had the outcome `unknown`, until [the cluster refused such copies](bug-slow-step-ran-twice.md).

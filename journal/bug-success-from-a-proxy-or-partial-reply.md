@@ -16,7 +16,7 @@ connection for the end of the headers.
 has no length or another content type. An export carries `Quirelog-Size-Bytes`, which no proxy recomputes, and the clients count its bytes; with the previous release they use `Content-Length`.
 The page count in SQLite's header was rejected for this, because it is not valid in every file.
 
-**Tests.** `crates/client/tests/replies.rs`, `other_cluster::forward_does_not_succeed_with_a_page_or_a_partial_reply_of_a_proxy` and
+**Tests.** `crates/client/tests/mock_servers/replies.rs`, `other_cluster::forward_does_not_succeed_with_a_page_or_a_partial_reply_of_a_proxy` and
 `test_partial_reply_or_that_of_a_proxy_is_retried_and_is_no_success`.
 
 **Cost.** An export from the previous release fails if a proxy removes its `Content-Length`.

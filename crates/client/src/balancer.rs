@@ -8,27 +8,24 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use reqwest::header::HeaderName;
 
 use crate::Outcome;
 use crate::client::Failure;
 
-pub(crate) const REQUEST_ID: HeaderName = HeaderName::from_static("quirelog-request-id");
-const COPY_OF: HeaderName = HeaderName::from_static("quirelog-copy-of");
+pub(crate) const REQUEST_ID: &str = "quirelog-request-id";
+const COPY_OF: &str = "quirelog-copy-of";
 /// The attempt fails after this many consecutive copies with a retryable error, although the original has not.
 const MAX_FAILED_COPY_COUNT: u32 = 3;
 
-/// `send_request` adds the given header. A copy is due after `interval` for each request that is pending, and is sent
+/// `send_request` sends the call's id in the given header. A copy is due after `interval` for each request that is pending, and is sent
 /// if `try_start_copy` returns true.
 pub(crate) async fn send_with_copies<T, F: Future<Output = Result<T, Failure>>>(
-    id: String,
-    send_request: impl Fn((HeaderName, String)) -> F,
+    send_request: impl Fn(&'static str) -> F,
     interval: Duration,
     try_start_copy: impl Fn() -> bool,
 ) -> Result<T, Failure> {
-    let start_request = |is_copy| {
-        send_request((if is_copy { COPY_OF } else { REQUEST_ID }, id.clone())).map(move |result| (is_copy, result))
-    };
+    let start_request =
+        |is_copy| send_request(if is_copy { COPY_OF } else { REQUEST_ID }).map(move |result| (is_copy, result));
     let mut pending = FuturesUnordered::from_iter([start_request(false)]);
     let (mut final_failure, mut failed_copy_count, mut may_have_committed) = (None, 0, false);
     loop {

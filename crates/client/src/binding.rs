@@ -2,14 +2,13 @@
 //! after a later change of the cluster.
 
 use quirelog_api::session::CloneOptions;
-use reqwest::header::HeaderName;
-use reqwest::{Method, RequestBuilder};
+use reqwest::Method;
 use serde::Deserialize;
 
 use crate::{Request, encode_path_segment};
 
-pub(crate) const BOUND_SEQUENCE: HeaderName = HeaderName::from_static("quirelog-bound-sequence");
-const CHANGE_SEQUENCE: HeaderName = HeaderName::from_static("quirelog-change-sequence");
+pub(crate) const BOUND_SEQUENCE: &str = "quirelog-bound-sequence";
+const CHANGE_SEQUENCE: &str = "quirelog-change-sequence";
 
 #[derive(Clone)]
 pub(crate) enum Binding {
@@ -56,12 +55,8 @@ impl Binding {
         }
     }
 
-    pub fn add_header(&self, builder: RequestBuilder, sequence: Option<u64>) -> RequestBuilder {
-        match (self, sequence) {
-            (_, None) => builder,
-            (Self::Change, Some(sequence)) => builder.header(CHANGE_SEQUENCE, sequence),
-            (_, Some(sequence)) => builder.header(BOUND_SEQUENCE, sequence),
-        }
+    pub fn build_header(&self, sequence: Option<u64>) -> Option<(&'static str, u64)> {
+        Some((if matches!(self, Self::Change) { CHANGE_SEQUENCE } else { BOUND_SEQUENCE }, sequence?))
     }
 }
 

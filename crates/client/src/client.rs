@@ -1,6 +1,7 @@
 //! Sending one request: its attempts, and what is known about their outcome.
 
 use std::collections::BTreeMap;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -11,25 +12,24 @@ use quick_cache::sync::Cache;
 use quirelog_api::backup::BackupSettings;
 use quirelog_api::cluster::{ClusterStatus, ClusterVersion, SequenceReply};
 use quirelog_random::Backoff;
-use reqwest::header::{CONTENT_TYPE, HeaderName, RETRY_AFTER};
+use reqwest::header::CONTENT_TYPE;
 use reqwest::{Body, Method, RequestBuilder, Response, StatusCode};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+use crate::attempt::{Attempt, Reply, ReplyBody, ReplyHead};
 use crate::balancer::{REQUEST_ID, send_with_copies};
-use crate::binding::{BOUND_SEQUENCE, Binding, allows_copies};
+use crate::binding::{Binding, allows_copies};
 use crate::endpoint::Endpoint;
 use crate::export::check_export;
+use crate::parameter::StatementsBody;
 use crate::router::Router;
 use crate::throttle::Throttle;
 use crate::upload::report_progress;
 use crate::{Error, Outcome, Problem, Session, SlotMap};
 
 const SESSION_CACHE_CAPACITY: usize = 100_000;
-const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
-const OVERLOAD_SCOPE: HeaderName = HeaderName::from_static("quirelog-overload-scope");
-const OWNER: HeaderName = HeaderName::from_static("quirelog-owner");
 const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
 /// As the server's `Retry-After`.
 const THROTTLED_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -47,6 +47,8 @@ pub struct ClientOptions {
     pub retry_timeout: Duration,
     /// Never contacts the URLs that serving processes advertise. Otherwise it uses those that answer a probe.
     pub uses_only_given_urls: bool,
+    /// Sends requests on one WebSocket for each serving process, where that can be opened. Otherwise each is an HTTP request.
+    pub uses_stream: bool,
 }
 
 impl Default for ClientOptions {
@@ -57,6 +59,7 @@ impl Default for ClientOptions {
             attempt_timeout: Duration::from_secs(10),
             retry_timeout: Duration::from_secs(60),
             uses_only_given_urls: false,
+            uses_stream: true,
         }
     }
 }
@@ -150,11 +153,30 @@ pub(crate) struct Failure {
     pub retry_after: Duration,
     /// The session's current sequence, if the attempt was refused for an outdated one.
     pub current_sequence: Option<u64>,
+    pub is_timeout: bool,
+}
+
+/// What a call sends and expects, which decides the transports that can carry it.
+#[derive(Clone, Copy)]
+enum Exchange<'a> {
+    Json,
+    /// As `Json`, with this body in place of the request's.
+    Statements(&'a StatementsBody<'a>),
+    /// The caller reads the response itself.
+    Http,
+}
+
+impl<'a> Exchange<'a> {
+    fn get_statements(self) -> Option<&'a StatementsBody<'a>> {
+        if let Self::Statements(body) = self { Some(body) } else { None }
+    }
 }
 
 impl<E: Into<Error>> From<E> for Failure {
     fn from(error: E) -> Self {
-        Self { error: error.into(), retry_after: Duration::ZERO, current_sequence: None }
+        let error = error.into();
+        let is_timeout = matches!(&error, Error::Transport { source, .. } if source.is_timeout());
+        Self { error, retry_after: Duration::ZERO, current_sequence: None, is_timeout }
     }
 }
 
@@ -227,7 +249,15 @@ impl Client {
 
     /// Sends `request`, with retries, and parses the JSON reply.
     pub async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {
-        self.send_with_retries(request, Response::json).await
+        self.send_with_retries(request, Exchange::Json, ReplyBody::parse_json).await
+    }
+
+    pub(crate) async fn call_with_statements<T: DeserializeOwned>(
+        &self,
+        request: Request,
+        body: &StatementsBody<'_>,
+    ) -> Result<T, Error> {
+        self.send_with_retries(request, Exchange::Statements(body), ReplyBody::parse_json).await
     }
 
     /// Only a whole JSON object shows that the success is the server's, and not the page of a proxy.
@@ -236,14 +266,15 @@ impl Client {
     }
 
     pub(crate) async fn download(&self, request: Request) -> Result<Response, Error> {
-        let check_response = |response| std::future::ready(check_export(response, self.0.options.attempt_timeout));
-        self.send_with_retries(request, check_response).await
+        let check_response =
+            |body: ReplyBody| std::future::ready(check_export(body.into_response(), self.0.options.attempt_timeout));
+        self.send_with_retries(request, Exchange::Http, check_response).await
     }
 
-    /// Sends `request`, with retries, and returns the successful response with its body unread. A proxy can send such
+    /// Sends `request` over HTTP, with retries, and returns the successful response with its body unread. A proxy can send such
     /// a response too, so use `call` for a write.
     pub async fn send(&self, request: Request) -> Result<Response, Error> {
-        self.send_with_retries(request, |response| std::future::ready(Ok::<_, Error>(response))).await
+        self.send_with_retries(request, Exchange::Http, |body| std::future::ready(Ok(body.into_response()))).await
     }
 
     /// Sends a streamed body, once: a stream cannot be read again.
@@ -257,16 +288,25 @@ impl Client {
         let sequence = self.find_sequence(&binding).await?;
         let endpoint = self.0.router.choose_endpoint(request.session.as_deref());
         let body = report_progress(body, endpoint.clone());
-        let attach_body = |builder| binding.add_header(builder, sequence).header(CONTENT_TYPE, content_type).body(body);
-        let attempt =
-            async { Ok(self.send_attempt(&request, &endpoint, &binding, false, attach_body).await?.json().await?) };
+        let attach_body = |builder: RequestBuilder| builder.header(CONTENT_TYPE, content_type).body(body);
+        let attempt = Attempt {
+            request: &request,
+            statements: None,
+            sequence_header: binding.build_header(sequence),
+            id_header: None,
+        };
+        let send_request = pin!(attempt.send_over_http(&self.0.router, &endpoint, None, attach_body));
+        let attempt = async {
+            Ok(self.send_attempt(&request, &endpoint, &binding, false, send_request).await?.parse_json().await?)
+        };
         fail_on_silence(&endpoint, self.0.options.attempt_timeout, attempt).await.map_err(|failure| failure.error)
     }
 
-    async fn send_with_retries<T, E: Into<Error>, F: Future<Output = Result<T, E>>>(
+    async fn send_with_retries<T, F: Future<Output = Result<T, Error>>>(
         &self,
         mut request: Request,
-        read_response: impl Fn(Response) -> F,
+        exchange: Exchange<'_>,
+        read_body: impl Fn(ReplyBody) -> F,
     ) -> Result<T, Error> {
         if request.idempotency_key.is_none() && request.needs_key() {
             // The server indexes version 7 UUIDs by time, so checking a new key never reads bulk storage.
@@ -275,15 +315,16 @@ impl Client {
         let binding = Binding::choose(&request);
         let sequence = self.find_sequence(&binding).await?;
         request.is_idempotent &= allows_copies(&request);
-        self.send_bound(request, &binding, sequence, read_response).await
+        self.send_bound(request, &binding, sequence, exchange, read_body).await
     }
 
-    async fn send_bound<T, E: Into<Error>, F: Future<Output = Result<T, E>>>(
+    async fn send_bound<T, F: Future<Output = Result<T, Error>>>(
         &self,
         request: Request,
         binding: &Binding,
         mut bound_sequence: Option<u64>,
-        read_response: impl Fn(Response) -> F,
+        exchange: Exchange<'_>,
+        read_body: impl Fn(ReplyBody) -> F,
     ) -> Result<T, Error> {
         let (router, session) = (&self.0.router, request.session.as_deref());
         let started_at = Instant::now();
@@ -295,30 +336,35 @@ impl Client {
         };
         let request_id = request.needs_request_id().then(|| uuid::Uuid::now_v7().to_string());
         let run_attempt = |endpoint: Arc<Endpoint>, bound_sequence, timeout, is_retry| {
-            let (request, read_response, request_id) = (&request, &read_response, request_id.clone());
+            let (request, read_body, request_id) = (&request, &read_body, request_id.as_deref());
             Box::pin(async move {
-                let endpoint = &endpoint;
-                let send_request = move |id_header: Option<(HeaderName, String)>| async move {
-                    let configure = move |builder| {
-                        let builder = binding.add_header(builder, bound_sequence);
-                        let builder =
-                            id_header.into_iter().fold(builder, |builder, (name, id)| builder.header(name, id));
-                        if request.is_long_running { builder } else { builder.timeout(timeout) }
-                    };
-                    let response = self.send_attempt(request, endpoint, binding, is_retry, configure).await?;
-                    Ok(read_response(response).await?)
+                let needs_attempt_id = request.is_long_running && request_id.is_none();
+                let attempt_id = needs_attempt_id.then(|| uuid::Uuid::now_v7().to_string());
+                let (endpoint, request_id) = (&endpoint, request_id.or(attempt_id.as_deref()));
+                let send_request = move |id_header_name| async move {
+                    let (sequence_header, id_header) =
+                        (binding.build_header(bound_sequence), request_id.map(|id| (id_header_name, id)));
+                    let attempt =
+                        Attempt { request, statements: exchange.get_statements(), sequence_header, id_header };
+                    let timeout = (!request.is_long_running).then_some(timeout);
+                    let send_request = pin!(match self.0.options.uses_stream && !matches!(exchange, Exchange::Http) {
+                        true => attempt.send(router, endpoint, timeout).left_future(),
+                        false => Box::pin(attempt.send_over_http(router, endpoint, timeout, |builder| builder))
+                            .right_future(),
+                    });
+                    let body = self.send_attempt(request, endpoint, binding, is_retry, send_request).await?;
+                    Ok(read_body(body).await?)
                 };
                 if !request.is_long_running {
-                    return send_request(request_id.map(|id| (REQUEST_ID, id))).await;
+                    return send_request(REQUEST_ID).await;
                 }
                 let try_start_copy = || {
                     let is_due = may_copy() && endpoint.may_be_load_balancer() && !endpoint.is_suspected();
                     self.0.retry_count.fetch_add(is_due.into(), Ordering::Relaxed);
                     is_due
                 };
-                let id = request_id.unwrap_or_else(|| uuid::Uuid::now_v7().to_string());
-                let attempt = send_with_copies(id, |id_header| send_request(Some(id_header)), timeout, try_start_copy);
-                fail_on_silence(endpoint, self.0.options.attempt_timeout, attempt).await
+                let attempt = send_with_copies(send_request, timeout, try_start_copy);
+                Box::pin(fail_on_silence(endpoint, self.0.options.attempt_timeout, attempt)).await
             })
         };
         let mut attempt_timeout = self.0.options.attempt_timeout;
@@ -336,7 +382,7 @@ impl Client {
         loop {
             let mut attempt = run_attempt(endpoint.clone(), bound_sequence, attempt_timeout, is_retry);
             let wait_for_stall = router.wait_for_stall(&endpoint, session, stalled_attempt.is_some());
-            let Failure { error, retry_after, current_sequence } = tokio::select! {
+            let Failure { error, retry_after, current_sequence, is_timeout } = tokio::select! {
                 biased;
                 Some(Ok(value)) = OptionFuture::from(stalled_attempt.as_mut()) => return Ok(value),
                 result = &mut attempt => match result {
@@ -355,7 +401,7 @@ impl Client {
                 bound_sequence = current_sequence;
                 continue;
             }
-            if matches!(&error, Error::Transport { source, .. } if source.is_timeout()) {
+            if is_timeout {
                 attempt_timeout *= 2;
             }
             // Without jitter, requests that were refused together would return together.
@@ -376,40 +422,26 @@ impl Client {
         let Some(lookup) = binding.build_lookup() else {
             return Ok(binding.get_session().map(|session| self.0.bound_sequences.get(session).unwrap_or(0)));
         };
-        match self.send_bound(lookup, &Binding::None, None, Response::json::<SequenceReply>).boxed().await {
+        match self
+            .send_bound(lookup, &Binding::None, None, Exchange::Json, ReplyBody::parse_json::<SequenceReply>)
+            .boxed()
+            .await
+        {
             Ok(reply) => Ok(Some(reply.sequence)),
             Err(error) => Err(error.with_outcome(Outcome::NotCommitted)),
         }
     }
 
-    fn build_attempt(&self, request: &Request, pool: &reqwest::Client, url: &str) -> RequestBuilder {
-        let mut builder =
-            self.0.router.add_headers(pool.request(request.method.clone(), [url, &request.path].concat()));
-        if let Some(key) = &request.idempotency_key {
-            // The conversion from a string refuses everything beyond ASCII.
-            builder = builder.header(IDEMPOTENCY_KEY, key.as_bytes());
-        }
-        match (&request.raw_body, &request.body) {
-            (Some(raw_body), _) => builder.json(raw_body),
-            (None, Some(body)) => builder.json(body),
-            (None, None) => builder,
-        }
-    }
-
+    /// Runs `send_request` within the throttles, and applies what the reply says about the cluster.
     async fn send_attempt(
         &self,
         request: &Request,
         endpoint: &Arc<Endpoint>,
         binding: &Binding,
         is_retry: bool,
-        configure: impl FnOnce(RequestBuilder) -> RequestBuilder,
-    ) -> Result<Response, Failure> {
+        send_request: Pin<&mut impl Future<Output = Result<Reply, Failure>>>,
+    ) -> Result<ReplyBody, Failure> {
         let (state, url) = (&self.0, endpoint.url.as_str());
-        let pool = if request.is_long_running {
-            state.router.pools.exclusive.clone()
-        } else {
-            endpoint.get_shared_pool().await
-        };
         let acquire_permits = |session| {
             let permit = state.session_throttle.acquire_permit(session, is_retry);
             permit.zip(state.url_throttle.acquire_permit(url, is_retry)).ok_or_else(|| Error::create_throttled(url))
@@ -417,42 +449,25 @@ impl Client {
         // A long poll or a transfer would occupy the window without loading the server.
         let permits = request.session.as_deref().filter(|_| !request.is_long_running).map(acquire_permits).transpose();
         let permits = permits.map_err(|error| Failure { retry_after: THROTTLED_RETRY_DELAY, ..error.into() })?;
-        let builder = configure(self.build_attempt(request, &pool, url));
-        let response = builder.send().await.inspect_err(|error| {
-            // A step that is slower than the attempt's timeout says nothing about the process.
-            if error.is_connect() || !(error.is_timeout() || error.is_builder()) {
-                endpoint.mark_suspected();
-            }
-        })?;
-        if !state.router.verify_reply(endpoint, &response) {
-            let detail =
-                format!("{url} leads to another cluster than this client's; a replaced cluster needs a new client");
-            let outcome = response.json::<Problem>().await.ok().and_then(|problem| problem.outcome);
-            return Err(Error::create_unavailable(detail, outcome.unwrap_or(Outcome::Unknown)).into());
-        }
+        let Reply { head, body } = send_request.await?;
+        let ReplyHead { status, owner_url, is_process_refusal, current_sequence, retry_after } = head;
         endpoint.record_reply();
-        let get_header = |name: HeaderName| response.headers().get(name).and_then(|value| value.to_str().ok());
         if let Some((session_permit, url_permit)) = permits {
-            let is_process_refusal = get_header(OVERLOAD_SCOPE) == Some("process");
             url_permit.record_reply(is_process_refusal);
-            session_permit.record_reply(response.status() == StatusCode::TOO_MANY_REQUESTS && !is_process_refusal);
+            session_permit.record_reply(status == StatusCode::TOO_MANY_REQUESTS && !is_process_refusal);
         }
-        if let (Some(session), Some(owner_url)) = (&request.session, get_header(OWNER)) {
-            state.router.record_owner(endpoint, session, owner_url);
+        if let (Some(session), Some(owner_url)) = (&request.session, owner_url) {
+            state.router.record_owner(endpoint, session, &owner_url);
         }
-        if response.status().is_success() {
-            return Ok(response);
+        if (200..300).contains(&status) {
+            return Ok(body);
         }
-        let parse_header = |name| get_header(name).and_then(|text| text.parse().ok());
-        let current_sequence = parse_header(BOUND_SEQUENCE);
         if let (Some(session), Some(sequence)) = (binding.get_session(), current_sequence) {
             state.bound_sequences.insert(session.clone(), sequence);
         }
-        let retry_after = Duration::from_secs(parse_header(RETRY_AFTER).unwrap_or(0));
-        let status = response.status().as_u16();
         let error =
-            response.json().await.map_or_else(Error::from, |problem| Error::Problem(Problem { status, ..problem }));
-        Err(Failure { error, retry_after, current_sequence })
+            body.parse_json().await.map_or_else(|error| error, |problem| Error::Problem(Problem { status, ..problem }));
+        Err(Failure { retry_after, current_sequence, ..error.into() })
     }
 }
 

@@ -35,7 +35,10 @@ impl ClusterIdentity {
         match (self.0.get(), response.headers().get(CLUSTER_IDENTITY)) {
             (Some(own), Some(other)) => own != other,
             (None, None) => false,
-            (Some(_), None) => source.origin != Origin::Given && response.status().is_success(),
+            (Some(_), None) => {
+                source.origin != Origin::Given
+                    && (response.status().is_success() || response.status().is_informational())
+            }
             (None, Some(_)) => !source.is_trusted(),
         }
     }

@@ -1,7 +1,7 @@
 //! One base URL, and whether it replies.
 //!
 //! A late request says nothing about its process: the step may be slow. A process is *suspected* only after a connection
-//! error, or when neither a probe of `/healthz` nor any other request gets a reply. Any reply ends the suspicion, so a
+//! error, or when neither a probe (a ping on its stream, or else `/healthz`) nor any request gets a reply. Any reply ends the suspicion, so a
 //! process that is busy or overloaded is not suspected. journal/client-failover.md has the measurements.
 
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use tokio::time::sleep;
 
 use crate::cluster_identity::ClusterIdentity;
 use crate::pools::Pools;
+use crate::stream::StreamSlot;
 
 /// A request is late, and a process is probed, after this long without a reply.
 pub(crate) const LATE_REPLY_DELAY: Duration = Duration::from_millis(100);
@@ -41,6 +42,7 @@ pub(crate) enum Origin {
 pub(crate) struct Endpoint {
     pub url: String,
     pub origin: Origin,
+    pub stream_slot: StreamSlot,
     pools: Arc<Pools>,
     cluster: Arc<ClusterIdentity>,
     state: Mutex<State>,
@@ -86,7 +88,7 @@ impl Endpoint {
             uploaded_chunk_count: 0,
             handshake: Arc::default(),
         };
-        Arc::new(Self { url, origin, pools, cluster, state: state.into() })
+        Arc::new(Self { url, origin, stream_slot: StreamSlot::default(), pools, cluster, state: state.into() })
     }
 
     /// Whether a client that knows no cluster identity may take this endpoint's.
@@ -140,6 +142,8 @@ impl Endpoint {
 
     pub fn record_departure(&self) {
         self.state.lock().departure_count += 1;
+        // A load balancer may have tied it to the process that left.
+        self.stream_slot.retire_stream();
     }
 
     /// Until a TLS handshake has negotiated HTTP/2, each concurrent request would open a connection of its own, and all
@@ -187,6 +191,15 @@ impl Endpoint {
 
     /// Returns `None` unless a health check gets a valid reply within `timeout`.
     async fn measure_round_trip(&self, timeout: Duration) -> Option<Duration> {
+        // The stream's own connection can be broken although a new one would work.
+        if let Some(stream) = self.stream_slot.get_stream().await {
+            let started_at = Instant::now();
+            if tokio::time::timeout(timeout, stream.probe()).await == Ok(true) {
+                return Some(started_at.elapsed());
+            }
+            self.stream_slot.retire_stream();
+            return None;
+        }
         let pool = self.get_shared_pool().await;
         let started_at = Instant::now();
         let response = self.send_health_check(&pool, timeout).await.ok()?;

@@ -1,4 +1,5 @@
-//! Rust client for Quirelog's HTTP API.
+//! Rust client for Quirelog's API. Its requests share one stream to each serving process, and use HTTP where a proxy
+//! does not carry a stream.
 //!
 //! Every write carries an idempotency key, so the client retries it safely through a failover. It learns the
 //! slot map and sends each request to its session's owner. If that process stops replying, it sends the request again
@@ -18,6 +19,7 @@
 //! # }
 //! ```
 
+mod attempt;
 mod balancer;
 mod binding;
 mod client;
@@ -32,6 +34,7 @@ mod resolver;
 mod router;
 mod session;
 mod shard_sequences;
+mod stream;
 mod throttle;
 mod types;
 mod upload;

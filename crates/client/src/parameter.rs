@@ -7,7 +7,6 @@ use std::borrow::Cow;
 
 use quirelog_api::sql::SessionVersion;
 use serde::Serialize;
-use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Map, Number, Value, json};
 
 use crate::{Error, Statement};
@@ -43,28 +42,29 @@ fn convert_real(real: f64) -> Value {
     if real.is_finite() { real.into() } else { json!({ NON_FINITE_FIELD: real.to_string() }) }
 }
 
-/// The form of `StatementList` whose parameters are JSON values.
+/// The body of a transaction or a query: the form of `StatementList` whose parameters are JSON values.
 #[derive(Serialize)]
-struct StatementsBody<'a> {
-    statements: &'a [Statement],
-    #[serde(skip_serializing_if = "Option::is_none")]
-    if_lsn: Option<u64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    if_timeline: Option<u64>,
+pub(crate) struct StatementsBody<'a> {
+    pub statements: &'a [Statement],
+    #[serde(flatten)]
+    pub precondition: Option<Precondition>,
 }
 
-/// Returns the body of a transaction or a query.
-pub(crate) fn build_statements_body(
-    statements: &[Statement],
-    if_version: Option<SessionVersion>,
-) -> Result<Box<RawValue>, Error> {
-    for (index, statement) in statements.iter().enumerate() {
-        if let Some(real) = statement.params.iter().find_map(|value| value.get(NON_FINITE_FIELD)) {
-            return Err(Error::InvalidArgument(format!("parameter {real} of statement {index} is not finite")));
+#[derive(Serialize)]
+pub(crate) struct Precondition {
+    if_lsn: u64,
+    if_timeline: u64,
+}
+
+impl<'a> StatementsBody<'a> {
+    pub fn new(statements: &'a [Statement], if_version: Option<SessionVersion>) -> Result<Self, Error> {
+        for (index, statement) in statements.iter().enumerate() {
+            if let Some(real) = statement.params.iter().find_map(|value| value.get(NON_FINITE_FIELD)) {
+                return Err(Error::InvalidArgument(format!("parameter {real} of statement {index} is not finite")));
+            }
         }
+        let precondition =
+            if_version.map(|version| Precondition { if_lsn: version.lsn, if_timeline: version.timeline });
+        Ok(Self { statements, precondition })
     }
-    let (if_lsn, if_timeline) = if_version.map(|version| (version.lsn, version.timeline)).unzip();
-    // A `Value` in between would allocate for each statement and parameter.
-    to_raw_value(&StatementsBody { statements, if_lsn, if_timeline })
-        .map_err(|error| Error::InvalidArgument(error.to_string()))
 }

@@ -11,7 +11,7 @@ use serde_json::Value;
 use serde_json::value::to_raw_value;
 use tokio_util::io::ReaderStream;
 
-use crate::parameter::build_statements_body;
+use crate::parameter::StatementsBody;
 use crate::{
     Client, EngineState, Error, HeldWork, ImportOptions, Outcome, PastPoint, ReleaseChoices, Request, SessionStatus,
     Snapshot, SnapshotList, Statement, StepReply, TransactionOptions, Verification, Workflow,
@@ -83,14 +83,10 @@ impl Session {
         options: TransactionOptions<'_>,
         statements: &[Statement],
     ) -> Result<StepReply, Error> {
-        let body = build_statements_body(statements, options.if_version)?;
-        let request = self.build_request(Method::POST, "/transactions")?.with_raw_body(body);
-        self.client
-            .call(match options.idempotency_key {
-                Some(key) => request.with_key(key),
-                None => request,
-            })
-            .await
+        let body = StatementsBody::new(statements, options.if_version)?;
+        let request = self.build_request(Method::POST, "/transactions")?;
+        let request = Request { idempotency_key: options.idempotency_key.map(String::from), ..request };
+        self.client.call_with_statements(request, &body).await
     }
 
     pub async fn query(&self, statements: &[Statement]) -> Result<StepReply, Error> {
@@ -263,8 +259,7 @@ impl Session {
     }
 
     async fn query_path(&self, path: &str, statements: &[Statement]) -> Result<StepReply, Error> {
-        self.client
-            .call(self.build_request(Method::POST, path)?.with_raw_body(build_statements_body(statements, None)?))
-            .await
+        let body = StatementsBody::new(statements, None)?;
+        self.client.call_with_statements(self.build_request(Method::POST, path)?, &body).await
     }
 }

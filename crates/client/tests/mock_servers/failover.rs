@@ -9,10 +9,11 @@ use axum::{Json, Router};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use quirelog_client::{Client, ClientOptions, Error, Method, SlotMap};
-use serde_json::json;
-use tokio::net::TcpListener;
+use serde_json::{Value, json};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
+
+use crate::proxy::{Transport, bind_behind_proxy};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -79,7 +80,7 @@ impl Server {
 }
 
 /// The servers share one slot map, which lists the first two.
-async fn start_servers<const COUNT: usize>() -> [Arc<Server>; COUNT] {
+async fn start_servers<const COUNT: usize>(transport: Transport) -> [Arc<Server>; COUNT] {
     let slot_map = Arc::new(Mutex::new(SlotMap {
         map_version: 0,
         urls: vec![],
@@ -88,8 +89,8 @@ async fn start_servers<const COUNT: usize>() -> [Arc<Server>; COUNT] {
     }));
     let mut servers = Vec::new();
     for _ in 0..COUNT {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (url, mode) = (format!("http://{}", listener.local_addr().unwrap()), watch::Sender::new(Mode::Replying));
+        let (listener, url) = bind_behind_proxy(transport).await;
+        let mode = watch::Sender::new(Mode::Replying);
         let server = Arc::new(Server {
             url,
             mode,
@@ -135,18 +136,16 @@ async fn learn_slot_map(client: &Client, owner: &Server) {
     .await;
 }
 
-#[tokio::test]
-async fn first_request_of_a_session_goes_to_its_owner_and_follows_a_new_map() {
-    let [owner, other, given] = start_servers().await;
+async fn first_request_of_a_session_goes_to_its_owner_and_follows_a_new_map(transport: Transport) {
+    let [owner, other, given] = start_servers(transport).await;
     let client = create_client(&[&given], false);
     learn_slot_map(&client, &owner).await;
     given.set_members(&[&other, &owner]);
     learn_slot_map(&client, &other).await;
 }
 
-#[tokio::test]
-async fn request_to_a_silent_owner_is_sent_again_with_its_key_and_sequence() {
-    let [owner, other] = start_servers().await;
+async fn request_to_a_silent_owner_is_sent_again_with_its_key_and_sequence(transport: Transport) {
+    let [owner, other] = start_servers(transport).await;
     let client = create_client(&[&owner, &other], false);
     learn_slot_map(&client, &owner).await;
     owner.mode.send_replace(Mode::Silent);
@@ -161,25 +160,23 @@ async fn request_to_a_silent_owner_is_sent_again_with_its_key_and_sequence() {
     learn_slot_map(&client, &owner).await;
 }
 
-#[tokio::test]
-async fn write_without_a_key_is_sent_again_with_one_key_and_sequence() {
+async fn write_without_a_key_is_sent_again_with_one_key_and_sequence(transport: Transport) {
     for path in
         ["/transactions", "/workflows/w/cancel?force=false", "/workflows/w/resume", "/workflows/w/signals/query"]
     {
-        let [owner, other] = start_servers().await;
+        let [owner, other] = start_servers(transport).await;
         let client = create_client(&[&owner, &other], false);
         learn_slot_map(&client, &owner).await;
         owner.mode.send_replace(Mode::Silent);
-        client.send(client.session("late").build_request(Method::POST, path).unwrap()).await.unwrap();
+        client.call::<Value>(client.session("late").build_request(Method::POST, path).unwrap()).await.unwrap();
         let [first_attempt] = &owner.list_steps("late")[..] else { panic!("the owner gets one attempt") };
         assert!(first_attempt.key.is_some() && first_attempt.bound_sequence.is_some(), "{first_attempt:?}");
         assert_eq!(other.list_steps("late"), std::slice::from_ref(first_attempt));
     }
 }
 
-#[tokio::test]
-async fn client_with_one_url_fails_over_to_a_process_of_the_map() {
-    let [owner, other] = start_servers().await;
+async fn client_with_one_url_fails_over_to_a_process_of_the_map(transport: Transport) {
+    let [owner, other] = start_servers(transport).await;
     let client = create_client(&[&other], false);
     learn_slot_map(&client, &owner).await;
     owner.set_members(&[&other, &owner]);
@@ -189,9 +186,8 @@ async fn client_with_one_url_fails_over_to_a_process_of_the_map() {
     assert_eq!(owner.list_steps("late").len(), 1);
 }
 
-#[tokio::test]
-async fn slow_steps_of_a_live_owner_are_sent_once() {
-    let [owner, other] = start_servers().await;
+async fn slow_steps_of_a_live_owner_are_sent_once(transport: Transport) {
+    let [owner, other] = start_servers(transport).await;
     let client = create_client(&[&owner, &other], false);
     learn_slot_map(&client, &owner).await;
     owner.mode.send_replace(Mode::HoldingSteps);
@@ -202,9 +198,8 @@ async fn slow_steps_of_a_live_owner_are_sent_once() {
     assert_eq!((owner.list_steps("slow").len(), other.list_steps("slow").len()), (50, 0));
 }
 
-#[tokio::test]
-async fn first_attempt_can_still_succeed_after_a_wrong_suspicion() {
-    let [owner, other] = start_servers().await;
+async fn first_attempt_can_still_succeed_after_a_wrong_suspicion(transport: Transport) {
+    let [owner, other] = start_servers(transport).await;
     let client = create_client(&[&owner, &other], false);
     learn_slot_map(&client, &owner).await;
     owner.mode.send_replace(Mode::Silent);
@@ -216,9 +211,8 @@ async fn first_attempt_can_still_succeed_after_a_wrong_suspicion() {
     assert_eq!(owner.list_steps("late").len(), 1);
 }
 
-#[tokio::test]
-async fn copy_is_sent_again_only_when_its_process_has_left_the_cluster() {
-    let [owner, other, third] = start_servers().await;
+async fn copy_is_sent_again_only_when_its_process_has_left_the_cluster(transport: Transport) {
+    let [owner, other, third] = start_servers(transport).await;
     owner.set_members(&[&owner, &other, &third]);
     let client = create_client(&[&owner, &other], false);
     learn_slot_map(&client, &owner).await;
@@ -234,9 +228,8 @@ async fn copy_is_sent_again_only_when_its_process_has_left_the_cluster() {
     step.await.unwrap().unwrap();
 }
 
-#[tokio::test]
-async fn delete_is_not_sent_again() {
-    let [owner, other] = start_servers().await;
+async fn delete_is_not_sent_again(transport: Transport) {
+    let [owner, other] = start_servers(transport).await;
     let client = create_client(&[&owner, &other], false);
     learn_slot_map(&client, &owner).await;
     owner.mode.send_replace(Mode::Silent);
@@ -249,10 +242,9 @@ async fn delete_is_not_sent_again() {
     assert_eq!(other.list_steps("deleted"), []);
 }
 
-#[tokio::test]
-async fn no_request_goes_to_an_owner_that_is_unreachable_or_not_given() {
+async fn no_request_goes_to_an_owner_that_is_unreachable_or_not_given(transport: Transport) {
     for uses_only_given_urls in [false, true] {
-        let [owner, _, balancer] = start_servers().await;
+        let [owner, _, balancer] = start_servers(transport).await;
         owner.mode.send_replace(if uses_only_given_urls { Mode::Replying } else { Mode::Silent });
         let client = create_client(&[&balancer], uses_only_given_urls);
         for _ in 0..50 {
@@ -263,9 +255,8 @@ async fn no_request_goes_to_an_owner_that_is_unreachable_or_not_given() {
     }
 }
 
-#[tokio::test]
-async fn late_request_behind_a_load_balancer_is_sent_again_when_a_process_leaves() {
-    let [owner, other, balancer] = start_servers().await;
+async fn late_request_behind_a_load_balancer_is_sent_again_when_a_process_leaves(transport: Transport) {
+    let [owner, other, balancer] = start_servers(transport).await;
     let client = create_client(&[&balancer], true);
     send_step(client.clone(), "ledger").await.unwrap();
     balancer.mode.send_replace(Mode::HoldingSteps);
@@ -281,9 +272,8 @@ async fn late_request_behind_a_load_balancer_is_sent_again_when_a_process_leaves
     step.await.unwrap().unwrap();
 }
 
-#[tokio::test]
-async fn client_outlives_its_given_url_and_the_end_of_an_upgrade() {
-    let [owner, other, given] = start_servers().await;
+async fn client_outlives_its_given_url_and_the_end_of_an_upgrade(transport: Transport) {
+    let [owner, other, given] = start_servers(transport).await;
     let client = create_client(&[&given], false);
     learn_slot_map(&client, &owner).await;
     *other.identity.lock() = Some("1-1");
@@ -291,4 +281,18 @@ async fn client_outlives_its_given_url_and_the_end_of_an_upgrade() {
     *owner.identity.lock() = Some("1-1");
     send_step(client, "upgraded").await.unwrap();
     assert_eq!(owner.list_steps("upgraded").len(), 1);
+}
+
+test_both_transports! {
+    first_request_of_a_session_goes_to_its_owner_and_follows_a_new_map,
+    request_to_a_silent_owner_is_sent_again_with_its_key_and_sequence,
+    write_without_a_key_is_sent_again_with_one_key_and_sequence,
+    client_with_one_url_fails_over_to_a_process_of_the_map,
+    slow_steps_of_a_live_owner_are_sent_once,
+    first_attempt_can_still_succeed_after_a_wrong_suspicion,
+    copy_is_sent_again_only_when_its_process_has_left_the_cluster,
+    delete_is_not_sent_again,
+    no_request_goes_to_an_owner_that_is_unreachable_or_not_given,
+    late_request_behind_a_load_balancer_is_sent_again_when_a_process_leaves,
+    client_outlives_its_given_url_and_the_end_of_an_upgrade,
 }

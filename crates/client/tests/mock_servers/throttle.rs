@@ -10,7 +10,9 @@ use axum::http::StatusCode;
 use axum::routing::get;
 use futures::future::join_all;
 use quirelog_client::{Client, ClientOptions, Error, Method, Outcome, Request};
-use tokio::net::TcpListener;
+use serde_json::Value;
+
+use crate::proxy::{Transport, bind_behind_proxy};
 
 const BURST_SIZE: usize = 300;
 const OVERLOADED: &str = r#"{"code":"overloaded","detail":"refused by the server","retryable":true}"#;
@@ -23,24 +25,23 @@ struct Fixture {
 
 impl Fixture {
     /// Its client has no retries, and has had one request for the session `a` refused, with `scope`.
-    async fn start(scope: &'static str) -> Self {
+    async fn start(transport: Transport, scope: &'static str) -> Self {
         let request_count = Arc::new(AtomicUsize::new(0));
         let counter = request_count.clone();
-        let accept = async move |_: Path<String>| _ = counter.fetch_add(1, Ordering::Relaxed);
+        let accept = async move |_: Path<String>| counter.fetch_add(1, Ordering::Relaxed).to_string();
         let refuse = async move || (StatusCode::TOO_MANY_REQUESTS, [("quirelog-overload-scope", scope)], OVERLOADED);
-        let router = Router::new().route("/accept/{session}", get(accept)).route("/refuse", get(refuse));
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let url = format!("http://{}", listener.local_addr().unwrap());
+        let router = Router::new().route("/v1/accept/{session}", get(accept)).route("/v1/refuse", get(refuse));
+        let (listener, url) = bind_behind_proxy(transport).await;
         tokio::spawn(axum::serve(listener, router).into_future());
         let options = ClientOptions { retry_timeout: Duration::ZERO, ..ClientOptions::default() };
         let client = Client::with_options([url], options).unwrap();
-        client.send(Request { path: "/refuse".into(), ..build_request("a") }).await.unwrap_err();
+        client.call::<Value>(Request { path: "/v1/refuse".into(), ..build_request("a") }).await.unwrap_err();
         Self { client, request_count }
     }
 
     /// Starts `BURST_SIZE` copies of `request` before any can get a reply, and returns how many were withheld.
     async fn count_withheld_requests(&self, request: Request) -> usize {
-        let results = join_all((0..BURST_SIZE).map(|_| self.client.send(request.clone()))).await;
+        let results = join_all((0..BURST_SIZE).map(|_| self.client.call::<Value>(request.clone()))).await;
         let errors: Vec<Error> = results.into_iter().filter_map(Result::err).collect();
         for error in &errors {
             assert_eq!((error.code(), error.outcome()), (Some("overloaded"), Outcome::NotCommitted));
@@ -51,32 +52,35 @@ impl Fixture {
 }
 
 fn build_request(session: &str) -> Request {
-    Request { session: Some(session.into()), ..Request::new(Method::GET, format!("/accept/{session}")) }
+    Request { session: Some(session.into()), ..Request::new(Method::GET, format!("/v1/accept/{session}")) }
 }
 
-#[tokio::test]
-async fn refusal_of_one_session_limits_only_that_session() {
-    assert!(Fixture::start("").await.count_withheld_requests(build_request("a")).await > 0);
-    assert_eq!(Fixture::start("").await.count_withheld_requests(build_request("b")).await, 0);
+async fn refusal_of_one_session_limits_only_that_session(transport: Transport) {
+    assert!(Fixture::start(transport, "").await.count_withheld_requests(build_request("a")).await > 0);
+    assert_eq!(Fixture::start(transport, "").await.count_withheld_requests(build_request("b")).await, 0);
 }
 
-#[tokio::test]
-async fn refusal_by_a_saturated_process_limits_all_its_sessions() {
-    assert!(Fixture::start("process").await.count_withheld_requests(build_request("b")).await > 0);
+async fn refusal_by_a_saturated_process_limits_all_its_sessions(transport: Transport) {
+    assert!(Fixture::start(transport, "process").await.count_withheld_requests(build_request("b")).await > 0);
 }
 
-#[tokio::test]
-async fn long_running_and_cluster_requests_are_never_withheld() {
+async fn long_running_and_cluster_requests_are_never_withheld(transport: Transport) {
     for request in [build_request("a").without_timeout(), Request { session: None, ..build_request("a") }] {
-        assert_eq!(Fixture::start("process").await.count_withheld_requests(request).await, 0);
+        assert_eq!(Fixture::start(transport, "process").await.count_withheld_requests(request).await, 0);
     }
 }
 
-#[tokio::test]
-async fn limit_rises_with_accepted_requests() {
-    let fixture = Fixture::start("process").await;
+async fn limit_rises_with_accepted_requests(transport: Transport) {
+    let fixture = Fixture::start(transport, "process").await;
     // Each burst adds a tenth to the initial limit of 256.
     assert!(fixture.count_withheld_requests(build_request("a")).await > 0);
     fixture.count_withheld_requests(build_request("a")).await;
     assert_eq!(fixture.count_withheld_requests(build_request("a")).await, 0);
+}
+
+test_both_transports! {
+    refusal_of_one_session_limits_only_that_session,
+    refusal_by_a_saturated_process_limits_all_its_sessions,
+    long_running_and_cluster_requests_are_never_withheld,
+    limit_rises_with_accepted_requests,
 }

@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use quirelog_client::{Client, ClientOptions};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
-use tokio::net::TcpListener;
+
+use crate::proxy::{Transport, bind_behind_proxy};
 
 /// A reply is its status with any further header lines, and its body.
 const UNAVAILABLE: (&str, &str) = ("503 Unavailable", r#"{"code":"unavailable","detail":"","retryable":true}"#);
@@ -13,9 +14,8 @@ const SUCCESS: (&str, &str) = ("200 OK", "{}");
 
 /// Sends `replies` in order, and then closes connections without a reply. Returns its URL and its request count.
 /// It ignores the client's probes and fetches of the slot map.
-async fn start_server(replies: Vec<(&'static str, &'static str)>) -> (String, Arc<AtomicUsize>) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
+async fn start_server(transport: Transport, replies: Vec<(&'static str, &'static str)>) -> (String, Arc<AtomicUsize>) {
+    let (listener, url) = bind_behind_proxy(transport).await;
     let request_count = Arc::new(AtomicUsize::new(0));
     let counter = request_count.clone();
     tokio::spawn(async move {
@@ -35,20 +35,18 @@ async fn start_server(replies: Vec<(&'static str, &'static str)>) -> (String, Ar
     (url, request_count)
 }
 
-#[tokio::test]
-async fn retries_avoid_a_process_that_did_not_reply() {
-    let (broken_url, broken_request_count) = start_server(Vec::new()).await;
-    let (working_url, _) = start_server(vec![UNAVAILABLE, UNAVAILABLE, SUCCESS]).await;
+async fn retries_avoid_a_process_that_did_not_reply(transport: Transport) {
+    let (broken_url, broken_request_count) = start_server(transport, Vec::new()).await;
+    let (working_url, _) = start_server(transport, vec![UNAVAILABLE, UNAVAILABLE, SUCCESS]).await;
     let client = Client::new([broken_url, working_url]).unwrap();
     client.get_cluster().await.unwrap();
     assert_eq!(broken_request_count.load(Ordering::Relaxed), 1);
     assert_eq!(client.get_retry_count(), 3);
 }
 
-#[tokio::test]
-async fn later_requests_avoid_a_process_that_did_not_reply() {
-    let (broken_url, broken_request_count) = start_server(Vec::new()).await;
-    let (working_url, _) = start_server(vec![SUCCESS; 4]).await;
+async fn later_requests_avoid_a_process_that_did_not_reply(transport: Transport) {
+    let (broken_url, broken_request_count) = start_server(transport, Vec::new()).await;
+    let (working_url, _) = start_server(transport, vec![SUCCESS; 4]).await;
     let client = Client::new([broken_url, working_url]).unwrap();
     for _ in 0..4 {
         client.get_cluster().await.unwrap();
@@ -66,4 +64,9 @@ fn url_that_would_expose_the_token_is_refused() {
     for url in ["http://api.invalid", "http://localhost.invalid", "http://localhost:1@api.invalid"] {
         assert!(create_client(url).is_err_and(|error| error.to_string().contains("unencrypted")), "{url}");
     }
+}
+
+test_both_transports! {
+    retries_avoid_a_process_that_did_not_reply,
+    later_requests_avoid_a_process_that_did_not_reply,
 }

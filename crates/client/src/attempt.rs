@@ -1,0 +1,175 @@
+//! One attempt of a request, on the endpoint's stream or over HTTP, and its reply in a form that both share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use reqwest::{RequestBuilder, Response};
+use serde::de::DeserializeOwned;
+
+use crate::client::Failure;
+use crate::endpoint::Endpoint;
+use crate::parameter::StatementsBody;
+use crate::router::Router;
+use crate::stream::PendingReply;
+use crate::{Error, Outcome, Problem, Request};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Attempt<'a> {
+    pub request: &'a Request,
+    /// Takes the place of the request's body, so that a stream can use registered statements.
+    pub statements: Option<&'a StatementsBody<'a>>,
+    pub sequence_header: Option<(&'static str, u64)>,
+    pub id_header: Option<(&'static str, &'a str)>,
+}
+
+pub(crate) struct Reply {
+    pub head: ReplyHead,
+    pub body: ReplyBody,
+}
+
+pub(crate) struct ReplyHead {
+    pub status: u16,
+    pub owner_url: Option<String>,
+    /// Whether the process is refusing requests for all its sessions.
+    pub is_process_refusal: bool,
+    /// The session's current sequence, if the attempt was refused for an outdated one.
+    pub current_sequence: Option<u64>,
+    pub retry_after: Duration,
+}
+
+pub(crate) enum ReplyBody {
+    /// Not read yet.
+    Http(Box<Response>),
+    Stream(Bytes),
+}
+
+impl ReplyHead {
+    pub fn parse<'a>(status: u16, get_header: impl Fn(&str) -> Option<&'a str>) -> Self {
+        let parse_header = |name| get_header(name).and_then(|text| text.parse().ok());
+        Self {
+            status,
+            owner_url: get_header("quirelog-owner").map(String::from),
+            is_process_refusal: get_header("quirelog-overload-scope") == Some("process"),
+            current_sequence: parse_header(crate::binding::BOUND_SEQUENCE),
+            retry_after: Duration::from_secs(parse_header("retry-after").unwrap_or(0)),
+        }
+    }
+}
+
+impl ReplyBody {
+    pub async fn parse_json<T: DeserializeOwned>(self) -> Result<T, Error> {
+        match self {
+            Self::Http(response) => Ok(Box::pin(response.json()).await?),
+            Self::Stream(json) => serde_json::from_slice(&json)
+                .map_err(|error| Error::create_unavailable(format!("invalid reply: {error}"), Outcome::Unknown)),
+        }
+    }
+
+    pub fn into_response(self) -> Response {
+        match self {
+            Self::Http(response) => *response,
+            Self::Stream(json) => http::Response::new(json).into(),
+        }
+    }
+}
+
+impl Attempt<'_> {
+    /// Uses HTTP where the stream is not open or does not suit the request.
+    pub async fn send(
+        self,
+        router: &Arc<Router>,
+        endpoint: &Arc<Endpoint>,
+        timeout: Option<Duration>,
+    ) -> Result<Reply, Failure> {
+        if self.suits_stream(endpoint)
+            && let Some(stream) = endpoint.stream_slot.get_or_open_stream(router, endpoint).await
+            && let Some(pending_reply) = stream.send_request(&self)
+        {
+            return wait_for_reply(pending_reply, endpoint, timeout).await;
+        }
+        self.send_over_http(router, endpoint, timeout, |builder| builder).boxed().await
+    }
+
+    fn suits_stream(self, endpoint: &Endpoint) -> bool {
+        let Request { path, is_long_running, .. } = self.request;
+        // HTTP encodes any other byte of a path, and a copy of a long-running attempt must be able to reach another process
+        // behind a load balancer.
+        path.starts_with("/v1/")
+            && path.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"/%-_.~?&=".contains(&byte))
+            && !(*is_long_running && endpoint.may_be_load_balancer())
+    }
+
+    pub async fn send_over_http(
+        self,
+        router: &Router,
+        endpoint: &Endpoint,
+        timeout: Option<Duration>,
+        configure: impl FnOnce(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Reply, Failure> {
+        let pool = if self.request.is_long_running {
+            router.pools.exclusive.clone()
+        } else {
+            endpoint.get_shared_pool().await
+        };
+        let builder = router.add_headers(self.build_http_request(&pool, &endpoint.url));
+        let builder = timeout.into_iter().fold(builder, RequestBuilder::timeout);
+        let response = configure(builder).send().await.inspect_err(|error| {
+            // A step that is slower than the attempt's timeout says nothing about the process.
+            if error.is_connect() || !(error.is_timeout() || error.is_builder()) {
+                endpoint.mark_suspected();
+            }
+        })?;
+        if !router.verify_reply(endpoint, &response) {
+            let detail = format!(
+                "{} leads to another cluster than this client's; a replaced cluster needs a new client",
+                endpoint.url
+            );
+            let outcome = response.json::<Problem>().await.ok().and_then(|problem| problem.outcome);
+            return Err(Error::create_unavailable(detail, outcome.unwrap_or(Outcome::Unknown)).into());
+        }
+        let head = ReplyHead::parse(response.status().as_u16(), |name| response.headers().get(name)?.to_str().ok());
+        Ok(Reply { head, body: ReplyBody::Http(Box::new(response)) })
+    }
+
+    fn build_http_request(self, pool: &reqwest::Client, url: &str) -> RequestBuilder {
+        let request = self.request;
+        let mut builder = pool.request(request.method.clone(), [url, &request.path].concat());
+        let key = request.idempotency_key.as_deref().map(|key| ("idempotency-key", key));
+        for (name, value) in key.into_iter().chain(self.id_header) {
+            // The conversion from a string refuses everything beyond ASCII.
+            builder = builder.header(name, value.as_bytes());
+        }
+        if let Some((name, sequence)) = self.sequence_header {
+            builder = builder.header(name, sequence);
+        }
+        match (self.statements, &request.raw_body, &request.body) {
+            (Some(body), ..) => builder.json(body),
+            (None, Some(raw_body), _) => builder.json(raw_body),
+            (None, None, Some(body)) => builder.json(body),
+            (None, None, None) => builder,
+        }
+    }
+}
+
+async fn wait_for_reply(
+    pending_reply: PendingReply<'_>,
+    endpoint: &Endpoint,
+    timeout: Option<Duration>,
+) -> Result<Reply, Failure> {
+    let result = match timeout {
+        Some(timeout) => tokio::time::timeout(timeout, pending_reply.wait()).await.map_err(|_| {
+            let detail = format!("{} has not answered the request for {timeout:?}", endpoint.url);
+            Failure { is_timeout: true, ..Error::create_unavailable(detail, Outcome::Unknown).into() }
+        })?,
+        None => pending_reply.wait().await,
+    };
+    result.map_err(|end| {
+        if end.outcome == Outcome::Unknown {
+            endpoint.mark_suspected();
+        }
+        let detail = format!("the stream to {} ended before the reply: {}", endpoint.url, end.cause);
+        Error::create_unavailable(detail, end.outcome).into()
+    })
+}
