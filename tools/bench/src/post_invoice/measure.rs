@@ -52,6 +52,8 @@ pub struct RateResult {
     floor: Option<LatencyStats>,
     elapsed: Duration,
     cpu_seconds_by_role: BTreeMap<&'static str, f64>,
+    /// Of this process: the client, and the generation and timing of the load.
+    generator_cpu_seconds: f64,
     disk_usage: Option<DiskSample>,
     stolen_seconds: f64,
     stages: StageReport,
@@ -80,6 +82,7 @@ impl fmt::Display for RateResult {
             let total_us = to_us_per_step(self.cpu_seconds_by_role.values().sum());
             write!(formatter, ", CPU {total_us:.0} us/step ({})", roles.join(" "))?;
         }
+        write!(formatter, ", generator {:.1} us/step", self.generator_cpu_seconds * 1e6 / step_count)?;
         if let Some(DiskSample { written_bytes, flush_count }) = self.disk_usage {
             let [bytes, flushes] = [written_bytes, flush_count].map(|count| count as f64 / step_count);
             write!(formatter, ", disk {bytes:.0} B and {flushes:.3} flushes/step")?;
@@ -172,6 +175,8 @@ impl<B: Backend> Run<B> {
         let stage_probe = self.backend.get_stage_probe();
         let stages_before = stage_probe.take_sample().await;
         let cpu_before = CpuSample::take(self.backend.list_processes());
+        let take_generator_sample = || CpuSample::take(vec![("generator", std::process::id())]);
+        let generator_cpu_before = take_generator_sample();
         let take_disk_sample = || DiskSample::take(self.data_directory.as_ref()?);
         let (disk_before, stolen_seconds_before, start) = (take_disk_sample(), read_stolen_seconds()?, Instant::now());
         let load = run_open_loop(LoadPlan::with_bounded_backlog(rate_per_s, duration), move |rng, _| {
@@ -180,6 +185,7 @@ impl<B: Backend> Run<B> {
         let ([stats], floor) = tokio::try_join!(load, self.floor.measure_latency(duration))?;
         let elapsed = start.elapsed();
         let cpu_seconds_by_role = CpuSample::take(self.backend.list_processes()).compute_seconds_since(&cpu_before);
+        let generator_cpu_seconds = take_generator_sample().compute_seconds_since(&generator_cpu_before).values().sum();
         let disk_usage = take_disk_sample().zip(disk_before).map(|(after, before)| after.subtract(before));
         let stolen_seconds = read_stolen_seconds()? - stolen_seconds_before;
         Ok(RateResult {
@@ -191,6 +197,7 @@ impl<B: Backend> Run<B> {
             floor,
             elapsed,
             cpu_seconds_by_role,
+            generator_cpu_seconds,
             disk_usage,
             stolen_seconds,
             stages: stage_probe.take_sample().await.subtract(&stages_before),

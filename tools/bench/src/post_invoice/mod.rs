@@ -18,7 +18,7 @@ pub use measure::{WorkloadOptions, measure_checked_rates};
 use postgres::PostgresBackend;
 use postgres_cluster::{PostgresCluster, PostgresOptions};
 pub(crate) use quirelog::{QuirelogBackend, Transport};
-use quirelog_client::Client;
+use quirelog_client::{Client, ClientOptions};
 pub(crate) use workload::create_invoice_generator;
 pub use workload::{Backend, ExpectedTotals, Invoice, LedgerTotals};
 
@@ -40,6 +40,9 @@ pub struct PostInvoiceOptions {
     /// Instances of the Rust client, each with connections of its own, that share the ledgers
     #[arg(long, value_name = "COUNT", default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
     pub clients: u16,
+    /// Let the clients send each step as an HTTP request instead of on their streams
+    #[arg(long)]
+    pub http: bool,
     /// Let all nodes share --cpus. By default each serving process gets one core per thread, and the stores the rest
     #[arg(long)]
     pub share_cores: bool,
@@ -92,7 +95,8 @@ async fn measure_quirelog(options: &PostInvoiceOptions) -> anyhow::Result<Vec<Ra
         cluster.partition_cores(options.cluster.server_threads.into())?;
     }
     let start = Instant::now();
-    let clients = (0..options.clients).map(|_| Client::with_options(&cluster.urls, cluster.client_options.clone()));
+    let client_options = ClientOptions { uses_stream: !options.http, ..cluster.client_options.clone() };
+    let clients = (0..options.clients).map(|_| Client::with_options(&cluster.urls, client_options.clone()));
     let transport = Transport::Clients(clients.collect::<Result<_, _>>()?);
     let backend = QuirelogBackend::create_ledgers(&cluster, transport, options.workload.ledgers as usize).await?;
     eprintln!("created {} ledgers in {:.1?}", options.workload.ledgers, start.elapsed());

@@ -1,4 +1,4 @@
-//! The workload on Quirelog: one session per ledger, one HTTP transaction per step.
+//! The workload on Quirelog: one session per ledger, one transaction per step.
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
