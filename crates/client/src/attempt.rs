@@ -12,8 +12,8 @@ use crate::client::Failure;
 use crate::endpoint::Endpoint;
 use crate::parameter::StatementsBody;
 use crate::router::Router;
-use crate::stream::PendingReply;
-use crate::{Error, Outcome, Problem, Request};
+use crate::stream::{PendingReply, StreamEnd};
+use crate::{Error, Outcome, Problem, Request, TransportError};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Attempt<'a> {
@@ -62,8 +62,10 @@ impl ReplyBody {
     pub async fn parse_json<T: DeserializeOwned>(self) -> Result<T, Error> {
         match self {
             Self::Http(response) => Ok(Box::pin(response.json()).await?),
-            Self::Stream(json) => serde_json::from_slice(&json)
-                .map_err(|error| Error::create_unavailable(format!("invalid reply: {error}"), Outcome::Unknown)),
+            Self::Stream(json) => serde_json::from_slice(&json).map_err(|error| Error::Transport {
+                source: TransportError::InvalidReply(error),
+                outcome: Outcome::Unknown,
+            }),
         }
     }
 
@@ -160,16 +162,15 @@ async fn wait_for_reply(
 ) -> Result<Reply, Failure> {
     let result = match timeout {
         Some(timeout) => tokio::time::timeout(timeout, pending_reply.wait()).await.map_err(|_| {
-            let detail = format!("{} has not answered the request for {timeout:?}", endpoint.url);
-            Failure { is_timeout: true, ..Error::create_unavailable(detail, Outcome::Unknown).into() }
+            let source = TransportError::StreamTimeout { url: endpoint.url.clone(), timeout };
+            Error::Transport { source, outcome: Outcome::Unknown }
         })?,
         None => pending_reply.wait().await,
     };
-    result.map_err(|end| {
-        if end.outcome == Outcome::Unknown {
+    result.map_err(|StreamEnd { cause, outcome }| {
+        if outcome == Outcome::Unknown {
             endpoint.mark_suspected();
         }
-        let detail = format!("the stream to {} ended before the reply: {}", endpoint.url, end.cause);
-        Error::create_unavailable(detail, end.outcome).into()
+        Error::Transport { source: TransportError::StreamEnded { url: endpoint.url.clone(), cause }, outcome }.into()
     })
 }

@@ -153,7 +153,6 @@ pub(crate) struct Failure {
     pub retry_after: Duration,
     /// The session's current sequence, if the attempt was refused for an outdated one.
     pub current_sequence: Option<u64>,
-    pub is_timeout: bool,
 }
 
 /// What a call sends and expects, which decides the transports that can carry it.
@@ -174,9 +173,7 @@ impl<'a> Exchange<'a> {
 
 impl<E: Into<Error>> From<E> for Failure {
     fn from(error: E) -> Self {
-        let error = error.into();
-        let is_timeout = matches!(&error, Error::Transport { source, .. } if source.is_timeout());
-        Self { error, retry_after: Duration::ZERO, current_sequence: None, is_timeout }
+        Self { error: error.into(), retry_after: Duration::ZERO, current_sequence: None }
     }
 }
 
@@ -382,7 +379,7 @@ impl Client {
         loop {
             let mut attempt = run_attempt(endpoint.clone(), bound_sequence, attempt_timeout, is_retry);
             let wait_for_stall = router.wait_for_stall(&endpoint, session, stalled_attempt.is_some());
-            let Failure { error, retry_after, current_sequence, is_timeout } = tokio::select! {
+            let Failure { error, retry_after, current_sequence } = tokio::select! {
                 biased;
                 Some(Ok(value)) = OptionFuture::from(stalled_attempt.as_mut()) => return Ok(value),
                 result = &mut attempt => match result {
@@ -401,7 +398,7 @@ impl Client {
                 bound_sequence = current_sequence;
                 continue;
             }
-            if is_timeout {
+            if matches!(&error, Error::Transport { source, .. } if source.is_timeout()) {
                 attempt_timeout *= 2;
             }
             // Without jitter, requests that were refused together would return together.
@@ -467,7 +464,7 @@ impl Client {
         }
         let error =
             body.parse_json().await.map_or_else(|error| error, |problem| Error::Problem(Problem { status, ..problem }));
-        Err(Failure { retry_after, current_sequence, ..error.into() })
+        Err(Failure { error, retry_after, current_sequence })
     }
 }
 

@@ -1,5 +1,7 @@
 //! Errors, and what each says about a write.
 
+use std::time::Duration;
+
 pub use quirelog_api::error::Outcome;
 
 /// An `application/problem+json` reply. For a write, its `outcome` covers all of the client's attempts.
@@ -11,9 +13,27 @@ pub enum Error {
     Problem(Problem),
     /// No valid reply arrived.
     #[error("request failed with outcome {outcome:?}")]
-    Transport { source: reqwest::Error, outcome: Outcome },
+    Transport { source: TransportError, outcome: Outcome },
     #[error("invalid argument: {0}")]
     InvalidArgument(String),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum TransportError {
+    #[error(transparent)]
+    Http(reqwest::Error),
+    #[error("the stream to {url} ended before the reply: {cause}")]
+    StreamEnded { url: String, cause: String },
+    #[error("the stream to {url} brought no reply within {timeout:?}")]
+    StreamTimeout { url: String, timeout: Duration },
+    #[error("invalid reply on a stream: {0}")]
+    InvalidReply(serde_json::Error),
+}
+
+impl TransportError {
+    pub fn is_timeout(&self) -> bool {
+        matches!(self, Self::StreamTimeout { .. }) || matches!(self, Self::Http(error) if error.is_timeout())
+    }
 }
 
 impl Error {
@@ -41,7 +61,7 @@ impl Error {
     pub fn is_retryable(&self) -> bool {
         match self {
             Self::Problem(problem) => problem.retryable,
-            Self::Transport { source, .. } => !source.is_builder(),
+            Self::Transport { source, .. } => !matches!(source, TransportError::Http(error) if error.is_builder()),
             Self::InvalidArgument(_) => false,
         }
     }
@@ -89,6 +109,9 @@ impl Error {
 impl From<reqwest::Error> for Error {
     fn from(source: reqwest::Error) -> Self {
         let was_never_sent = source.is_connect() || source.is_builder();
-        Self::Transport { source, outcome: if was_never_sent { Outcome::NotCommitted } else { Outcome::Unknown } }
+        Self::Transport {
+            source: TransportError::Http(source),
+            outcome: if was_never_sent { Outcome::NotCommitted } else { Outcome::Unknown },
+        }
     }
 }

@@ -41,7 +41,7 @@ mod upload;
 mod workflow_search;
 
 pub use client::{Client, ClientOptions, Request};
-pub use error::{Error, Outcome, Problem};
+pub use error::{Error, Outcome, Problem, TransportError};
 pub use parameter::IntoParameter;
 pub use quirelog_api as api;
 pub use quirelog_api::cluster::SlotMap;

@@ -151,8 +151,8 @@ struct Driver(Arc<Shared>);
 impl Driver {
     async fn run(self, socket: Socket) {
         let (mut sink, mut source) = socket.split();
+        // The random order keeps either direction from taking the task's whole I/O budget.
         let end = tokio::select! {
-            biased;
             Err(end) = self.read_messages(&mut source) => end,
             // After a failed write, the reader still gets what the server has sent before it closed.
             Ok(()) = self.write_messages(&mut sink) => StreamEnd::create_unknown("the client has closed it"),

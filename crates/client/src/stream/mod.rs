@@ -7,5 +7,5 @@ mod connection;
 mod encoding;
 mod slot;
 
-pub(crate) use connection::PendingReply;
+pub(crate) use connection::{PendingReply, StreamEnd};
 pub(crate) use slot::StreamSlot;

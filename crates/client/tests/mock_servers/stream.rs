@@ -192,7 +192,7 @@ async fn half_open_stream_fails_its_request_and_is_replaced() {
     let step = server.start_step(Vec::new());
     let _silent_stream = server.accept_stream().await;
     let error = step.await.unwrap().unwrap_err();
-    assert!(error.outcome() == Outcome::Unknown && error.to_string().contains("nothing has arrived"), "{error}");
+    assert!(error.outcome() == Outcome::Unknown && format!("{error:?}").contains("nothing has arrived"), "{error}");
     server.start_step(Vec::new());
     assert_eq!(server.accept_stream().await.receive().await["type"], "request");
 }

@@ -216,7 +216,7 @@ async fn send_does_not_complete_before_its_message_is_bound_to_an_incarnation() 
 }
 
 /// Returns a client of `api` whose next reply for a session is lost whenever `loses_reply` is set.
-async fn connect_through_proxy(api: &Api, loses_reply: Arc<AtomicBool>) -> Client {
+async fn connect_through_proxy(api: &Api, loses_reply: Arc<AtomicBool>, uses_stream: bool) -> Client {
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (proxy_url, address) = (format!("http://{}", proxy.local_addr().unwrap()), api.url.replace("http://", ""));
     tokio::spawn(async move {
@@ -240,7 +240,11 @@ async fn connect_through_proxy(api: &Api, loses_reply: Arc<AtomicBool>) -> Clien
             });
         }
     });
-    Client::with_options([proxy_url], ClientOptions { uses_only_given_urls: true, ..ClientOptions::default() }).unwrap()
+    Client::with_options(
+        [proxy_url],
+        ClientOptions { uses_stream, uses_only_given_urls: true, ..ClientOptions::default() },
+    )
+    .unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -250,16 +254,26 @@ async fn lost_reply_is_retried_in_a_session_that_was_deleted_and_created_earlier
     delete_session(&api).await;
     api.transact("a", &[CREATE]).await.expect_ok();
     // On a loaded machine, a client may stop waiting for the sequences.
-    wait_until(async || {
-        let client = connect_through_proxy(&api, Arc::new(true.into())).await;
-        client.session("a").transact(&[Statement::new(INSERT)]).await.is_ok()
-    })
-    .await;
-    assert_eq!(api.query_value("a", COUNT).await, 1);
+    for (uses_stream, expected_count) in [(false, 1), (true, 2)] {
+        wait_until(async || {
+            let client = connect_through_proxy(&api, Arc::new(true.into()), uses_stream).await;
+            client.session("a").transact(&[Statement::new(INSERT)]).await.is_ok()
+        })
+        .await;
+        assert_eq!(api.query_value("a", COUNT).await, expected_count);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn retry_that_a_delete_overtakes_does_not_run_in_the_next_incarnation() {
+    for uses_stream in [false, true] {
+        check_retry_that_a_delete_overtakes(uses_stream).await;
+    }
+}
+
+async fn check_retry_that_a_delete_overtakes(uses_stream: bool) {
+    // A WebSocket text frame of more than 125 bytes, which is too long for a ping.
+    let attempt_prefix: &[u8] = if uses_stream { b"\x81\xfe" } else { b"POST " };
     let cluster = start_cluster().await;
     let (api, proxy) = (cluster.api(0), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let (proxy_url, address) = (format!("http://{}", proxy.local_addr().unwrap()), api.url.replace("http://", ""));
@@ -271,7 +285,7 @@ async fn retry_that_a_delete_overtakes_does_not_run_in_the_next_incarnation() {
         let forward_requests = async {
             let mut request = Vec::with_capacity(1 << 16);
             while client_reader.read_buf(&mut request).await? > 0 {
-                if request.starts_with(b"POST ") {
+                if request.starts_with(attempt_prefix) {
                     attempt_count.send_modify(|count| *count += 1);
                     if *attempt_count.borrow() == 1 {
                         break;
@@ -291,7 +305,7 @@ async fn retry_that_a_delete_overtakes_does_not_run_in_the_next_incarnation() {
     let connections = futures::stream::repeat(()).then(async |()| proxy.accept().await.unwrap().0);
     let run_proxy = connections.for_each_concurrent(None, async |client| drop(forward_connection(client).await));
 
-    let options = ClientOptions { uses_only_given_urls: true, ..ClientOptions::default() };
+    let options = ClientOptions { uses_stream, uses_only_given_urls: true, ..ClientOptions::default() };
     let session = Client::with_options([proxy_url], options).unwrap().session("a");
     let recreate_session = async {
         attempt_count.subscribe().wait_for(|count| *count > 1).await.unwrap();

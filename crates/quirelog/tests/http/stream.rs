@@ -39,7 +39,7 @@ fn build_stream_request(api: &Api) -> RequestBuilder {
 }
 
 impl RawStream {
-    async fn open(cluster: &Cluster) -> Self {
+    pub async fn open(cluster: &Cluster) -> Self {
         Self::open_with(build_plain_request(cluster)).await
     }
 

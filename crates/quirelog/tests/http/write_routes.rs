@@ -5,17 +5,21 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{SinkExt, StreamExt};
 use parking_lot::Mutex;
 use quirelog::{App, Migration};
 use quirelog_client::{Client, ClientOptions, EngineState, Request};
 use quirelog_format::SessionId;
 use quirelog_protocol::Store;
 use quirelog_protocol::shard::{Command, Reply};
+use quirelog_stream::{Role, create_socket};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::harness::{Api, Cluster, OperatorCommand, build_statements, wait_until};
+use crate::stream::RawStream;
 
 const SESSION_PATH: &str = "/v1/sessions/a";
 const WORKFLOW_PATH: &str = "/v1/sessions/a/workflows/w";
@@ -214,9 +218,17 @@ async fn no_route_reports_not_committed_after_the_store_applied_its_command() {
     assert_eq!(wrong_replies, []);
 }
 
-/// The bytes of one call's write, and the commands that its serving process sent to the store.
+#[derive(Clone)]
+enum RecordedRequest {
+    Http(Vec<u8>),
+    Stream(Value),
+}
+
+type LastWrite = Arc<Mutex<Option<RecordedRequest>>>;
+
+/// One call's write, and the commands that its serving process sent to the store.
 struct RecordedWrite {
-    request: Vec<u8>,
+    request: RecordedRequest,
     commands: Vec<OperatorCommand>,
 }
 
@@ -225,7 +237,7 @@ async fn connect(api: &Api) -> TcpStream {
 }
 
 /// Returns the URL of a proxy for `api`, which stores the last request that is not a GET in `last_write`.
-async fn start_recording_proxy(api: Api, last_write: Arc<Mutex<Vec<u8>>>) -> String {
+async fn start_recording_proxy(api: Api, last_write: LastWrite) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(async move {
@@ -243,9 +255,13 @@ async fn start_recording_proxy(api: Api, last_write: Arc<Mutex<Vec<u8>>>) -> Str
                         reader.read_exact(&mut body).await?;
                         let request = [std::mem::take(&mut head).into_bytes(), body].concat();
                         if !request.starts_with(b"GET") {
-                            last_write.lock().clone_from(&request);
+                            *last_write.lock() = Some(RecordedRequest::Http(request.clone()));
                         }
                         server_writer.write_all(&request).await?;
+                        if request.starts_with(b"GET /v1/stream ") {
+                            record_stream(reader, server_writer, last_write).await;
+                            break;
+                        }
                     }
                 }
                 std::io::Result::Ok(())
@@ -255,13 +271,29 @@ async fn start_recording_proxy(api: Api, last_write: Arc<Mutex<Vec<u8>>>) -> Str
     url
 }
 
+/// Forwards the client's half of a stream.
+async fn record_stream(reader: BufReader<OwnedReadHalf>, writer: OwnedWriteHalf, last_write: LastWrite) -> Option<()> {
+    let mut client = create_socket(tokio::io::join(reader, tokio::io::sink()), Role::Server).await;
+    let mut server = create_socket(tokio::io::join(tokio::io::empty(), writer), Role::Client).await;
+    loop {
+        let text = client.next().await?.ok()?;
+        let messages: Vec<Value> = serde_json::from_str(text.to_text().ok()?).ok()?;
+        if let Some(write) =
+            messages.into_iter().rfind(|message| message["type"] == "request" && message["method"] != "GET")
+        {
+            *last_write.lock() = Some(RecordedRequest::Stream(write));
+        }
+        server.send(text).await.ok()?;
+    }
+}
+
 impl RecordedWrite {
     /// Calls `route` through the Rust client.
-    async fn send(cluster: &Cluster, route: &WriteRoute) -> Self {
+    async fn send(cluster: &Cluster, route: &WriteRoute, uses_stream: bool) -> Self {
         let (path, body) = prepare_write(&cluster.api(0), route).await;
-        let last_write = Arc::<Mutex<Vec<u8>>>::default();
+        let last_write = LastWrite::default();
         let url = start_recording_proxy(cluster.api(0), last_write.clone()).await;
-        let options = ClientOptions { uses_only_given_urls: true, ..ClientOptions::default() };
+        let options = ClientOptions { uses_stream, uses_only_given_urls: true, ..ClientOptions::default() };
         let client = Client::with_options([url], options).unwrap();
         cluster.nodes[0].link.operator_commands.lock().clear();
         if route.operation_id == "import_database" {
@@ -274,7 +306,10 @@ impl RecordedWrite {
             };
             client.call::<Value>(request).await.expect(&route.operation_id);
         }
-        Self { request: last_write.lock().clone(), commands: cluster.nodes[0].link.operator_commands.lock().clone() }
+        Self {
+            request: last_write.lock().clone().unwrap(),
+            commands: cluster.nodes[0].link.operator_commands.lock().clone(),
+        }
     }
 
     async fn replay_commands(&self, cluster: &Cluster) {
@@ -290,10 +325,17 @@ impl RecordedWrite {
     async fn replay(&self, cluster: &Cluster) -> (u16, bool) {
         let state = read_state(&cluster.api(0)).await;
         self.replay_commands(cluster).await;
-        let mut stream = connect(&cluster.api(0)).await;
-        stream.write_all(&self.request).await.unwrap();
-        let status_line = BufReader::new(stream).lines().next_line().await.unwrap().unwrap();
-        (status_line[9..12].parse().unwrap(), read_state(&cluster.api(0)).await != state)
+        let status = match &self.request {
+            RecordedRequest::Http(request) => {
+                let mut connection = connect(&cluster.api(0)).await;
+                connection.write_all(request).await.unwrap();
+                BufReader::new(connection).lines().next_line().await.unwrap().unwrap()[9..12].parse().unwrap()
+            }
+            RecordedRequest::Stream(request) => {
+                RawStream::open(cluster).await.call(request.clone()).await["status"].as_u64().unwrap() as u16
+            }
+        };
+        (status, read_state(&cluster.api(0)).await != state)
     }
 }
 
@@ -336,14 +378,13 @@ async fn revert_write(cluster: &mut Cluster, route: &WriteRoute) {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn delayed_duplicate_of_a_write_changes_nothing_after_its_call_has_succeeded() {
+async fn delayed_duplicate_of_a_write_changes_nothing_after_its_call_has_succeeded(uses_stream: bool) {
     let mut operation_ids = Vec::new();
     // No client sends a vacuum twice. The copy of a snapshot's creation has a test of its own.
     let is_tested = |route: &WriteRoute| !matches!(route.operation_id.as_str(), "vacuum_session" | "create_snapshot");
     for route in list_write_routes().await.into_iter().filter(is_tested) {
         let mut cluster = start_cluster_for(&route).await;
-        let write = RecordedWrite::send(&cluster, &route).await;
+        let write = RecordedWrite::send(&cluster, &route, uses_stream).await;
         revert_write(&mut cluster, &route).await;
         let (_, has_effect) = write.replay(&cluster).await;
         operation_ids.extend(has_effect.then_some(route.operation_id));
@@ -351,12 +392,11 @@ async fn delayed_duplicate_of_a_write_changes_nothing_after_its_call_has_succeed
     assert_eq!(operation_ids, [""; 0]);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn delayed_duplicate_of_a_write_is_refused_by_a_later_incarnation() {
+async fn delayed_duplicate_of_a_write_is_refused_by_a_later_incarnation(uses_stream: bool) {
     let mut wrong_replies = Vec::new();
     for route in list_write_routes().await.into_iter().filter(WriteRoute::is_bound_to_an_incarnation) {
         let cluster = start_cluster().await;
-        let (api, write) = (cluster.api(0), RecordedWrite::send(&cluster, &route).await);
+        let (api, write) = (cluster.api(0), RecordedWrite::send(&cluster, &route, uses_stream).await);
         api.transact("a", &[CREATE]).await.expect_ok();
         // A purge would release it.
         api.run_maintenance("a", "snapshots").await;
@@ -369,11 +409,10 @@ async fn delayed_duplicate_of_a_write_is_refused_by_a_later_incarnation() {
     assert_eq!(wrong_replies, []);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn delayed_duplicate_of_a_snapshot_request_creates_no_second_snapshot() {
+async fn delayed_duplicate_of_a_snapshot_request_creates_no_second_snapshot(uses_stream: bool) {
     let route = list_write_routes().await.into_iter().find(|route| route.operation_id == "create_snapshot").unwrap();
     let cluster = start_cluster().await;
-    let (api, write) = (cluster.api(0), RecordedWrite::send(&cluster, &route).await);
+    let (api, write) = (cluster.api(0), RecordedWrite::send(&cluster, &route, uses_stream).await);
     assert_eq!(write.replay(&cluster).await, (200, false), "the copy created a second snapshot");
     let list = api.get("/v1/sessions/a/snapshots").await.expect_ok();
     let path = format!("{SESSION_PATH}/snapshots/{}", list["snapshots"][0]["snapshot_id"].as_str().unwrap());
@@ -381,23 +420,21 @@ async fn delayed_duplicate_of_a_snapshot_request_creates_no_second_snapshot() {
     assert_eq!(write.replay(&cluster).await, (200, false), "the copy replaced the released snapshot");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn copy_of_a_snapshot_request_creates_no_second_snapshot_after_many_others() {
+async fn copy_of_a_snapshot_request_creates_no_second_snapshot_after_many_others(uses_stream: bool) {
     let route = list_write_routes().await.into_iter().find(|route| route.operation_id == "create_snapshot").unwrap();
     let cluster = start_cluster().await;
     let session = Client::new([&cluster.api(0).url]).unwrap().session("a");
-    let write = RecordedWrite::send(&cluster, &route).await;
+    let write = RecordedWrite::send(&cluster, &route, uses_stream).await;
     for _ in 0..256 {
         session.create_snapshot(Duration::from_secs(600)).await.unwrap();
     }
     assert_eq!(write.replay(&cluster).await, (200, false), "the copy created a second snapshot");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn copy_of_a_snapshot_request_is_refused_after_its_claim_was_removed() {
+async fn copy_of_a_snapshot_request_is_refused_after_its_claim_was_removed(uses_stream: bool) {
     let route = list_write_routes().await.into_iter().find(|route| route.operation_id == "create_snapshot").unwrap();
     let cluster = start_cluster().await;
-    let write = RecordedWrite::send(&cluster, &route).await;
+    let write = RecordedWrite::send(&cluster, &route, uses_stream).await;
     let session = SessionId::new("a").unwrap();
     let shard = session.slot().shard(cluster.store.get_settings().shard_count);
     for request_hash in 0..16_384 {
@@ -423,19 +460,19 @@ async fn unbound_retry_of_a_start_does_not_recreate_a_deleted_session() {
 }
 
 /// Returns the actions whose copy takes effect, if each was refused because `session` lacked the workflow.
-async fn list_effective_copies_of_refused_actions(session: &str) -> Vec<&'static str> {
+async fn list_effective_copies_of_refused_actions(session: &str, uses_stream: bool) -> Vec<&'static str> {
     let mut actions = Vec::new();
     for action in ["signals/other", "cancel", "resume", "retry"] {
         let cluster = start_cluster().await;
-        let (api, last_write) = (cluster.api(0), Arc::<Mutex<Vec<u8>>>::default());
+        let (api, last_write) = (cluster.api(0), LastWrite::default());
         let url = start_recording_proxy(cluster.api(1), last_write.clone()).await;
-        let options = ClientOptions { uses_only_given_urls: true, ..ClientOptions::default() };
+        let options = ClientOptions { uses_stream, uses_only_given_urls: true, ..ClientOptions::default() };
         let path = format!("/v1/sessions/{session}/workflows/w");
         let request = Request::new("POST".parse().unwrap(), format!("{path}/{action}")).with_key("key");
         let request = Request { session: Some(session.into()), ..request };
         let client = Client::with_options([url], options).unwrap();
         assert_eq!(client.call::<Value>(request.clone()).await.unwrap_err().code(), Some("not_found"));
-        let write = RecordedWrite { request: last_write.lock().clone(), commands: Vec::new() };
+        let write = RecordedWrite { request: last_write.lock().clone().unwrap(), commands: Vec::new() };
         put(&api, &path, build_start(json!({"signal": "approval"}))).await;
         actions.extend((write.replay(&cluster).await != (404, false)).then_some(action));
         if action.starts_with("signals") {
@@ -445,14 +482,16 @@ async fn list_effective_copies_of_refused_actions(session: &str) -> Vec<&'static
     actions
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn delayed_duplicate_of_a_request_for_a_missing_workflow_does_not_reach_it_later() {
-    assert_eq!(list_effective_copies_of_refused_actions("a").await, [""; 0]);
+async fn delayed_duplicate_of_a_request_for_a_missing_workflow_does_not_reach_it_later(uses_stream: bool) {
+    assert_eq!(list_effective_copies_of_refused_actions("a", uses_stream).await, [""; 0]);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn delayed_duplicate_of_a_request_for_a_missing_session_does_not_reach_it_later() {
-    assert_eq!(list_effective_copies_of_refused_actions("b").await, [""; 0], "the copy reached the new session");
+async fn delayed_duplicate_of_a_request_for_a_missing_session_does_not_reach_it_later(uses_stream: bool) {
+    assert_eq!(
+        list_effective_copies_of_refused_actions("b", uses_stream).await,
+        [""; 0],
+        "the copy reached the new session"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -529,4 +568,30 @@ async fn keyed_duplicate_without_a_sequence_changes_nothing_after_a_delete() {
         }
     }
     assert_eq!(wrong_replies, []);
+}
+
+macro_rules! test_both_transports {
+    ($($name:ident,)*) => {$(
+        mod $name {
+            #[tokio::test(flavor = "multi_thread")]
+            async fn over_http() {
+                super::$name(false).await
+            }
+
+            #[tokio::test(flavor = "multi_thread")]
+            async fn on_a_stream() {
+                super::$name(true).await
+            }
+        }
+    )*};
+}
+
+test_both_transports! {
+    delayed_duplicate_of_a_write_changes_nothing_after_its_call_has_succeeded,
+    delayed_duplicate_of_a_write_is_refused_by_a_later_incarnation,
+    delayed_duplicate_of_a_snapshot_request_creates_no_second_snapshot,
+    copy_of_a_snapshot_request_creates_no_second_snapshot_after_many_others,
+    copy_of_a_snapshot_request_is_refused_after_its_claim_was_removed,
+    delayed_duplicate_of_a_request_for_a_missing_workflow_does_not_reach_it_later,
+    delayed_duplicate_of_a_request_for_a_missing_session_does_not_reach_it_later,
 }
