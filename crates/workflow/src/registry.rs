@@ -15,6 +15,10 @@ pub struct Registry {
     pub release: Release,
     /// Only a test engine sets it. It exposes code that does not replay, and makes a workflow's cost quadratic.
     pub evicts_at_every_step: AtomicBool,
+    /// Only the test server sets it. While no worker is connected, any name may start, and a workflow stays due instead of
+    /// recording that it waits. So a test does not take a reconnection for idleness, and a crash at every commit cannot
+    /// prevent all progress.
+    pub expects_worker: bool,
 }
 
 /// Tells the code of two processes apart.

@@ -20,18 +20,30 @@ use tokio::sync::{mpsc, oneshot};
 use super::{CrashPlan, TestEngine};
 use crate::App;
 
-/// Each calls the method of [`TestEngine`] that has its name.
+/// Most call the method of [`TestEngine`] that has their name.
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
 enum ControlRequest {
     GetState,
+    /// An SDK sends it when it has started a worker.
+    WaitForWorker,
     RunUntilIdle,
-    AdvanceClock { duration_ms: u64 },
-    SetClockBack { duration_ms: u64 },
-    SimulateOutage { duration_ms: u64 },
+    AdvanceClock {
+        duration_ms: u64,
+    },
+    SetClockBack {
+        duration_ms: u64,
+    },
+    SimulateOutage {
+        duration_ms: u64,
+    },
     Crash,
-    SetCrashPlan { plan: CrashPlan },
-    SetEviction { is_at_every_step: bool },
+    SetCrashPlan {
+        plan: CrashPlan,
+    },
+    SetEviction {
+        is_at_every_step: bool,
+    },
 }
 
 #[derive(Serialize)]
@@ -50,7 +62,9 @@ pub async fn run_test_server() -> Result<()> {
         "url": format!("http://{}", api_listener.local_addr()?),
         "control_url": format!("http://{}/", control_listener.local_addr()?),
     });
-    let engine = TestEngine::start_with_listener(App::new(), Some(Arc::new(api_listener))).await?;
+    let mut app = App::new();
+    app.registry.expects_worker = true;
+    let engine = TestEngine::start_with_listener(app, Some(Arc::new(api_listener))).await?;
     writeln!(std::io::stdout(), "{urls}")?;
 
     let (sender, requests) = mpsc::channel(1);
@@ -93,6 +107,7 @@ async fn run_engine(
 async fn apply_request(engine: &mut TestEngine, request: ControlRequest) -> Result<EngineState> {
     match request {
         ControlRequest::GetState => {}
+        ControlRequest::WaitForWorker => engine.call_process(async |service| service.wait_for_worker().await).await??,
         ControlRequest::RunUntilIdle => engine.run_until_idle().await?,
         ControlRequest::AdvanceClock { duration_ms } => {
             engine.advance_clock(Duration::from_millis(duration_ms)).await?

@@ -74,6 +74,10 @@ pub async fn load_workflow(
                 Some(Placement::Assigned(assignment)) => {
                     run = Some(create_worker_run(runtime, session, key, &mut stored.source, assignment, false))
                 }
+                Some(Placement::NoWorker) if runtime.is_expecting_worker() => {
+                    Box::pin(runtime.workers.wait_for_worker()).await;
+                    continue;
+                }
                 Some(Placement::NoWorker) if !excluded_builds.is_empty() => {
                     excluded_builds.clear();
                     continue;

@@ -82,7 +82,13 @@ impl Runtime {
     pub fn is_worker_workflow(&self, session: &SessionId, name: &str) -> bool {
         let (recorded, session_id) = (&self.engine.membership.get_routes().map.worker_workflows, session.as_str());
         self.workers.has_worker(session_id, name, &[])
+            || self.is_expecting_worker()
             || recorded.contains(name, session_id, self.engine.clock.now_ms())
+    }
+
+    /// See `Registry::expects_worker`.
+    fn is_expecting_worker(&self) -> bool {
+        self.registry.expects_worker && self.workers.is_empty()
     }
 
     fn describe_missing_code(&self, name: &str) -> String {

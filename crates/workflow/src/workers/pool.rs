@@ -87,11 +87,16 @@ impl WorkerPool {
         self.code_generation.subscribe()
     }
 
+    /// Whether no worker accepts runs.
+    pub fn is_empty(&self) -> bool {
+        !self.workers.read().iter().any(|worker| worker.is_accepting_runs())
+    }
+
     /// Resolves once any worker accepts runs.
     pub async fn wait_for_worker(&self) {
         loop {
             let arrival = self.arrival.notified();
-            if self.workers.read().iter().any(|worker| worker.is_accepting_runs()) {
+            if !self.is_empty() {
                 return;
             }
             arrival.await;
