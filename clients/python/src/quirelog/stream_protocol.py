@@ -55,9 +55,10 @@ class StatementRegistry:
         registrations: list[bytes] = []
         elements = []
         for template, parameters in statements:
-            if template not in self._ids and self._try_register(template):
-                registrations.append(b'{"type":"register","id":%d,"body":{%b}}' % (self._ids[template], template))
-            if (statement_id := self._ids.get(template)) is None:
+            if (statement_id := self._ids.get(template)) is None and self._try_register(template):
+                statement_id = self._ids[template]
+                registrations.append(b'{"type":"register","id":%d,"body":{%b}}' % (statement_id, template))
+            if statement_id is None:
                 elements.append(join_statement((template, parameters)))
             else:
                 elements.append(b"[%d,%b]" % (statement_id, parameters))
@@ -121,11 +122,11 @@ class StreamProtocol:
         self._next_request_id += 1
         headers = {name: value.decode() for name, value in request.headers.items() if name not in HANDSHAKE_HEADERS}
         fields = {"id": self._next_request_id, "method": request.method, "path": request.path, "headers": headers}
-        self._add_message_with_body("request", fields, request.body, request.statements)
+        self._add_message_with_body(b'"request",' + msgspec.json.encode(fields)[1:-1], request.body, request.statements)
         return self._next_request_id
 
     def add_worker_message(self, body: bytes, statements: Sequence[EncodedStatement] | None) -> None:
-        self._add_message_with_body("worker", {}, body, statements)
+        self._add_message_with_body(b'"worker"', body, statements)
 
     def add_cancellation(self, request_id: int) -> None:
         self._add_message(b'{"type":"cancel","id":%d}' % request_id)
@@ -206,20 +207,18 @@ class StreamProtocol:
 
     def _add_message_with_body(
         self,
-        message_type: str,
-        fields: dict[str, Any],
+        head: bytes,
         body: bytes | None,
         statements: Sequence[EncodedStatement] | None,
     ) -> None:
-        fields["type"] = message_type
-        if body is not None:
-            fields["body"] = msgspec.Raw(body)
+        """`head` is the JSON text of the type and of the other fields."""
+        tail = b"" if body is None else b',"body":' + body
         if statements is not None:
             registrations, encoded_statements = self._registry.encode_statements(statements)
-            fields["statements"] = msgspec.Raw(encoded_statements)
+            tail += b',"statements":' + encoded_statements
             for registration in registrations:
                 self._add_message(registration)
-        if len(message := msgspec.json.encode(fields)) > MAX_MESSAGE_BYTES:
+        if len(message := b'{"type":%b%b}' % (head, tail)) > MAX_MESSAGE_BYTES:
             raise ValueError(f"the message has {len(message)} bytes, and the limit is {MAX_MESSAGE_BYTES}")
         self._add_message(message)
 

@@ -1,13 +1,21 @@
 """The statements of an interactive transaction, in a client or in a workflow's step."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Iterable
 from threading import Lock
 from typing import Any
 
 from .messages import EncodedStatement, QuirelogError, decode_problem
-from .values import CheckedStatement, Parameters, Result, SqlValue, Statement, StatementMode, encode_statement
+from .values import (
+    Parameters,
+    Result,
+    SqlValue,
+    Statement,
+    StatementMode,
+    encode_parameters,
+    encode_statement,
+    encode_template,
+)
 
 
 class BaseTransaction:
@@ -24,23 +32,17 @@ class BaseTransaction:
         That saves a round trip, and it cannot conflict, since it has no result. If it fails, the transaction rolls back.
         """
         self._check_not_sealed()
-        statement: Statement = (sql, parameters)
-        if expect_changes is not None:
-            statement = CheckedStatement(sql, parameters, expect_changes=expect_changes)
-        self._deferred_statements.append(encode_statement(statement, self._statement_mode))
+        template = encode_template(sql, expect_changes, self._statement_mode)
+        self._deferred_statements.append((template, encode_parameters(parameters)))
 
-    @contextmanager
-    def _start_request(self, statements: Iterable[Statement]) -> Iterator[tuple[list[EncodedStatement], int]]:
-        """Yields the arguments of `_send_statements`."""
+    def _start_request(self, statements: Iterable[Statement]) -> tuple[list[EncodedStatement], int]:
+        """Returns the arguments of `_send_statements`. The caller releases `_request_lock` after that call."""
         self._check_not_sealed()
         encoded = [encode_statement(statement, self._statement_mode) for statement in statements]
         if not self._request_lock.acquire(blocking=False):
             raise RuntimeError("the transaction is running another statement; run them in turn, or use execute_batch")
-        try:
-            deferred, self._deferred_statements = self._deferred_statements, []
-            yield deferred + encoded, len(deferred)
-        finally:
-            self._request_lock.release()
+        deferred, self._deferred_statements = self._deferred_statements, []
+        return deferred + encoded, len(deferred)
 
     def _seal(self) -> list[EncodedStatement]:
         """Call before the commit. It refuses further statements, and returns the deferred ones that are unsent."""
@@ -72,8 +74,11 @@ class Transaction(BaseTransaction, ABC):
 
     def execute_batch(self, statements: Iterable[Statement]) -> list[Result]:
         """Runs `statements` in one round trip, up to the first that fails."""
-        with self._start_request(statements) as arguments:
+        arguments = self._start_request(statements)
+        try:
             return self._send_statements(*arguments)
+        finally:
+            self._request_lock.release()
 
     def query(self, sql: str, parameters: Parameters = ()) -> list[tuple[SqlValue, ...]]:
         return self.execute(sql, parameters).rows
@@ -94,8 +99,11 @@ class AsyncTransaction(BaseTransaction, ABC):
         return (await self.execute_batch([(sql, parameters)]))[0]
 
     async def execute_batch(self, statements: Iterable[Statement]) -> list[Result]:
-        with self._start_request(statements) as arguments:
+        arguments = self._start_request(statements)
+        try:
             return await self._send_statements(*arguments)
+        finally:
+            self._request_lock.release()
 
     async def query(self, sql: str, parameters: Parameters = ()) -> list[tuple[SqlValue, ...]]:
         return (await self.execute(sql, parameters)).rows

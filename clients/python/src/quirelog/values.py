@@ -18,6 +18,8 @@ Parameters: TypeAlias = Sequence[SqlValue] | Mapping[str, SqlValue]
 StatementMode: TypeAlias = Literal["driver"]
 
 _PLAIN_TYPES = frozenset([type(None), bool, int, str])
+_SEQUENCE_TYPES = frozenset([list, tuple])
+_encode_plain_json = msgspec.json.Encoder().encode
 
 
 @dataclass(frozen=True)
@@ -158,6 +160,8 @@ def encode_batch_fields(
 
 
 def encode_parameters(parameters: Parameters) -> bytes:
+    if type(parameters) in _SEQUENCE_TYPES and _PLAIN_TYPES.issuperset(map(type, parameters)):
+        return _encode_plain_json(parameters)
     if not isinstance(parameters, (list, tuple, dict)):
         if isinstance(parameters, str | bytes | bytearray | memoryview | set | frozenset):
             raise TypeError(f"parameters must be a list, tuple or mapping, not {type(parameters).__name__}")
@@ -166,11 +170,11 @@ def encode_parameters(parameters: Parameters) -> bytes:
     for value in parameters.values() if isinstance(parameters, dict) else parameters:
         if type(value) not in _PLAIN_TYPES and not (type(value) is float and math.isfinite(value)):
             return _statement_encoder.encode(parameters).encode()
-    return msgspec.json.encode(parameters)
+    return _encode_plain_json(parameters)
 
 
 def encode_template(sql: str, expect_changes: int | None, mode: StatementMode | None) -> bytes:
-    template = b'"sql":' + msgspec.json.encode(sql)
+    template = b'"sql":' + _encode_plain_json(sql)
     if expect_changes is not None:
         template += b',"expect_changes":' + msgspec.json.encode(expect_changes)
     return template if mode is None else template + b',"mode":' + msgspec.json.encode(mode)
