@@ -6,6 +6,7 @@ A block whose introduction ends with "`FILE`:" is the content of that file, or a
 import re
 import shlex
 import subprocess
+import time
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
@@ -58,12 +59,25 @@ def list_examples(page: Page) -> list[Example | FileEdit]:
 
 
 @contextmanager
-def run_worker(command: str, working_directory: Path, environment: dict[str, str]) -> Iterator[None]:
-    with subprocess.Popen(shlex.split(command), cwd=working_directory, env=environment) as process:
+def run_worker(example: Example, working_directory: Path, environment: dict[str, str]) -> Iterator[None]:
+    """Yields once the worker has printed what the page shows, as a reader would wait for that."""
+    command, output_path = example.command, working_directory / "worker-output.txt"
+    expected_start = Example(command, f"{example.expected_output.strip()}...")
+    with (
+        output_path.open("w") as output,
+        subprocess.Popen(
+            shlex.split(command), cwd=working_directory, env=environment, stdout=output, stderr=output
+        ) as process,
+    ):
         try:
+            deadline = time.monotonic() + COMMAND_TIMEOUT_S
+            while not expected_start.matches_output(output_path.read_text()):
+                if process.poll() is not None or time.monotonic() > deadline:
+                    raise AssertionError(f"$ {command}\nprinted:\n{output_path.read_text()}")
+                time.sleep(0.02)
             yield
             if process.poll() is not None:
-                raise AssertionError(f"$ {command}\nexited with {process.returncode}")
+                raise AssertionError(f"$ {command}\nexited with {process.returncode}:\n{output_path.read_text()}")
         finally:
             process.terminate()
 
@@ -85,7 +99,7 @@ def run_examples(examples: Sequence[Example | FileEdit], working_directory: Path
                 continue
             if example.command == worker_command:
                 worker.close()
-                worker.enter_context(run_worker(worker_command, working_directory, environment))
+                worker.enter_context(run_worker(example, working_directory, environment))
                 continue
             if example.command.startswith("quirelog dev"):
                 cluster.close()

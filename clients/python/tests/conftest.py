@@ -9,7 +9,7 @@ from typing import Any
 
 import pytest
 
-BINARY = os.environ.get("QUIRELOG_BINARY", str(Path(__file__).parents[3] / "target/debug/quirelog"))
+BINARY = os.environ.setdefault("QUIRELOG_BINARY", str(Path(__file__).parents[3] / "target/debug/quirelog"))
 
 
 @pytest.fixture(scope="module")

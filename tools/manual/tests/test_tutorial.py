@@ -22,6 +22,10 @@ def test_commands_of_the_rust_tutorial_print_what_it_shows(tmp_path: Path) -> No
     run_examples(list_examples(RUST_TUTORIAL), tmp_path)
 
 
+def test_python_tutorial_prints_what_it_shows(tmp_path: Path) -> None:
+    run_examples(list_examples(Page.read_file(ROOT / "docs/tutorial-python.md")), tmp_path, "python billing.py")
+
+
 def test_examples_are_split_at_each_prompt() -> None:
     page = Page("```console\n$ a \\\n  b\nc\n$ d\n```\n\n```sh\n$ e\n```\n")
     assert list_examples(page) == [Example("a \\\n  b", "c\n"), Example("d", "")]

@@ -1,5 +1,6 @@
 """Quirelog's Python client, and its SDK for workflows."""
 
+from .app import App
 from .client import Client, Session
 from .client_transaction import ClientTransaction
 from .messages import QuirelogError
@@ -21,6 +22,7 @@ from .workflow.errors import NotRunError, OutcomeUnknownError, TerminalError, Wo
 from .workflow.options import Attempt, RetryPolicy, Schedule, Signal
 
 __all__ = [
+    "App",
     "AsyncTransaction",
     "Attempt",
     "CheckedStatement",

@@ -135,7 +135,10 @@ class PayloadCodec:
     def encode_checked(self, value: Any) -> bytes:
         """Refuses a value that `decode` would return as another. Lists and tuples count as the same."""
         text = encode_payload(value)
-        if change := _find_change(value, self.decode(text)):
+        decoded = self.decode(text)
+        if type(value) in _SCALAR_TYPES and type(decoded) is type(value) and decoded == value:
+            return text
+        if change := _find_change(value, decoded):
             raise PayloadError(
                 f"result{change}; declare its type in the function's return annotation or with `result_type`"
             )

@@ -4,7 +4,7 @@ import inspect
 import sys
 from collections.abc import Callable
 from functools import lru_cache, partial
-from types import SimpleNamespace
+from types import FunctionType, SimpleNamespace
 from typing import Any, get_type_hints
 
 from ..payloads import PayloadCodec, PayloadError, get_codec
@@ -23,9 +23,17 @@ def _resolve_codec(annotation: Any, module_name: str) -> PayloadCodec:
 
 def get_annotation_codec(function: Callable[..., Any], name: str) -> PayloadCodec:
     """`name` is a parameter of `function`, or "return". Without an annotation, values are plain JSON."""
-    while isinstance(function, partial):
-        function = function.func
-    if not inspect.isroutine(function):
-        function = type(function).__call__
+    if type(function) is not FunctionType:
+        while isinstance(function, partial):
+            function = function.func
+        if not inspect.isroutine(function):
+            function = type(function).__call__
     annotation = getattr(function, "__annotations__", {}).get(name, Any)
     return _resolve_codec(annotation, getattr(function, "__module__", ""))
+
+
+def is_async_function(function: Callable[..., Any]) -> bool:
+    """`inspect` takes five calls for what is nearly always one flag."""
+    if type(function) is FunctionType:
+        return bool(function.__code__.co_flags & inspect.CO_COROUTINE)
+    return inspect.iscoroutinefunction(function) or inspect.iscoroutinefunction(type(function).__call__)

@@ -9,7 +9,7 @@ from typing import Any, TypeVar, cast
 from .event_loop import WorkflowLoop
 
 Method = TypeVar("Method", bound=Callable[..., Coroutine[Any, Any, Any]])
-_Call = tuple[Coroutine[Any, Any, Any], str, tuple[Any, ...]]
+_Call = tuple[Any, str, tuple[Any, ...]]
 """The coroutine, its method's name, and its first argument if it has one."""
 
 
@@ -38,7 +38,7 @@ class AwaitCheck:
         """Describes a call of the last activation whose coroutine has not started, and that the code does not hold."""
         while self.new_calls:
             coroutine, method_name, arguments = self.new_calls.pop()
-            if getcoroutinestate(coroutine) == CORO_CREATED:
+            if not coroutine.cr_suspended and getcoroutinestate(coroutine) == CORO_CREATED:
                 reference = weakref.ref(coroutine)
                 del coroutine
                 if (held_coroutine := reference()) is None:

@@ -289,10 +289,10 @@ class Context:
         step = self._steps.start_step("random", "uuid", {"type": "draw_uuid"})
         return UUID(await self._wait_for_value(step, _PLAIN_CODEC))
 
-    async def version(self, name: str, current_version: int) -> int:
+    def version(self, name: str, current_version: int) -> int:
         """Marks a change in the code, and returns the version with which this workflow first passed this point.
 
-        That is 0 if it was before the marker existed, and `current_version` if it is now. No other task runs meanwhile.
+        That is 0 if it was before the marker existed, and `current_version` if it is now.
         """
         if not isinstance(current_version, int) or not 0 <= current_version < 1 << 32:
             raise ValueError(f"current_version must be an integer from 0 to 2**32 - 1, not {current_version!r}")

@@ -111,12 +111,16 @@ class WorkflowInstance:
             outcome = self._encode_output(await self._definition(self._context, workflow_input))
             if reason := self._steps.awaits.find_unstarted_call(loop):
                 loop.pause(reason)
-        except BaseException as group:  # noqa: BLE001 - it becomes the workflow's outcome
-            cause = select_error(group)
-            if not isinstance(cause, WorkflowError):
-                return None if loop.exit_command else loop.pause(describe_exception(cause))
-            outcome = encode_error(cause)
-        loop.set_exit({"type": "finish", "outcome": outcome})
+            loop.set_exit({"type": "finish", "outcome": outcome})
+        except BaseException as error:  # noqa: BLE001 - it becomes the workflow's outcome
+            if loop.exit_command is None:
+                self._exit_with_error(select_error(error))
+
+    def _exit_with_error(self, error: BaseException) -> None:
+        if isinstance(error, WorkflowError):
+            self._steps.loop.set_exit({"type": "finish", "outcome": encode_error(error)})
+        else:
+            self._steps.loop.pause(describe_exception(error))
 
     def _encode_output(self, output: object) -> dict[str, Any]:
         try:
