@@ -3,10 +3,12 @@
 //! There are two mechanisms. The [`Scheduler`] orders the starts of work by the CPU time that each session has had. A
 //! [`Pool`] lends a resource that work keeps for a while. [`Admission`] holds the instances of a process.
 
+mod parsed_size;
 mod pool;
 mod scheduler;
 mod work_queue;
 
+pub use parsed_size::estimate_parsed_bytes;
 pub use pool::{Permit, Pool, PoolExhausted};
 use quirelog_format::{SessionId, SessionUid};
 pub use scheduler::{Class, Refusal, Scheduler};

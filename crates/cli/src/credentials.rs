@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use quirelog::security::{Scope, create_token};
+use quirelog::security::{Scope, WorkerScope, create_worker_token};
 use quirelog_process::parse_duration;
 use quirelog_protocol::net::{CertificateSettings, create_certificate_authority, issue_node_certificate};
 
@@ -38,6 +38,12 @@ pub enum TokenCommand {
         /// Limit the token to the sessions whose id starts with this text
         #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
         prefix: Option<String>,
+        /// Let a worker run these workflows. A name that ends in * matches every name that starts with the rest
+        #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = clap::builder::NonEmptyStringValueParser::new())]
+        workflows: Vec<String>,
+        /// Let those workflows also send messages to the sessions with these prefixes
+        #[arg(long, value_name = "PREFIX,...", value_delimiter = ',', requires = "workflows", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+        target_prefixes: Vec<String>,
     },
 }
 
@@ -59,7 +65,9 @@ pub fn create_certificates(options: CertificateOptions) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub fn run_token_command(TokenCommand::Create { tokens, name, scope, prefix }: TokenCommand) -> anyhow::Result<()> {
-    println!("{}", create_token(&tokens, &name, scope, &prefix.unwrap_or_default())?);
+pub fn run_token_command(command: TokenCommand) -> anyhow::Result<()> {
+    let TokenCommand::Create { tokens, name, scope, prefix, workflows, target_prefixes } = command;
+    let worker_scope = WorkerScope { workflows, target_prefixes };
+    println!("{}", create_worker_token(&tokens, &name, scope, &prefix.unwrap_or_default(), worker_scope)?);
     Ok(())
 }

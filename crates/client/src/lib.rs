@@ -38,6 +38,7 @@ mod stream;
 mod throttle;
 mod types;
 mod upload;
+mod workers;
 mod workflow_search;
 
 pub use client::{Client, ClientOptions, Request};

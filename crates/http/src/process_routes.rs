@@ -52,6 +52,7 @@ pub async fn dispatch_request(
             Err(SearchError { error, next_cursor: Some(cursor) }) => build_search_problem_response(error, &cursor),
             Err(SearchError { error, next_cursor: None }) => return Err(error),
         },
+        Route::ListWorkers => build_json_response(&service.list_workers(grant).await),
         Route::ListMigrations => build_json_response(&service.list_migrations(grant)),
         Route::RegisterMigrations => build_json_response(&service.register_migrations(grant, parse_json(body)?).await?),
         Route::GetSlotMap => build_json_response(&service.get_slot_map(&parse_query(uri)?)),

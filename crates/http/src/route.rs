@@ -89,6 +89,7 @@ declare_routes! {
     CheckLibsqlV2Version: GET "/libsql/{session}/db/v2";
     ListSessions: GET "/v1/sessions";
     SearchWorkflows: GET "/v1/workflows";
+    ListWorkers: GET "/v1/workers";
     ListMigrations: GET "/v1/migrations";
     RegisterMigrations: PUT "/v1/migrations";
     GetSlotMap: GET "/v1/slots";

@@ -16,7 +16,7 @@ pub use {jiff, rusqlite};
 /// TLS and bearer tokens for the HTTP API.
 pub mod security {
     pub use quirelog_http::security::Security;
-    pub use quirelog_service::{Scope, create_token};
+    pub use quirelog_service::{Scope, WorkerScope, create_token, create_worker_token};
 }
 
 #[doc = include_str!("../../../docs/workflows.md")]

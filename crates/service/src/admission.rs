@@ -2,17 +2,11 @@
 
 use std::pin::Pin;
 
-use memchr::{memchr2, memchr3};
-use quirelog_admission::{Admission, Class, Permit, Refusal, SessionKey};
+use quirelog_admission::{Admission, Class, Permit, Refusal, SessionKey, estimate_parsed_bytes};
 use quirelog_engine::error::{Error, Result};
 
 /// What a request costs besides its payload: its connection, its future and a small reply.
 pub const REQUEST_OVERHEAD_BYTES: usize = 8 << 10;
-/// A smaller text is not scanned, which keeps the scan off the path of a typical step.
-const MIN_SCANNED_BYTES: usize = 8 << 10;
-const PARSED_VALUE_BYTES: usize = 32;
-/// The mean of a statement and its map of named parameters.
-const PARSED_OBJECT_BYTES: usize = 320;
 const MAX_PARSED_BYTES: usize = 128 << 20;
 
 pub enum AdmissionError {
@@ -49,23 +43,9 @@ impl RequestAdmission<'_> {
     }
 }
 
-/// Adds the memory of the parsed form of `json` to `permit`. That can be 16 times the size of the text.
+/// Adds the memory of the parsed form of `json` to `permit`.
 pub fn reserve_parsed_memory(json: &[u8], permit: &mut Permit) -> Result<()> {
-    if json.len() < MIN_SCANNED_BYTES {
-        return Ok(());
-    }
-    let (mut parsed_bytes, mut is_in_string, mut remainder) = (0, false, json);
-    while let Some(index) =
-        if is_in_string { memchr2(b'"', b'\\', remainder) } else { memchr3(b'"', b',', b'{', remainder) }
-    {
-        match remainder[index] {
-            b'"' => is_in_string = !is_in_string,
-            b',' => parsed_bytes += PARSED_VALUE_BYTES,
-            b'{' => parsed_bytes += PARSED_OBJECT_BYTES,
-            _ => {}
-        }
-        remainder = remainder.get(index + 1 + usize::from(remainder[index] == b'\\')..).unwrap_or_default();
-    }
+    let parsed_bytes = estimate_parsed_bytes(json);
     if parsed_bytes > MAX_PARSED_BYTES {
         return Err(Error::limit_exceeded(format!(
             "the request body has too many values: parsed, they would exceed the limit of {MAX_PARSED_BYTES} bytes"

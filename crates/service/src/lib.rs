@@ -41,7 +41,7 @@ mod workflow_search;
 mod workflows;
 
 pub use admission::{AdmissionError, REQUEST_OVERHEAD_BYTES, RequestAdmission, reserve_parsed_memory};
-pub use authorization::{Access, Grant, Scope, TokenFile, create_token};
+pub use authorization::{Access, Grant, Scope, TokenFile, WorkerScope, create_token, create_worker_token};
 pub use context::{Forwarding, RequestContext, RequestOptions, parse_session_id};
 pub use database::Export;
 pub use interactive::InteractiveBody;

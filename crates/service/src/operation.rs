@@ -76,6 +76,7 @@ declare_operations! {
     CheckLibsqlV2Version: Session(Read), Reads, Receiver;
     ListSessions: AnyToken, Reads, Receiver;
     SearchWorkflows: AnyToken, Reads, Receiver;
+    ListWorkers: AnyToken, Reads, Receiver;
     ListMigrations: AnyToken, Reads, Receiver;
     // It needs the scope `write` for its prefix.
     RegisterMigrations: AnyToken, Writes, Receiver;

@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use quirelog_api::worker::{WorkerInfo, WorkerList};
+use quirelog_engine::Engine;
 use quirelog_engine::error::Result;
 use quirelog_protocol::control::ControlCommand;
-use quirelog_workflow::{MessageSink, Runtime, WorkerConnection, WorkerPermissions};
+use quirelog_workflow::{MessageSink, Runtime, WorkerConnection};
 use tokio::time::{sleep, timeout};
 
-use crate::authorization::{Access, Grant, Scope};
+use crate::authorization::Grant;
 use crate::change_sequence::change_cluster;
 use crate::service::SessionService;
 
@@ -24,11 +25,7 @@ const RENEWAL_DELAY: Duration = Duration::from_millis(500);
 impl SessionService {
     /// `sink` queues a message for the worker. Dropping the result disconnects it.
     pub fn connect_worker(&self, grant: &Grant, sink: MessageSink) -> Result<WorkerConnection> {
-        let prefix = grant.restrict_listing("")?;
-        grant.check_session_access(Access::Session(Scope::Write), &prefix)?;
-        let permissions =
-            WorkerPermissions { prefix, workflow_patterns: vec!["*".into()], target_prefixes: Vec::new() };
-        Ok(WorkerConnection::new(self.workflows.clone(), permissions, sink))
+        Ok(WorkerConnection::new(self.workflows.clone(), grant.get_worker_permissions()?, sink))
     }
 
     /// Returns once a worker is connected, and the workflows that waited for it are due. A serving process needs no call: it
@@ -73,7 +70,7 @@ fn merge_stream(worker: &mut WorkerInfo, other_stream: WorkerInfo) {
 }
 
 /// Runs until the engine stops.
-pub async fn record_worker_workflows(runtime: Arc<Runtime>, engine: Arc<quirelog_engine::Engine>) {
+pub async fn record_worker_workflows(runtime: Arc<Runtime>, engine: Arc<Engine>) {
     let mut code_generation = runtime.workers.watch_code_generation();
     loop {
         code_generation.mark_unchanged();

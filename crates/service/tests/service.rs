@@ -164,8 +164,12 @@ async fn service_enforces_the_scope_and_prefix_of_a_grant() {
     for session in ["acme/a", "other"] {
         transact(service, session, "key", &select).await.unwrap();
     }
-    let [reader, writer] =
-        [Scope::Read, Scope::Write].map(|scope| Grant::Client { scope, prefix: "acme/".into(), token_id: 1 });
+    let [reader, writer] = [Scope::Read, Scope::Write].map(|scope| Grant::Client {
+        scope,
+        prefix: "acme/".into(),
+        token_id: 1,
+        worker_scope: None,
+    });
     let (own, foreign) = (create_context(service, "acme/a", &writer), create_context(service, "other", &writer));
     let read_only = create_context(service, "acme/a", &reader);
     let forwarding = Some(Forwarding { assignment_version: 1, is_unbound: false, has_client_key: false, token_id: 0 });

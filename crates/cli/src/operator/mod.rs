@@ -9,6 +9,7 @@ mod output;
 mod session;
 mod snapshot;
 mod sql;
+mod worker;
 mod workflow;
 
 use connection::ConnectionOptions;
@@ -44,6 +45,13 @@ pub enum OperatorCommand {
         #[command(flatten)]
         connection: ConnectionOptions,
     },
+    /// List the workers that run workflows
+    Worker {
+        #[command(subcommand)]
+        command: worker::WorkerCommand,
+        #[command(flatten)]
+        connection: ConnectionOptions,
+    },
     /// Register and list the SQL migrations of the sessions
     Migrations {
         #[command(subcommand)]
@@ -70,6 +78,7 @@ pub async fn run_command(command: OperatorCommand) -> anyhow::Result<()> {
         Session { command, connection } => session::run_command(command, &connection.connect()?).await,
         Snapshot { command, connection } => snapshot::run_command(command, &connection.connect()?).await,
         Workflow { command, connection } => workflow::run_command(command, &connection.connect()?).await,
+        Worker { command, connection } => worker::run_command(command, &connection.connect()?).await,
         Migrations { command, connection } => migrations::run_command(command, &connection.connect()?).await,
         Backup(command) => backup::run_command(command).await,
         Cluster { command, connection } => cluster::run_command(command, &connection.connect()?).await,

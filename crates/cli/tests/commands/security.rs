@@ -141,3 +141,14 @@ fn a_mistyped_variable_is_named() {
     let expected = "QUIRELOG_TOKNES is not a setting; did you mean QUIRELOG_TOKENS?";
     cli.expect_error(&["token", "create", "--name=ops", "--scope=read"], expected);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn worker_token_stores_its_workflows_and_targets() {
+    let (cluster, cli) = start_cluster(1).await;
+    let create = ["token", "create", "--tokens=tokens.toml", "--name=billing", "--workflows=post,report_*"];
+    cli.expect_error(&[&create[..], &["--scope=read"]].concat(), "need the scope write");
+    cli.expect_text(&[&create[..], &["--scope=write", "--target-prefixes=bank/"]].concat());
+    let text = std::fs::read_to_string(cluster.directory().join("tokens.toml")).unwrap();
+    assert!(text.ends_with("workflows = [\"post\", \"report_*\"]\ntarget_prefixes = [\"bank/\"]\n"), "{text}");
+    assert_eq!(cli.expect_json(&["worker", "list"]), serde_json::json!({"workers": [], "unavailable_servers": []}));
+}

@@ -14,6 +14,7 @@ use quirelog_api::session::{
 use quirelog_api::snapshot::{Snapshot, SnapshotList, SnapshotOptions};
 use quirelog_api::sql::{MigrationOptions, StatementList, StepReply};
 use quirelog_api::transaction::{InteractiveReply, InteractiveRequest};
+use quirelog_api::worker::WorkerList;
 use quirelog_api::workflow::{
     CancelOptions, JournalPage, NewWorkflow, SearchOptions, SearchPage, WaitOptions, WorkflowInfo, WorkflowListOptions,
     WorkflowPage,
@@ -135,6 +136,7 @@ pub fn get_operation(route: Route) -> Option<Operation> {
             .with_key().with_query::<WaitOptions>(),
         Route::SearchWorkflows => define_operation::<SearchPage>("Find workflows across sessions")
             .with_query::<SearchOptions>(),
+        Route::ListWorkers => define_operation::<WorkerList>("List the connected workers"),
         Route::ListMigrations => define_operation::<MigrationList>("List the registered migrations"),
         Route::RegisterMigrations => define_operation::<MigrationList>("Register migrations, with the scope `write` for their prefix")
             .with_body::<MigrationRegistration>(),

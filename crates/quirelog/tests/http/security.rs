@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 use object_store::memory::InMemory;
 use quirelog::App;
-use quirelog::security::{Scope, Security, create_token};
+use quirelog::security::{Scope, Security, WorkerScope, create_token, create_worker_token};
 use quirelog::server::{EngineConfig, Server, SystemClock};
 use quirelog_client::ClientOptions;
 use quirelog_protocol::net::{TlsOptions, create_certificate_authority, issue_node_certificate};
@@ -19,6 +19,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::harness::{HttpReply, wait_until};
 use crate::stream::{RawStream, add_handshake_headers, build_request};
+use crate::workers::{ScriptedWorker, build_hello, start_send};
 
 const SELECT: &str = r#"{"statements": [{"sql": "SELECT 1"}]}"#;
 const CREATE: &str = r#"{"statements": [{"sql": "CREATE TABLE IF NOT EXISTS items(value)"}]}"#;
@@ -82,7 +83,8 @@ const CLUSTER_ROUTES: &[Route] = &[
     ("DELETE", "/v1/cluster/servers/absent", "", Scope::Admin, 404),
 ];
 
-const ANY_TOKEN_PATHS: [&str; 5] = ["/v1/sessions", "/v1/migrations", "/v1/workflows", "/v1/slots", "/openapi.json"];
+const ANY_TOKEN_PATHS: [&str; 6] =
+    ["/v1/sessions", "/v1/workers", "/v1/migrations", "/v1/workflows", "/v1/slots", "/openapi.json"];
 const PUBLIC_PATHS: [&str; 2] = ["/healthz", "/readyz"];
 
 const BOOKS: &str = "/v1/sessions/acme%2Fbooks";
@@ -334,6 +336,56 @@ async fn stream_has_the_rights_of_its_token_until_that_is_revoked() {
     assert_eq!(stream.call(forwarded_query).await["status"], 403);
     std::fs::write(&cluster.token_path, original_text).unwrap();
     assert_eq!(stream.expect_close().await["code"], "unauthenticated");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn worker_is_limited_to_the_sessions_workflows_and_targets_of_its_token() {
+    let cluster = SecureCluster::start().await;
+    cluster.create_session(BOOKS).await;
+    let scope = WorkerScope { workflows: vec!["scr*".into()], target_prefixes: vec!["billing/".into()] };
+    let error = create_worker_token(&cluster.token_path, "reader", Scope::Read, "", scope.clone()).unwrap_err();
+    assert!(format!("{error:#}").contains("need the scope write"), "{error:#}");
+    let token = create_worker_token(&cluster.token_path, "worker", Scope::Write, "acme/", scope).unwrap();
+    for node_index in 0..2 {
+        let build_request = || cluster.build_request(node_index, "GET", "/v1/workers", "").bearer_auth(&token);
+        wait_until(async || send_request(build_request()).await.status == 200).await;
+    }
+    let roots = Certificate::from_pem_bundle(&std::fs::read(cluster.tls.tls_ca.as_ref().unwrap()).unwrap()).unwrap();
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only(roots).http1_only().build().unwrap();
+    let connect = async |token: &str, field: &str, value| {
+        let request = client.get(format!("{}/v1/stream", cluster.urls[0])).bearer_auth(token);
+        let (worker, mut hello) = (ScriptedWorker::new(RawStream::open_with(request).await), build_hello("w", "1"));
+        hello[field] = value;
+        worker.send(hello);
+        worker
+    };
+    for (token, field, value) in [
+        (&cluster.tokens[1].0, "prefix", json!("acme/")),
+        (&cluster.foreign_token, "prefix", json!("acme/")),
+        (&token, "prefix", json!("acme")),
+        (&token, "workflows", json!(["script", "other"])),
+    ] {
+        assert_eq!(connect(token, field, value).await.expect("close").await["error"]["code"], "forbidden", "{field}");
+    }
+
+    let mut worker = connect(&token, "prefix", json!(null)).await;
+    worker.expect("welcome").await;
+    let list_workers = async |token| cluster.send(token, "GET", "/v1/workers", "").await.expect_ok()["workers"].take();
+    assert_eq!(list_workers(&token).await[0]["prefix"], "acme/");
+    assert_eq!(list_workers(&cluster.foreign_token).await, json!([]));
+    for (id, target, expected_status) in
+        [("x", "acme/2", "completed"), ("y", "billing/1", "completed"), ("z", "other/1", "paused")]
+    {
+        let path = format!("{BOOKS}/workflows/{id}");
+        cluster.send(&token, "PUT", &path, r#"{"name": "script"}"#).await.expect_ok();
+        let run_id = worker.answer_start(json!([start_send(target)])).await;
+        if worker.receive().await["type"] == "activate" {
+            worker.send(json!({"type": "commands", "run_id": run_id, "answers": [[{"type": "finish", "outcome": {"Ok": "1"}}]]}));
+        }
+        let workflow = cluster.send(&token, "GET", &format!("{path}?wait_ms=50000"), "").await.expect_ok();
+        assert_eq!(workflow["status"], expected_status, "{workflow}");
+    }
+    cluster.send(&cluster.admin_token, "GET", "/v1/sessions/other%2F1", "").await.expect_error(404, "not_found");
 }
 
 #[test]

@@ -2,8 +2,11 @@
 
 mod tokens;
 
+use std::sync::Arc;
+
 use quirelog_engine::error::{Error, Result};
-pub use tokens::{Scope, TokenFile, create_token};
+use quirelog_workflow::WorkerPermissions;
+pub use tokens::{Scope, TokenFile, WorkerScope, create_token, create_worker_token};
 
 /// What an operation requires of its caller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +39,7 @@ pub enum Grant {
     /// Another node, or this process itself.
     Peer,
     /// `prefix` is the start of every session id that the client may use. `token_id` is part of the token's hash.
-    Client { scope: Scope, prefix: String, token_id: u64 },
+    Client { scope: Scope, prefix: String, token_id: u64, worker_scope: Option<Arc<WorkerScope>> },
 }
 
 impl Grant {
@@ -84,6 +87,25 @@ impl Grant {
             return Ok(self.get_prefix().into());
         }
         self.check_session(requested_prefix).map(|()| requested_prefix.into())
+    }
+
+    /// The scope `admin` includes every workflow.
+    pub(crate) fn get_worker_permissions(&self) -> Result<WorkerPermissions> {
+        let prefix = self.get_prefix().to_owned();
+        let WorkerScope { workflows: workflow_patterns, target_prefixes } = match self {
+            Self::Client { scope: Scope::Write | Scope::Admin, worker_scope: Some(scope), .. } => {
+                WorkerScope::clone(scope)
+            }
+            Self::Peer | Self::Client { scope: Scope::Admin, .. } => {
+                WorkerScope { workflows: vec!["*".into()], target_prefixes: Vec::new() }
+            }
+            _ => {
+                return Err(Error::forbidden(
+                    "a worker needs a token that was created with --scope write and --workflows",
+                ));
+            }
+        };
+        Ok(WorkerPermissions { prefix, workflow_patterns, target_prefixes })
     }
 
     pub(crate) fn get_token_id(&self) -> u64 {

@@ -44,6 +44,15 @@ impl Scope {
     }
 }
 
+/// What a token allows a worker to do.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct WorkerScope {
+    /// The names that it may run. One that ends in `*` matches every name that starts with the rest.
+    pub workflows: Vec<String>,
+    /// Of the sessions to which its workflows may send messages, besides those of the token's own prefix.
+    pub target_prefixes: Vec<String>,
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct FileContents {
@@ -60,6 +69,10 @@ struct Entry {
     scope: Scope,
     #[serde(default, skip_serializing_if = "String::is_empty")]
     prefix: String,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    workflows: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    target_prefixes: Vec<String>,
 }
 
 type EntriesByHash = FxHashMap<[u8; 32], Entry>;
@@ -82,6 +95,12 @@ impl TokenFile {
             scope: entry.scope,
             prefix: entry.prefix.clone(),
             token_id,
+            worker_scope: (!entry.workflows.is_empty()).then(|| {
+                Arc::new(WorkerScope {
+                    workflows: entry.workflows.clone(),
+                    target_prefixes: entry.target_prefixes.clone(),
+                })
+            }),
         })
     }
 
@@ -110,8 +129,27 @@ impl TokenFile {
 /// Appends the hash of a new token to the file at `path`, creating it if needed, and returns the token. An empty
 /// `prefix` allows every session.
 pub fn create_token(path: &Path, name: &str, scope: Scope, prefix: &str) -> anyhow::Result<String> {
+    create_worker_token(path, name, scope, prefix, WorkerScope::default())
+}
+
+/// As `create_token`, for a token that a worker can use too.
+pub fn create_worker_token(
+    path: &Path,
+    name: &str,
+    scope: Scope,
+    prefix: &str,
+    worker_scope: WorkerScope,
+) -> anyhow::Result<String> {
+    let WorkerScope { workflows, target_prefixes } = worker_scope;
     let token = format!("{TOKEN_PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>()));
-    let entry = Entry { name: name.into(), sha256: hex::encode(Sha256::digest(&token)), scope, prefix: prefix.into() };
+    let entry = Entry {
+        name: name.into(),
+        sha256: hex::encode(Sha256::digest(&token)),
+        scope,
+        prefix: prefix.into(),
+        workflows,
+        target_prefixes,
+    };
     append_entry(path, &entry).with_context(|| describe_file(path))?;
     Ok(token)
 }
@@ -143,6 +181,14 @@ fn parse_entries(text: &str) -> anyhow::Result<EntriesByHash> {
         let (mut hash, name) = ([0; 32], entry.name.clone());
         hex::decode_to_slice(&entry.sha256, &mut hash)
             .map_err(|_| anyhow!("sha256 of token {name:?} must be 64 hexadecimal digits"))?;
+        ensure!(
+            entry.workflows.is_empty() || entry.scope >= Scope::Write,
+            "token {name:?} has workflows, which need the scope write"
+        );
+        ensure!(
+            entry.target_prefixes.is_empty() || !entry.workflows.is_empty(),
+            "token {name:?} has target_prefixes, but no workflows"
+        );
         ensure!(entries.insert(hash, entry).is_none(), "token {name:?} has the same sha256 as another token");
     }
     Ok(entries)

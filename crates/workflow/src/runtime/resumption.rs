@@ -31,7 +31,9 @@ const SCAN_DELAY: Duration = Duration::from_secs(1);
 /// A former owner can still pause a workflow after the scan that followed the change of the map.
 const RESCAN_INTERVAL: Duration = Duration::from_secs(30);
 const PAGE_SESSION_COUNT: u32 = 1_000;
-const SESSION_CONCURRENCY: usize = 8;
+const REPLAY_CONCURRENCY: usize = 8;
+/// A wake-up mostly waits for its commit.
+const WAKE_CONCURRENCY: usize = 64;
 
 /// By session, the version of the slot assignment under which it was checked, and the incarnation that was checked.
 type CheckedSessions = FxHashMap<SessionId, (u64, SessionUid)>;
@@ -108,7 +110,11 @@ async fn scan_shard(
             .collect();
         let mut checks = stream::iter(unchecked_sessions)
             .map(|(id, version)| async move { check_session(runtime, &id, filter).await.map(|()| (id, version)) })
-            .buffer_unordered(SESSION_CONCURRENCY);
+            .buffer_unordered(if filter == SessionFilter::AwaitsWorker {
+                WAKE_CONCURRENCY
+            } else {
+                REPLAY_CONCURRENCY
+            });
         while let Some(check) = checks.next().await {
             result = check.map(|checked| checked_sessions.extend([checked])).and(result);
         }

@@ -108,8 +108,7 @@ impl WorkerConnection {
         };
         let Some(mailbox) = worker.find_mailbox(run_id.ok_or_else(|| report_missing("run_id"))?) else { return Ok(()) };
         match channel {
-            // A copy, so that a small message does not keep the whole frame in memory.
-            Some(channel) => mailbox.push_message(channel, Message { message_type, json: json.into() }),
+            Some(channel) => mailbox.push_message(channel, Message::new(message_type, json)),
             None => {
                 let Pause { reason } = decode_message(json)?;
                 mailbox.interrupt_run(Interruption::Defect(truncate_reason(reason)));

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
 
 use futures::future::BoxFuture;
 use quirelog_engine::error::{Error, Result};
@@ -24,8 +23,6 @@ use crate::entry::{Defect, Outcome, StepId};
 use crate::tables::journal::StoredEntry;
 use crate::{Instance, Runtime};
 
-/// For a worker that sends its heartbeats, but nothing for this run.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_DESCRIBED_WORK_COUNT: usize = 4;
 
 static RUN_GAUGE: LazyLock<metrics::Gauge> = LazyLock::new(|| metrics::gauge!("quirelog_worker_runs"));
@@ -121,8 +118,13 @@ impl WorkerInstance {
         self.has_failed
     }
 
+    /// Without memory for the message, the next wait for the worker fails.
     pub(crate) fn send_message<'a>(&self, create_message: impl FnOnce(RunId) -> ServerMessage<'a>) {
-        self.assignment.worker.send_message(&create_message(self.assignment.run_id));
+        let Assignment { worker, run_id, mailbox, .. } = &self.assignment;
+        let permit = self.session.get_admission().reply_memory.create_permit(self.session.get_key());
+        if let Err(error) = worker.send_charged_message(&create_message(*run_id), permit) {
+            mailbox.interrupt_run(Interruption::Overloaded(error.into()));
+        }
     }
 
     /// Gets the answers to all activations that `page` implies, in one round trip.
@@ -144,7 +146,10 @@ impl WorkerInstance {
         if !std::mem::replace(&mut self.is_live, true) {
             self.exchange_activations(&[]).await?;
         }
-        self.receive_message(Channel::TransactionRequests, Awaited::TransactionRequest(step), Instant::now()).await
+        let message = self
+            .receive_message(Channel::TransactionRequests, Awaited::TransactionRequest(step), Instant::now())
+            .await?;
+        self.reserve_memory(message.size_bytes).map(|()| message)
     }
 
     async fn run_activation(&mut self, activation: Activation) -> Result<Vec<Command>, Failure> {
@@ -166,7 +171,7 @@ impl WorkerInstance {
         }
         let target_prefixes = &self.assignment.worker.target_prefixes;
         self.checker.check_answer(&activation.job, &commands, target_prefixes).map_err(Failure::Defect)?;
-        self.reserve_memory()?;
+        self.reserve_memory(0)?;
         for command in &commands {
             if let Command::Drop { step } = command {
                 self.running_attempts.remove(step);
@@ -187,11 +192,11 @@ impl WorkerInstance {
                 self.receive_message(Channel::Answers, Awaited::Answer(activations.last()), start_time).await?;
             answers.append(&mut message.decode::<Commands>()?.answers);
             if answers.len() >= activations.len() {
-                self.prefetched_bytes += if is_live { 0 } else { message.json.len() };
+                self.prefetched_bytes += if is_live { 0 } else { message.size_bytes };
                 break;
             }
-            self.prefetched_bytes += message.json.len();
-            self.reserve_memory()?;
+            self.prefetched_bytes += message.size_bytes;
+            self.reserve_memory(0)?;
         }
         if answers.len() > activations.len() {
             let (answer_count, activation_count) = (answers.len(), activations.len());
@@ -205,9 +210,12 @@ impl WorkerInstance {
         Ok(answers)
     }
 
-    fn reserve_memory(&mut self) -> Result<(), Failure> {
-        let interruption =
-            self.assignment.mailbox.set_retained_bytes(self.checker.get_size_bytes() + self.prefetched_bytes);
+    /// `request_bytes` is the size of the transaction request that the executor serves.
+    fn reserve_memory(&mut self, request_bytes: usize) -> Result<(), Failure> {
+        let interruption = self
+            .assignment
+            .mailbox
+            .set_retained_bytes(self.checker.get_size_bytes() + self.prefetched_bytes + request_bytes);
         interruption.map_or(Ok(()), |interruption| Err(self.handle_interruption(interruption, None)))
     }
 
@@ -217,13 +225,14 @@ impl WorkerInstance {
         awaited: Awaited<'_>,
         start_time: Instant,
     ) -> Result<Message, Failure> {
+        let deadline = start_time + self.runtime.engine.config.limits.transaction_idle_timeout;
         let interruption = loop {
             let mailbox = &self.assignment.mailbox;
             match mailbox.take_delivery(channel) {
                 Some(Delivery::Message(message)) => return Ok(message),
                 Some(Delivery::Interruption(interruption)) => break interruption,
-                None if timeout_at(start_time + RESPONSE_TIMEOUT, mailbox.wait_for_change()).await.is_ok() => {}
-                None => break Interruption::WorkerLost,
+                None if timeout_at(deadline, mailbox.wait_for_change()).await.is_ok() => {}
+                None => break Interruption::TimedOut,
             }
         };
         Err(self.handle_interruption(interruption, Some(awaited)))
@@ -252,8 +261,8 @@ impl WorkerInstance {
         let error = match interruption {
             Interruption::Defect(reason) => return Failure::Defect(reason),
             Interruption::Overloaded(error) => error,
-            Interruption::WorkerLost => {
-                self.record_loss(awaited);
+            Interruption::WorkerLost | Interruption::TimedOut => {
+                self.record_loss(awaited, matches!(interruption, Interruption::TimedOut));
                 Error::unavailable(format!("worker {:?} has stopped answering", self.assignment.worker.info.id))
             }
         };
@@ -262,7 +271,7 @@ impl WorkerInstance {
     }
 
     /// A run with no work in progress cannot have caused the loss.
-    fn record_loss(&mut self, awaited: Option<Awaited<'_>>) {
+    fn record_loss(&mut self, awaited: Option<Awaited<'_>>, is_timeout: bool) {
         metrics::counter!("quirelog_worker_lost_runs_total").increment(1);
         let awaited = awaited.and_then(|awaited| match awaited {
             Awaited::Answer(activation) => {
@@ -281,6 +290,7 @@ impl WorkerInstance {
                 worker_id: self.assignment.worker.info.id.clone(),
                 description: descriptions.join(" and "),
                 milestones,
+                is_timeout,
             };
             self.runtime.workers.suspects.record_loss(
                 self.session.id(),
@@ -341,7 +351,9 @@ impl Drop for WorkerInstance {
         }
         if !self.is_ended {
             let keeps_attempts = self.has_failed || self.session.is_closed();
-            self.send_message(|run_id| ServerMessage::Evict { run_id, keeps_attempts });
+            self.assignment
+                .worker
+                .send_message(&ServerMessage::Evict { run_id: self.assignment.run_id, keeps_attempts });
         }
         if self.assignment.probation.is_some() && !self.has_failed {
             self.runtime.workers.suspects.clear_workflow(self.session.id(), self.key);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use parking_lot::Mutex;
-use quirelog_admission::Permit;
+use quirelog_admission::{Permit, estimate_parsed_bytes};
 use quirelog_engine::error::Error;
 use quirelog_workflow_protocol::worker::MessageType;
 use tokio::sync::Notify;
@@ -15,6 +15,8 @@ const MESSAGE_OVERHEAD_BYTES: usize = 64;
 pub struct Message {
     pub message_type: MessageType,
     pub json: Box<[u8]>,
+    /// With its parsed form.
+    pub size_bytes: usize,
 }
 
 /// Why a run cannot continue in its worker.
@@ -22,6 +24,8 @@ pub struct Message {
 pub enum Interruption {
     /// The worker's stream has ended.
     WorkerLost,
+    /// The worker is connected, but has sent nothing for the run.
+    TimedOut,
     /// Another execution may succeed.
     Overloaded(Error),
     /// The reason of the workflow's pause.
@@ -56,8 +60,10 @@ struct State {
 }
 
 impl Message {
-    fn get_size_bytes(&self) -> usize {
-        self.json.len() + MESSAGE_OVERHEAD_BYTES
+    /// It copies `json`, so that a small message does not keep its whole frame in memory.
+    pub fn new(message_type: MessageType, json: &[u8]) -> Self {
+        let size_bytes = json.len() + estimate_parsed_bytes(json) + MESSAGE_OVERHEAD_BYTES;
+        Self { message_type, json: json.into(), size_bytes }
     }
 }
 
@@ -88,7 +94,7 @@ impl Mailbox {
     pub fn push_message(&self, channel: Channel, message: Message) {
         let mut state = self.state.lock();
         if state.interruption.is_none() {
-            state.queued_bytes += message.get_size_bytes();
+            state.queued_bytes += message.size_bytes;
             state.resize_permit();
         }
         if state.interruption.is_none() {
@@ -100,7 +106,15 @@ impl Mailbox {
 
     /// Only the first interruption counts.
     pub fn interrupt_run(&self, interruption: Interruption) {
-        self.state.lock().interruption.get_or_insert(interruption);
+        let mut state = self.state.lock();
+        // After a reply that could not be sent, the function's later requests must not run.
+        while let Some(request) = state.queues[Channel::TransactionRequests as usize]
+            .pop_front_if(|_| matches!(interruption, Interruption::Overloaded(_)))
+        {
+            state.queued_bytes -= request.size_bytes;
+        }
+        state.interruption.get_or_insert(interruption);
+        drop(state);
         self.notify.notify_one();
     }
 
@@ -121,7 +135,7 @@ impl Mailbox {
         let Some(message) = state.queues[channel as usize].pop_front() else {
             return state.interruption.clone().map(Delivery::Interruption);
         };
-        state.queued_bytes -= message.get_size_bytes();
+        state.queued_bytes -= message.size_bytes;
         Some(Delivery::Message(message))
     }
 

@@ -130,7 +130,10 @@ impl WorkerPool {
             Admission::Blamed(reason) => return Placement::Blamed(reason),
         };
         loop {
-            let Some(mut assignment) = self.wait_for_assignment(request).await else { return Placement::NoWorker };
+            let avoided_worker = turn.as_ref().and_then(|turn| turn.get_avoided_worker());
+            let Some(mut assignment) = self.wait_for_assignment(request, avoided_worker).await else {
+                return Placement::NoWorker;
+            };
             let mut isolation_lock = None;
             if turn.as_ref().is_some_and(|turn| turn.needs_isolation()) {
                 isolation_lock = assignment.worker.acquire_isolation().await;
@@ -143,10 +146,11 @@ impl WorkerPool {
         }
     }
 
-    async fn wait_for_assignment(&self, request: RunRequest<'_>) -> Option<Assignment> {
+    async fn wait_for_assignment(&self, request: RunRequest<'_>, avoided_worker: Option<&str>) -> Option<Assignment> {
         loop {
             let arrival = self.arrival.notified();
-            let candidates = self.list_candidates(request);
+            let mut candidates = self.list_candidates(request);
+            candidates.sort_by_key(|worker| Some(&*worker.info.id) == avoided_worker);
             if candidates.is_empty() {
                 return None;
             }

@@ -56,6 +56,8 @@ pub struct Loss {
     /// What the worker had been asked to do, such as `an attempt of run "charge"`.
     pub description: String,
     pub milestones: FxHashSet<Milestone>,
+    /// Whether the worker was still connected.
+    pub is_timeout: bool,
 }
 
 pub enum Admission {
@@ -145,6 +147,11 @@ impl Suspects {
 }
 
 impl Turn {
+    /// The worker in which the last run stalled. It may stall every run.
+    pub fn get_avoided_worker(&self) -> Option<&str> {
+        self.record.last_loss.is_timeout.then_some(&self.record.last_loss.worker_id)
+    }
+
     pub fn needs_isolation(&self) -> bool {
         self.record.loss_count >= ISOLATED_LOSS_COUNT
     }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use quirelog_admission::Permit;
+use quirelog_admission::{Permit, PoolExhausted};
 use quirelog_api::worker::WorkerInfo;
 use quirelog_workflow_protocol::worker::{LockId, RunId, ServerMessage};
 use rustc_hash::FxHashMap;
@@ -13,6 +14,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use super::MessageSink;
 use super::mailbox::{Interruption, Mailbox};
 use super::suspects::Probation;
+
+const TYPICAL_MESSAGE_BYTES: usize = 512;
 
 pub struct Worker {
     /// Its `workflows` are sorted. Its `run_count` and `is_draining` are not kept current.
@@ -48,6 +51,23 @@ pub struct IsolationLock {
     lock_id: LockId,
 }
 
+struct ChargedMessage {
+    json: Vec<u8>,
+    _permit: Permit,
+}
+
+impl AsRef<[u8]> for ChargedMessage {
+    fn as_ref(&self) -> &[u8] {
+        &self.json
+    }
+}
+
+fn encode_message(message: &ServerMessage<'_>) -> Vec<u8> {
+    let mut json = Vec::with_capacity(TYPICAL_MESSAGE_BYTES);
+    serde_json::to_writer(&mut json, message).expect("a message has only string keys");
+    json
+}
+
 impl Worker {
     pub fn new(info: WorkerInfo, target_prefixes: Vec<String>, sink: MessageSink) -> Self {
         let run_permits = Arc::new(Semaphore::new(info.max_run_count as usize));
@@ -72,7 +92,15 @@ impl Worker {
     }
 
     pub fn send_message(&self, message: &ServerMessage<'_>) {
-        (self.sink)(serde_json::to_vec(message).expect("a message has only string keys").into());
+        (self.sink)(encode_message(message).into());
+    }
+
+    /// Keeps the message within `permit`'s pool until it has been written, since the worker may not read.
+    pub fn send_charged_message(&self, message: &ServerMessage<'_>, mut permit: Permit) -> Result<(), PoolExhausted> {
+        let json = encode_message(message);
+        permit.try_resize(json.capacity())?;
+        (self.sink)(Bytes::from_owner(ChargedMessage { json, _permit: permit }));
+        Ok(())
     }
 
     /// Returns `None` if the worker has stopped accepting runs.

@@ -89,3 +89,28 @@ async fn applications_serve_their_own_prefixes_and_call_each_other() {
     workers[0].answer_delivery(&step, "4", build_finish("5")).await;
     assert_eq!(wait_for_end(&api, "x").await["output"], 5);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn listing_joins_the_streams_of_a_worker() {
+    let (cluster, api) = start_cluster(2).await;
+    let mut first_stream = ScriptedWorker::connect(&api, "w", "1").await;
+    let _second_stream = ScriptedWorker::connect(&cluster.api(1), "w", "1").await;
+    let mut draining_worker = ScriptedWorker::connect(&cluster.api(1), "x", "2").await;
+    draining_worker.send(json!({"type": "drain"}));
+    draining_worker.expect("drained").await;
+    start_workflow(&api, "x").await;
+    first_stream.expect("activate").await;
+
+    let list_workers = async || {
+        let workers = cluster.api(1).get("/v1/workers").await.expect_ok()["workers"].take();
+        let select_fields = |worker: &Value| {
+            json!(["id", "build_id", "servers", "run_count", "is_draining"].map(|field| &worker[field]))
+        };
+        Vec::from_iter(workers.as_array().unwrap().iter().map(select_fields))
+    };
+    let expected_workers =
+        [json!(["w", "1", ["server-0", "server-1"], 1, false]), json!(["x", "2", ["server-1"], 0, true])];
+    assert_eq!(list_workers().await, expected_workers);
+    drop(draining_worker);
+    wait_until(async || list_workers().await == expected_workers[..1]).await;
+}

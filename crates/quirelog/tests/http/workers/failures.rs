@@ -230,3 +230,23 @@ async fn workflow_that_progresses_between_losses_is_no_suspect() {
     worker.expect("activate").await;
     assert_eq!(api.query_value(SESSION, COUNT).await, steps.len() - 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stalled_transaction_function_continues_in_another_worker() {
+    let cluster =
+        Cluster::start_with(1, |config| config.limits.transaction_idle_timeout = Duration::from_secs(3)).await;
+    cluster.create_ledger(SESSION, 0).await;
+    let (api, step) = (cluster.api(0), build_step("transact", "post"));
+    let mut workers = [ScriptedWorker::connect(&api, "a", "1").await, ScriptedWorker::connect(&api, "b", "1").await];
+    start_workflow(&api, "x").await;
+    wait_until(async || workers.iter().any(|worker| !worker.incoming.is_empty())).await;
+    workers.sort_by_key(|worker| worker.incoming.is_empty());
+    let stalled_run_id = workers[0].answer_start(json!([start_transact(&step)])).await;
+    workers[0].expect("evict").await;
+    workers[0].commit_insert(&stalled_run_id, &step, "1");
+
+    let run_id = workers[1].answer_start(json!([start_transact(&step)])).await;
+    workers[1].commit_insert(&run_id, &step, "2");
+    workers[1].answer_delivery(&step, "2", build_finish("2")).await;
+    assert_eq!(api.query_value(SESSION, COUNT).await, 1);
+}

@@ -117,3 +117,24 @@ async fn invalid_hello_or_message_type_closes_the_stream() {
         assert!(error["detail"].as_str().unwrap().contains(expected_detail), "{error}");
     }
 }
+
+/// The worker asks for 200 MB of results, and reads none.
+#[tokio::test(flavor = "multi_thread")]
+async fn unread_results_are_bounded() {
+    let cluster = Cluster::start_with(1, |config| config.limits.request_memory_bytes = 16 << 20).await;
+    cluster.create_ledger(SESSION, 0).await;
+    let (api, step) = (cluster.api(0), build_step("transact", "post"));
+    let mut stream = RawStream::open_at(&api).await;
+    let wrap_body = |body| json!({"type": "worker", "body": body});
+    stream.call(wrap_body(build_hello("w", "1"))).await;
+    start_workflow(&api, "x").await;
+    let run_id = stream.try_receive().await.unwrap()["body"]["run_id"].take();
+    let statements = json!([{"sql": "SELECT printf('%.*c', 2000000, 'a')"}]);
+    let query = json!({"type": "execute_statements", "run_id": run_id, "step": step, "statements": statements});
+    let mut bodies = vec![json!({"type": "commands", "run_id": run_id, "answers": [[start_transact(&step)]]})];
+    bodies.extend(vec![query; 100]);
+    bodies.push(json!({"type": "commit_transaction", "run_id": run_id, "step": step, "output": "1", "statements": [{"sql": INSERT}]}));
+    stream.try_send(bodies.into_iter().map(wrap_body).collect()).await.unwrap();
+    wait_until(async || api.get("/v1/workers").await.json()["workers"] == json!([])).await;
+    assert_eq!(api.query_value(SESSION, COUNT).await, 0);
+}

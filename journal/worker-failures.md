@@ -1,0 +1,46 @@
+# Failures of workers
+
+**Problem.** A worker runs thousands of workflows, and its loss must cost them only time. But one of them may be the cause, by a crash in a native library or an endless loop, and it would then end every worker in turn.
+
+## Fencing
+
+No lease or epoch is needed. A worker never writes: the executor does, from the mailbox of one run. When the stream ends, the executor drops the run, and an id on another stream names another run.
+The timeout of 2 s is therefore only about speed. The stream's rule for clients, that a successful write is a sign of life, had to go for workers: a paused process's socket accepts writes until its buffer is full.
+
+The result of an attempt is buffered until the workflow's next transaction. If the worker is lost in between, the executor writes the buffer before it drops the run, or the call would be repeated.
+
+## Finding the cause
+
+The server sees only which runs had work in progress. The options were reasoned through, not measured.
+
+| Option | Against |
+| --- | --- |
+| Pause after N losses | Every workflow with a long attempt shares all N with the cause |
+| Run suspects one at a time in each serving process | Another process's suspect runs in the same worker, at the same moment, since the worker reconnects to all at once |
+| The same with random delays | It makes a wrong pause rare, not impossible, and every suspect waits |
+| Give a suspect a worker to itself | With one worker, everything else stops for as long as an attempt takes |
+| **One lock in the worker, for all its streams** | Three more messages. Workflows that are not suspects yet still run beside the holder |
+
+The first loss restricts nothing, which W3 needs. After the second, 64 suspects run at once, so that most are cleared before the third makes them run one at a time. Two losses under the lock pause the workflow: five in all.
+A turn ends after 5 s, times four for each further loss. Otherwise two unrelated losses would make 1,000 attempts of ten minutes run 64 at a time.
+
+Two rules for clearing a suspect were wrong on paper:
+
+- **When its journal grows.** A fatal attempt beside a branch that ticks is never found.
+- **When it has outlived twice the age of its work.** A long replay outlives that before it reaches the fatal code. Counting from the run's start instead accumulates unrelated losses on any long run.
+
+A suspect is now cleared when the worker has answered the very jobs that were open at its losses. They accumulate, because a worker may die before or after it has sent the answer that precedes the fatal function.
+
+What remains: an attempt that something else interrupts five times in a row, twice within its turn, looks like the cause. The manual says so.
+
+## A worker that is connected but stalls
+
+Its heartbeats say nothing about a transaction function on another thread. After the idle timeout of an interactive transaction the run counts as lost. The hash would choose the same worker again, and a worker
+with a deadlocked thread pool would get innocent workflows paused. So the next run prefers any other worker.
+
+## Attempts and a moving session
+
+Storing an attempt's result from the old owner is impossible after its crash. So the worker keeps it, by idempotency key, and rendezvous hashing leads the next owner to the same worker without any stored assignment.
+Only successes are kept: the retry of a failed workflow repeats an attempt under the same key and number, and must not get the old failure.
+
+**Tests.** `http/workers/failures.rs` in `crates/quirelog/tests`.
