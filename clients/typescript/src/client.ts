@@ -1,5 +1,6 @@
 import { stringifyJson } from "./json.js";
-import { decodeObject, ignoreReply, type Operation } from "./operations.js";
+import type { Response } from "./messages.js";
+import { type CallOptions, decodeObject, getField, ignoreReply, type Operation } from "./operations.js";
 import type { BackupStatus, ClusterStatus, MigrationList, SessionStatus, Workflow } from "./replies.js";
 import { Session, type WorkflowFilter } from "./session.js";
 import type { SlotMap } from "./slots.js";
@@ -27,6 +28,12 @@ export class Client {
 
   getSlotMap(): Promise<SlotMap> {
     return this.#run({ method: "GET", path: "/v1/slots", decode: decodeObject<SlotMap> });
+  }
+
+  /** Returns the `urls` of the slot map alone. */
+  listServerUrls({ signal }: CallOptions = {}): Promise<string[]> {
+    const decode = (response: Response) => getField<string[]>(response.parseBody(), "urls");
+    return this.#run({ method: "GET", path: `/v1/slots?known_version=${Number.MAX_SAFE_INTEGER}`, decode, signal });
   }
 
   /** Ends an upgrade, after which no node can be rolled back. Fails unless every node supports the version. */

@@ -16,7 +16,7 @@ export interface ServerMessage {
   id?: number;
   status?: number;
   headers?: Record<string, string>;
-  /** JSON text, since only the receiver knows how to read its numbers. */
+  /** JSON text, since only the receiver knows how to read its numbers. A worker's is parsed already. */
   body?: string;
   error?: unknown;
 }

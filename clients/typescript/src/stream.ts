@@ -25,10 +25,10 @@ const SILENCE_TICK_COUNT = 25;
 const IDLE_TICK_COUNT = 75;
 
 export interface WorkerHandler {
-  /** Gets the JSON text of each worker message, in order. An exception closes the stream. */
-  handleMessage(body: string): void;
-  /** The process is stopping. */
-  handleDrain?(): void;
+  /** Parses all messages of a frame at once, so the stream can carry no requests. */
+  parseJson(text: string): unknown;
+  /** Gets the body of each worker message, in order. An exception closes the stream. */
+  handleMessage(body: unknown): void;
 }
 
 interface PendingRequest {
@@ -168,7 +168,7 @@ export class StreamConnection {
   #handleFrame(data: Buffer, isBinary: boolean): void {
     this.#silentTickCount = 0;
     try {
-      for (const message of isBinary ? this.#addFragment(data) : parseServerMessages(data.toString(), true)) {
+      for (const message of isBinary ? this.#addFragment(data) : this.#parseMessages(data, true)) {
         this.#handleMessage(message);
       }
     } catch (error) {
@@ -182,9 +182,15 @@ export class StreamConnection {
       this.#fragments = [];
     }
     this.#fragments.push(data.subarray(1));
-    return flags & LAST_FRAGMENT_FLAG
-      ? parseServerMessages(Buffer.concat(this.#fragments.splice(0)).toString(), false)
-      : [];
+    return flags & LAST_FRAGMENT_FLAG ? this.#parseMessages(Buffer.concat(this.#fragments.splice(0)), false) : [];
+  }
+
+  #parseMessages(data: Buffer, isArray: boolean): ServerMessage[] {
+    if (!this.worker) {
+      return parseServerMessages(data.toString(), isArray);
+    }
+    const parsed = this.worker.parseJson(data.toString());
+    return (isArray ? parsed : [parsed]) as ServerMessage[];
   }
 
   #handleMessage({ type, id = -1, status = 0, headers, body = "", error }: ServerMessage): void {
@@ -199,7 +205,6 @@ export class StreamConnection {
       this.worker?.handleMessage(body);
     } else if (type === "drain") {
       this.retire();
-      this.worker?.handleDrain?.();
     } else if (type === "close") {
       this.#finish(decodeProblem(error) ?? new Error("the server has closed the stream"), Boolean(error));
     }

@@ -39,6 +39,7 @@ export function joinStatement({ template, parameters }: EncodedStatement): strin
   return `{${template},"params":${parameters}}`;
 }
 
+const MAX_CACHED_SQL_LENGTH = 256 << 10;
 const MAX_INTEGER = 2n ** 63n - 1n;
 const LONG_INTEGER = /[,:[]-?\d{16}/;
 
@@ -83,8 +84,9 @@ function encodeReal(value: number): string {
  * whole `number` binds as an INTEGER, and an INTEGER is read as a `bigint` only beyond 2^53.
  */
 export class ValueCodec {
-  /** A bulk insert repeats its SQL. */
-  #lastSql = { text: "", field: '"sql":""' };
+  /** By SQL text. The same string each time also spares a stream's registry from hashing it again. */
+  readonly #sqlFields = new Map<string, string>();
+  #cachedSqlLength = 0;
 
   constructor(readonly usesBigInts = false) {}
 
@@ -134,10 +136,7 @@ export class ValueCodec {
     if (expectChanges !== undefined && !(Number.isSafeInteger(expectChanges) && expectChanges >= 0)) {
       throw new RangeError(`expectChanges must be a row count, not ${expectChanges}`);
     }
-    if (sql !== this.#lastSql.text) {
-      this.#lastSql = { text: sql, field: `"sql":${encodeText(sql)}` };
-    }
-    const { field } = this.#lastSql;
+    const field = this.#sqlFields.get(sql) ?? this.#encodeSqlField(sql);
     const template = expectChanges === undefined ? field : `${field},"expect_changes":${expectChanges}`;
     return { template, parameters: this.encodeParameters(parameters) };
   }
@@ -175,6 +174,17 @@ export class ValueCodec {
       }
     }
     return { columns, rows: rows as SqlValue[][], changes };
+  }
+
+  #encodeSqlField(sql: string): string {
+    const field = `"sql":${encodeText(sql)}`;
+    if (this.#cachedSqlLength > MAX_CACHED_SQL_LENGTH) {
+      this.#sqlFields.clear();
+      this.#cachedSqlLength = 0;
+    }
+    this.#sqlFields.set(sql, field);
+    this.#cachedSqlLength += field.length;
+    return field;
   }
 
   #encodeNumber(value: number): string {

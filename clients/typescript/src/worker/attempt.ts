@@ -1,0 +1,179 @@
+/**
+ * The attempts of `run` steps. The core chooses the key and the backoff, and the worker enforces the timeout.
+ *
+ * An attempt outlives its run when the session moves to another serving process, which then asks for it again by its key.
+ */
+
+import { encodeError } from "./errors.js";
+import { describeEncodingError, describeExcess, encodeResult } from "./payloads.js";
+import { formatStep, MAX_VALUE_BYTES, type Outcome } from "./protocol.js";
+import { StepScope, scopes } from "./scope.js";
+import type { Execution, Step } from "./step.js";
+
+/** `setTimeout` fires at once for a longer delay. */
+const MAX_TIMEOUT_MS = 2 ** 31 - 1;
+const SUCCESS_RETENTION_MS = 60_000;
+const MAX_SUCCESS_BYTES = 64 << 20;
+/** An estimate for its key, its objects and its entry in the map. */
+const SUCCESS_OVERHEAD_BYTES = 256;
+
+/** One attempt of a `run` step. */
+export interface Attempt {
+  /** A UUID that is the same for all attempts of this step, across crashes and restores. Pass it to the called service. */
+  readonly idempotencyKey: string;
+  /** Starts at 1. An attempt that a crash cut off is repeated with the same number. */
+  readonly number: number;
+  /** Aborts at the attempt's timeout, and when its result is no longer needed. Pass it to `fetch`. */
+  readonly signal: AbortSignal;
+}
+
+export interface AttemptBody {
+  call(attempt: Attempt): unknown;
+  timeoutMs: number;
+}
+
+/** The step that awaits an attempt. */
+interface Receiver {
+  step: Step;
+  sendOutcome(outcome: Outcome): void;
+}
+
+/** The attempts of one worker, by idempotency key. */
+export class AttemptTable {
+  readonly #executions = new Map<string, AttemptExecution>();
+  /** Oldest first. */
+  readonly #successes = new Map<string, { json: string; expiresAt: number }>();
+  #successBytes = 0;
+
+  startAttempt(receiver: Receiver, number: number, idempotencyKey: string): void {
+    const success = this.#successes.get(idempotencyKey);
+    if (success !== undefined) {
+      receiver.sendOutcome({ Ok: success.json });
+      return;
+    }
+    let execution = this.#executions.get(idempotencyKey);
+    if (execution === undefined) {
+      execution = new AttemptExecution(receiver.step, number, idempotencyKey, this);
+      this.#executions.set(idempotencyKey, execution);
+    }
+    execution.setReceiver(receiver);
+  }
+
+  /** `json` is the result of an attempt that has succeeded. */
+  removeExecution(idempotencyKey: string, json?: string): void {
+    this.#executions.delete(idempotencyKey);
+    if (json !== undefined) {
+      this.#successes.set(idempotencyKey, { json, expiresAt: performance.now() + SUCCESS_RETENTION_MS });
+      this.#successBytes += estimateBytes(json);
+      if (this.#successBytes > MAX_SUCCESS_BYTES) {
+        this.pruneSuccesses();
+      }
+    }
+  }
+
+  /** It also leaves room, since finding the oldest entry of a map takes time for each one that was deleted. */
+  pruneSuccesses(): void {
+    const now = performance.now();
+    for (const [key, { json, expiresAt }] of this.#successes) {
+      if (expiresAt > now && this.#successBytes <= 0.9 * MAX_SUCCESS_BYTES) {
+        break;
+      }
+      this.#successes.delete(key);
+      this.#successBytes -= estimateBytes(json);
+    }
+  }
+
+  /** Aborts the attempts in progress too. */
+  clear(): void {
+    this.#successes.clear();
+    this.#successBytes = 0;
+    for (const execution of this.#executions.values()) {
+      execution.abort();
+    }
+  }
+}
+
+function estimateBytes(json: string): number {
+  return 2 * json.length + SUCCESS_OVERHEAD_BYTES;
+}
+
+class AttemptExecution implements Execution {
+  readonly #controller = new AbortController();
+  readonly #scope: StepScope;
+  readonly #timer: NodeJS.Timeout;
+  #receiver: Receiver | undefined;
+  #isEnded = false;
+
+  constructor(
+    step: Step,
+    number: number,
+    private readonly idempotencyKey: string,
+    private readonly table: AttemptTable,
+  ) {
+    const { call, timeoutMs } = step.body as AttemptBody;
+    this.#scope = new StepScope(step.id);
+    this.#timer = setTimeout(() => this.#expire(timeoutMs), Math.min(timeoutMs, MAX_TIMEOUT_MS));
+    const attempt: Attempt = { idempotencyKey, number, signal: this.#controller.signal };
+    scopes
+      .run(this.#scope, async () => call(attempt))
+      .then(
+        (value) => this.#endWithValue(value),
+        (error) => this.#end()?.sendOutcome({ Err: encodeError(error) }),
+      );
+  }
+
+  setReceiver(receiver?: Receiver): void {
+    if (this.#receiver !== undefined) {
+      this.#receiver.step.execution = undefined;
+    }
+    this.#receiver = receiver;
+    if (receiver !== undefined) {
+      receiver.step.execution = this;
+    }
+  }
+
+  detach(): void {
+    this.setReceiver(undefined);
+  }
+
+  abort(reason = new DOMException("the step has ended", "AbortError")): void {
+    this.#end();
+    // The listeners are the step's code, and not the workflow's.
+    scopes.run(this.#scope, () => this.#controller.abort(reason));
+  }
+
+  #expire(timeoutMs: number): void {
+    const error = new DOMException(`attempt timed out after ${timeoutMs} ms`, "TimeoutError");
+    this.#end()?.sendOutcome({ Err: encodeError(error) });
+    this.abort(error);
+  }
+
+  #endWithValue(value: unknown): void {
+    const valueName = `the result of ${formatStep(this.#scope.step)}`;
+    let json: string;
+    try {
+      json = encodeResult(value);
+    } catch (error) {
+      this.#end()?.step.branch.run.pause(describeEncodingError(valueName, error));
+      return;
+    }
+    const excess = describeExcess(valueName, json, MAX_VALUE_BYTES);
+    if (excess === undefined) {
+      this.#end(json)?.sendOutcome({ Ok: json });
+    } else {
+      this.#end()?.sendOutcome({ Err: { kind: "outcome_unknown", message: excess } });
+    }
+  }
+
+  /** Only the first call counts. Returns the step that still awaits the attempt. */
+  #end(json?: string): Receiver | undefined {
+    const receiver = this.#receiver;
+    if (!this.#isEnded) {
+      this.#isEnded = true;
+      clearTimeout(this.#timer);
+      this.detach();
+      this.table.removeExecution(this.idempotencyKey, json);
+    }
+    return receiver;
+  }
+}

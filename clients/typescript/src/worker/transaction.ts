@@ -1,0 +1,142 @@
+/** The SQL of `transact` steps. */
+
+import { decodeProblem, type QuirelogError } from "../errors.js";
+import { StatementRunner } from "../statement-runner.js";
+import type { EncodedStatement, Result, Statement, ValueCodec } from "../values.js";
+import { describeBug, encodeError, listCauses, TerminalError, WorkflowError } from "./errors.js";
+import { describeEncodingError, describeExcess, encodeResult } from "./payloads.js";
+import { formatStep, MAX_VALUE_BYTES, type StatementResults } from "./protocol.js";
+import { StepScope, scopes } from "./scope.js";
+import type { Execution, Step } from "./step.js";
+
+export type TransactionBody = ((db: StatementRunner) => unknown) | readonly Statement[];
+
+/** Sends the message `type` for `step`. `fields` is JSON text, with a comma before each field. */
+export type SendRequest = (type: string, step: Step, fields: string, statements?: EncodedStatement[]) => void;
+
+/** What the function of a step gets, so that it sees nothing of its execution. */
+class StepTransaction extends StatementRunner {
+  constructor(
+    codec: ValueCodec,
+    protected override readonly sendStatements: (statements: EncodedStatement[], count: number) => Promise<Result[]>,
+  ) {
+    super(codec);
+  }
+
+  override seal(): Promise<EncodedStatement[] | undefined> {
+    return super.seal();
+  }
+}
+
+/** One call of a step's function. Once it is aborted, its statements never return. */
+export class TransactionExecution implements Execution {
+  readonly #scope: StepScope;
+  #pendingRequest: { resolve(results: Result[]): void; reject(error: Error): void; deferredCount: number } | undefined;
+  #statementErrors: unknown[] = [];
+  /** The error with which SQLite has rolled the whole transaction back. */
+  #rollbackError: QuirelogError | undefined;
+
+  constructor(
+    readonly step: Step,
+    private readonly codec: ValueCodec,
+    private readonly sendRequest: SendRequest,
+  ) {
+    this.#scope = new StepScope(step.id, step.branch.run);
+  }
+
+  async execute(): Promise<void> {
+    const body = this.step.body as TransactionBody;
+    const db = new StepTransaction(this.codec, (statements, count) => this.#sendStatements(statements, count));
+    try {
+      if (typeof body !== "function") {
+        const statements = body.map((statement) => this.codec.encodeStatement(statement));
+        this.#send("commit_transaction", "", statements);
+        return;
+      }
+      const value = await scopes.run(this.#scope, body, db);
+      this.#commit(value, await db.seal());
+    } catch (error) {
+      await db.seal();
+      this.#fail(error);
+    }
+  }
+
+  handleResults({ results, error: problem, is_open }: StatementResults): void {
+    const request = this.#pendingRequest;
+    this.#pendingRequest = undefined;
+    const error = problem === undefined ? undefined : decodeProblem(problem);
+    if (error === undefined) {
+      request?.resolve(results.map((result) => this.codec.decodeResult(result)));
+    } else if (request !== undefined) {
+      // It counts from the caller's first statement, and a deferred one has none.
+      const index = (error.statementIndex ?? -1) - request.deferredCount;
+      error.statementIndex = index < 0 ? undefined : index;
+      this.#statementErrors.push(error);
+      this.#rollbackError = is_open ? undefined : error;
+      request.reject(error);
+    }
+  }
+
+  abort(): void {
+    this.#scope.run = undefined;
+    this.#pendingRequest = undefined;
+  }
+
+  detach(): void {
+    this.abort();
+  }
+
+  #sendStatements(statements: EncodedStatement[], deferredCount: number): Promise<Result[]> {
+    if (this.#rollbackError !== undefined) {
+      return Promise.reject(this.#rollbackError);
+    }
+    return new Promise((resolve, reject) => {
+      this.#pendingRequest = { resolve, reject, deferredCount };
+      this.#send("execute_statements", deferredCount === 0 ? "" : `,"deferred_count":${deferredCount}`, statements);
+    });
+  }
+
+  #commit(value: unknown, deferredStatements: EncodedStatement[] | undefined): void {
+    if (deferredStatements === undefined) {
+      this.#scope.run?.pause(
+        `the function of ${formatStep(this.step.id)} returned before one of its statements had ended; await each`,
+      );
+      return;
+    }
+    if (this.#rollbackError !== undefined) {
+      throw this.#rollbackError;
+    }
+    const valueName = `the result of ${formatStep(this.step.id)}`;
+    let json: string;
+    try {
+      json = encodeResult(value);
+    } catch (error) {
+      this.#scope.run?.pause(describeEncodingError(valueName, error));
+      return;
+    }
+    const excess = describeExcess(valueName, json, MAX_VALUE_BYTES);
+    if (excess !== undefined) {
+      throw new TerminalError(excess);
+    }
+    this.#send("commit_transaction", `,"output":${JSON.stringify(json)}`, deferredStatements);
+  }
+
+  #fail(error: unknown): void {
+    // An ORM wraps the error of a statement in its own.
+    const statementError = listCauses(error).find((cause) => this.#statementErrors.includes(cause));
+    if (error instanceof WorkflowError || statementError !== undefined) {
+      const failure = error instanceof WorkflowError ? error : (statementError as QuirelogError).detail;
+      this.#send("fail_transaction", `,"error":${JSON.stringify(encodeError(failure))}`);
+    } else {
+      this.#scope.run?.pause(
+        `${formatStep(this.step.id)} threw ${describeBug(error)}; only a WorkflowError or the error of a statement fails a step`,
+      );
+    }
+  }
+
+  #send(type: string, fields: string, statements?: EncodedStatement[]): void {
+    if (this.#scope.run !== undefined) {
+      this.sendRequest(type, this.step, fields, statements);
+    }
+  }
+}

@@ -1,0 +1,203 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { describe, test } from "node:test";
+
+import { eq } from "drizzle-orm";
+import { integer, sqliteTable } from "drizzle-orm/sqlite-core";
+import { drizzle } from "drizzle-orm/sqlite-proxy";
+
+import {
+  type Context,
+  createDrizzleDriver,
+  QuirelogError,
+  type StatementRunner,
+  WorkflowError,
+} from "../../src/index.js";
+import { createApp, runWorkflow, startEngine } from "./engine.js";
+
+const CLEAR_SQL = "UPDATE account SET cents = 0";
+const DUPLICATE_SQL = "INSERT INTO account VALUES (1, 1)";
+
+const accounts = sqliteTable("account", { id: integer().primaryKey(), cents: integer().notNull() });
+
+describe("a transact step", { concurrency: 4 }, () => {
+  test("commits a list of statements, and returns their results", async (test) => {
+    const { output, balances } = await runWorkflow(test, async (context) => {
+      const [update, query] = await context.transact("post", [
+        ["UPDATE account SET cents = ?", [2n ** 63n - 1n]],
+        "SELECT cents, x'ff' FROM account",
+      ]);
+      return [update?.changes, query?.rows[0]?.map((value) => (value instanceof Uint8Array ? value[0] : value))];
+    });
+    assert.deepEqual([output, balances], [[1, [2n ** 63n - 1n, 255]], [2n ** 63n - 1n]]);
+  });
+
+  test("returns the types of its function's result", async (test) => {
+    const call = async (context: Context) => {
+      const read = async (db: StatementRunner) => [
+        await db.queryValue("SELECT cents FROM account"),
+        new Date(0),
+        undefined,
+      ];
+      return (await context.transact("read", read)).map((value) => Object.prototype.toString.call(value));
+    };
+    const { output } = await runWorkflow(test, call, { usesBigInts: true });
+    assert.deepEqual(output, ["[object BigInt]", "[object Date]", "[object Undefined]"]);
+  });
+
+  test("continues after the error of a statement that it catches", async (test) => {
+    const { output, balances } = await runWorkflow(test, (context) =>
+      context.transact("post", async (db) => {
+        db.deferStatement(CLEAR_SQL);
+        const error = await db.executeBatch(["SELECT 1", DUPLICATE_SQL]).catch((error) => error);
+        await Promise.all([2, 3].map((id) => db.execute("INSERT INTO account VALUES (?1, ?1)", [id])));
+        return error instanceof QuirelogError && error.statementIndex;
+      }),
+    );
+    assert.deepEqual([output, balances], [1, [0, 2, 3]]);
+  });
+
+  const FAILURES: Record<string, (db: StatementRunner) => unknown> = {
+    "a deferred statement fails": (db) => db.deferStatement(DUPLICATE_SQL),
+    "it catches an error that has rolled the transaction back": async (db) => {
+      await db.execute("INSERT OR ROLLBACK INTO account VALUES (1, 1)").catch(() => {});
+      await db.execute(CLEAR_SQL).catch(() => {});
+    },
+    "Drizzle wraps the error of a statement": (db) =>
+      drizzle(createDrizzleDriver(db)).insert(accounts).values({ id: 1, cents: 1 }),
+  };
+  for (const [name, body] of Object.entries(FAILURES)) {
+    test(`fails and commits nothing if ${name}`, async (test) => {
+      const { status, error, balances } = await runWorkflow(test, (context) =>
+        context.transact("post", async (db) => {
+          await db.execute(CLEAR_SQL);
+          await body(db);
+        }),
+      );
+      assert.deepEqual([status, balances], ["failed", [100]]);
+      assert.match(error ?? "", /UNIQUE constraint failed/);
+    });
+  }
+
+  const BUGS: [string, (db: StatementRunner, context: Context) => unknown, RegExp][] = [
+    ["throws a plain error", () => JSON.parse("{"), /transact "post" threw SyntaxError.*transactions\.test\.[jt]s:\d+/],
+    [
+      "leaves a statement unawaited",
+      (db) => void db.execute(CLEAR_SQL),
+      /"post" returned before one of its statements/,
+    ],
+    [
+      "ignores a rejection",
+      async (db) => {
+        void db.execute(DUPLICATE_SQL);
+        await db.execute(CLEAR_SQL);
+      },
+      /nothing in transact "post" awaits .*UNIQUE/,
+    ],
+    ["takes a step", (_, context) => context.now(), /context.now was called .* inside the function of transact "post"/],
+    [
+      "returns a Set",
+      () => new Set(),
+      /result of transact "post" cannot be stored as JSON: value is an instance of Set/,
+    ],
+    ["binds a Date", (db) => db.execute("SELECT ?", [new Date() as never]), /parameter cannot be of type Date/],
+    [
+      "sends too much",
+      (db) => db.deferStatement("SELECT ?", ["x".repeat(16 << 20)]),
+      /transact "post" needs a message of \d+ bytes/,
+    ],
+  ];
+  for (const [name, body, expectedPattern] of BUGS) {
+    test(`pauses its workflow and commits nothing if it ${name}`, async (test) => {
+      const { status, error, balances } = await runWorkflow(test, (context) =>
+        context.transact("post", async (db) => {
+          await db.execute(CLEAR_SQL);
+          return await body(db, context);
+        }),
+      );
+      assert.deepEqual([status, balances], ["paused", [100]]);
+      assert.match(error ?? "", expectedPattern);
+    });
+  }
+
+  test("pauses its workflow if it calls fetch", async (test) => {
+    const server = createServer((_, response) => response.setHeader("connection", "close").end()).listen(
+      0,
+      "127.0.0.1",
+    );
+    test.after(() => server.close());
+    await once(server, "listening");
+    const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+    const { error } = await runWorkflow(test, (context) =>
+      context.transact("post", async () => (await fetch(url)).status),
+    );
+    assert.match(error ?? "", /the function of transact "post" called fetch at .*transactions\.test/);
+  });
+
+  test("runs again if another step has changed what it read, also before its own error", async (test) => {
+    for (const isFirstRunRefused of [false, true]) {
+      const readBalances: unknown[] = [];
+      let concurrentWrite: Promise<unknown> | undefined;
+      let handleRead = () => {};
+      const app = createApp((context) =>
+        context.transact("withdraw", async (db) => {
+          const cents = (await db.queryValue<number>("SELECT cents FROM account")) ?? 0;
+          readBalances.push(cents);
+          handleRead();
+          await concurrentWrite;
+          if (isFirstRunRefused && cents < 200) {
+            throw new WorkflowError("insufficient funds");
+          }
+          db.deferStatement("UPDATE account SET cents = ?", [cents - 10]);
+        }),
+      );
+      const engine = await startEngine(test, app);
+      concurrentWrite = new Promise<void>((resolve) => {
+        handleRead = resolve;
+      }).then(() => engine.execute("ledger", "UPDATE account SET cents = 500"));
+      assert.equal((await engine.startWorkflow("ledger", "main", "main")).status, "completed");
+      assert.deepEqual(
+        [readBalances, await engine.query("ledger", "SELECT cents FROM account")],
+        [[100, 500], [[490]]],
+      );
+    }
+  });
+
+  test("is abandoned if it loses a race after its function has begun", async (test) => {
+    const events: string[] = [];
+    const { output } = await runWorkflow(test, async (context) => {
+      const clearAccounts = async (db: StatementRunner) => {
+        events.push("begun");
+        await db.execute(CLEAR_SQL).finally(() => events.push("continued"));
+      };
+      await context.race([() => context.transact("post", clearAccounts), () => context.now()]);
+      return await context.transact("post", (db) => db.queryValue("SELECT cents FROM account"));
+    });
+    assert.deepEqual([output, events], [100, ["begun"]]);
+  });
+
+  test("commits Drizzle's statements and nested transactions once, through crashes", async (test) => {
+    const app = createApp((context) =>
+      context.transact("post", async (db) => {
+        const orm = drizzle(createDrizzleDriver(db), { schema: { accounts } });
+        await orm.transaction(async (outer) => {
+          await outer.insert(accounts).values({ cents: 5 });
+          await outer.transaction(async (inner) => inner.delete(accounts).then(() => inner.rollback())).catch(() => {});
+        });
+        await orm.transaction(async (outer) => outer.delete(accounts).then(() => outer.rollback())).catch(() => {});
+        return {
+          absent: (await orm.select().from(accounts).where(eq(accounts.id, 9)).get()) ?? null,
+          first: await orm.query.accounts.findFirst(),
+        };
+      }),
+    );
+    const engine = await startEngine(test, app);
+    await engine.setCrashPlan("at_every_commit");
+    const { output } = await engine.startWorkflow("ledger", "main", "main");
+    assert.deepEqual(output, { absent: null, first: { id: 1, cents: 100 } });
+    assert.deepEqual(await engine.query("ledger", "SELECT cents FROM account"), [[100], [5]]);
+    assert.ok(engine.crashCount > 0);
+  });
+});
