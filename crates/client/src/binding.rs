@@ -30,7 +30,7 @@ impl Binding {
             _ if request.method.is_safe() => Self::None,
             ["v1", "cluster", "hot_budget" | "version" | "backup" | "stores" | "servers", ..]
             | ["v1", "sessions", _, "move"] => Self::Change,
-            ["v1", "sessions", _, "query"] | ["v1", "sessions", _, "snapshots", _, ..] => Self::None,
+            ["v1", "sessions", _, "query", ..] | ["v1", "sessions", _, "snapshots", _, ..] => Self::None,
             ["v1", "sessions", _, "clone"] => parse_clone_target(request).map_or(Self::None, Self::Incarnation),
             ["v1", "sessions", _, "database" | "purge" | "snapshots" | "vacuum"] => bind(Self::Incarnation),
             _ => bind(Self::CachedIncarnation),

@@ -199,6 +199,10 @@ impl Client {
         Session::new(self.clone(), id.into())
     }
 
+    pub(crate) fn get_retry_timeout(&self) -> Duration {
+        self.0.options.retry_timeout
+    }
+
     /// The attempts after a request's first, summed over all requests of this client and its clones.
     pub fn get_retry_count(&self) -> u64 {
         self.0.retry_count.load(Ordering::Relaxed)
@@ -305,7 +309,10 @@ impl Client {
         exchange: Exchange<'_>,
         read_body: impl Fn(ReplyBody) -> F,
     ) -> Result<T, Error> {
-        if request.idempotency_key.is_none() && request.needs_key() {
+        // `Transaction` chooses which of its requests need a key.
+        let fields = exchange.get_statements().and_then(|body| body.fields.as_ref());
+        let is_interactive = fields.is_some_and(|fields| fields.interactive.is_some());
+        if request.idempotency_key.is_none() && request.needs_key() && !is_interactive {
             // The server indexes version 7 UUIDs by time, so checking a new key never reads bulk storage.
             request.idempotency_key = Some(uuid::Uuid::now_v7().to_string());
         }

@@ -5,10 +5,11 @@
 
 use std::borrow::Cow;
 
-use quirelog_api::sql::SessionVersion;
+use quirelog_api::transaction::WorkflowActions;
 use serde::Serialize;
 use serde_json::{Map, Number, Value, json};
 
+use crate::transaction::InteractiveFields;
 use crate::{Error, Statement};
 
 const NON_FINITE_FIELD: &str = "$non_finite";
@@ -42,29 +43,34 @@ fn convert_real(real: f64) -> Value {
     if real.is_finite() { real.into() } else { json!({ NON_FINITE_FIELD: real.to_string() }) }
 }
 
-/// The body of a transaction or a query: the form of `StatementList` whose parameters are JSON values.
+/// The form of `StatementList` or `InteractiveRequest` whose parameters are JSON values.
 #[derive(Serialize)]
 pub(crate) struct StatementsBody<'a> {
     pub statements: &'a [Statement],
     #[serde(flatten)]
-    pub precondition: Option<Precondition>,
+    pub fields: Option<BodyFields<'a>>,
 }
 
-#[derive(Serialize)]
-pub(crate) struct Precondition {
-    if_lsn: u64,
-    if_timeline: u64,
+/// What a body has besides its statements.
+#[derive(Default, Serialize)]
+pub(crate) struct BodyFields<'a> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub if_lsn: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub if_timeline: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub workflows: Option<&'a WorkflowActions>,
+    #[serde(flatten)]
+    pub interactive: Option<&'a InteractiveFields>,
 }
 
 impl<'a> StatementsBody<'a> {
-    pub fn new(statements: &'a [Statement], if_version: Option<SessionVersion>) -> Result<Self, Error> {
+    pub fn new(statements: &'a [Statement], fields: Option<BodyFields<'a>>) -> Result<Self, Error> {
         for (index, statement) in statements.iter().enumerate() {
             if let Some(real) = statement.params.iter().find_map(|value| value.get(NON_FINITE_FIELD)) {
                 return Err(Error::InvalidArgument(format!("parameter {real} of statement {index} is not finite")));
             }
         }
-        let precondition =
-            if_version.map(|version| Precondition { if_lsn: version.lsn, if_timeline: version.timeline });
-        Ok(Self { statements, precondition })
+        Ok(Self { statements, fields })
     }
 }

@@ -11,7 +11,7 @@ use serde_json::Value;
 use serde_json::value::to_raw_value;
 use tokio_util::io::ReaderStream;
 
-use crate::parameter::StatementsBody;
+use crate::parameter::{BodyFields, StatementsBody};
 use crate::{
     Client, EngineState, Error, HeldWork, ImportOptions, Outcome, PastPoint, ReleaseChoices, Request, SessionStatus,
     Snapshot, SnapshotList, Statement, StepReply, TransactionOptions, Verification, Workflow,
@@ -56,6 +56,10 @@ impl Session {
         &self.id
     }
 
+    pub(crate) fn get_client(&self) -> &Client {
+        &self.client
+    }
+
     /// A request to `path` below this session, for `Client::call`.
     pub fn build_request(&self, method: Method, path: &str) -> Result<Request, Error> {
         let path = format!("/v1/sessions/{}{path}", encode_id(&self.id)?);
@@ -74,7 +78,7 @@ impl Session {
 
     /// Commits `statements` at most once per `idempotency_key`. A repeated call returns the first reply.
     pub async fn transact_with_key(&self, idempotency_key: &str, statements: &[Statement]) -> Result<StepReply, Error> {
-        let options = TransactionOptions { idempotency_key: Some(idempotency_key), if_version: None };
+        let options = TransactionOptions { idempotency_key: Some(idempotency_key), ..TransactionOptions::default() };
         self.transact_with_options(options, statements).await
     }
 
@@ -83,7 +87,10 @@ impl Session {
         options: TransactionOptions<'_>,
         statements: &[Statement],
     ) -> Result<StepReply, Error> {
-        let body = StatementsBody::new(statements, options.if_version)?;
+        let (if_lsn, if_timeline) = options.if_version.map(|version| (version.lsn, version.timeline)).unzip();
+        let fields = BodyFields { if_lsn, if_timeline, workflows: options.workflows, interactive: None };
+        let has_fields = if_lsn.is_some() || options.workflows.is_some();
+        let body = StatementsBody::new(statements, has_fields.then_some(fields))?;
         let request = self.build_request(Method::POST, "/transactions")?;
         let request = Request { idempotency_key: options.idempotency_key.map(String::from), ..request };
         self.client.call_with_statements(request, &body).await

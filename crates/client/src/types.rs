@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use quirelog_api::sql::SessionVersion;
+use quirelog_api::transaction::WorkflowActions;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -42,6 +43,8 @@ pub struct TransactionOptions<'a> {
     pub idempotency_key: Option<&'a str>,
     /// The transaction fails with `precondition_failed` unless the session still has this `StepReply::get_version`.
     pub if_version: Option<SessionVersion>,
+    /// The workflows that the transaction's step also starts and signals.
+    pub workflows: Option<&'a WorkflowActions>,
 }
 
 /// Unlike the server's `WorkflowInfo`, it holds any status and kind of wait that a later server may send.

@@ -8,6 +8,7 @@ mod disk;
 pub mod fleet;
 pub mod floor;
 pub mod http;
+pub mod interactive;
 pub mod load;
 pub mod operations;
 pub mod overload;

@@ -3,6 +3,7 @@
 use clap::Parser;
 use quirelog_bench::fleet::{FleetCommand, run_fleet_command};
 use quirelog_bench::floor::{BaselineHopOptions, run_baseline_hop};
+use quirelog_bench::interactive::{InteractiveOptions, run_interactive};
 use quirelog_bench::operations::{OperationsOptions, run_operations};
 use quirelog_bench::overload::{OverloadOptions, run_overload};
 use quirelog_bench::post_invoice::{PostInvoiceOptions, run_post_invoice};
@@ -18,6 +19,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Post invoices to many small ledgers at a list of rates, optionally on PostgreSQL too
     PostInvoice(PostInvoiceOptions),
+    /// Compare the locking policies of interactive transactions on a busy ledger, with clients that stall
+    Interactive(InteractiveOptions),
     /// Time every other operation over HTTP and through the library, on a small and a large ledger
     Operations(OperationsOptions),
     /// Measure the serving processes' memory with a million sleeping workflows and with none
@@ -52,6 +55,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
     let benchmark = async {
         match command {
             Command::PostInvoice(options) => run_post_invoice(options).await,
+            Command::Interactive(options) => run_interactive(options).await,
             Command::Operations(options) => run_operations(options).await,
             Command::Sleepers(options) => run_sleepers(options).await,
             Command::LongWorkflow(options) => run_long_workflows(options).await,

@@ -19,3 +19,4 @@ mod resource_limits;
 mod session_routes;
 mod unhealthy_server;
 mod upgrade;
+mod withdrawals;

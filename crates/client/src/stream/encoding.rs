@@ -60,8 +60,8 @@ impl StatementTable {
         text.push(b'}');
         match (attempt.statements, &request.raw_body, &request.body) {
             (Some(body), ..) => {
-                if let Some(precondition) = &body.precondition {
-                    write_body(&mut text, precondition);
+                if let Some(fields) = &body.fields {
+                    write_body(&mut text, fields);
                 }
                 self.write_statements(&mut text, body.statements, outbox)?;
             }

@@ -102,8 +102,11 @@ async fn statement_is_registered_at_its_second_use_with_its_expected_changes() {
     let (session, statement) = (server.client.session("a"), Statement::new("DELETE FROM t WHERE id = ?").bind(7));
     let statements = [statement.clone().expect_changes(1), statement.clone().expect_changes(1), statement.clone()];
     tokio::spawn(async move {
-        let options =
-            TransactionOptions { idempotency_key: Some("k"), if_version: Some(SessionVersion { timeline: 2, lsn: 3 }) };
+        let options = TransactionOptions {
+            idempotency_key: Some("k"),
+            if_version: Some(SessionVersion { timeline: 2, lsn: 3 }),
+            workflows: None,
+        };
         session.transact_with_options(options, &statements).await
     });
     let (mut stream, sql) = (server.accept_stream().await, statement.sql);

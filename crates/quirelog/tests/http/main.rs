@@ -3,6 +3,7 @@
 mod backup_fixture;
 mod backup_verification;
 mod bad_input;
+mod client_transactions;
 mod cluster;
 mod cold_reads;
 mod commit_times;
@@ -43,6 +44,7 @@ mod restore_plans;
 mod reused_ids;
 mod security;
 mod sent_signals;
+mod serializability;
 mod slow_clients;
 mod slow_uploads;
 mod snapshots;

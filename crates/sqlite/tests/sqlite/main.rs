@@ -18,5 +18,6 @@ mod random_foreign_keys;
 mod random_sql;
 mod retry_loops;
 mod sandbox;
+mod suspended;
 mod text_functions;
 mod violation_identity;
