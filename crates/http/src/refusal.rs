@@ -9,7 +9,7 @@ use quirelog_engine::error::{Error, ErrorCode};
 use crate::response::{Response, build_encoded_problem_response, encode_problem, get_error_counter};
 
 /// Tells a client to hold back its requests for all sessions of this process.
-const OVERLOAD_SCOPE: HeaderName = HeaderName::from_static("quirelog-overload-scope");
+pub const OVERLOAD_SCOPE: HeaderName = HeaderName::from_static("quirelog-overload-scope");
 
 pub struct RefusalReplies {
     /// By `Refusal`: the error, and its encoding for a read and for a write.

@@ -23,6 +23,7 @@ use super::statements::StatementTable;
 use crate::body::Payload;
 use crate::handler::{Connection, Handler};
 use crate::listener::MAX_HEADER_BYTES;
+use crate::refusal::OVERLOAD_SCOPE;
 use crate::response::{Response, build_problem_response, get_error_counter};
 
 pub struct Requests {
@@ -73,13 +74,16 @@ impl Requests {
         }
         let is_over_limit = in_progress.len() > MAX_REQUESTS_IN_PROGRESS;
         drop(in_progress);
-        let request = if is_over_limit {
+        if is_over_limit {
             let detail = format!("a stream can have {MAX_REQUESTS_IN_PROGRESS} requests in progress");
-            Err(Error::new(ErrorCode::Overloaded, detail))
-        } else {
-            let body = statements.build_body(message.body, message.statements.as_deref());
-            body.and_then(|body| Ok((self.build_parts(message)?, Payload::Stream(body))))
-        };
+            let mut response =
+                build_error_response(&Error::new(ErrorCode::Overloaded, detail), message.method != "GET");
+            response.headers_mut().insert(OVERLOAD_SCOPE, HeaderValue::from_static("process"));
+            self.finish_request(id, Some(response));
+            return Ok(());
+        }
+        let body = statements.build_body(message.body, message.statements.as_deref());
+        let request = body.and_then(|body| Ok((self.build_parts(message)?, Payload::Stream(body))));
         match request {
             Ok((parts, payload)) => {
                 let requests = self.clone();

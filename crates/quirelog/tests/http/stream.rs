@@ -326,7 +326,10 @@ async fn request_beyond_the_limit_is_refused_until_others_are_cancelled() {
             && reply["type"] != "pong"
         {
             assert_eq!(reply["status"], 429, "{reply}");
-            is_at_limit |= reply["body"]["detail"] == "a stream can have 16384 requests in progress";
+            if reply["body"]["detail"] == "a stream can have 16384 requests in progress" {
+                assert_eq!(reply["headers"]["quirelog-overload-scope"], "process");
+                is_at_limit = true;
+            }
         }
         if is_at_limit {
             break;
