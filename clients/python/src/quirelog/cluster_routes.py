@@ -57,6 +57,12 @@ class ClusterRoutes(Generic[TransportT]):
         return Operation("GET", "/v1/slots", Response.parse_json)
 
     @declare_operation
+    def list_server_urls(self) -> Operation[list[str]]:
+        """Returns the `urls` of the slot map, without transferring its owners."""
+        path = f"/v1/slots?known_version={2**63 - 1}"
+        return Operation("GET", path, lambda response: list(response.parse_json()["urls"]))
+
+    @declare_operation
     def set_cluster_version(self, cluster_version: int) -> Operation[None]:
         """Ends an upgrade, after which no node can be rolled back. Fails unless every node supports the version."""
         body = encode_json({"cluster_version": cluster_version})

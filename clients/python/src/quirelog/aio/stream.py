@@ -12,9 +12,11 @@ from ..stream_protocol import TICK_S, ServerMessage, StreamProtocol
 
 # Well before the server or a proxy closes an idle stream, which could coincide with a request.
 IDLE_TICK_COUNT = 75
+# asyncio's own reads allocate 256 KiB each, which costs an mmap, an mremap and a munmap.
+READ_BUFFER_BYTES = 64 << 10
 
 
-class AsyncStream(asyncio.Protocol):
+class AsyncStream(asyncio.BufferedProtocol):
     def __init__(
         self,
         protocol: StreamProtocol,
@@ -30,6 +32,7 @@ class AsyncStream(asyncio.Protocol):
         self._replies: dict[int, asyncio.Future[Response]] = {}
         self._is_flush_scheduled = False
         self._idle_tick_count = 0
+        self._read_buffer = memoryview(bytearray(READ_BUFFER_BYTES))
         self._transport: asyncio.Transport | None = None
         self._ticker: asyncio.TimerHandle | None = None
 
@@ -104,12 +107,20 @@ class AsyncStream(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
         self._flush()
 
-    def data_received(self, data: bytes) -> None:
+    def get_buffer(self, size_hint: int) -> memoryview:
+        return self._read_buffer
+
+    def buffer_updated(self, size_bytes: int) -> None:
+        # A worker's answers wait for the tasks that these messages wake, so that one write carries both.
+        defers_flush = self._handle_message is not None and not self._is_flush_scheduled
+        self._is_flush_scheduled |= defers_flush
         try:
-            for message in self.protocol.receive_data(data):
+            for message in self.protocol.receive_data(bytes(self._read_buffer[:size_bytes])):
                 self._dispatch_message(message)
         except Exception as cause:  # noqa: BLE001 - `wait_closed` returns it
             self.protocol.end(cause)
+        if defers_flush:
+            self._loop.call_soon(self._flush)
         if self.protocol.end_cause:
             self._finish(self.protocol.end_cause)
         elif self.protocol.has_opened:

@@ -29,11 +29,8 @@ class Run:
 
     def activate(self, message: ServerMessage) -> None:
         instance = self._instance
-        answers: list[list[Command]] = []
-        for activation in message.activations:
-            answers.append([] if answers and instance.has_exited else instance.activate(activation))
-        self._send_answers(answers)
-        if instance.has_exited:
+        self._send_answers(instance.activate(message.activations))
+        if instance.has_exited or self._is_evicted:
             self.evict()
             return
         for step in instance.take_withdrawn_steps():

@@ -138,7 +138,7 @@ class Worker:
                 if not has_registered_migrations:
                     await self.client.register_migrations(self._app.migrations, prefix=self._app.prefix)
                     has_registered_migrations = True
-                self._member_urls = (await self.client.get_slot_map())["urls"]
+                self._member_urls = await self.client.list_server_urls()
             except QuirelogError as error:
                 if not error.retryable:
                     raise

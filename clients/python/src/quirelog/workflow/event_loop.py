@@ -12,10 +12,13 @@ from collections import deque
 from collections.abc import Callable, Coroutine
 from contextvars import Context as Variables
 from contextvars import copy_context
+from threading import get_ident
 from types import FrameType
-from typing import Any, NoReturn
+from typing import Any, NoReturn, TypeVar
 
 from .errors import Defect, WorkflowError, describe_exception, format_location
+
+T = TypeVar("T")
 
 # Code that catches `BaseException` in a loop would never let go.
 MAX_UNWIND_COUNT = 100
@@ -61,11 +64,24 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
         self._future_count = 0
         self._is_evicted = False
         self.turn_count = 0
+        self.thread_id = 0
+        """Not 0 during `run_function`. It is cheaper to test than the running loop, for which Python 3.11 calls getpid."""
         self.exit_command: dict[str, Any] | None = None
         """Set once, after which no more code runs."""
 
+    def run_function(self, function: Callable[..., T], *arguments: object) -> T:
+        """Makes this the running loop during the call."""
+        outer_loop = asyncio._get_running_loop()
+        asyncio._set_running_loop(self)
+        self.thread_id = get_ident()
+        try:
+            return function(*arguments)
+        finally:
+            self.thread_id = 0
+            asyncio._set_running_loop(outer_loop)
+
     def run_until_idle(self) -> None:
-        """The caller has made this the running loop."""
+        """Call it through `run_function`."""
         self.turn_count += 1
         ready = self._ready
         while ready and self.exit_command is None:
@@ -88,15 +104,14 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
         raise Defect(reason)
 
     def evict(self) -> None:
-        """Unwinds every task. The caller has made this the running loop, and discards the steps that they start."""
+        """Unwinds every task. The caller discards the steps that they start."""
         self._is_evicted = True
         for _ in range(MAX_UNWIND_COUNT):
-            tasks, self._tasks = self._tasks, []
-            for task in tasks:
-                if not task.done():
-                    self._unwind_task(task)
-            if not self._tasks:
+            tasks, self._tasks = [task for task in self._tasks if not task.done()], []
+            if not tasks:
                 break
+            for task in tasks:
+                self.run_function(self._unwind_task, task)
         self._ready.clear()
 
     def _unwind_task(self, task: _Task) -> None:
@@ -117,7 +132,7 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
         return asyncio.Future(loop=self)
 
     def call_soon(self, callback: Callable[..., object], *arguments: Any, context: Any = None) -> Any:  # type: ignore[override]
-        if asyncio._get_running_loop() is not self and not self._is_evicted:
+        if get_ident() != self.thread_id and not self._is_evicted:
             self.raise_defect("a step's function or another thread used a task, lock or queue of the workflow")
         if context is not None:
             # Futures and tasks, which need no handle.
@@ -172,7 +187,7 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
         return False
 
     def is_running(self) -> bool:
-        return asyncio._get_running_loop() is self
+        return self.thread_id != 0
 
     def is_closed(self) -> bool:
         return self._is_evicted

@@ -1,7 +1,5 @@
 """One run of a workflow: turns activations into turns of its event loop, and returns what its code did as commands."""
 
-import asyncio
-from collections.abc import Callable
 from contextvars import Context as Variables
 from typing import Any
 
@@ -26,20 +24,25 @@ class WorkflowInstance:
         self._input_json = input_json
         self._steps = StepTable()
         self._context = Context(session_id, workflow_id, self._steps)
+        self.has_exited = False
+        """Whether an answer has ended the run."""
 
-    @property
-    def has_exited(self) -> bool:
-        return self._steps.loop.exit_command is not None
+    def activate(self, activations: list[dict[str, Any]]) -> list[list[Command]]:
+        """Runs the code after each activation until all of it waits, and returns the commands of each."""
+        return self._steps.loop.run_function(list, map(self._answer_activation, activations))
 
-    def activate(self, activation: dict[str, Any]) -> list[Command]:
-        """Runs the code until all of it waits. The job is not `start_attempt`, which the code does not notice."""
-        self._steps.is_replay = activation["is_replay"]
-        markers = activation.get("markers", ())
-        self._steps.recorded_versions = {get_step_key(marker["step"]): marker["version"] for marker in markers}
-        self._run_on_loop(self._run_job, activation["job"])
+    def _answer_activation(self, activation: dict[str, Any]) -> list[Command]:
+        if self.has_exited:
+            return []
+        steps = self._steps
+        steps.is_replay = activation["is_replay"]
+        if (markers := activation.get("markers", ())) or steps.recorded_versions:
+            steps.recorded_versions = {get_step_key(marker["step"]): marker["version"] for marker in markers}
+        self._run_job(activation["job"])
         commands, self._steps.commands = self._steps.commands, []
         if (exit_command := self._steps.loop.exit_command) is None:
             return commands
+        self.has_exited = True
         if exit_command["type"] == "pause":
             return [{"type": "pause", "reason": truncate_message(exit_command["reason"])}]
         return [*commands, exit_command]
@@ -70,17 +73,9 @@ class WorkflowInstance:
         """Frees the coroutines. Their `finally` blocks run, but take no step."""
         self._steps.loop.pause("the workflow was evicted")
         self._steps.is_replay = True
-        self._run_on_loop(self._steps.loop.evict)
+        self._steps.loop.evict()
         self._steps.awaits.close_coroutines()
         self._steps.clear()
-
-    def _run_on_loop(self, function: Callable[..., None], *arguments: object) -> None:
-        outer_loop = asyncio._get_running_loop()
-        asyncio._set_running_loop(self._steps.loop)
-        try:
-            function(*arguments)
-        finally:
-            asyncio._set_running_loop(outer_loop)
 
     def _run_job(self, job: dict[str, Any]) -> None:
         loop = self._steps.loop

@@ -6,6 +6,7 @@ from collections import deque
 from collections.abc import Callable
 from contextvars import ContextVar
 from dataclasses import dataclass
+from threading import get_ident
 from typing import Any, TypeAlias
 
 from ..messages import EncodedStatement
@@ -82,7 +83,7 @@ class StepTable:
         self.awaits = AwaitCheck()
 
     def check_caller(self, description: str) -> None:
-        if asyncio._get_running_loop() is not self.loop:
+        if get_ident() != self.loop.thread_id:
             step = enclosing_step.get(None)
             caller = f"inside {step}" if step else "outside the workflow's tasks"
             self.loop.raise_defect(f"only workflow code can take steps, but {description} began {caller}")
@@ -93,7 +94,7 @@ class StepTable:
         if not name.isascii():
             # A lone surrogate must fail in the workflow's code, and not when the worker encodes its message.
             name.encode()
-        if asyncio._get_running_loop() is not self.loop:
+        if get_ident() != self.loop.thread_id:
             self.check_caller(f'{kind} "{name}"')
         occurrence = self._occurrence_counts.get((kind, name), 0)
         self._occurrence_counts[kind, name] = occurrence + 1
