@@ -25,6 +25,8 @@ class BaseTransaction:
         # Held during a request, and never waited for.
         self._request_lock = Lock()
         self._is_sealed = False
+        # Gives each `dbapi.NestedConnection` a savepoint name of its own.
+        self._nested_connection_count = 0
 
     def defer_statement(self, sql: str, parameters: Parameters = (), *, expect_changes: int | None = None) -> None:
         """Sends the statement with the next request or the commit.

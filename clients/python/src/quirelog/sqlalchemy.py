@@ -1,0 +1,94 @@
+"""SQLAlchemy's dialect for `quirelog://HOST:PORT/SESSION`, and SQLAlchemy inside a step's transaction."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+from functools import cache
+from typing import Any
+
+from sqlalchemy import URL, Connection, Engine, NullPool, create_engine
+from sqlalchemy.dialects.sqlite.base import SQLiteDialect
+from sqlalchemy.exc import ArgumentError
+from sqlalchemy.orm import Session
+from sqlalchemy.util import asbool
+
+from . import dbapi
+from .transaction import Transaction
+
+DEFAULT_PORT = 7400
+
+_enclosing_transaction: ContextVar[Transaction] = ContextVar("enclosing_transaction")
+
+
+class QuirelogDialect(SQLiteDialect):
+    driver = "quirelog"
+    supports_statement_cache = True
+
+    @classmethod
+    def import_dbapi(cls) -> Any:
+        return dbapi
+
+    def create_connect_args(self, url: URL) -> tuple[list[Any], dict[str, Any]]:
+        """The password is the token."""
+        query: dict[str, Any] = dict(url.query)
+        scheme = "https" if asbool(query.pop("tls", False)) else "http"
+        options = {"is_read_only": asbool(query.pop("read_only", False)), "ca_file": query.pop("ca_file", None)}
+        if query or not url.host or not url.database:
+            raise ArgumentError(
+                f"{url} must be quirelog://[:TOKEN@]HOST[:PORT]/SESSION, with only tls, ca_file and read_only"
+            )
+        host = f"[{url.host}]" if ":" in url.host else url.host
+        return [f"{scheme}://{host}:{url.port or DEFAULT_PORT}"], {
+            "session": url.database,
+            "token": url.password,
+            **options,
+        }
+
+    def get_isolation_level(self, dbapi_connection: Any) -> Any:
+        return "SERIALIZABLE"
+
+    def get_isolation_level_values(self, dbapi_connection: Any) -> Any:
+        return ["SERIALIZABLE"]
+
+    def set_isolation_level(self, dbapi_connection: Any, level: Any) -> None:
+        """There is only one."""
+
+    def do_ping(self, dbapi_connection: Any) -> bool:
+        """A connection holds no socket that could be stale, and a statement would begin a transaction."""
+        return True
+
+    def _get_server_version_info(self, connection: Connection) -> tuple[int, ...]:
+        return dbapi.sqlite_version_info
+
+
+@cache
+def _get_nested_engine() -> Engine:
+    """All steps share it, and so its cache of compiled statements."""
+    return create_engine(
+        "quirelog://unused/unused",
+        creator=lambda: dbapi.NestedConnection(_enclosing_transaction.get()),
+        poolclass=NullPool,
+    )
+
+
+@contextmanager
+def open_connection(db: Transaction) -> Iterator[Connection]:
+    """Runs SQLAlchemy Core in `db`. Unless the block raises, its changes commit when `db` does."""
+    if not isinstance(db, Transaction):
+        raise TypeError(f"db must be a Transaction, not {type(db).__name__}; define the step's function with `def`")
+    token = _enclosing_transaction.set(db)
+    try:
+        connection = _get_nested_engine().connect()
+    finally:
+        _enclosing_transaction.reset(token)
+    with connection:
+        yield connection
+        connection.commit()
+
+
+@contextmanager
+def open_session(db: Transaction, **options: Any) -> Iterator[Session]:
+    """As `open_connection`, for the ORM. `options` are those of `Session`, and objects stay readable after the block."""
+    with open_connection(db) as connection, Session(connection, **{"expire_on_commit": False, **options}) as session:
+        yield session
+        session.commit()

@@ -1,0 +1,120 @@
+"""The DB-API driver and the SQLAlchemy dialect, on a cluster."""
+
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from datetime import date
+from decimal import Decimal
+from typing import Any
+
+import pytest
+import sqlalchemy as sa
+
+from quirelog import dbapi
+
+
+@pytest.fixture
+def connection(servers: list[dict[str, Any]], request: pytest.FixtureRequest) -> Iterator[dbapi.Connection]:
+    with closing(dbapi.connect(servers[0]["url"], session=request.node.name)) as connection:
+        with connection:
+            connection.execute("CREATE TABLE account (id INTEGER PRIMARY KEY, name TEXT UNIQUE)")
+        yield connection
+
+
+def list_names(connection: dbapi.Connection) -> list[Any]:
+    return [name for (name,) in connection.execute("SELECT name FROM account ORDER BY id")]
+
+
+def test_cursor_describes_and_fetches_its_result(connection: dbapi.Connection) -> None:
+    cursor = connection.execute("INSERT INTO account VALUES (?, ?)", [2**63 - 1, "cash"])
+    assert (cursor.rowcount, cursor.lastrowid, cursor.description) == (1, 2**63 - 1, None)
+    cursor.execute("SELECT name, :blob AS data FROM account, json_each('[1, 2, 3]')", {"blob": dbapi.Binary(b"\xff")})
+    assert [column[:2] for column in cursor.description] == [("name", dbapi.STRING), ("data", None)]
+    row = ("cash", b"\xff")
+    assert (cursor.fetchone(), cursor.fetchmany(), cursor.fetchall(), cursor.fetchone()) == (row, [row], [row], None)
+
+
+def test_only_a_commit_keeps_changes(connection: dbapi.Connection) -> None:
+    connection.execute("INSERT INTO account (name) VALUES ('lost')")
+    connection.rollback()
+    connection.execute("INSERT INTO account (name) VALUES ('kept')")
+    with pytest.raises(dbapi.IntegrityError):
+        connection.execute("INSERT INTO account (name) VALUES ('kept')")
+    connection.commit()
+    connection.rollback()
+    assert list_names(connection) == ["kept"]
+
+
+def test_transaction_that_sqlite_rolled_back_cannot_continue(connection: dbapi.Connection) -> None:
+    connection.execute("INSERT INTO account (name) VALUES ('lost')")
+    for sql in ("INSERT OR ROLLBACK INTO account (name) VALUES ('lost')", "INSERT INTO account (name) VALUES ('half')"):
+        with pytest.raises(dbapi.IntegrityError):
+            connection.execute(sql)
+    with pytest.raises(dbapi.IntegrityError):
+        connection.commit()
+    assert list_names(connection) == []
+
+
+def test_executemany_takes_more_than_one_request_can(connection: dbapi.Connection) -> None:
+    def generate_parameters() -> Iterator[list[str]]:
+        parameters = [""]
+        for index in range(2_500):
+            parameters[0] = str(index).ljust(1 << 20 if index < 20 else 0)
+            yield parameters
+
+    cursor = connection.cursor().executemany("INSERT INTO account (name) VALUES (trim(?))", generate_parameters())
+    assert cursor.rowcount == 2_500
+    assert list_names(connection) == [str(index) for index in range(2_500)]
+
+
+def test_misuse_raises_the_standard_errors(connection: dbapi.Connection) -> None:
+    with pytest.raises(dbapi.OperationalError, match="no such table"):
+        connection.execute("SELECT * FROM absent")
+    with pytest.raises(dbapi.ProgrammingError, match="Decimal"):
+        connection.execute("SELECT ?", [Decimal(1)])
+    connection.close()
+    with pytest.raises(dbapi.InterfaceError):
+        connection.cursor()
+
+
+def test_server_has_at_least_the_declared_sqlite_version(connection: dbapi.Connection) -> None:
+    (version,) = connection.execute("SELECT sqlite_version()").fetchone()
+    assert tuple(map(int, version.split("."))) >= dbapi.sqlite_version_info
+
+
+def test_sqlalchemy_reflects_its_tables_and_loses_no_update(servers: list[dict[str, Any]]) -> None:
+    url = servers[0]["url"].replace("http", "quirelog") + "/eu/sqlalchemy"
+    engine, metadata = sa.create_engine(url, pool_pre_ping=True), sa.MetaData()
+    account = sa.Table("account", metadata, sa.Column("cents", sa.BigInteger), sa.Column("opened_on", sa.Date))
+    metadata.create_all(engine)
+    with engine.begin() as connection:
+        connection.execute(account.insert().values(cents=0, opened_on=date(2030, 1, 1)))
+
+    def add_cent(_: int) -> int:
+        """Returns 0 if this thread was starved until it lost the lock."""
+        try:
+            with engine.begin() as connection:
+                connection.execute(account.update().values(cents=connection.scalar(sa.select(account.c.cents)) + 1))
+        except sa.exc.OperationalError as error:
+            assert "transaction_conflict" in str(error)
+            return 0
+        return 1
+
+    with ThreadPoolExecutor(8) as threads:
+        commit_count = sum(threads.map(add_cent, range(80)))
+    assert commit_count > 0
+    reader = sa.create_engine(url + "?read_only=true")
+    assert sa.inspect(reader).get_table_names() == ["account"]
+    with reader.connect() as connection:
+        reflected = sa.Table("account", sa.MetaData(), autoload_with=connection)
+        assert connection.execute(reflected.select()).all() == [(commit_count, date(2030, 1, 1))]
+        with pytest.raises(sa.exc.DatabaseError):
+            connection.execute(account.delete())
+    for each in (engine, reader):
+        each.dispose()
+
+
+@pytest.mark.parametrize("url", ["quirelog://127.0.0.1", "quirelog://127.0.0.1/acme?readonly=true"])
+def test_invalid_url_is_refused(url: str) -> None:
+    with pytest.raises(sa.exc.ArgumentError, match="SESSION"):
+        sa.create_engine(url)
