@@ -47,13 +47,13 @@ pub trait Store: Send + Sync + 'static {
         KnownHistory::default()
     }
 
-    /// The longest time that one of the last completed commands waited for the sync of its receipt.
+    /// The longest time that one of the last completed commands waited for its receipt to be recorded.
     fn get_receipt_delay(&self) -> Duration {
         Duration::ZERO
     }
 
-    /// Requires the receipts that an earlier process left in the file at `path`, and from now on syncs each new one there
-    /// before its call completes. While that fails or is slow, `publish` gets them too. Returns the last receipt from a
+    /// Requires the receipts that an earlier process left in the file at `path`, and from now on writes each new one there
+    /// before its call completes. While that or the sync fails or is slow, `publish` gets them too. Returns the last receipt from a
     /// marker that the file holds for each shard. Call it once. The default is for a store that cannot be rolled back.
     fn attach_receipt_file(&self, _path: &Path, _publish: ReceiptPublisher) -> io::Result<Vec<Receipt>> {
         Ok(Vec::new())

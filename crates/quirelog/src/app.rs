@@ -148,8 +148,11 @@ impl App {
 
         let mut server = Server::listen(listener, &config.limits, security)?;
         let join_cluster = async {
-            let heartbeat_client =
-                heartbeat_runtime.spawn(connect_store(transport.clone(), options.stores.clone())).await?;
+            let store_config = StoreClientConfig {
+                is_receipt_sync_strict: options.strict_receipts,
+                ..StoreClientConfig::new(options.stores.clone())
+            };
+            let heartbeat_client = heartbeat_runtime.spawn(connect_store(transport.clone(), store_config)).await?;
             let clock = CheckedClock::start(transport, heartbeat_client.watch_map()).await;
             let store = Arc::new(heartbeat_client.fork_client());
             config.heartbeat_channel = Some((heartbeat_runtime.clone(), Arc::new(heartbeat_client)));
@@ -204,11 +207,11 @@ fn compute_build_id() -> std::io::Result<String> {
 }
 
 /// Waits for the store, which may start later than this process.
-async fn connect_store(transport: Arc<TcpTransport>, mut seeds: Vec<String>) -> StoreClient {
+async fn connect_store(transport: Arc<TcpTransport>, mut config: StoreClientConfig) -> StoreClient {
     // Spreads the first downloads of the cluster map over the store nodes.
-    seeds.shuffle(&mut rand::rng());
+    config.seeds.shuffle(&mut rand::rng());
     loop {
-        match StoreClient::connect(transport.clone(), StoreClientConfig::new(seeds.clone())).await {
+        match StoreClient::connect(transport.clone(), config.clone()).await {
             Ok(client) => return client,
             Err(error) => tracing::warn!(%error, "waiting for the store nodes"),
         }

@@ -39,6 +39,10 @@ pub struct ServeOptions {
     /// deleted while the process is down [default: no disk cache]
     #[arg(long, env = "QUIRELOG_CACHE_DIR", value_name = "DIR")]
     pub cache_dir: Option<PathBuf>,
+    /// Sync each receipt before the reply instead of about 10 ms after it, so that it outlasts any power loss of this
+    /// machine. That adds an fsync to every step
+    #[arg(long, env = "QUIRELOG_STRICT_RECEIPTS", requires = "cache_dir")]
+    pub strict_receipts: bool,
     /// Worker threads [default: the number of cores]
     #[arg(long, env = "QUIRELOG_THREADS", value_name = "COUNT")]
     pub threads: Option<NonZeroUsize>,

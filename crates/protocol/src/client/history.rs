@@ -27,22 +27,22 @@ pub(super) struct Histories {
     workers: Arc<OnceLock<SyncWorkers>>,
 }
 
-/// Dropping it ends the thread that syncs the receipt file, and the task that publishes receipts.
+/// Dropping it ends the threads that write and sync the receipt file, and the task that publishes receipts.
 struct SyncWorkers {
-    sync_requests: SyncSender<()>,
+    write_requests: SyncSender<()>,
     _task: JoinSet<()>,
 }
 
 impl SyncWorkers {
-    fn request_sync(&self) {
-        // If the channel is full, a sync has yet to start.
-        let _ = self.sync_requests.try_send(());
+    fn request_write(&self) {
+        // If the channel is full, a write has yet to start.
+        let _ = self.write_requests.try_send(());
     }
 }
 
 impl Histories {
-    pub fn new(shard_count: u16) -> Self {
-        let (writer, sync) = (WriterId::from_random(quirelog_random::draw_value()), ReceiptSync::default());
+    pub fn new(shard_count: u16, is_sync_strict: bool) -> Self {
+        let (writer, sync) = (WriterId::from_random(quirelog_random::draw_value()), ReceiptSync::new(is_sync_strict));
         sync.lock().histories = vec![KnownHistory::default(); shard_count.into()];
         Self { writer, server: Arc::default(), sync: Arc::new(sync), workers: Arc::default() }
     }
@@ -71,12 +71,12 @@ impl Histories {
         self.server.get_or_init(|| server);
     }
 
-    /// Delivers `results` once `record` is durable.
+    /// Delivers `results` once `record` is recorded; see `ReceiptSync`.
     pub fn record_quorum(&self, shard: ShardId, record: RecordId, results: impl Iterator<Item = CallResult>) {
         self.complete_batch(shard, |known| known.buffered = Some(record), results);
     }
 
-    /// Delivers `results` once `receipt` is durable.
+    /// Delivers `results` once `receipt` is recorded; see `ReceiptSync`.
     pub fn record_acknowledgement(&self, shard: ShardId, receipt: Receipt, results: impl Iterator<Item = CallResult>) {
         self.complete_batch(shard, |known| known.acknowledged = known.acknowledged.max(receipt), results);
     }
@@ -88,7 +88,7 @@ impl Histories {
         known.recorded = receipt;
         if let Some(workers) = self.workers.get() {
             state.record_change();
-            workers.request_sync();
+            workers.request_write();
         }
     }
 
@@ -97,13 +97,18 @@ impl Histories {
         // The thread repeats and reports a failed read.
         let _ = self.sync.load_file(&mut file);
         let recorded_receipts = file.get_recorded_receipts().to_vec();
-        let (sync_requests, receiver) = mpsc::sync_channel(1);
-        let (sync, file) = (self.sync.clone(), Arc::new(Mutex::new(file)));
-        let (thread_sync, thread_file) = (sync.clone(), file.clone());
-        let run_syncs = move || thread_sync.run_syncs(&thread_file, &receiver);
+        let ((write_requests, write_receiver), (sync_requests, sync_receiver)) =
+            (mpsc::sync_channel(1), mpsc::sync_channel(1));
+        let file = Arc::new(Mutex::new(file));
+        let (sync, thread_file) = (self.sync.clone(), file.clone());
+        let run_syncs = move || sync.run_syncs(&thread_file, &sync_receiver);
         thread::Builder::new().name("receipt-sync".to_owned()).spawn(run_syncs)?;
-        let task = JoinSet::from_iter([async move { sync.run_publications(&file, &publish).await }]);
-        self.workers.get_or_init(|| SyncWorkers { sync_requests, _task: task }).request_sync();
+        let sync = self.sync.clone();
+        let run_writes = move || sync.run_writes(&file, &write_receiver, &sync_requests);
+        thread::Builder::new().name("receipt-write".to_owned()).spawn(run_writes)?;
+        let sync = self.sync.clone();
+        let task = JoinSet::from_iter([async move { sync.run_publications(&publish).await }]);
+        self.workers.get_or_init(|| SyncWorkers { write_requests, _task: task }).request_write();
         Ok(recorded_receipts)
     }
 
@@ -121,6 +126,6 @@ impl Histories {
         };
         self.sync.withhold_results(&mut state, results.collect());
         drop(state);
-        workers.request_sync();
+        workers.request_write();
     }
 }

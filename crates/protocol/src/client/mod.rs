@@ -57,6 +57,10 @@ pub struct StoreClientConfig {
     pub flush_interval: Duration,
     /// Bound on the unanswered calls of one shard and kind. Further calls fail with `StoreError::Unavailable`.
     pub max_queued_bytes: usize,
+    /// Whether a call completes only after the sync of its receipt, and not after the write. The evidence of a rollback then
+    /// outlasts a power loss right after a reply. It is off because it adds a second fsync to each step; turn it on where
+    /// store disks may be restored without `recover-store`. See journal/receipt-sync.md.
+    pub is_receipt_sync_strict: bool,
 }
 
 impl StoreClientConfig {
@@ -73,6 +77,7 @@ impl StoreClientConfig {
             vote_window: 8,
             flush_interval: Duration::from_millis(1),
             max_queued_bytes: 128 << 20,
+            is_receipt_sync_strict: false,
         }
     }
 }
@@ -95,7 +100,7 @@ impl StoreClient {
     pub async fn connect(transport: Arc<dyn Transport>, config: StoreClientConfig) -> Result<Self, StoreError> {
         let congestion = Congestion::new();
         let initial_map = map_watcher::fetch_initial_map(&*transport, &config, &congestion).await?;
-        let histories = Histories::new(initial_map.settings.shard_count);
+        let histories = Histories::new(initial_map.settings.shard_count, config.is_receipt_sync_strict);
         let (map_sender, map) = watch::channel(initial_map);
         let (event_sender, events) = mpsc::unbounded_channel();
         let (caller, paced_events) = Caller::new(event_sender.clone());

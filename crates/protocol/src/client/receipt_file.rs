@@ -59,11 +59,8 @@ impl ReceiptFile {
         let file = self.file.take().map_or_else(|| self.open_file().map(Arc::new), Ok)?;
         quirelog_faults::reach("receipt_file.writing");
         file.write_all_at(&entries.concat(), 0)?;
+        require_link(&file)?;
         Ok(self.file.insert(file).clone())
-    }
-
-    pub fn is_open(&self) -> bool {
-        self.file.is_some()
     }
 
     /// The next write opens or creates the file again.
@@ -85,6 +82,10 @@ impl ReceiptFile {
 pub(super) fn sync_file(file: &File) -> io::Result<()> {
     quirelog_faults::reach("receipt_file.syncing");
     file.sync_data()?;
+    require_link(file)
+}
+
+fn require_link(file: &File) -> io::Result<()> {
     if file.metadata()?.nlink() == 0 { Err(io::Error::other("the file was deleted")) } else { Ok(()) }
 }
 
