@@ -24,6 +24,15 @@ const MAX_CONNECTION_COUNT: u64 = 16_384;
 const RESERVED_DESCRIPTOR_COUNT: u64 = 256;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
+/// How many files a store node may keep open only to read them faster. Its connections leave it that many descriptors.
+pub fn get_cached_descriptor_limit() -> u64 {
+    count_spare_descriptors() / 5
+}
+
+fn count_spare_descriptors() -> u64 {
+    quirelog_process::get_descriptor_limit().saturating_sub(RESERVED_DESCRIPTOR_COUNT)
+}
+
 /// Unique among the connections of one listener.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
@@ -113,7 +122,7 @@ impl Listener {
     /// As `serve`, but the listener stays bound for another handler.
     pub async fn accept_connections<H: ConnectionHandler>(&self, handler: Arc<H>) {
         // A relayed connection takes two descriptors.
-        let spare_count = quirelog_process::get_descriptor_limit().saturating_sub(RESERVED_DESCRIPTOR_COUNT);
+        let spare_count = count_spare_descriptors() - get_cached_descriptor_limit();
         let max_connection_count = (spare_count / 2).clamp(MIN_CONNECTION_COUNT, MAX_CONNECTION_COUNT) as usize;
         let mut tasks = JoinSet::new();
         for id in (0..).map(ConnectionId) {

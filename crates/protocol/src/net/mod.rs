@@ -15,7 +15,9 @@ mod transport;
 pub use certificates::{CertificateSettings, create_certificate_authority, issue_node_certificate};
 pub use connection::{Connection, Identity, wait_after_refusal};
 pub use frame::{FrameReader, MAX_FRAME_BYTES, encode_frame_header};
-pub use listener::{ConnectionHandler, ConnectionId, Listener, Responder, serve_connection};
+pub use listener::{
+    ConnectionHandler, ConnectionId, Listener, Responder, get_cached_descriptor_limit, serve_connection,
+};
 pub use node_time::fetch_node_time_ms;
 pub(crate) use response_parts::ResponseDecoder;
 pub use sender::{FrameSender, SendError};

@@ -8,11 +8,12 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
+use super::DiskConfig;
 use super::directory::{DataDirectory, create_directory, describe_io_error, quarantine_directory, replace_file};
 use super::erasure::ErasureTimer;
 use super::scrub::ScrubCursor;
@@ -29,6 +30,7 @@ type Maps = Mutex<BTreeMap<GroupId, Arc<ValueMap>>>;
 pub(super) struct FileStorage {
     path: PathBuf,
     pacer: Arc<WritePacer>,
+    descriptors: Arc<Semaphore>,
     current: Maps,
     staged: Maps,
     /// The maps that the start could not read. They count as absent, and stay until a later generation is installed.
@@ -40,8 +42,10 @@ pub(super) struct FileStorage {
 }
 
 impl FileStorage {
-    pub fn open(path: PathBuf, erasure_interval: Duration, directory: Arc<DataDirectory>) -> DiskResult<Self> {
+    pub fn open(path: PathBuf, config: DiskConfig, directory: Arc<DataDirectory>) -> DiskResult<Self> {
         let pacer = Arc::default();
+        let descriptors =
+            Arc::new(Semaphore::new(config.max_open_file_count.min(Semaphore::MAX_PERMITS as u64) as usize));
         let generations = list_generations(&path).map_err(|error| describe_io_error(&path, error))?;
         let next_generation = generations.last_key_value().map_or(0, |(generation, _)| generation + 1).into();
         let mut installed_paths = BTreeMap::new();
@@ -55,7 +59,7 @@ impl FileStorage {
         }
         let (mut current, mut unreadable_paths) = (BTreeMap::new(), BTreeMap::new());
         for (group, map_path) in installed_paths {
-            let result = ValueMap::open(map_path.clone(), &pacer);
+            let result = ValueMap::open(map_path.clone(), &pacer, &descriptors);
             if has_unreadable_file(&map_path).map_err(|error| describe_io_error(&map_path, error))? {
                 tracing::error!(%group, path = %map_path.display(), "cannot read a value file; replace the disk");
                 unreadable_paths.insert(group, map_path);
@@ -70,9 +74,10 @@ impl FileStorage {
             }
         }
         Ok(Self {
-            erasure_timer: ErasureTimer::open(path.with_file_name("applied-erased"), erasure_interval)?,
+            erasure_timer: ErasureTimer::open(path.with_file_name("applied-erased"), config.erasure_interval)?,
             path,
             pacer,
+            descriptors,
             current: current.into(),
             staged: Maps::default(),
             unreadable_paths,
@@ -85,7 +90,7 @@ impl FileStorage {
     fn create_map(&self, group: GroupId) -> DiskResult<Arc<ValueMap>> {
         let generation = self.next_generation.fetch_add(1, Ordering::Relaxed);
         let path = create_directory(&self.path.join(format!("{}-{generation}", group.0)))?;
-        ValueMap::open(path, &self.pacer).map(Arc::new)
+        ValueMap::open(path, &self.pacer, &self.descriptors).map(Arc::new)
     }
 
     fn get_or_create_current(&self, group: GroupId) -> DiskResult<Arc<ValueMap>> {

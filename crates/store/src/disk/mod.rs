@@ -38,6 +38,8 @@ pub struct DiskConfig {
     pub log_purge_threshold_bytes: u64,
     /// The longest time between two rewrites of the files that hold dead data.
     pub erasure_interval: Duration,
+    /// The most value files that stay open between their reads.
+    pub max_open_file_count: u64,
 }
 
 impl Default for DiskConfig {
@@ -47,6 +49,7 @@ impl Default for DiskConfig {
             log_file_bytes: rand::random_range(56..=72) << 20,
             log_purge_threshold_bytes: 1 << 30,
             erasure_interval: Duration::from_secs(12 * 3600),
+            max_open_file_count: quirelog_protocol::net::get_cached_descriptor_limit(),
         }
     }
 }
@@ -73,6 +76,6 @@ pub fn open_disks_with_config(data_dir: &Path, runtime_dir: &Path, config: DiskC
         }
         result => result,
     }?;
-    let applied = FileStorage::open(create_directory(&data_dir.join("applied"))?, config.erasure_interval, directory)?;
+    let applied = FileStorage::open(create_directory(&data_dir.join("applied"))?, config, directory)?;
     Ok(Disks { log: Arc::new(log), applied: Arc::new(applied), witness: Arc::new(witness) })
 }

@@ -6,8 +6,8 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use quirelog_protocol::codec::{decode_message, encode_message};
 use quirelog_state::MAX_KEY_BYTES;
 use serde::{Deserialize, Serialize};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::damage::DamageFlag;
@@ -192,20 +193,30 @@ impl Drop for SharedPath {
     }
 }
 
-/// It is opened for each read, so the number of files is not limited by the number of descriptors.
 pub struct ValueFile {
     pub id: u64,
     pub location: SharedPath,
     /// A damaged file is rewritten, so that further damage does not add to it.
     pub damage: DamageFlag,
+    /// Set by the first read that gets a permit of `descriptors`. Until then each read opens the file, so the number of
+    /// files is not limited by the number of descriptors.
+    open_file: OnceLock<(File, OwnedSemaphorePermit)>,
+    descriptors: Arc<Semaphore>,
     /// Declared last, so that the directory outlives its files.
     directory: Arc<SharedPath>,
 }
 
 impl ValueFile {
-    pub fn new(directory: &Arc<SharedPath>, id: u64) -> Self {
+    pub fn new(directory: &Arc<SharedPath>, id: u64, descriptors: &Arc<Semaphore>) -> Self {
         let location = SharedPath::new(directory.path.join(format!("{id}.{FILE_EXTENSION}")));
-        Self { id, location, damage: DamageFlag::default(), directory: directory.clone() }
+        Self {
+            id,
+            location,
+            damage: DamageFlag::default(),
+            open_file: OnceLock::new(),
+            descriptors: descriptors.clone(),
+            directory: directory.clone(),
+        }
     }
 
     /// `values` are those of `footer`. Returns the size of the file.
@@ -300,13 +311,24 @@ impl ValueFile {
         if bytes.len() as u64 == size_bytes { Ok(bytes.into()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }
 
+    fn use_open_file<T>(&self, read: impl FnOnce(&File) -> io::Result<T>) -> io::Result<T> {
+        if let Some((file, _)) = self.open_file.get() {
+            return read(file);
+        }
+        let file = File::open(&self.location.path)?;
+        match self.descriptors.clone().try_acquire_owned() {
+            Ok(permit) => read(&self.open_file.get_or_init(|| (file, permit)).0),
+            Err(_) => read(&file),
+        }
+    }
+
     fn read_file<T>(&self, read: impl FnOnce(&ZeroFillingFile<File>) -> io::Result<T>) -> DiskResult<T> {
         let path = &self.location.path;
-        let read_checked = |file| {
-            let file = ZeroFillingFile::new(&file);
+        let read_checked = |file: &File| {
+            let file = ZeroFillingFile::new(file);
             read(&file).or_else(|error| file.require_complete_reads().and(Err(error)))
         };
-        File::open(path).and_then(read_checked).map_err(|error| match error.kind() {
+        self.use_open_file(read_checked).map_err(|error| match error.kind() {
             io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData | io::ErrorKind::NotFound => {
                 DiskError::Corrupt(format!("{}: {error}", path.display()))
             }

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use imbl::OrdMap;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use super::directory::describe_io_error;
 use super::value_file::{
@@ -36,6 +37,7 @@ const SCRUBBED_VALUE_COUNT: usize = 64;
 pub(super) struct ValueMap {
     directory: Arc<SharedPath>,
     pacer: Arc<WritePacer>,
+    descriptors: Arc<Semaphore>,
     /// The lock is never held during I/O.
     current: Mutex<Arc<Version>>,
     /// Inputs of the last write's compactions. A view from before that write usually ends before the next one starts,
@@ -76,14 +78,14 @@ impl FileUsage {
 }
 
 impl ValueMap {
-    pub fn open(path: PathBuf, pacer: &Arc<WritePacer>) -> DiskResult<Self> {
+    pub fn open(path: PathBuf, pacer: &Arc<WritePacer>, descriptors: &Arc<Semaphore>) -> DiskResult<Self> {
         let file_ids = list_file_ids(&path).map_err(|error| describe_io_error(&path, error))?;
         let directory = Arc::new(SharedPath::new(path));
         let (mut version, mut dead_values) = (Version::default(), HashSet::new());
         // Newest first, since only a newer file can make a value dead.
         let mut unread_ids = Vec::from_iter(file_ids.iter().copied().max());
         while let Some(id) = unread_ids.pop() {
-            let file = Arc::new(ValueFile::new(&directory, id));
+            let file = Arc::new(ValueFile::new(&directory, id, descriptors));
             let (footer, size_bytes) = file.read_footer()?;
             let (mut live_bytes, mut value_bytes) = (0, 0);
             for (key, location) in footer.list_locations(id) {
@@ -105,11 +107,12 @@ impl ValueMap {
             );
         }
         for id in file_ids.into_iter().filter(|id| !version.files.contains_key(id)) {
-            ValueFile::new(&directory, id).location.mark_obsolete();
+            ValueFile::new(&directory, id, descriptors).location.mark_obsolete();
         }
         Ok(Self {
             directory,
             pacer: pacer.clone(),
+            descriptors: descriptors.clone(),
             current: Mutex::new(Arc::new(version)),
             retired_files: Mutex::default(),
             erased_file_id: Mutex::default(),
@@ -239,7 +242,7 @@ impl ValueMap {
             dead_values.extend(replaced_location.and_then(|location| version.release_value(location)));
         }
         footer.dead_values = dead_values;
-        let file = Arc::new(ValueFile::new(&self.directory, id));
+        let file = Arc::new(ValueFile::new(&self.directory, id, &self.descriptors));
         let size_bytes = file.write(values, &footer, &self.pacer)?;
         version.files.insert(
             id,

@@ -27,6 +27,7 @@ const CONFIG: DiskConfig = DiskConfig {
     log_file_bytes: 16 << 10,
     log_purge_threshold_bytes: 64 << 10,
     erasure_interval: std::time::Duration::from_secs(3600),
+    max_open_file_count: 4,
 };
 
 type Model = BTreeMap<Bytes, Bytes>;
@@ -327,6 +328,35 @@ fn replaced_large_files_are_freed_unless_a_view_reads_them() {
     assert!(old_view.get(b"key").unwrap() == Some(create_value(0)));
     assert!(disks.applied.open_view(GROUP).get(b"key").unwrap() == Some(create_value(20)));
     assert!(get_total_bytes(&root.path().join("data/applied")) < 16 << 20);
+}
+
+/// Includes files that were deleted, whose blocks a descriptor would keep on the disk.
+#[cfg(target_os = "linux")]
+fn list_open_value_files(root: &TempDir) -> Vec<PathBuf> {
+    let directory = root.path().canonicalize().unwrap().join("data/applied");
+    let paths = fs::read_dir("/proc/self/fd").unwrap().filter_map(|entry| fs::read_link(entry.ok()?.path()).ok());
+    paths.filter(|path| path.starts_with(&directory)).collect()
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_bounded_number_of_value_files_stay_open_until_they_are_replaced() {
+    let root = tempdir().unwrap();
+    let disks = open_node(root.path()).unwrap();
+    let write_and_read_files = || {
+        let keys = (0..2 * CONFIG.max_open_file_count).map(|index| Bytes::from(format!("key-{index}")));
+        for key in keys {
+            disks.applied.write(GROUP, &[(key.clone(), Some(key.clone()))]).unwrap();
+            assert_eq!(disks.applied.open_view(GROUP).get(&key).unwrap(), Some(key));
+        }
+    };
+    for _ in 0..2 {
+        write_and_read_files();
+        assert_eq!(list_open_value_files(&root).len() as u64, CONFIG.max_open_file_count);
+        disks.applied.begin_staging(GROUP).unwrap();
+        disks.applied.install_staged(GROUP).unwrap();
+        assert_eq!(list_open_value_files(&root), [] as [PathBuf; 0]);
+    }
 }
 
 #[test]

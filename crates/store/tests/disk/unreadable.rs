@@ -48,7 +48,9 @@ fn unreadable_value_file_stops_no_other_group_and_a_snapshot_replaces_it() {
 #[test]
 fn read_errors_that_pass_discard_no_value() {
     let (root, path) = create_maps();
-    let disks = open_node(root.path()).unwrap();
+    // `make_unreadable` replaces the file, which affects no descriptor that is already open.
+    let config = DiskConfig { max_open_file_count: 0, ..CONFIG };
+    let disks = open_disks_with_config(&root.path().join("data"), &root.path().join("runtime"), config).unwrap();
     let contents_path = make_unreadable(&root, &path);
     let result = disks.applied.open_view(GROUP).get(&KEY);
     assert!(matches!(result, Err(DiskError::Io(_))), "{result:?}");

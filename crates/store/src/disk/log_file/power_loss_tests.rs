@@ -39,8 +39,12 @@ pub(super) fn record_sync(path: &Path) {
 }
 
 fn open_erasing_node(root: &Path) -> Disks {
-    let config =
-        DiskConfig { log_file_bytes: 4 << 20, log_purge_threshold_bytes: 4 << 20, erasure_interval: Duration::ZERO };
+    let config = DiskConfig {
+        log_file_bytes: 4 << 20,
+        log_purge_threshold_bytes: 4 << 20,
+        erasure_interval: Duration::ZERO,
+        ..DiskConfig::default()
+    };
     open_disks_with_config(&root.join("data"), &root.join("runtime"), config).unwrap()
 }
 
