@@ -15,7 +15,7 @@ impl ShardMachine {
         let (lsn, charged_bytes) = (record.state.lsn, self.get_charged_bytes());
         let owned_session = self
             .sessions
-            .get_mut(&record.uid)
+            .get(&record.uid)
             .filter(|session| session.epoch == record.epoch || has_defect(Defect::NoEpochCheckOnCommit))
             .and_then(|session| Some((session.owner?, session)));
         let Some((owner, session)) = owned_session else {
@@ -46,25 +46,35 @@ impl ShardMachine {
         budget.spend_credit(account, charge_bytes);
 
         let record = self.archive.record_commit(&session.id, record);
-        session.append_record(record, &mut self.index, &mut self.unflushed.segments);
+        self.append_record(record);
         Ok(())
+    }
+
+    /// `record` follows the state of its session.
+    pub(super) fn append_record(&mut self, record: CommitRecord) {
+        let uid = record.uid;
+        self.sessions
+            .change_entry(&uid, |session| session.append_record(record, &mut self.index, &mut self.unflushed.segments));
     }
 }
 
 impl SessionRecord {
-    pub(super) fn append_record(
+    /// Returns the difference to the session's hash.
+    fn append_record(
         &mut self,
         record: CommitRecord,
         index: &mut SessionIndex,
         unflushed: &mut UnflushedSegments,
-    ) {
+    ) -> u64 {
+        let hash_before = self.compute_last_state_hash();
         let (entry_before, charge_bytes) = (self.get_index_entry(), get_record_charge(&record));
         self.state = record.state;
         self.summary = record.summary;
         self.bytes.hot += charge_bytes;
         self.bytes.tail += charge_bytes;
-        self.tail.append_record(record, unflushed);
+        let entry_hash = self.tail.append_record(record, unflushed);
         index.replace_entry(self, &entry_before, &self.get_index_entry());
+        self.compute_last_state_hash().wrapping_sub(hash_before).wrapping_add(entry_hash)
     }
 }
 

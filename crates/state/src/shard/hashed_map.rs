@@ -13,8 +13,15 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::storage::serialize_value;
 
+pub const MAX_CHANGED_ENTRY_COUNT: usize = 32;
+
 pub fn hash_value(value: &impl Serialize) -> u64 {
     xxh3_64(&serialize_value(value))
+}
+
+/// For the step path, where `hash_value` would allocate.
+pub fn hash_words<const COUNT: usize>(words: [u64; COUNT]) -> u64 {
+    xxh3_64(words.map(u64::to_le_bytes).as_flattened())
 }
 
 /// The map inside a `HashedMap`.
@@ -68,6 +75,21 @@ impl<K: Clone + Eq + Hash, V, M: Entries<K, V>> HashedMap<K, V, M> {
         Some(value)
     }
 
+    /// Changes an existing entry without hashing it. `change` returns the wrapping difference that it makes to its hash.
+    pub fn change_entry(&mut self, key: &K, change: impl FnOnce(&mut V) -> u64) {
+        let difference = change(self.entries.get_value(key).expect("the caller found the entry"));
+        if !self.changed_keys.contains(key) {
+            self.hash_sum = self.hash_sum.wrapping_add(difference);
+        }
+    }
+
+    /// Hashes the changed entries if they are many, which bounds the time of the next `compute_hash`.
+    pub fn limit_changed_entries(&mut self) {
+        if self.changed_keys.len() >= MAX_CHANGED_ENTRY_COUNT {
+            self.compute_hash();
+        }
+    }
+
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
         let previous_value = self.remove(&key);
         self.changed_keys.insert(key.clone());
@@ -81,6 +103,11 @@ impl<K: Clone + Eq + Hash, V, M: Entries<K, V>> HashedMap<K, V, M> {
             self.hash_sum = self.hash_sum.wrapping_sub((self.hash_entry)(key, &value));
         }
         Some(value)
+    }
+
+    #[cfg(test)]
+    pub fn count_changed_entries(&self) -> usize {
+        self.changed_keys.len()
     }
 
     pub fn compute_hash(&mut self) -> u64 {
@@ -173,11 +200,14 @@ mod tests {
         for step in 0..5_000_u64 {
             let random = hash_value(&step);
             let (key, value) = (random % 5, random / 5 % 3);
-            match random / 15 % 6 {
+            match random / 15 % 7 {
                 0 | 1 => _ = map.insert(key, value),
                 2 => _ = map.get_mut(&key).map(|stored| *stored = value),
                 3 => _ = map.remove(&key),
                 4 => _ = map.remove_matching(|_, stored| *stored == value),
+                5 if map.contains_key(&key) => map.change_entry(&key, |stored| {
+                    hash_value(&(key, value)).wrapping_sub(hash_value(&(key, std::mem::replace(stored, value))))
+                }),
                 _ => {
                     let hash = map.compute_hash();
                     assert_eq!(hash, HashedMap::from_iter(map.clone()).compute_hash(), "at step {step}");

@@ -323,6 +323,7 @@ impl ShardMachine {
         if !session.is_deleted || !session.pins.is_empty() {
             self.sessions.insert(uid, session);
         }
+        self.sessions.limit_changed_entries();
         output
     }
 }

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::hashed_map::hash_words;
 use super::keys::get_segment_key;
 use crate::storage::{
     StateWrite, StorageError, decode_payload, encode_parts, get_unverified_payload, report_corruption, serialize_value,
@@ -35,6 +36,11 @@ impl Entry {
     fn new(record: &CommitRecord) -> Self {
         let DatabaseState { lsn, checksum, page_count, .. } = record.state;
         Self { lsn, checksum, page_count, charge_bytes: get_record_charge(record) as u32 }
+    }
+
+    fn compute_hash(&self, uid: SessionUid) -> u64 {
+        let Self { lsn, checksum, page_count, charge_bytes } = *self;
+        hash_words([uid.0, lsn.0, checksum.0, page_count.into(), charge_bytes.into()])
     }
 }
 
@@ -90,14 +96,15 @@ pub struct Tail {
 }
 
 impl Tail {
-    /// Unlike the segments, they do not depend on when the shard was flushed.
-    pub fn get_entries(&self) -> &impl Serialize {
-        &self.entries
+    /// The sum of the entries' hashes. Unlike the segments, they do not depend on when the shard was flushed.
+    pub fn compute_hash(&self, uid: SessionUid) -> u64 {
+        self.entries.iter().fold(0, |sum, entry| sum.wrapping_add(entry.compute_hash(uid)))
     }
 
-    pub fn append_record(&mut self, record: CommitRecord, unflushed: &mut UnflushedSegments) {
+    /// Returns what that adds to `compute_hash`.
+    pub fn append_record(&mut self, record: CommitRecord, unflushed: &mut UnflushedSegments) -> u64 {
         let (uid, lsn, size_bytes) = (record.uid, record.state.lsn, get_record_charge(&record));
-        self.entries.push(Entry::new(&record));
+        let entry_hash = self.entries.push_mut(Entry::new(&record)).compute_hash(uid);
         unflushed.size_bytes += size_bytes;
         if let Some(range) = self.segments.last_mut().filter(|range| range.end().next() == lsn)
             && let Some(segment) = unflushed.segments.get_mut(&(uid, *range.start()))
@@ -110,6 +117,7 @@ impl Tail {
             self.segments.push(lsn..=lsn);
             unflushed.segments.insert((uid, lsn), Segment { records: vec![record], size_bytes });
         }
+        entry_hash
     }
 
     pub fn append_segment(&mut self, records: &[CommitRecord]) {

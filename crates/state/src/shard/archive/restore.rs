@@ -201,8 +201,7 @@ impl ShardMachine {
         if record.state.lsn > state.lsn {
             validate_record(&state, &record)?;
             self.check_restore_capacity(get_record_charge(&record))?;
-            let session = self.sessions.get_mut(&record.uid).expect("the session was found above");
-            session.append_record(record, &mut self.index, &mut self.unflushed.segments);
+            self.append_record(record);
         }
         Ok(())
     }
