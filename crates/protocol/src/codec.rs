@@ -1,7 +1,7 @@
 //! The serialization of every message.
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed message: {0}")]
@@ -19,13 +19,7 @@ pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeErro
     postcard::from_bytes_exact(bytes).map_err(|error| DecodeError(error.to_string()))
 }
 
-/// Decodes a concatenation of messages.
-pub(crate) fn decode_sequence<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<Vec<T>, DecodeError> {
-    let mut messages = Vec::new();
-    while !bytes.is_empty() {
-        let (message, remainder) = postcard::take_from_bytes(bytes).map_err(|error| DecodeError(error.to_string()))?;
-        messages.push(message);
-        bytes = remainder;
-    }
-    Ok(messages)
+/// Decodes the first of a concatenation of messages, and returns the others too.
+pub(crate) fn take_message<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), DecodeError> {
+    postcard::take_from_bytes(bytes).map_err(|error| DecodeError(error.to_string()))
 }

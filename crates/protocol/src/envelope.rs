@@ -7,10 +7,9 @@ use bytes::Bytes;
 use quirelog_format::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{DecodeError, decode_sequence, encode_message};
+pub use crate::command_batch::CommandBatch;
 use crate::control::{ClusterMap, ControlReply, ControlRequest, NodeId, ServerId};
-use crate::shard::{Command, KnownHistory, Ownership, Query, Rejection, Reply, Votes};
-use crate::version::VersionRange;
+use crate::shard::{KnownHistory, Ownership, Query, Rejection, Reply, Votes};
 
 /// A Raft group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -24,27 +23,6 @@ impl fmt::Display for GroupId {
         match self {
             Self::Control => formatter.write_str("the control group"),
             Self::Shard(shard) => write!(formatter, "shard {shard}"),
-        }
-    }
-}
-
-/// Concatenated encoded commands. A leader puts these bytes in a log entry unchanged.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CommandBatch(pub Bytes);
-
-impl CommandBatch {
-    pub fn encode<'a>(commands: impl IntoIterator<Item = &'a Command>) -> Self {
-        Self(commands.into_iter().map(encode_message).collect::<Vec<_>>().concat().into())
-    }
-
-    pub fn decode(&self) -> Result<Vec<Command>, DecodeError> {
-        let commands: Vec<Command> = decode_sequence(&self.0)?;
-        // To the release before it, the test builds' next command must be as unknown as any other new one.
-        match commands.iter().map(Command::get_required_version).max() {
-            Some(version) if version > VersionRange::get_supported().max => {
-                Err(DecodeError(format!("a command requires protocol version {version}")))
-            }
-            _ => Ok(commands),
         }
     }
 }

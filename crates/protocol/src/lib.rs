@@ -2,6 +2,7 @@
 
 mod client;
 pub mod codec;
+mod command_batch;
 pub mod control;
 pub mod crash;
 pub mod envelope;
