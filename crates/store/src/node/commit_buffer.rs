@@ -4,17 +4,20 @@
 //! the replica has applied it or the end of its epoch. A record that lacks its predecessor was never acknowledged, so
 //! it may also expire. Its bytes stay on disk for as long as the Raft log refers to them; see `references`.
 
+mod chain;
 mod references;
 
 use std::collections::BTreeMap;
+use std::collections::btree_map;
 
 use quirelog_faults::{Defect, has_defect};
 use quirelog_format::{CommitRecord, DatabaseState, Lsn};
 use quirelog_protocol::codec::encode_message;
 use quirelog_protocol::shard::{BufferId, Ownership, RecordId, get_record_charge};
-use quirelog_state::{EpochStatus, ShardMachine, validate_record};
+use quirelog_state::{EpochStatus, ShardMachine};
 use serde::{Deserialize, Serialize};
 
+use self::chain::{BufferedRecord, Chain};
 pub use self::references::read_whole_entries;
 use self::references::{RecordLocation, ReferencePins, read_buffer_entry, replace_records};
 use super::config::to_ticks;
@@ -36,42 +39,6 @@ struct BufferRecord {
     retained_index: u64,
     first_index: u64,
     next_index: u64,
-}
-
-struct BufferedRecord {
-    record: CommitRecord,
-    location: RecordLocation,
-    /// The sequence number of its write. Until it is durable the record counts toward the buffer's size, which
-    /// bounds the queue of a stalled disk.
-    write_sequence: u64,
-    received_tick: u64,
-}
-
-/// The buffered records of one epoch.
-#[derive(Default)]
-struct Chain {
-    records: BTreeMap<Lsn, BufferedRecord>,
-    /// The last state that the applied state and the records lead to without a gap.
-    complete_state: DatabaseState,
-    /// The last LSN that this replica has proposed in its current term as the leader.
-    proposed_lsn: Lsn,
-}
-
-impl Chain {
-    fn advance(&mut self, applied_state: DatabaseState) {
-        if applied_state.lsn > self.complete_state.lsn {
-            self.complete_state = applied_state;
-        }
-        while let Some(BufferedRecord { record, .. }) = self.records.get(&self.complete_state.lsn.next())
-            && validate_record(&self.complete_state, record).is_ok()
-        {
-            self.complete_state = record.state;
-        }
-    }
-
-    fn list_records_after(&self, lsn: Lsn) -> impl Iterator<Item = &CommitRecord> {
-        self.records.range(lsn.next()..).map(|(_, buffered)| &buffered.record)
-    }
 }
 
 pub struct CommitBuffer {
@@ -173,7 +140,7 @@ impl CommitBuffer {
         records.retain(|record| {
             self.chains
                 .get(&RecordId::from(record).ownership)
-                .is_none_or(|chain| !chain.records.contains_key(&record.state.lsn))
+                .is_none_or(|chain| chain.find_record(record.state.lsn).is_none())
         });
         if records.is_empty() {
             return;
@@ -187,19 +154,23 @@ impl CommitBuffer {
     fn add_records(&mut self, records: Vec<CommitRecord>, log_index: u64, received_tick: u64) {
         for (record_index, record) in records.into_iter().enumerate() {
             let chain = self.chains.entry(RecordId::from(&record).ownership).or_default();
-            chain.records.entry(record.state.lsn).or_insert_with(|| {
-                self.size_bytes += get_record_charge(&record);
-                self.unproposed_bytes += get_record_charge(&record);
-                let location = RecordLocation { log_index, record_index };
-                BufferedRecord { record, location, write_sequence: self.write_sequence, received_tick }
-            });
+            let (charge_bytes, location) = (get_record_charge(&record), RecordLocation { log_index, record_index });
+            if chain.insert_record(BufferedRecord {
+                record,
+                location,
+                write_sequence: self.write_sequence,
+                received_tick,
+            }) {
+                self.size_bytes += charge_bytes;
+                self.unproposed_bytes += charge_bytes;
+            }
         }
     }
 
     /// Prepares Raft `entries` for the disk: a record that this buffer holds is not written again.
     pub fn replace_buffered_records(&mut self, entries: &mut [Entry]) {
         let find_location = |record: &CommitRecord| {
-            let buffered = self.chains.get(&RecordId::from(record).ownership)?.records.get(&record.state.lsn)?;
+            let buffered = self.chains.get(&RecordId::from(record).ownership)?.find_record(record.state.lsn)?;
             (buffered.record == *record).then_some(buffered.location)
         };
         for entry in entries {
@@ -230,34 +201,33 @@ impl CommitBuffer {
         chain.complete_state.lsn
     }
 
+    /// Call it after `machine` has applied records of `ownerships`, while their sessions are in the CPU's caches. Every
+    /// proposal and collection visits the whole buffer, so it must hold little more than the unapplied records.
+    pub fn drop_applied_records(&mut self, machine: &ShardMachine, ownerships: &[Ownership]) {
+        for &ownership in ownerships {
+            let btree_map::Entry::Occupied(mut entry) = self.chains.entry(ownership) else { continue };
+            self.size_bytes -= entry.get_mut().drop_applied_records(machine.get_epoch_status(ownership));
+            if entry.get().is_empty() {
+                entry.remove();
+            }
+        }
+    }
+
     /// Drops what `machine` has applied or would refuse. `may_expire` is false while the replica has applied less than
     /// it once had, when an acknowledged record can seem to lack its predecessor.
     pub fn prune(&mut self, context: &mut Context, machine: &ShardMachine, may_expire: bool) {
-        let mut first_index = self.record.next_index;
+        let has_expired = |buffered: &BufferedRecord| {
+            may_expire
+                && buffered.write_sequence <= context.persisted_sequence
+                && context.tick - buffered.received_tick >= EXPIRY_TICKS
+        };
         self.chains.retain(|&ownership, chain| {
-            let applied_lsn = match machine.get_epoch_status(ownership) {
-                EpochStatus::Current { state, .. } => {
-                    chain.advance(state);
-                    state.lsn
-                }
-                EpochStatus::Unknown => Lsn(0),
-                EpochStatus::Ended => Lsn(u64::MAX),
-            };
-            chain.records.retain(|&lsn, buffered| {
-                let has_expired = lsn > chain.complete_state.lsn
-                    && may_expire
-                    && buffered.write_sequence <= context.persisted_sequence
-                    && context.tick - buffered.received_tick >= EXPIRY_TICKS;
-                let is_needed = lsn > applied_lsn && !has_expired;
-                if is_needed {
-                    first_index = first_index.min(buffered.location.log_index);
-                } else {
-                    self.size_bytes -= get_record_charge(&buffered.record);
-                }
-                is_needed
-            });
-            !chain.records.is_empty()
+            self.size_bytes -= chain.drop_applied_records(machine.get_epoch_status(ownership));
+            self.size_bytes -= chain.drop_records_after_gap(has_expired);
+            !chain.is_empty()
         });
+        let first_index =
+            self.chains.values().filter_map(Chain::find_first_log_index).min().unwrap_or(self.record.next_index);
         self.record.first_index = first_index;
         self.record.retained_index = self.pins.get_first_buffer_index().unwrap_or(first_index);
         let has_changed = self.stored_record.is_some_and(|stored_record| stored_record != self.record);
@@ -270,7 +240,7 @@ impl CommitBuffer {
     pub fn take_proposals(&mut self, machine: &ShardMachine) -> Vec<CommitRecord> {
         self.unproposed_bytes = 0;
         let mut proposals = Vec::new();
-        for (&ownership, chain) in &mut self.chains {
+        for (&ownership, chain) in self.chains.iter_mut().filter(|(_, chain)| chain.has_unproposed_record()) {
             let EpochStatus::Current { state, .. } = machine.get_epoch_status(ownership) else { continue };
             chain.advance(state);
             let records = chain.list_records_after(chain.proposed_lsn.max(state.lsn));

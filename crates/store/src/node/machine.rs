@@ -8,7 +8,7 @@ use quirelog_format::ShardId;
 use quirelog_protocol::codec::decode_message;
 use quirelog_protocol::control::{ClusterSettings, ControlReply, NodeId, StoreInfo};
 use quirelog_protocol::envelope::CommandBatch;
-use quirelog_protocol::shard::Rejection;
+use quirelog_protocol::shard::{Command, Ownership, RecordId, Rejection};
 use quirelog_state::{Answer, ControlMachine, ShardMachine, StateChanges, StorageError};
 
 use super::record::{APPLIED_RECORD_KEY, AppliedRecord, LogPosition, LogRecord, Membership, decode_record};
@@ -22,8 +22,20 @@ pub enum Machine {
 }
 
 pub enum EntryResult {
-    Shard(Vec<Result<Answer, Rejection>>),
+    Shard {
+        answers: Vec<Result<Answer, Rejection>>,
+        /// Of each commit record in the entry.
+        ownerships: Vec<Ownership>,
+    },
     Control(Result<ControlReply, Rejection>),
+}
+
+pub fn list_record_ownerships(commands: &[Command]) -> Vec<Ownership> {
+    let find_ownership = |command: &Command| match command {
+        Command::Commit(record) | Command::CommitBuffered(record) => Some(RecordId::from(record).ownership),
+        _ => None,
+    };
+    commands.iter().filter_map(find_ownership).collect()
 }
 
 impl Machine {
@@ -31,7 +43,9 @@ impl Machine {
     pub fn apply_entry(&mut self, group: GroupId, entry: &Entry) -> DiskResult<EntryResult> {
         let result = match self {
             Self::Shard(machine) => CommandBatch(entry.data.clone()).decode().map(|commands| {
-                EntryResult::Shard(commands.into_iter().map(|command| machine.apply(command)).collect())
+                let ownerships = list_record_ownerships(&commands);
+                let answers = commands.into_iter().map(|command| machine.apply(command)).collect();
+                EntryResult::Shard { answers, ownerships }
             }),
             Self::Control(machine) => {
                 decode_message(&entry.data).map(|command| EntryResult::Control(machine.apply(command)))

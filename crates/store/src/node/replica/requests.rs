@@ -248,7 +248,10 @@ impl Replica {
         });
         let (machine, _) = self.state.as_mut().expect("a replica with entries has a state machine");
         match machine.apply_entry(self.group, entry)? {
-            EntryResult::Shard(answers) => {
+            EntryResult::Shard { answers, ownerships } => {
+                if let Machine::Shard(machine) = machine {
+                    self.buffer.drop_applied_records(machine, &ownerships);
+                }
                 context.applied_command_count += answers.len() as u64;
                 if let [Ok(Answer::Ready(Reply::StateHash(hash)))] = answers[..] {
                     self.state_hash = Some(StateHash { index: entry.index, hash });
