@@ -22,6 +22,7 @@ mod persistence;
 mod pinned_bytes;
 mod pins;
 mod precondition;
+mod prefetch;
 mod pressure;
 mod query;
 mod read;

@@ -4,6 +4,7 @@
 //! which wait in one map per shard for the next flush. So a flush visits no session, and a segment that is checkpointed
 //! first is never written.
 
+use std::hint::black_box;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
@@ -118,6 +119,15 @@ impl Tail {
             unflushed.segments.insert((uid, lsn), Segment { records: vec![record], size_bytes });
         }
         entry_hash
+    }
+
+    pub fn prefetch_end(&self) {
+        black_box((self.entries.last().map(|entry| entry.lsn), self.segments.last().map(|range| *range.end())));
+    }
+
+    pub fn prefetch_open_segment(&self, uid: SessionUid, unflushed: &UnflushedSegments) {
+        let segment = self.segments.last().and_then(|range| unflushed.segments.get(&(uid, *range.start())));
+        black_box(segment.and_then(|segment| segment.records.last()).map(|record| record.uid));
     }
 
     pub fn append_segment(&mut self, records: &[CommitRecord]) {

@@ -44,6 +44,7 @@ impl Machine {
         let result = match self {
             Self::Shard(machine) => CommandBatch(entry.data.clone()).decode().map(|commands| {
                 let ownerships = list_record_ownerships(&commands);
+                machine.prefetch_tails(&ownerships);
                 let answers = commands.into_iter().map(|command| machine.apply(command)).collect();
                 EntryResult::Shard { answers, ownerships }
             }),

@@ -13,7 +13,7 @@ use quirelog_state::{EpochStatus, ShardMachine};
 use super::Replica;
 use crate::node::Responder;
 use crate::node::context::Context;
-use crate::node::machine::Machine;
+use crate::node::machine::{Machine, list_record_ownerships};
 
 impl Replica {
     pub(super) fn get_shard_machine(&self) -> Option<&ShardMachine> {
@@ -74,6 +74,7 @@ impl Replica {
         let (Some((Machine::Shard(machine), _)), Ok(commands)) = (&self.state, batch.decode()) else {
             return responder(ResponseBody::Votes(Votes::Abstained));
         };
+        machine.prefetch_sessions(&list_record_ownerships(&commands));
         let has_capacity = self.buffer.get_size_bytes() < context.config.max_proposal_bytes as u64;
         let (mut candidates, mut records) = (Vec::with_capacity(commands.len()), Vec::with_capacity(commands.len()));
         for command in commands {
