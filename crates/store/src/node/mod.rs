@@ -5,6 +5,7 @@ mod commit_buffer;
 mod config;
 mod context;
 mod coverage;
+mod deferred_votes;
 mod discovery;
 mod incarnation;
 mod job;
@@ -31,6 +32,7 @@ use serde::Serialize;
 pub use self::config::{NodeConfig, TICK_MS};
 use self::context::Context;
 pub use self::context::Outputs;
+use self::deferred_votes::{VoteRequest, VoteSubject};
 use self::discovery::Discovery;
 pub use self::job::{Completion, Job, JobKind};
 pub use self::machine::{format_disks, format_disks_with_backup};
@@ -262,10 +264,12 @@ impl Node {
                     replica.handle_shard_request(context, HeldRequest::Queries(queries, responder))
                 }
                 RequestBody::VoteOnCommits { server, known, batch, .. } => {
-                    replica.vote_on_commits(context, server, known, batch, responder)
+                    let subject = VoteSubject::Commits { server, batch };
+                    replica.handle_vote_request(context, VoteRequest { known, subject, responder })
                 }
                 RequestBody::VoteOnEpochs { known, ownerships, .. } => {
-                    responder(ResponseBody::Votes(replica.vote_on_epochs(known, ownerships)))
+                    let subject = VoteSubject::Epochs(ownerships);
+                    replica.handle_vote_request(context, VoteRequest { known, subject, responder })
                 }
                 RequestBody::Control(request) => {
                     replica.handle_control_request(context, connection, request, responder)

@@ -164,6 +164,7 @@ impl Replica {
             leadership: None,
             transfers: Default::default(),
             buffer,
+            deferred_votes: Default::default(),
             collection_request: None,
             state_hash: None,
         };

@@ -47,6 +47,7 @@ use self::snapshot::Download;
 use self::transfer::TransferHistory;
 use super::commit_buffer::CommitBuffer;
 use super::context::Context;
+use super::deferred_votes::DeferredVotes;
 use super::job::{Completion, Job, JobKind, Outcome};
 use super::log::GroupLog;
 use super::machine::Machine;
@@ -96,6 +97,7 @@ pub struct Replica {
     leadership: Option<Box<Leadership>>,
     transfers: TransferHistory,
     buffer: CommitBuffer,
+    deferred_votes: DeferredVotes,
     /// The last request from a leader that this replica has not answered yet.
     collection_request: Option<(NodeId, CollectionRequest)>,
     /// The last one since the replica was loaded.

@@ -98,6 +98,7 @@ impl Replica {
 
     pub(super) fn process_readies(&mut self, context: &mut Context) -> DiskResult<()> {
         loop {
+            self.answer_deferred_votes(context);
             self.update_leadership(context);
             self.advance_collector(context);
             self.submit_requests(context);

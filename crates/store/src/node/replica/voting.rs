@@ -11,8 +11,8 @@ use quirelog_protocol::shard::{Command, Ensemble, KnownHistory, Ownership, Quoru
 use quirelog_state::{EpochStatus, ShardMachine};
 
 use super::Replica;
-use crate::node::Responder;
 use crate::node::context::Context;
+use crate::node::deferred_votes::{VoteRequest, VoteSubject};
 use crate::node::machine::{Machine, list_record_ownerships};
 
 impl Replica {
@@ -49,7 +49,7 @@ impl Replica {
     fn find_quorum(&mut self, known: KnownHistory) -> Result<Quorum, Votes> {
         let holds_record = known.buffered.is_none_or(|record| self.holds_record(record));
         let machine = self.get_shard_machine().ok_or(Votes::Abstained)?;
-        let has_history = holds_record && machine.check_history(KnownHistory { buffered: None, ..known }).is_ok();
+        let has_history = holds_record && has_applied_receipts(machine, known);
         let direct_commits = machine.get_direct_commits();
         let has_replayed_log = self.has_replayed_log() || has_defect(Defect::VoteDuringReplay);
         match &direct_commits.ensemble {
@@ -60,25 +60,60 @@ impl Replica {
         }
     }
 
+    pub fn handle_vote_request(&mut self, context: &mut Context, request: VoteRequest) {
+        // Also before a deferral, so that the records' fsync does not wait for the notice.
+        let votes = self.compute_votes(context, &request);
+        let may_hold_receipts = self.applied.index < self.raft.raft.raft_log.last_index()
+            && self.get_shard_machine().is_some_and(|machine| !has_applied_receipts(machine, request.known));
+        if may_hold_receipts && !self.deferred_votes.is_full() {
+            self.deferred_votes.push_request(context.tick, request);
+        } else {
+            self.send_votes(context, request, votes);
+        }
+    }
+
+    pub(super) fn answer_deferred_votes(&mut self, context: &mut Context) {
+        let Some((Machine::Shard(machine), _)) = &self.state else { return };
+        for request in self.deferred_votes.take_due_requests(context.tick, |known| has_applied_receipts(machine, known))
+        {
+            let votes = self.compute_votes(context, &request);
+            self.send_votes(context, request, votes);
+        }
+    }
+
+    fn compute_votes(&mut self, context: &mut Context, request: &VoteRequest) -> Votes {
+        match &request.subject {
+            VoteSubject::Commits { server, batch } => self.vote_on_commits(context, *server, request.known, batch),
+            VoteSubject::Epochs(ownerships) => self.vote_on_epochs(request.known, ownerships),
+        }
+    }
+
+    /// Votes for records leave only once the buffer is durable.
+    fn send_votes(&self, context: &mut Context, request: VoteRequest, votes: Votes) {
+        let needs_fsync = matches!((&request.subject, &votes), (VoteSubject::Commits { .. }, Votes::Cast { .. }))
+            && !has_defect(Defect::VoteBeforeFsync);
+        let sequence = if needs_fsync { self.buffer.get_write_sequence() } else { 0 };
+        context.respond_after(sequence, request.responder, ResponseBody::Votes(votes));
+    }
+
     /// A replica that abstains keeps the records too: the leader proposes them, and a later vote needs them. It cannot
     /// tell its own lag from a rollback, after which an epoch is granted again, so it then keeps only those of the owner.
-    pub fn vote_on_commits(
+    fn vote_on_commits(
         &mut self,
         context: &mut Context,
         server: Option<ServerId>,
         known: KnownHistory,
-        batch: CommandBatch,
-        responder: Responder,
-    ) {
+        batch: &CommandBatch,
+    ) -> Votes {
         let quorum = self.find_quorum(known);
         let (Some((Machine::Shard(machine), _)), Ok(commands)) = (&self.state, batch.decode()) else {
-            return responder(ResponseBody::Votes(Votes::Abstained));
+            return Votes::Abstained;
         };
         machine.prefetch_sessions(&list_record_ownerships(&commands));
         let has_capacity = self.buffer.get_size_bytes() < context.config.max_proposal_bytes as u64;
         let (mut candidates, mut records) = (Vec::with_capacity(commands.len()), Vec::with_capacity(commands.len()));
         for command in commands {
-            let Command::Commit(record) = command else { return responder(ResponseBody::Votes(Votes::Abstained)) };
+            let Command::Commit(record) = command else { return Votes::Abstained };
             let RecordId { ownership, lsn } = RecordId::from(&record);
             let is_from_owner = match quorum {
                 Ok(_) => true,
@@ -93,23 +128,21 @@ impl Replica {
         self.buffer.insert_records(context, records);
         let quorum = match quorum {
             Ok(quorum) => quorum,
-            Err(votes) => return responder(ResponseBody::Votes(votes)),
+            Err(votes) => return votes,
         };
         let is_acknowledged = candidates.into_iter().map(|candidate| {
             candidate.is_some_and(|(ownership, state, lsn)| lsn <= self.buffer.find_complete_lsn(ownership, state))
         });
-        let votes = ResponseBody::Votes(Votes::Cast { quorum, is_acknowledged: is_acknowledged.collect() });
-        let sequence = if has_defect(Defect::VoteBeforeFsync) { 0 } else { self.buffer.get_write_sequence() };
-        context.respond_after(sequence, responder, votes);
+        Votes::Cast { quorum, is_acknowledged: is_acknowledged.collect() }
     }
 
-    pub fn vote_on_epochs(&mut self, known: KnownHistory, ownerships: Vec<Ownership>) -> Votes {
+    fn vote_on_epochs(&mut self, known: KnownHistory, ownerships: &[Ownership]) -> Votes {
         let (quorum, machine) = match (self.find_quorum(known), self.get_shard_machine()) {
             (Ok(quorum), Some(machine)) => (quorum, machine),
             (quorum, _) => return quorum.err().unwrap_or(Votes::Abstained),
         };
         let is_current = |ownership| find_unsealed_state(machine, ownership).is_some();
-        Votes::Cast { quorum, is_acknowledged: ownerships.into_iter().map(is_current).collect() }
+        Votes::Cast { quorum, is_acknowledged: ownerships.iter().copied().map(is_current).collect() }
     }
 
     pub(super) fn prune_buffer(&mut self, context: &mut Context) {
@@ -118,6 +151,10 @@ impl Replica {
             self.buffer.prune(context, machine, may_expire);
         }
     }
+}
+
+fn has_applied_receipts(machine: &ShardMachine, known: KnownHistory) -> bool {
+    machine.check_history(KnownHistory { buffered: None, ..known }).is_ok()
 }
 
 fn find_unsealed_state(machine: &ShardMachine, ownership: Ownership) -> Option<DatabaseState> {

@@ -3,15 +3,15 @@
 use quirelog_faults::{Defect, set_thread_defect};
 use quirelog_format::{Lsn, ShardId};
 use quirelog_protocol::control::{ControlCommand, NodeId, ServerInfo};
-use quirelog_protocol::envelope::{RequestBody, ResponseBody};
-use quirelog_protocol::shard::{Command, KnownHistory, Query, RecordId, Rejection, Reply, Votes};
+use quirelog_protocol::envelope::{CommandBatch, RequestBody, ResponseBody};
+use quirelog_protocol::shard::{Command, KnownHistory, Query, RecordId, Rejection, Reply, Votes, WriterId};
 use quirelog_store::memory::DiskImage;
 use quirelog_store::node::force_recovery;
 use quirelog_store::node::recovery::{
     RecoveryPlan, create_report, discard_replaced_replicas, read_buffered_records, recover_group,
 };
 
-use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD, unwrap_reply, wrap_command};
+use super::cluster::{Cluster, LONG_WAIT_TICKS, PendingResponse, SHARD, unwrap_reply, wrap_command};
 use super::direct_load::*;
 use crate::ledger::Ledger;
 
@@ -87,6 +87,16 @@ fn records_that_never_reached_the_leader_enter_the_log_without_a_request() {
 }
 
 #[test]
+fn record_leaves_the_buffer_when_it_is_applied_and_not_at_the_next_tick() {
+    let (mut cluster, mut ledger, [leader, first, _]) = create_cluster();
+    commit_directly(&mut cluster, &mut ledger, [leader, first]);
+    let response = cluster.send_request(leader, create_status_request());
+    while cluster.run_round() {}
+    assert!(response.poll_response().is_some());
+    assert_eq!(cluster.get_replica(leader, SHARD).unwrap().buffered_bytes, 0);
+}
+
+#[test]
 fn slow_stream_of_records_adds_few_frames_to_the_heartbeats() {
     const HEARTBEAT_COUNT: usize = 20;
     let (mut cluster, mut ledger, [leader, first, _]) = create_cluster();
@@ -103,6 +113,47 @@ fn slow_stream_of_records_adds_few_frames_to_the_heartbeats() {
     let (idle_count, loaded_count) = (count_frames(false), count_frames(true));
     // For each follower, two frames of records and their acknowledgements.
     assert!(loaded_count <= idle_count + 8 * HEARTBEAT_COUNT, "{loaded_count} frames, and {idle_count} when idle");
+}
+
+/// Returns requests for a commit and an epoch check that name an entry which `follower` holds and has not applied.
+fn overtake_commit_notice(cluster: &mut Cluster, ledger: &Ledger, leader: u64, follower: u64) -> [PendingResponse; 2] {
+    let command = Command::ExtendHistory { writer: WriterId::from_random(7), known: KnownHistory::default() };
+    cluster.stalled_logs.insert(follower);
+    let response = cluster.send_request(leader, wrap_command(&command));
+    while cluster.run_round() {}
+    let Reply::Receipt(acknowledged) = unwrap_reply(response.poll_response().unwrap()) else { panic!("no receipt") };
+    let (shard, known) = (ShardId(0), KnownHistory { acknowledged, ..KnownHistory::default() });
+    let batch = CommandBatch::encode([&ledger.create_next_commit()]);
+    let requests = [
+        RequestBody::VoteOnCommits { shard, server: Some(SERVER), known, batch },
+        RequestBody::VoteOnEpochs { shard, known, ownerships: vec![ledger.ownership] },
+    ];
+    let responses = requests.map(|request| cluster.send_request(follower, request));
+    while cluster.run_round() {}
+    assert!(responses.iter().all(|response| response.poll_response().is_none()));
+    responses
+}
+
+#[test]
+fn follower_votes_once_it_has_applied_the_receipt_that_a_request_names() {
+    let (mut cluster, ledger, [leader, follower, _]) = create_cluster();
+    let responses = overtake_commit_notice(&mut cluster, &ledger, leader, follower);
+    cluster.stalled_logs.clear();
+    while cluster.run_round() {}
+    for response in responses.iter().map(PendingResponse::poll_response) {
+        let Some(ResponseBody::Votes(Votes::Cast { is_acknowledged, .. })) = response else { panic!("{response:?}") };
+        assert_eq!(is_acknowledged, [true]);
+    }
+}
+
+#[test]
+fn follower_abstains_if_it_cannot_apply_that_receipt_soon() {
+    let (mut cluster, ledger, [leader, follower, _]) = create_cluster();
+    let responses = overtake_commit_notice(&mut cluster, &ledger, leader, follower);
+    cluster.run_ticks(3);
+    for response in responses {
+        assert_eq!(response.poll_response(), Some(ResponseBody::Votes(Votes::Abstained)));
+    }
 }
 
 #[test]
