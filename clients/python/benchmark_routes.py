@@ -1,6 +1,6 @@
-"""Times small and large requests through both Python clients. `crates/client/examples/time_routes.rs` times the same in Rust.
+"""Times small and large requests through both Python clients, as the other clients' `time_routes` do.
 
-Usage: python benchmark_routes.py URL
+Usage: python benchmark_routes.py URL [http]
 """
 
 import asyncio
@@ -17,7 +17,9 @@ from quirelog import Client
 from quirelog.aio import AsyncClient
 
 INSERT = "INSERT INTO t VALUES (?, ?)"
-FILL = "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r LIMIT ?) SELECT n, {} AS text FROM r"
+FILL = "INSERT INTO t SELECT a, randomblob(4000) FROM t LIMIT 16000"
+# 300,000 rows of 111 bytes in JSON.
+LARGE_QUERY = "SELECT rowid, a, a / 8.0, printf('%.84c', 'x') FROM t LIMIT 300000"
 
 
 async def resolve(result: Any) -> Any:
@@ -38,12 +40,12 @@ async def time_routes(client: Client | AsyncClient, path: Path) -> None:
     copies = [client.get_session(f"{session.id}-{index}") for index in range(3)]
     await resolve(session.transact("CREATE TABLE t (a, b)"))
     await time_calls("step of 1 row", 1_000, lambda index: session.transact((INSERT, [index, "text"])))
-    await time_calls(
-        "step of 10,000 rows", 5, lambda _: session.transact(*((INSERT, (i, "text")) for i in range(10_000)))
-    )
     await time_calls("query of 1 row", 1_000, lambda _: session.query("SELECT * FROM t LIMIT 1"))
-    await time_calls("query of 50,000 rows", 5, lambda _: session.query("SELECT * FROM t LIMIT 50000"))
-    await resolve(session.transact(("INSERT INTO t " + FILL.format("randomblob(4000)"), [16_000])))
+    await time_calls(
+        "step of 100,000 rows", 3, lambda _: session.transact(*((INSERT, (i, "text")) for i in range(100_000)))
+    )
+    await time_calls("query of 32 MiB", 3, lambda _: session.query(LARGE_QUERY))
+    await resolve(session.transact(FILL))
     await time_calls("export of 64 MB", 3, lambda _: session.export_database(path))
     await time_calls("import of 64 MB", 3, lambda index: copies[index].import_database(path, "drop"))
     for created in (session, *copies):
@@ -54,4 +56,8 @@ async def time_routes(client: Client | AsyncClient, path: Path) -> None:
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as directory:
         for client_type in (Client, AsyncClient):
-            asyncio.run(time_routes(client_type(sys.argv[1]), Path(directory, "export.db")))
+            asyncio.run(
+                time_routes(
+                    client_type(sys.argv[1], uses_stream=sys.argv[2:] != ["http"]), Path(directory, "export.db")
+                )
+            )

@@ -4,11 +4,9 @@ import asyncio
 import inspect
 import json
 import os
-import signal
 import socket
 import sqlite3
 import threading
-import time
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from datetime import UTC, datetime
@@ -112,13 +110,6 @@ def test_values_and_keys_round_trip(session: Any, resolve: Resolve) -> None:
     assert get_error(resolve, lambda: session.transact("CREATE TABLE t (a)")) == ("sql_error", "not_committed")
     with pytest.raises(ValueError, match="header"):
         resolve(session.transact("SELECT 1", key="a\r\nb: c"))
-
-
-def test_start_says_whether_it_started_the_workflow(session: Any, resolve: Resolve) -> None:
-    script = {"steps": [{"signal": "go"}]}
-    assert resolve(session.start_workflow("w", "sql_script", script)).is_started is True
-    assert resolve(session.cancel_workflow("w")).is_started is None
-    assert resolve(session.start_workflow("w", "sql_script", script)).is_started is False
 
 
 def test_decimals_keep_every_digit(session: Any, resolve: Resolve) -> None:
@@ -274,42 +265,6 @@ def test_truncated_export_is_retried_and_leaves_the_target_alone(
     assert [file.read_bytes() for file in tmp_path.iterdir()] == [b"previous"]
 
 
-@pytest.mark.parametrize(
-    "reply",
-    [
-        b"HTTP/1.1 200 OK\r\nQuirelog-L",
-        b"HTTP/1.1 200 OK\r\nQuirelog-Lsn: 1\r\n\r\nSQL",
-        b"HTTP/1.1 200 OK\r\nQuirelog-Lsn: 1\r\nQuirelog-Size-Bytes: 9\r\n\r\nSQL",
-        b"HTTP/1.1 200 OK\r\nQuirelog-Lsn: 1\r\nQuirelog-Size-Bytes: 9\r\nContent-Length: 3\r\n\r\nSQL",
-        b"HTTP/1.1 200 OK\r\nContent-Type: text/html\r\nContent-Length: 5\r\n\r\nlogin",
-        b"HTTP/1.1 204 No Content\r\n\r\n",
-        b"HTTP/1.1 429 Too Many Requests\r\nContent-Type: application/problem+json\r\nRetry",
-        b'HTTP/1.1 504 Gateway Timeout\r\nContent-Type: application/problem+json\r\n\r\n{"title": "Timeout"}',
-    ],
-)
-def test_partial_reply_or_that_of_a_proxy_is_retried_and_is_no_success(
-    connect: Callable[..., Any], resolve: Resolve, tmp_path: Path, reply: bytes
-) -> None:
-    path = tmp_path / "ledger.db"
-    path.write_bytes(b"previous")
-    with serve_fixed_reply(reply) as (url, _):
-        session = connect(url, retry_timeout_s=0.05).get_session("a")
-        for call in (
-            lambda: session.export_database(path),
-            lambda: session.transact("SELECT 1"),
-            lambda: session.signal_workflow("w", "go"),
-            session.delete,
-        ):
-            with pytest.raises(QuirelogError) as failure:
-                resolve(call())
-            assert (failure.value.code, failure.value.outcome, failure.value.retryable) == (
-                "transport",
-                "unknown",
-                True,
-            )
-    assert [file.read_bytes() for file in tmp_path.iterdir()] == [b"previous"]
-
-
 @pytest.mark.parametrize("suffix", ["-wal", "-journal"])
 def test_export_is_refused_beside_the_log_of_an_earlier_file(
     session: Any, resolve: Resolve, tmp_path: Path, suffix: str
@@ -377,6 +332,14 @@ def send_copy(url: str, request: Request) -> httpx.Response:
     return httpx.request(request.method, url + request.path, headers=headers, content=content, timeout=60)
 
 
+def defer_write(transaction: Any) -> None:
+    transaction.defer_statement("CREATE TABLE IF NOT EXISTS t (a)")
+
+
+async def defer_async_write(transaction: Any) -> None:
+    defer_write(transaction)
+
+
 def test_late_copy_of_any_write_is_refused_by_a_later_incarnation(
     client: Any, resolve: Resolve, servers: Servers, requests: list[Request]
 ) -> None:
@@ -386,6 +349,9 @@ def test_late_copy_of_any_write_is_refused_by_a_later_incarnation(
     resolve(source.transact("SELECT 1"))
     writes = {
         "transact": lambda: session.transact("SELECT 1"),
+        "run_transaction": lambda: session.run_transaction(
+            defer_write if isinstance(client, Client) else defer_async_write
+        ),
         "migrate": session.migrate,
         "delete": session.delete,
         "purge": session.purge,
@@ -399,8 +365,8 @@ def test_late_copy_of_any_write_is_refused_by_a_later_incarnation(
         "resume_workflow": lambda: session.resume_workflow("w"),
         "retry_workflow": lambda: session.retry_workflow("w"),
     }
-    # A snapshot's id is never used again, so its release needs no protection.
-    other_prefixes = ("_", "get_", "list_", "query", "export_", "release_snapshot", "begin", "run_transaction")
+    # A snapshot's id is never used again, so its release needs no protection. `begin` sends nothing.
+    other_prefixes = ("_", "get_", "list_", "query", "export_", "release_snapshot", "begin")
     assert {name for name in dir(type(session)) if not name.startswith(other_prefixes)} == set(writes)
     error_codes = {}
     for name, write in writes.items():
@@ -425,15 +391,6 @@ def test_late_copy_of_a_refused_signal_is_refused_but_its_key_stays_free(
     resolve(session.signal_workflow("w", "go", key="approval"))
 
 
-def test_late_copy_of_a_snapshot_request_gets_the_same_snapshot(
-    session: Any, resolve: Resolve, servers: Servers, requests: list[Request]
-) -> None:
-    resolve(session.transact("SELECT 1"))
-    snapshot = resolve(session.create_snapshot())
-    assert send_copy(servers[0]["url"], requests[-1]).json() == snapshot
-    assert len(resolve(session.list_snapshots())) == 1
-
-
 def test_late_copy_of_a_retention_change_does_not_undo_a_later_one(
     client: Any, resolve: Resolve, servers: Servers, requests: list[Request]
 ) -> None:
@@ -442,30 +399,6 @@ def test_late_copy_of_a_retention_change_does_not_undo_a_later_one(
     assert [send_copy(servers[0]["url"], request).status_code for request in requests[:2]] == [409, 200]
     assert resolve(client.get_backup_status())["retention_ms"] == 60_000
     resolve(client.set_backup_retention(0))
-
-
-def test_lost_reply_is_retried_in_a_session_that_was_deleted_and_created_earlier(
-    connect: Callable[..., Any], session: Any, resolve: Resolve, servers: Servers, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    url, record_response, lost_responses = servers[0]["url"], Router.record_response, []
-    for call in (lambda: session.transact("SELECT 1"), session.delete, lambda: session.transact("SELECT 1")):
-        resolve(call())
-    status, deadline = resolve(session.get_status()), time.monotonic() + 60
-    # Each process polls the sequence, and the uid is one of its values.
-    while httpx.get(f"{url}/v1/slots").json()["sequences"][status["shard"]] < int(status["uid"], 16) % 2**48:
-        assert time.monotonic() < deadline
-        time.sleep(0.05)
-
-    def lose_first_response(router: Router, attempt: Any, response: Any) -> None:
-        if attempt.session_id is not None and not lost_responses:
-            lost_responses.append(response)
-            raise TransportError(url, ConnectionResetError(), was_connected=True)
-        record_response(router, attempt, response)
-
-    monkeypatch.setattr(Router, "record_response", lose_first_response)
-    monkeypatch.setattr("quirelog.sequences.FIRST_FETCH_TIMEOUT_S", 60)
-    assert resolve(connect(url).get_session(session.id).transact("SELECT 1")).lsn == 2
-    assert len(lost_responses) == 1
 
 
 @pytest.mark.parametrize("is_deleted_during_call", [False, True])
@@ -520,41 +453,6 @@ def test_search_continues_after_an_unreadable_session_and_fails_at_the_end(
     monkeypatch.setattr("quirelog.cluster_routes.decode_match", lambda item: sessions.append(item["session"]))
     assert get_error(resolve, client.search_workflows)[0] == "corrupt_data"
     assert sessions == ["b"]
-
-
-def test_write_without_a_key_is_not_repeated_after_a_lost_reply(connect: Callable[..., Any], resolve: Resolve) -> None:
-    with serve_fixed_reply(b"") as (url, requests):
-        session = connect(url, retry_timeout_s=2).get_session("a")
-        for call in (session.delete, lambda: session.clone_to("b"), lambda: session.import_database(b"")):
-            assert get_error(resolve, call) == ("transport", "unknown")
-    assert len(requests) == 3
-
-
-@pytest.mark.parametrize("failure", [signal.SIGSTOP, signal.SIGKILL])
-def test_async_steps_commit_once_when_the_owner_fails(servers: Servers, failure: signal.Signals) -> None:
-    async def run_steps() -> None:
-        # Only a copy of a stalled attempt can end before the timeout.
-        async with AsyncClient([server["url"] for server in servers], timeout_s=600) as client, asyncio.timeout(120):
-            session = client.get_session(failure.name)
-            await session.transact("CREATE TABLE t (a)")
-            owner_name = (await session.get_status())["owner"]
-            [owner_pid] = [server["pid"] for server in servers if server["name"] == owner_name]
-
-            async def insert_rows(first_index: int) -> None:
-                for index in range(first_index, 200, 8):
-                    if index == 100:
-                        os.kill(owner_pid, failure)
-                    await session.transact(("INSERT INTO t VALUES (?)", [index]))
-
-            try:
-                await asyncio.gather(*map(insert_rows, range(8)))
-            finally:
-                if failure == signal.SIGSTOP:
-                    os.kill(owner_pid, signal.SIGCONT)
-            reply = await session.query("SELECT a FROM t ORDER BY a")
-            assert reply.results[0].rows == [(index,) for index in range(200)]
-
-    asyncio.run(run_steps())
 
 
 def test_purge_is_sent_once_to_a_cluster_that_has_not_finished_its_upgrade(

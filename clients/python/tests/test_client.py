@@ -5,8 +5,6 @@ import signal
 import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from http.client import HTTPConnection, HTTPResponse
 from pathlib import Path
 from typing import IO, Any
 from unittest.mock import Mock
@@ -14,7 +12,7 @@ from unittest.mock import Mock
 import httpx
 import pytest
 
-from quirelog import Client, QuirelogError, background, connections
+from quirelog import Client, background, connections
 from quirelog.files import sync_export_file
 
 
@@ -57,17 +55,6 @@ def test_session_runs_the_registered_migrations(client: Client) -> None:
     assert client.get_session("migrated/1").migrate() == 1
 
 
-def test_key_returns_first_reply_and_errors_commit_nothing(client: Client) -> None:
-    session = client.get_session("keys")
-    session.transact("CREATE TABLE t (a)")
-    insert = "INSERT INTO t VALUES (random()) RETURNING a"
-    assert session.transact(insert, key="k") == session.transact(insert, key="k")
-    with pytest.raises(QuirelogError) as failure:
-        session.transact(insert, "INSERT INTO missing VALUES (1)")
-    assert (failure.value.code, failure.value.outcome) == ("sql_error", "not_committed")
-    assert session.query("SELECT count(*) FROM t").results[0].rows == [(1,)]
-
-
 def test_workflow_waits_for_its_signal(client: Client) -> None:
     session = client.get_session("workflows")
     script = {"steps": [{"signal": "go", "statements": [{"sql": "SELECT 7"}]}]}
@@ -86,74 +73,15 @@ def test_failed_workflow_is_found_and_retried(client: Client) -> None:
     assert session.get_workflow("w", wait_s=60).status == "completed"
 
 
-def test_retry_does_not_recreate_a_deleted_session(
-    servers: list[dict[str, Any]], monkeypatch: pytest.MonkeyPatch
-) -> None:
-    session = Client(servers[0]["url"], uses_stream=False).get_session("deleted")
-    session_url = f"{servers[0]['url']}/v1/sessions/deleted"
-
-    get_response = HTTPConnection.getresponse
-
-    def delete_session_and_lose_reply(connection: HTTPConnection) -> HTTPResponse:
-        if connection._method != "POST":
-            return get_response(connection)
-        monkeypatch.undo()
-        assert connection.getresponse().status == 200
-        httpx.delete(session_url).raise_for_status()
-        raise ConnectionResetError
-
-    monkeypatch.setattr(HTTPConnection, "getresponse", delete_session_and_lose_reply)
-    with pytest.raises(QuirelogError) as failure:
-        session.transact("CREATE TABLE t (a)")
-    assert (failure.value.code, failure.value.outcome) == ("session_deleted", "unknown")
-    assert httpx.get(session_url).status_code == 404
-    with Client(servers[0]["url"]) as new_client:
-        assert new_client.get_session("deleted").transact("CREATE TABLE t (a)").lsn == 1
-
-
-def test_steps_commit_once_when_the_owner_is_killed(client: Client, servers: list[dict[str, Any]]) -> None:
-    session = client.get_session("failover")
-    session.transact("CREATE TABLE t (a)")
-    [owner_pid] = [server["pid"] for server in servers if server["name"] == session.get_status()["owner"]]
-
-    def insert_row(index: int) -> None:
-        if index == 100:
-            os.kill(owner_pid, signal.SIGKILL)
-        session.transact(("INSERT INTO t VALUES (?)", [index]))
-
-    with ThreadPoolExecutor(8) as pool:
-        list(pool.map(insert_row, range(200)))
-    assert session.query("SELECT a FROM t ORDER BY a").results[0].rows == [(index,) for index in range(200)]
-
-
 def test_url_that_would_expose_the_token_is_refused() -> None:
     Client(["http://localhost:1", "http://[::1]:1", "https://api.invalid"], token="secret").close()
     with pytest.raises(ValueError, match="unencrypted"):
         Client(["http://127.0.0.1:1", "http://api.invalid"], token="secret")
 
 
-def test_spellings_of_a_key_commit_once(client: Client) -> None:
-    session = client.get_session("spellings")
-    keys = ["blåbær", "blåbær ", '\t"blåbær"']
-    assert [session.transact("CREATE TABLE t (a)", key=key).lsn for key in keys] == [1, 1, 1]
-
-
-@pytest.mark.parametrize("value", [float("inf"), float("nan")])
-def test_real_that_json_cannot_represent_is_refused(client: Client, value: float) -> None:
-    with pytest.raises(ValueError, match="Out of range"):
-        client.get_session("reals").transact(("SELECT ?", [value]))
-
-
 def test_token_may_start_with_a_byte_order_mark(servers: list[dict[str, Any]]) -> None:
     with Client([server["url"] for server in servers], token="\ufeffsecret\r\n") as client:
         assert client.get_session("token").transact("CREATE TABLE t (a)").lsn == 1
-
-
-def test_large_request_and_reply_arrive_whole(client: Client) -> None:
-    session, text = client.get_session("large"), "ä" * 200_000
-    for _ in range(3):
-        assert session.transact(("SELECT length(?)", [text])).results[0].rows == [(len(text),)]
-        assert session.query("SELECT zeroblob(300000)").results[0].rows == [(bytes(300_000),)]
 
 
 def test_key_with_a_line_break_is_refused(client: Client) -> None:

@@ -31,11 +31,12 @@ async fn main() -> Result<()> {
     let query = async |sql| Ok(session.query(&[Statement::new(sql)]).await?);
     session.transact(&[Statement::new("CREATE TABLE t (a, b)")]).await?;
     time_calls("step of 1 row", 1_000, async |_| insert_rows(1).await).await?;
-    time_calls("step of 10,000 rows", 5, async |_| insert_rows(10_000).await).await?;
     time_calls("query of 1 row", 1_000, async |_| query("SELECT * FROM t LIMIT 1").await).await?;
-    time_calls("query of 50,000 rows", 5, async |_| query("SELECT * FROM t LIMIT 50000").await).await?;
-    let fill = "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r LIMIT 16000) \
-                INSERT INTO t SELECT n, randomblob(4000) FROM r";
+    time_calls("step of 100,000 rows", 3, async |_| insert_rows(100_000).await).await?;
+    // 300,000 rows of 111 bytes in JSON.
+    let large_query = "SELECT rowid, a, a / 8.0, printf('%.84c', 'x') FROM t LIMIT 300000";
+    time_calls("query of 32 MiB", 3, async |_| query(large_query).await).await?;
+    let fill = "INSERT INTO t SELECT a, randomblob(4000) FROM t LIMIT 16000";
     session.transact(&[Statement::new(fill)]).await?;
     let export = async |_| {
         let (mut response, mut file) = (session.export().await?, std::fs::File::create(&path)?);

@@ -1,0 +1,72 @@
+"""What only the stream does, and the fallback to HTTP."""
+
+import time
+from typing import Any
+
+import pytest
+
+from conformance.driver import Connect, Session, Statement, expect_error
+from conformance.proxy import Disconnection, Fault, Forward, Proxy, Reply
+
+pytestmark = pytest.mark.parametrize("transport", ["stream"])
+
+
+def end_stream(*last_messages: dict[str, Any]) -> Fault:
+    async def raise_disconnection(_: Forward) -> Reply:
+        raise Disconnection(list(last_messages))
+
+    return raise_disconnection
+
+
+def test_repeated_statement_is_registered_on_one_stream(session: Session, proxy: Proxy) -> None:
+    for number in range(10):
+        session.transact(Statement("INSERT INTO t VALUES (?)", [number]))
+    assert proxy.handshake_count == 1
+    [[statement_id, parameters]] = proxy.frames[-1][-1]["statements"]
+    registrations = {item["id"]: item["body"] for frame in proxy.frames for item in frame if item["type"] == "register"}
+    assert (registrations[statement_id], parameters) == ({"sql": "INSERT INTO t VALUES (?)"}, [9])
+
+
+@pytest.mark.parametrize("client_name", ["rust", "asyncio", "typescript"])
+def test_requests_that_are_ready_together_share_a_write(session: Session, proxy: Proxy) -> None:
+    proxy.frames.clear()
+    session.call("query_concurrently", 50)
+    assert len(proxy.attempts) == 50
+    assert len(proxy.frames) <= 5
+
+
+@pytest.mark.parametrize("status", [200, 400, 403, 502])
+def test_requests_use_http_while_the_upgrade_is_refused(
+    proxy: Proxy, connect: Connect, session_id: str, status: int
+) -> None:
+    proxy.handshake_refusal = status
+    session = connect(proxy.url, retry_timeout_s=0).get_session(session_id)
+    assert [session.transact("SELECT 1").lsn for _ in range(30)] == list(range(1, 31))
+    assert {attempt.transport for attempt in proxy.attempts} == {"http"}
+    assert 1 <= proxy.handshake_count < 15
+
+
+def test_stream_is_used_again_once_the_upgrade_passes(proxy: Proxy, connect: Connect, session_id: str) -> None:
+    proxy.handshake_refusal = 502
+    session = connect(proxy.url).get_session(session_id)
+    session.transact("SELECT 1")
+    proxy.handshake_refusal, deadline = None, time.monotonic() + 100
+    while proxy.attempts[-1].transport == "http":
+        assert time.monotonic() < deadline
+        session.query("SELECT 1")
+
+
+def test_delete_is_repeated_only_after_a_close_without_an_error(session: Session, proxy: Proxy) -> None:
+    problem = {"status": 500, "code": "internal_error", "detail": "", "retryable": False}
+    proxy.inject(end_stream({"type": "close", "error": problem}))
+    with expect_error(outcome="unknown"):
+        session.call("delete")
+    session.query("SELECT 1")
+    proxy.attempts.clear()
+    proxy.inject(end_stream({"type": "drain"}, {"type": "unknown_type"}, {"type": "close"}))
+    session.call("delete")
+    assert len(proxy.attempts) == 2 and proxy.attempts[0].transport == "stream"
+
+
+def test_large_reply_is_joined_from_fragments_that_split_characters(session: Session) -> None:
+    assert session.query("SELECT replace(hex(zeroblob(100000)), '0', '😀')") == [("😀" * 200_000,)]
