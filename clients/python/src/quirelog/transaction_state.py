@@ -15,13 +15,12 @@ from .operations import Operation, encode_id, generate_key
 from .payloads import encode_payload
 from .transaction import BaseTransaction, decode_statement_error
 from .values import (
-    EncodedResult,
     Result,
     SessionVersion,
     StatementMode,
     WorkflowSignal,
     WorkflowStart,
-    convert_results,
+    convert_blobs,
     encode_workflow_action,
     join_workflow_actions,
 )
@@ -34,20 +33,19 @@ class Commit(msgspec.Struct):
 
 
 class InteractiveReply(msgspec.Struct):
-    results: list[EncodedResult]
+    results: list[Result]
     transaction_id: str | None = None
     error: Any = None
     commit: Commit | None = None
 
 
-DecodedReply = tuple[InteractiveReply, list[Result]]
-
 _parse_reply = msgspec.json.Decoder(InteractiveReply).decode
 
 
-def decode_interactive_reply(response: Response) -> DecodedReply:
+def decode_interactive_reply(response: Response) -> InteractiveReply:
     reply = _parse_reply(response.body)
-    return reply, convert_results(reply.results, response.body)
+    convert_blobs(reply.results, response.body)
+    return reply
 
 
 def allows_rerun(error: BaseException | None) -> bool:
@@ -83,7 +81,7 @@ class TransactionState(BaseTransaction):
         self._request_index = 0
         # Why no further statement may be sent. It decides the transaction's end even if the caller has caught it.
         self._failure: BaseException | None = None
-        self._commit_operation: Operation[DecodedReply] | None = None
+        self._commit_operation: Operation[InteractiveReply] | None = None
         self._commit: Commit | None = None
 
     @property
@@ -101,14 +99,13 @@ class TransactionState(BaseTransaction):
         self._check_not_sealed()
         self._signals.append(encode_workflow_action(WorkflowSignal(workflow_id, name, payload)))
 
-    def _build_execution(self, statements: list[EncodedStatement], deferred_count: int) -> Operation[DecodedReply]:
+    def _build_execution(self, statements: list[EncodedStatement], deferred_count: int) -> Operation[InteractiveReply]:
         if self._failure:
             raise self._failure
         key = self._options.key if self._id is None else None
         return self._build_operation({"deferred_count": deferred_count}, statements, key, can_commit=False)
 
-    def _finish_execution(self, decoded: DecodedReply, deferred_count: int) -> list[Result]:
-        reply, results = decoded
+    def _finish_execution(self, reply: InteractiveReply, deferred_count: int) -> list[Result]:
         self._record_reply(reply)
         error = decode_statement_error(reply.error, deferred_count)
         if reply.transaction_id is None:
@@ -116,9 +113,9 @@ class TransactionState(BaseTransaction):
             raise self._failure
         if error:
             raise error
-        return results
+        return reply.results
 
-    def _build_commit(self, output: str | None) -> Operation[DecodedReply]:
+    def _build_commit(self, output: str | None) -> Operation[InteractiveReply]:
         """After an unknown outcome, it returns the same request again."""
         if self._commit_operation and self._may_have_committed():
             return self._commit_operation
@@ -135,13 +132,13 @@ class TransactionState(BaseTransaction):
         self._commit_operation = self._build_operation(fields, statements, key, can_commit=is_write)
         return self._commit_operation
 
-    def _finish_commit(self, decoded: DecodedReply) -> SessionVersion:
+    def _finish_commit(self, reply: InteractiveReply) -> SessionVersion:
         self._failure = None
-        self._record_reply(decoded[0])
+        self._record_reply(reply)
         assert self._commit is not None, "the reply to a commit has `commit`"
         return SessionVersion(self._commit.timeline, self._commit.lsn)
 
-    def _build_rollback(self) -> Operation[DecodedReply] | None:
+    def _build_rollback(self) -> Operation[InteractiveReply] | None:
         """The request only frees the lock and the memory sooner than their timeouts would."""
         self._is_sealed = True
         if self._id is None or self._commit_operation:
@@ -176,7 +173,7 @@ class TransactionState(BaseTransaction):
 
     def _build_operation(
         self, fields: dict[str, Any], statements: list[EncodedStatement] | None, key: str | None, can_commit: bool
-    ) -> Operation[DecodedReply]:
+    ) -> Operation[InteractiveReply]:
         if self._id is None:
             fields["conflict_count"] = self._options.conflict_count
         else:

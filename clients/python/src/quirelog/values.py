@@ -3,10 +3,11 @@
 import base64
 import json
 import math
+from binascii import a2b_base64
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from decimal import Decimal
-from typing import Any, Literal, TypeAlias
+from typing import TYPE_CHECKING, Any, Literal, TypeAlias
 
 import msgspec
 
@@ -35,10 +36,18 @@ Statement: TypeAlias = str | tuple[str, Parameters] | CheckedStatement
 """SQL text, alone or with its positional or named parameters."""
 
 
-@dataclass(frozen=True, slots=True)
-class Result:
+if TYPE_CHECKING:
+    Row: TypeAlias = tuple[SqlValue, ...]
+else:
+    # The parser reads this annotation, and leaves a blob as its JSON object.
+    Row = tuple[Any, ...]
+
+
+class Result(msgspec.Struct, frozen=True, gc=False):
+    """The parser builds it directly, since a batch can have 100,000."""
+
     columns: list[str]
-    rows: list[tuple[SqlValue, ...]]
+    rows: list[Row]
     changes: int
     column_types: list[str | None] | None = None
     """The declared types. As `last_insert_rowid`, only with the `statement_mode` "driver"."""
@@ -189,49 +198,33 @@ def encode_statement(statement: Statement, mode: StatementMode | None = None) ->
     return encode_template(sql, None, mode), encode_parameters(parameters)
 
 
-class EncodedBlob(msgspec.Struct, gc=False):
-    content: bytes = msgspec.field(name="$base64")
-
-
-class EncodedResult(msgspec.Struct, gc=False):
-    columns: list[str]
-    rows: list[tuple[None | int | float | str | EncodedBlob, ...]]
-    changes: int
-    column_types: list[str | None] | None = None
-    last_insert_rowid: int | None = None
-
-
 class EncodedReply(msgspec.Struct, gc=False):
     lsn: int
-    results: list[EncodedResult]
+    results: list[Result]
     timeline: int = 0
 
 
 _parse_reply = msgspec.json.Decoder(EncodedReply).decode
-_parse_results = msgspec.json.Decoder(list[EncodedResult]).decode
+_parse_results = msgspec.json.Decoder(list[Result]).decode
 
 
-def convert_blobs(rows: list[Any]) -> list[Any]:
-    return [tuple([value.content if type(value) is EncodedBlob else value for value in row]) for row in rows]
-
-
-def convert_results(results: list[EncodedResult], source: bytes) -> list[Result]:
-    """`source` is the JSON text that held `results`."""
-    # Without blobs, the parser has built the final rows.
-    convert_rows: Any = convert_blobs if b'"$base64"' in source else list
-    return [
-        Result(result.columns, convert_rows(result.rows), result.changes, result.column_types, result.last_insert_rowid)
-        for result in results
-    ]
+def convert_blobs(results: list[Result], source: bytes) -> list[Result]:
+    """Completes `results` in place. `source` is the JSON text that they were parsed from."""
+    if b'"$base64"' in source:
+        for result in results:
+            rows: list[Any] = result.rows
+            for index, row in enumerate(rows):
+                rows[index] = tuple([a2b_base64(value["$base64"]) if type(value) is dict else value for value in row])
+    return results
 
 
 def decode_results(text: bytes) -> list[Result]:
-    return convert_results(_parse_results(text), text)
+    return convert_blobs(_parse_results(text), text)
 
 
 def decode_reply(response: Response) -> Reply:
     reply = _parse_reply(response.body)
-    return Reply(reply.lsn, convert_results(reply.results, response.body), reply.timeline)
+    return Reply(reply.lsn, convert_blobs(reply.results, response.body), reply.timeline)
 
 
 def decode_workflow(body: dict[str, Any]) -> Workflow:
