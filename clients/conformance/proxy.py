@@ -90,6 +90,7 @@ class Proxy:
         self.handshake_refusal: int | None = None
         # If set, nothing passes, as if the process were paused.
         self.is_silent = False
+        self.silenced_stream_count = 0
         self._faults: list[tuple[Callable[[Attempt], bool], Fault]] = []
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever)
@@ -102,6 +103,10 @@ class Proxy:
 
     def has_pending_faults(self) -> bool:
         return bool(self._faults)
+
+    def silence_open_streams(self) -> None:
+        """As a firewall that has dropped their state. New connections work."""
+        self.silenced_stream_count = self.handshake_count
 
     def change_target(self, url: str) -> None:
         """Also resets the open connections."""
@@ -177,6 +182,7 @@ class Proxy:
             return web.Response()
 
     async def _serve_stream(self, request: web.Request) -> web.StreamResponse:
+        stream_index = self.handshake_count
         self.handshake_count += 1
         await self.wait_while_silent()
         if self.handshake_refusal:
@@ -191,7 +197,7 @@ class Proxy:
             downstream.headers.update(select_headers(upstream._response.headers))
             await downstream.prepare(request)
             try:
-                await StreamRelay(self, downstream, upstream).run()
+                await StreamRelay(self, stream_index, downstream, upstream).run()
             except* Disconnection as errors:
                 [first_error, *_] = errors.exceptions
                 if isinstance(first_error, Disconnection) and first_error.last_messages:
@@ -207,8 +213,9 @@ class Proxy:
 class StreamRelay:
     """Passes a stream's messages on one by one, so that each request can have its own fault."""
 
-    def __init__(self, proxy: Proxy, downstream: web.WebSocketResponse, upstream: Any) -> None:
+    def __init__(self, proxy: Proxy, index: int, downstream: web.WebSocketResponse, upstream: Any) -> None:
         self._proxy = proxy
+        self._index = index
         self._downstream = downstream
         self._upstream = upstream
         self._registered_statements: list[dict[str, Any]] = []
@@ -221,6 +228,8 @@ class StreamRelay:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._read_upstream())
             async for frame in self._downstream:
+                if self._index < self._proxy.silenced_stream_count:
+                    continue
                 self._proxy.frames.append(messages := json.loads(frame.data))
                 for message in messages:
                     if message["type"] == "request":

@@ -1,10 +1,14 @@
 """What only the stream does, and the fallback to HTTP."""
 
+import asyncio
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from typing import Any
 
 import pytest
 
+from conformance.cluster import Server
 from conformance.driver import Connect, Session, Statement, expect_error
 from conformance.proxy import Disconnection, Fault, Forward, Proxy, Reply
 
@@ -70,3 +74,22 @@ def test_delete_is_repeated_only_after_a_close_without_an_error(session: Session
 
 def test_large_reply_is_joined_from_fragments_that_split_characters(session: Session) -> None:
     assert session.query("SELECT replace(hex(zeroblob(100000)), '0', '😀')") == [("😀" * 200_000,)]
+
+
+def test_stream_is_replaced_only_if_it_answers_no_ping(
+    session: Session, proxy: Proxy, connect: Connect, servers: list[Server]
+) -> None:
+    """A client closes a stream after 10 s of silence, so the two cases run side by side."""
+
+    async def reply_late(forward: Forward) -> Reply:
+        await asyncio.sleep(12)
+        return await forward()
+
+    with closing(Proxy(servers[0].url)) as other_proxy, ThreadPoolExecutor() as executor:
+        other_session = connect(other_proxy.url, timeout_s=600).get_session(session.id)
+        other_session.query("SELECT 1")
+        other_proxy.silence_open_streams()
+        retried_query = executor.submit(other_session.query, "SELECT 1")
+        proxy.inject(reply_late)
+        session.query("SELECT 1")
+        assert (len(proxy.attempts), retried_query.result()) == (1, [(1,)])

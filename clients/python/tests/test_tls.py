@@ -1,5 +1,7 @@
-"""The blocking client's TLS connections, against a mock of a serving process."""
+"""The clients' TLS connections, against a mock of a serving process."""
 
+import asyncio
+import json
 import os
 import socket
 import ssl
@@ -15,8 +17,11 @@ from typing import Any
 
 import pytest
 from conftest import BINARY
+from websockets.exceptions import ConnectionClosed
+from websockets.sync.server import ServerConnection, serve
 
 from quirelog import Client, QuirelogError, connections
+from quirelog.aio import AsyncClient
 from quirelog.process import get_fork_lock
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
@@ -44,9 +49,14 @@ def ca_file(tmp_path: Path) -> str:
 
 
 @pytest.fixture
-def port(ca_file: str) -> Iterator[int]:
+def context(ca_file: str) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(Path(ca_file).with_name("node.crt"), Path(ca_file).with_name("node.key"))
+    return context
+
+
+@pytest.fixture
+def port(context: ssl.SSLContext) -> Iterator[int]:
     with ThreadingHTTPServer(("127.0.0.1", 0), StatusHandler) as server:
         server.daemon_threads = False
         server.socket = context.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
@@ -131,3 +141,28 @@ def test_handshake_waits_for_a_pending_fork(port: int, ca_file: str, monkeypatch
         finally:
             get_fork_lock().finish_fork()
         assert status.result() == {}
+
+
+def test_stream_carries_the_token_over_tls(context: ssl.SSLContext, ca_file: str) -> None:
+    # The padding spans several TLS records.
+    expected_status = {"authorization": "Bearer secret", "padding": "x" * 50_000}
+
+    def answer_requests(connection: ServerConnection) -> None:
+        assert connection.request is not None
+        body = expected_status | {"authorization": connection.request.headers["authorization"]}
+        with suppress(ConnectionClosed):
+            for frame in connection:
+                connection.send(
+                    json.dumps([{"type": "reply", "id": json.loads(frame)[0]["id"], "status": 200, "body": body}])
+                )
+
+    async def get_status_async(url: str) -> Any:
+        async with AsyncClient(url, token="secret", ca_file=ca_file) as client:
+            return await client.get_session("a").get_status()
+
+    with serve(answer_requests, "127.0.0.1", 0, ssl=context) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url = f"https://127.0.0.1:{server.socket.getsockname()[1]}"
+        with Client(url, token="secret", ca_file=ca_file) as client:
+            assert [client.get_session("a").get_status() for _ in range(2)] == [expected_status] * 2
+        assert asyncio.run(get_status_async(url)) == expected_status
