@@ -2,6 +2,7 @@
 
 import asyncio
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -134,10 +135,20 @@ def test_key_commits_once_and_returns_the_first_result(session: Session) -> None
     assert session.query("SELECT * FROM t") == [("first",), (1,)]
 
 
+def test_deferred_statements_beyond_the_limit_of_a_request_commit_together(session: Session) -> None:
+    insertions = [Step("defer", f"INSERT INTO t VALUES ('{'x' * 500_000}')")] * 34
+    session.run_transaction([*insertions, Step("execute", "SELECT 1"), *insertions])
+    assert session.query("SELECT count(*) FROM t") == [(68,)]
+    assert session.transact("SELECT 1").lsn == 3
+
+
 def test_error_of_the_function_rolls_back(session: Session, proxy: Proxy) -> None:
     with expect_error("local"):
         session.run_transaction([Step("execute", "INSERT INTO t VALUES (1)"), Step("fail")], workflows=WORKFLOWS)
-    assert b'"rollback"' in proxy.attempts[-1].body
+    deadline = time.monotonic() + 60
+    while b'"rollback"' not in proxy.attempts[-1].body:
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
     assert (session.query("SELECT * FROM t"), get_workflow_status(proxy, session.id)) == ([], None)
 
 

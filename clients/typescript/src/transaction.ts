@@ -10,6 +10,10 @@ import { StatementRunner } from "./statement-runner.js";
 import type { Transport } from "./transport.js";
 import type { EncodedStatement, Result, ValueCodec } from "./values.js";
 
+// Deferred statements are split into requests of about this many characters, far below the server's limits.
+const MAX_DEFERRED_LENGTH = 1 << 20;
+const STATEMENT_OVERHEAD_LENGTH = 32;
+
 export interface TransactionOptions extends CallOptions {
   /**
    * Commits at most once per key, and stores the function's result as JSON. Every call with the key returns that, and a
@@ -116,6 +120,25 @@ export class Transaction extends StatementRunner {
   }
 
   protected override async sendStatements(statements: EncodedStatement[], deferredCount: number): Promise<Result[]> {
+    const sentCount = await this.#sendExcessDeferred(statements, deferredCount);
+    return await this.#sendExecution(statements.slice(sentCount), deferredCount - sentCount);
+  }
+
+  /** Sends the first deferred statements in requests of their own, until the others fit one. Returns how many. */
+  async #sendExcessDeferred(statements: EncodedStatement[], deferredCount: number): Promise<number> {
+    let sentCount = 0;
+    let length = 0;
+    for (const [index, { template, parameters }] of statements.slice(0, deferredCount).entries()) {
+      length += template.length + parameters.length + STATEMENT_OVERHEAD_LENGTH;
+      if (length > MAX_DEFERRED_LENGTH) {
+        await this.#sendExecution(statements.slice(sentCount, index + 1), index + 1 - sentCount);
+        [sentCount, length] = [index + 1, 0];
+      }
+    }
+    return sentCount;
+  }
+
+  async #sendExecution(statements: EncodedStatement[], deferredCount: number): Promise<Result[]> {
     const key = this.#requestIndex === 0 ? this.options.key : undefined;
     const { results, error, transactionId } = await this.#sendRequest([`"deferred_count":${deferredCount}`], {
       statements,
@@ -155,7 +178,8 @@ export class Transaction extends StatementRunner {
     }
   }
 
-  async #sendCommit(statements: EncodedStatement[], output: string | undefined): Promise<void> {
+  async #sendCommit(deferred: EncodedStatement[], output: string | undefined): Promise<void> {
+    const statements = deferred.slice(await this.#sendExcessDeferred(deferred, deferred.length));
     const fields = [
       `"end":"commit","deferred_count":${statements.length}`,
       ...joinWorkflowActions(this.#starts, this.#signals),

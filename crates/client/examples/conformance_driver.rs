@@ -4,11 +4,13 @@ use std::error::Error as StdError;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use quirelog_client::api::transaction::WorkflowActions;
 use quirelog_client::{
-    Client, ClientOptions, Error, Session, SessionVersion, Statement, StatementResult, StepReply, TransactionOptions,
-    build_file_body,
+    Client, ClientOptions, Error, Session, SessionVersion, Statement, StatementResult, StepReply, Transaction,
+    TransactionOptions, build_file_body,
 };
 use serde::Deserialize;
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -21,6 +23,7 @@ struct Options {
     timeout_s: f64,
     retry_timeout_s: f64,
     uses_only_given_urls: bool,
+    uses_stream: bool,
 }
 
 #[derive(Deserialize)]
@@ -40,6 +43,10 @@ struct Command {
     statements: Vec<TaggedStatement>,
     key: Option<String>,
     if_version: Option<(String, String)>,
+    #[serde(default)]
+    workflows: WorkflowActions,
+    #[serde(default)]
+    steps: Vec<(String, String)>,
 }
 
 fn decode_statement(tagged: &TaggedStatement) -> Result<Statement> {
@@ -92,6 +99,28 @@ fn encode_error(error: &(dyn StdError + 'static)) -> Value {
     }
 }
 
+async fn run_steps(transaction: Transaction, command: &Command) -> Result<i64> {
+    let parse_value =
+        |text: &Option<Box<RawValue>>| serde_json::from_str(text.as_deref().map_or("null", RawValue::get));
+    for start in &command.workflows.start {
+        transaction.start_workflow(&start.id, &start.name, parse_value(&start.input)?);
+    }
+    for signal in &command.workflows.signal {
+        transaction.signal_workflow(&signal.id, &signal.name, parse_value(&signal.payload)?);
+    }
+    let mut value = 0;
+    for (kind, sql) in &command.steps {
+        let statement = Statement::new(sql);
+        match kind.as_str() {
+            "execute" => value = transaction.query_value(statement).await?.as_i64().unwrap_or(value),
+            "try" => _ = transaction.execute(statement).await,
+            "defer" => transaction.defer_statement(if sql.contains('?') { statement.bind(value) } else { statement }),
+            _ => return Err("the function has failed".into()),
+        }
+    }
+    Ok(value)
+}
+
 async fn run_command(session: Session, command: &Command) -> Result<Value> {
     let statements = command.statements.iter().map(decode_statement).collect::<Result<Vec<_>>>()?;
     let [first, name] = [0, 1].map(|index| command.arguments[index].as_str().unwrap_or_default());
@@ -102,8 +131,24 @@ async fn run_command(session: Session, command: &Command) -> Result<Value> {
                 Some((timeline, lsn)) => Some(SessionVersion { timeline: timeline.parse()?, lsn: lsn.parse()? }),
                 None => None,
             };
-            let options = TransactionOptions { idempotency_key: command.key.as_deref(), if_version };
+            let options = TransactionOptions {
+                idempotency_key: command.key.as_deref(),
+                if_version,
+                workflows: Some(&command.workflows),
+            };
             return Ok(encode_reply(session.transact_with_options(options, &statements).await?));
+        }
+        "run_transaction" => {
+            let mut run_count = 0;
+            let function = |transaction| {
+                run_count += 1;
+                run_steps(transaction, command)
+            };
+            let value = match &command.key {
+                Some(key) => session.run_transaction_with_key(key, function).await?,
+                None => session.run_transaction(function).await?,
+            };
+            return Ok(json!([value, run_count]));
         }
         "query" => return Ok(encode_reply(session.query(&statements).await?)),
         "start_workflow" => {
@@ -117,7 +162,9 @@ async fn run_command(session: Session, command: &Command) -> Result<Value> {
         "create_snapshot" => _ = session.create_snapshot(Duration::from_secs(600)).await?,
         "clone_to" => _ = session.clone_to(first).await?,
         "import_database" => _ = session.import(build_file_body(tokio::fs::File::open(first).await?)).await?,
-        "export_database" => tokio::fs::write(first, session.export().await?.bytes().await.map_err(Error::from)?).await?,
+        "export_database" => {
+            tokio::fs::write(first, session.export().await?.bytes().await.map_err(Error::from)?).await?
+        }
         "delete" => session.delete().await?,
         method => return Err(format!("unknown method {method}").into()),
     }
@@ -131,6 +178,7 @@ async fn main() -> Result<()> {
         attempt_timeout: Duration::from_secs_f64(options.timeout_s),
         retry_timeout: Duration::from_secs_f64(options.retry_timeout_s),
         uses_only_given_urls: options.uses_only_given_urls,
+        uses_stream: options.uses_stream,
         ..ClientOptions::default()
     };
     let client = Client::with_options(options.urls, client_options)?;

@@ -8,7 +8,7 @@ from typing import Self, TypeVar, cast
 from .base_transport import BaseTransport
 from .messages import EncodedStatement, QuirelogError
 from .transaction import Transaction
-from .transaction_state import FunctionRuns, TransactionState
+from .transaction_state import FunctionRuns, TransactionState, take_excess_deferred
 from .values import Result, SessionVersion
 
 T = TypeVar("T")
@@ -39,12 +39,20 @@ class ClientTransaction(TransactionState, Transaction):
             self.rollback()
 
     def _send_statements(self, statements: list[EncodedStatement], deferred_count: int) -> list[Result]:
+        for chunk in take_excess_deferred(statements, deferred_count):
+            self._send_execution(chunk, len(chunk))
+            deferred_count -= len(chunk)
+        return self._send_execution(statements, deferred_count)
+
+    def _send_execution(self, statements: list[EncodedStatement], deferred_count: int) -> list[Result]:
         operation = self._build_execution(statements, deferred_count)
         with self._record_failure():
             reply = self._transport.run_operation(self._session_id, operation)
         return self._finish_execution(reply, deferred_count)
 
     def _send_commit(self, output: str | None) -> SessionVersion:
+        for chunk in self._start_commit():
+            self._send_execution(chunk, len(chunk))
         operation = self._build_commit(output)
         with self._record_failure():
             return self._finish_commit(self._transport.run_operation(self._session_id, operation))

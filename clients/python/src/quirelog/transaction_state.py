@@ -25,6 +25,10 @@ from .values import (
     join_workflow_actions,
 )
 
+# Deferred statements are split into requests of about this size, far below the server's limits.
+MAX_DEFERRED_BYTES = 1 << 20
+STATEMENT_OVERHEAD_BYTES = 32
+
 
 class Commit(msgspec.Struct):
     lsn: int
@@ -46,6 +50,18 @@ def decode_interactive_reply(response: Response) -> InteractiveReply:
     reply = _parse_reply(response.body)
     convert_blobs(reply.results, response.body)
     return reply
+
+
+def take_excess_deferred(statements: list[EncodedStatement], deferred_count: int) -> list[list[EncodedStatement]]:
+    """Removes the first deferred statements until the others fit one request, and returns them by request."""
+    chunks, taken_count, size_bytes = [], 0, 0
+    for end, (template, parameters) in enumerate(statements[:deferred_count], 1):
+        size_bytes += len(template) + len(parameters) + STATEMENT_OVERHEAD_BYTES
+        if size_bytes > MAX_DEFERRED_BYTES:
+            chunks.append(statements[taken_count:end])
+            taken_count, size_bytes = end, 0
+    del statements[:taken_count]
+    return chunks
 
 
 def allows_rerun(error: BaseException | None) -> bool:
@@ -115,14 +131,21 @@ class TransactionState(BaseTransaction):
             raise error
         return reply.results
 
-    def _build_commit(self, output: str | None) -> Operation[InteractiveReply]:
-        """After an unknown outcome, it returns the same request again."""
+    def _start_commit(self) -> list[list[EncodedStatement]]:
+        """Refuses further statements, and returns the deferred ones that need requests before the commit's."""
         if self._commit_operation and self._may_have_committed():
-            return self._commit_operation
+            return []
         if self._failure:
             raise self._failure
         self._check_not_sealed()
         statements = self._seal()
+        return take_excess_deferred(statements, len(statements))
+
+    def _build_commit(self, output: str | None) -> Operation[InteractiveReply]:
+        """After an unknown outcome, it returns the same request again."""
+        if self._commit_operation:
+            return self._commit_operation
+        statements = self._deferred_statements
         fields: dict[str, Any] = {"end": "commit", "deferred_count": len(statements), "output": output}
         if self._starts or self._signals:
             fields["workflows"] = join_workflow_actions(self._starts, self._signals)
