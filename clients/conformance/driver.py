@@ -62,6 +62,9 @@ class ClientError(Exception):
     statement_index: int | None = None
     sqlite_code: int | None = None
 
+    def __str__(self) -> str:
+        return repr(self)
+
 
 @contextmanager
 def expect_error(code: str | None = None, outcome: str | None = None) -> Iterator[pytest.ExceptionInfo[ClientError]]:

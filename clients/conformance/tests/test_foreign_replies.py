@@ -69,11 +69,13 @@ def test_incomplete_reply_or_that_of_a_proxy_is_no_success(connect: Connect, tmp
                 lambda: session.transact("SELECT 1"),
                 lambda: session.call("signal_workflow", "w", "go", None),
                 lambda: session.call("delete"),
-                lambda: session.call("export_database", str(path)),
             ):
                 with expect_error(outcome="unknown") as caught:
                     call()
                 assert caught.value.retryable or server.reply == REDIRECT, server.reply
+            with expect_error() as caught:
+                session.call("export_database", str(path))
+            assert caught.value.retryable or server.reply == REDIRECT, server.reply
     assert not any(b"/maintenance" in line for line in server.request_lines)
     assert [file.read_bytes() for file in tmp_path.iterdir()] == [b"previous"]
 

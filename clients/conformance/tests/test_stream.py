@@ -60,16 +60,18 @@ def test_stream_is_used_again_once_the_upgrade_passes(proxy: Proxy, connect: Con
         session.query("SELECT 1")
 
 
-def test_delete_is_repeated_only_after_a_close_without_an_error(session: Session, proxy: Proxy) -> None:
-    problem = {"status": 500, "code": "internal_error", "detail": "", "retryable": False}
-    proxy.inject(end_stream({"type": "close", "error": problem}))
-    with expect_error(outcome="unknown"):
-        session.call("delete")
-    session.query("SELECT 1")
-    proxy.attempts.clear()
-    proxy.inject(end_stream({"type": "drain"}, {"type": "unknown_type"}, {"type": "close"}))
-    session.call("delete")
-    assert len(proxy.attempts) == 2 and proxy.attempts[0].transport == "stream"
+@pytest.mark.parametrize("has_error", [False, True])
+def test_request_is_known_not_to_have_run_only_after_a_close_without_an_error(
+    proxy: Proxy, connect: Connect, session_id: str, has_error: bool
+) -> None:
+    problem = {"status": 500, "code": "internal_error", "detail": "", "retryable": False, "outcome": "not_committed"}
+    close = {"type": "close", "error": problem} if has_error else {"type": "close"}
+    proxy.inject(end_stream({"type": "drain"}, {"type": "unknown_type"}, close))
+    session = connect(proxy.url, retry_timeout_s=0).get_session(session_id)
+    with expect_error(outcome="unknown" if has_error else "not_committed") as caught:
+        session.transact("SELECT 1")
+    assert caught.value.retryable
+    assert session.transact("SELECT 1").lsn == 1
 
 
 def test_large_reply_is_joined_from_fragments_that_split_characters(session: Session) -> None:
