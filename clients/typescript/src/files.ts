@@ -92,9 +92,18 @@ export async function writeExport(path: string, chunks: AsyncIterable<Uint8Array
   try {
     const file = await open(temporaryPath, "wx", 0o600);
     try {
+      // A socket delivers 64 KiB at a time, and each write is a round trip to Node's thread pool.
+      const unwritten: Uint8Array[] = [];
+      let unwrittenBytes = 0;
       for await (const chunk of chunks) {
-        await file.writeFile(chunk);
+        unwritten.push(chunk);
+        unwrittenBytes += chunk.length;
+        if (unwrittenBytes >= CHUNK_BYTES) {
+          await file.writeFile(Buffer.concat(unwritten.splice(0)));
+          unwrittenBytes = 0;
+        }
       }
+      await file.writeFile(Buffer.concat(unwritten));
       await file.sync();
     } finally {
       await file.close();
