@@ -27,6 +27,7 @@ Both Python clients drive one `StreamProtocol` without I/O, on the `websockets` 
 - A cancelled statement ends the transaction too, since nobody knows whether it ran.
 - The commit carries a generated key, although retries within one transaction need none. It costs the lookup that every batch has. Without it, a commit that also begins the transaction could run twice, and a
   caller whose retries ran out would have nothing to ask with. The begin carries none.
+- Deferred statements are split into requests of about 1 MiB, so a bulk insert is bounded by the transaction's limits and not by one request's.
 - Requests that cannot commit never make the outcome `unknown`, so a lost reply to a read does not keep the client from adopting a newer bound sequence.
 
 T2 in TypeScript: 16 clients made 320 withdrawals from one row that covered 300. Exactly 300 succeeded and none failed, in 639 to 649 runs of the function. The workaround on 0.3.0 took 2,036 attempts.
@@ -35,6 +36,12 @@ T2 in TypeScript: 16 clients made 320 withdrawals from one row that covered 300.
 
 A step of 100,000 rows cost Python 500 to 790 ms of CPU. The guess was the encoding of the statements, which took about 95 ms. The cost was in the reply: 100,000 frozen dataclasses, built from parsed objects, took 295, 369 and 535 ms.
 With `Result` as a `msgspec.Struct` that the parser builds, they take 116, 137 and 132 ms. Both series ran at a load average of about 90. [benchmarks.md](../docs/benchmarks.md#clients) has the whole calls.
+
+The next was TypeScript's export of 64 MB: 353, 346 and 351 ms of CPU, with one write on Node's thread pool for each 64 KiB from the socket. Writes of 1 MiB take 236, 231 and 229 ms in alternating runs. That is still three times
+the blocking Python client's, and the rest was not profiled.
+
+For a step of one row, the stream halves the CPU time in TypeScript (1.59 to 0.79 ms), and saves a third in async Python (1.11 to 0.74) and a fifth in blocking Python (0.74 to 0.60). For a result of 32 MiB it costs blocking Python
+more: 288 against 208 ms.
 
 ## One conformance suite
 
