@@ -91,6 +91,8 @@ class Proxy:
         # If set, nothing passes, as if the process were paused.
         self.is_silent = False
         self.silenced_stream_count = 0
+        # If set, a handshake arrives as if its client did not know its cluster yet.
+        self.hides_identity_in_handshake = False
         self._faults: list[tuple[Callable[[Attempt], bool], Fault]] = []
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever)
@@ -188,6 +190,8 @@ class Proxy:
         if self.handshake_refusal:
             return web.Response(status=self.handshake_refusal)
         url, headers = self.target_url + "/v1/stream", select_headers(request.headers)
+        if self.hides_identity_in_handshake:
+            headers.pop("quirelog-cluster-identity", None)
         try:
             upstream = await self._upstream.ws_connect(url, headers=headers)
         except aiohttp.WSServerHandshakeError as error:

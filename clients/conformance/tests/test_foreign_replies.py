@@ -98,11 +98,13 @@ def test_no_step_goes_to_a_given_url_of_another_cluster(
     assert list_sessions(other_cluster_url) == []
 
 
+@pytest.mark.parametrize("is_handshake_accepted", [False, True])
 def test_no_step_goes_to_a_cluster_that_has_replaced_the_first(
-    connect: Connect, proxy: Proxy, other_cluster_url: str, session_id: str
+    connect: Connect, proxy: Proxy, other_cluster_url: str, session_id: str, is_handshake_accepted: bool
 ) -> None:
     session = connect(proxy.url, retry_timeout_s=0.5).get_session(session_id)
     session.transact("SELECT 1")
+    proxy.hides_identity_in_handshake = is_handshake_accepted
     proxy.change_target(other_cluster_url)
     with expect_error():
         session.transact("SELECT 1")
