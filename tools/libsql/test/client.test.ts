@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { createClient } from "@libsql/client";
 import { connect } from "@tursodatabase/serverless";
+import Database from "libsql";
 import { type Ledger, startFixture } from "./fixture.ts";
 
 const { cluster, balancerUrl, openLedger, callApi, queryRows } = await startFixture();
@@ -186,4 +187,24 @@ test("a session id may have slashes and other reserved characters", async () => 
   await createClient({ url }).executeMultiple(SCHEMA);
   await connect({ url }).exec(insertAccount("a"));
   assert.deepEqual(await listNames(session), ["cash", "a"]);
+});
+
+test("the native client, which describes each statement first, runs a transaction", async () => {
+  const { session } = await createLedger();
+  // Its calls block this thread, on which the load balancer runs.
+  const database = new Database(`${cluster.urls[0]}/libsql/${session}/db/`);
+  database.transaction(() => database.prepare("INSERT INTO account (name) VALUES (?)").run("a"))();
+  assert.deepEqual(database.prepare("SELECT name FROM account WHERE id = ?").all(2), [{ name: "a" }]);
+  assert.deepEqual(await listNames(session), ["cash", "a"]);
+});
+
+test("a transaction on a deleted session does not commit into its successor", async () => {
+  const { client, session } = await createLedger();
+  const transaction = await client.transaction();
+  await transaction.execute(insertAccount("a"));
+  assert.ok((await fetch(`${balancerUrl}/v1/sessions/${session}`, { method: "DELETE" })).ok);
+  assert.deepEqual((await client.execute("SELECT * FROM sqlite_master")).rows, []);
+  await client.executeMultiple(SCHEMA);
+  await assert.rejects(transaction.commit(), /deleted/);
+  assert.deepEqual(await listNames(session), ["cash"]);
 });
