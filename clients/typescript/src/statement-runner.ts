@@ -3,48 +3,31 @@ import type { EncodedStatement, Result, SqlParameters, SqlValue, Statement, Valu
 /** The statements of an interactive transaction, in a client or in a workflow's step. */
 export abstract class StatementRunner {
   #deferredStatements: EncodedStatement[] = [];
-  /** Settles once the last request has. Requests run one at a time, in the order of the calls. */
-  #lastRequest: Promise<unknown> = Promise.resolve();
+  /** Requests run one at a time, in the order of the calls. */
+  #lastRequest: Promise<Result[]> | undefined;
   #pendingCount = 0;
   #isSealed = false;
 
   constructor(protected readonly codec: ValueCodec) {}
 
   /** A statement that fails is undone, as in SQLite, and the transaction can continue. */
-  async execute(sql: string, parameters?: SqlParameters): Promise<Result> {
-    return (await this.executeBatch([{ sql, parameters }]))[0] as Result;
+  execute(sql: string, parameters?: SqlParameters): Promise<Result> {
+    return this.#runStatements([{ sql, parameters }], getFirstResult);
   }
 
   /** Runs `statements` in one round trip, up to the first that fails. */
-  async executeBatch(statements: readonly Statement[]): Promise<Result[]> {
-    this.checkNotSealed();
-    const encoded = statements.map((statement) => this.codec.encodeStatement(statement));
-    const deferred = this.#deferredStatements.splice(0);
-    const request = this.#lastRequest.then(() => this.sendStatements(deferred.concat(encoded), deferred.length));
-    this.#lastRequest = request.catch(() => {});
-    this.#pendingCount++;
-    try {
-      return await request;
-    } finally {
-      this.#pendingCount--;
-    }
+  executeBatch(statements: readonly Statement[]): Promise<Result[]> {
+    return this.#runStatements(statements, (results) => results);
   }
 
   /** Returns each row as an object with its column names. */
-  async query<Row = Record<string, SqlValue>>(sql: string, parameters?: SqlParameters): Promise<Row[]> {
-    const { columns, rows } = await this.execute(sql, parameters);
-    if (new Set(columns).size !== columns.length) {
-      throw new TypeError(`the columns ${JSON.stringify(columns)} repeat a name; rename one with AS, or use execute`);
-    }
-    return rows.map((row) => Object.fromEntries(columns.map((name, index) => [name, row[index]])) as Row);
+  query<Row = Record<string, SqlValue>>(sql: string, parameters?: SqlParameters): Promise<Row[]> {
+    return this.#runStatements([{ sql, parameters }], convertRows<Row>);
   }
 
   /** Returns the first column of the first row, or undefined without a row. */
-  async queryValue<Value extends SqlValue = SqlValue>(
-    sql: string,
-    parameters?: SqlParameters,
-  ): Promise<Value | undefined> {
-    return (await this.execute(sql, parameters)).rows[0]?.[0] as Value | undefined;
+  queryValue<Value extends SqlValue = SqlValue>(sql: string, parameters?: SqlParameters): Promise<Value | undefined> {
+    return this.#runStatements([{ sql, parameters }], (results) => results[0]?.rows[0]?.[0] as Value | undefined);
   }
 
   /**
@@ -68,7 +51,7 @@ export abstract class StatementRunner {
     if (this.#pendingCount === 0) {
       return this.#deferredStatements;
     }
-    await this.#lastRequest;
+    await this.#lastRequest?.catch(() => {});
     return undefined;
   }
 
@@ -77,4 +60,31 @@ export abstract class StatementRunner {
       throw new Error("the transaction has ended; use it only until its function returns");
     }
   }
+
+  /** It creates few promises, since each passes through a worker's async hooks. */
+  async #runStatements<T>(statements: readonly Statement[], convert: (results: Result[]) => T): Promise<T> {
+    this.checkNotSealed();
+    const encoded = statements.map((statement) => this.codec.encodeStatement(statement));
+    const deferred = this.#deferredStatements.splice(0);
+    const send = () => this.sendStatements(deferred.concat(encoded), deferred.length);
+    this.#lastRequest = this.#pendingCount === 0 ? send() : this.#lastRequest?.then(send, send);
+    this.#pendingCount++;
+    try {
+      return convert((await this.#lastRequest) as Result[]);
+    } finally {
+      this.#pendingCount--;
+    }
+  }
+}
+
+function getFirstResult(results: Result[]): Result {
+  return results[0] as Result;
+}
+
+function convertRows<Row>(results: Result[]): Row[] {
+  const { columns, rows } = getFirstResult(results);
+  if (new Set(columns).size !== columns.length) {
+    throw new TypeError(`the columns ${JSON.stringify(columns)} repeat a name; rename one with AS, or use execute`);
+  }
+  return rows.map((row) => Object.fromEntries(columns.map((name, index) => [name, row[index]])) as Row);
 }
