@@ -25,7 +25,7 @@ But Node reports unhandled rejections only once its ticks are exhausted. So the 
 | A variable that names the run whose turn it is | Free, but a step's function whose own tick falls into that turn would be blamed for its timer, and the pause would be wrong |
 | **`AsyncLocalStorage`** | Chosen. It also gives each function of `context.race` its scope |
 
-The guess was that promise hooks would be too slow for the hot path. The `init` hook costs about 5 us of a one-step workflow's 50.
+The guess was that promise hooks would be too slow for the hot path. Together they cost about 9 us of a one-step workflow's 60 ([the profile](typescript-worker-cpu.md)).
 
 ## What is refused
 
@@ -37,4 +37,5 @@ Rejections are taken from `process.emit`. A listener was the first plan, but the
 ## Values
 
 `JSON.stringify` turns a `Date` into a string, and an exact parser returns `5n` as `5`, so the result of a step would not have the type that the compiler promises. Only this SDK reads those results, so they carry tags.
-Inputs, outputs and signals must stay plain JSON for other languages. There a `Date` is refused, and a `bigint` keeps only its digits.
+Inputs, outputs and signals must stay plain JSON for other languages. There a `Date` is refused, and a `bigint` keeps only its digits. The first version typed a call's input and output as the callee declares them, so a callee with a Zod schema demanded a `Date` that
+the call then refused. `Payload<T>` gives the types that JSON carries.

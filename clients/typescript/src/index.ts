@@ -24,5 +24,5 @@ export {
   WorkflowError,
 } from "./worker/errors.js";
 export type { RetryPolicy, Schedule, Signal, SignalOptions, WorkflowCallOptions } from "./worker/options.js";
-export type { Parser } from "./worker/payloads.js";
+export type { Parser, Payload } from "./worker/payloads.js";
 export type { Worker, WorkerOptions } from "./worker/worker.js";

@@ -7,6 +7,7 @@ import type { SqlParameters, SqlValue } from "../values.js";
 import type { App } from "../worker/app.js";
 import type { WorkflowDefinition } from "../worker/definition.js";
 import { checkCount, checkOptionNames, convertDuration } from "../worker/options.js";
+import type { Payload } from "../worker/payloads.js";
 import { Worker, type WorkerOptions } from "../worker/worker.js";
 import { type EngineState, ServerProcess } from "./server.js";
 
@@ -140,8 +141,8 @@ export class TestEngine {
     sessionId: string,
     workflowId: string,
     workflow: WorkflowDefinition<Input, Output>,
-    input: NoInfer<Input>,
-  ): Promise<Workflow<Output>>;
+    input: Payload<NoInfer<Input>>,
+  ): Promise<Workflow<Payload<Output>>>;
   startWorkflow(sessionId: string, workflowId: string, workflowName: string, input?: unknown): Promise<Workflow>;
   async startWorkflow(
     sessionId: string,

@@ -20,7 +20,14 @@ import {
   type SignalOptions,
   type WorkflowCallOptions,
 } from "./options.js";
-import { decodeResult, describeEncodingError, describeExcess, encodePayload, type Parser } from "./payloads.js";
+import {
+  decodeResult,
+  describeEncodingError,
+  describeExcess,
+  encodePayload,
+  type Parser,
+  type Payload,
+} from "./payloads.js";
 import {
   formatStep,
   MAX_MESSAGE_BYTES,
@@ -182,7 +189,11 @@ export class Context {
   }
 
   /** Starts `workflow` in the session `sessionId`, exactly once, and returns its id without waiting for it. */
-  send<Input>(sessionId: string, workflow: WorkflowDefinition<Input, unknown>, input: NoInfer<Input>): Promise<string>;
+  send<Input>(
+    sessionId: string,
+    workflow: WorkflowDefinition<Input, unknown>,
+    input: Payload<NoInfer<Input>>,
+  ): Promise<string>;
   send(sessionId: string, workflowName: string, input?: unknown): Promise<string>;
   send(sessionId: string, workflow: WorkflowDefinition<never, unknown> | string, input?: unknown): Promise<string> {
     const createRequest = (message: MessageRequest): Request => ({ type: "send", message });
@@ -190,12 +201,12 @@ export class Context {
   }
 
   /** Like `send`, but waits for the started workflow, and returns its output or throws its error. */
-  call<Input, Output>(
+  call<Input, Output, Parsed = Payload<Output>>(
     sessionId: string,
     workflow: WorkflowDefinition<Input, Output>,
-    input: NoInfer<Input>,
-    options?: WorkflowCallOptions<Output>,
-  ): Promise<Output>;
+    input: Payload<NoInfer<Input>>,
+    options?: WorkflowCallOptions<Parsed>,
+  ): Promise<NoInfer<Parsed>>;
   call<Output = unknown>(
     sessionId: string,
     workflowName: string,

@@ -13,6 +13,17 @@ export interface Parser<T> {
   parse(value: unknown): T;
 }
 
+/** `T` as JSON carries it. A `schema` converts it back. */
+export type Payload<T> = T extends bigint
+  ? number | bigint
+  : T extends Date
+    ? string
+    : T extends ExactNumber
+      ? number | bigint | ExactNumber
+      : T extends object
+        ? { [Key in keyof T]: Payload<T[Key]> }
+        : T;
+
 /** The limit of the server's parser. It also ends the walk of a cycle. */
 const MAX_DEPTH = 127;
 /** Other readers take it for `null`, which is what their steps return in place of nothing. */
@@ -93,7 +104,8 @@ function checkValue(value: unknown, isResult: boolean, depth: number): boolean {
 function checkObject(value: object, isResult: boolean, depth: number): boolean {
   const isArray = Array.isArray(value);
   const prototype = Object.getPrototypeOf(value);
-  if (!isArray && prototype !== Object.prototype && prototype !== null) {
+  // A test runner's sandbox has another `Object.prototype` than Node's own modules.
+  if (!isArray && prototype !== Object.prototype && prototype !== null && Object.getPrototypeOf(prototype) !== null) {
     const isValidDate = value instanceof Date && !Number.isNaN(value.getTime());
     if (value instanceof ExactNumber || (isResult && (isValidDate || value instanceof Uint8Array))) {
       return true;

@@ -23,7 +23,7 @@ const MAP_INTERVAL_MS = 1_000;
 const INITIAL_RECONNECT_DELAY_MS = 50;
 const MAX_RECONNECT_DELAY_MS = 500;
 /** No repeat of the request or of `hello` can succeed after these. */
-const FATAL_CODES = ["unauthorized", "forbidden", "invalid_request"];
+const FATAL_CODES = ["unauthenticated", "forbidden", "invalid_request"];
 
 export interface WorkerOptions extends Pick<ClientOptions, "token" | "caFile" | "usesBigInts"> {
   /** How many workflows each serving process may have in this worker's memory at once. The default is 1,000. */

@@ -44,6 +44,23 @@ describe("a worker on the test engine", { concurrency: 4 }, () => {
     assert.equal((await engine.resumeWorkflow("ledger", "main")).output, 12);
   });
 
+  test("gives a call the types that JSON carries, or those of its schema", async (test) => {
+    const app = new App({ buildId: "1" });
+    const schema = { parse: (value: unknown) => ({ due: new Date(Object(value).due) }) };
+    const getTime = app.workflow("get_time", (_, { due }) => BigInt(due.getTime()), { schema });
+    const main = app.workflow("main", async (context) => {
+      const input = { due: new Date(5).toISOString() };
+      // @ts-expect-error: a small integer comes back as a number.
+      const plainTime: bigint = await context.call("ledger", getTime, input);
+      const parsedTime: bigint = await context.call("ledger", getTime, input, {
+        schema: { parse: (value) => BigInt(`${value}`) },
+      });
+      return [typeof plainTime, typeof parsedTime];
+    });
+    const engine = await startEngine(test, app);
+    assert.deepEqual((await engine.startWorkflow("ledger", "main", main, undefined)).output, ["number", "bigint"]);
+  });
+
   test("fails for a signal that the schema refuses, and takes another after a retry", async (test) => {
     const app = createApp(async (context) => (await context.waitForSignal("paid", { schema: NUMBER_SCHEMA })).payload);
     const engine = await startEngine(test, app);

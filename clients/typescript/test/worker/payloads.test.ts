@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { runInNewContext } from "node:vm";
 
 import { ExactNumber } from "../../src/index.js";
 import { hashArguments } from "../../src/worker/argument-hash.js";
@@ -36,6 +37,7 @@ test("a payload is plain JSON with every digit", () => {
     '{"cents":18446744073709551615,"$date":1}',
   );
   assert.equal(encodePayload(undefined), "null");
+  assert.equal(encodePayload(runInNewContext("({ ids: [1] })")), '{"ids":[1]}');
   assert.equal(encodePayload([undefined]), "[null]");
 });
 

@@ -155,7 +155,7 @@ test("a sleeping workflow leaves the worker's memory", async (test) => {
   const deployment = await Deployment.start(test, 1);
   const app = new App({ buildId: "1" });
   app.workflow("wait", async (context) => (await context.waitForSignal("go", { timeoutMs: 3_600_000 }))?.payload);
-  const worker = await app.startWorker(deployment.cluster.urls);
+  const worker = await app.startWorker(deployment.cluster.urls, { logMessage: () => {} });
   test.after(() => worker.abort());
   const session = deployment.client.getSession("a");
   await session.startWorkflow("w", "wait");
@@ -164,4 +164,28 @@ test("a sleeping workflow leaves the worker's memory", async (test) => {
   await session.signalWorkflow("w", "go", 5);
   assert.equal(await deployment.waitForOutput("a", "w"), 5);
   await worker.stop();
+});
+
+test("an attempt survives the loss of its serving process", async (test) => {
+  const deployment = await Deployment.start(test, 2);
+  const app = new App({ buildId: "1" });
+  const attemptEnds: (() => void)[] = [];
+  app.workflow("call", (context) =>
+    context.run("call", () => new Promise<void>((resolve) => attemptEnds.push(resolve))),
+  );
+  const worker = await app.startWorker(deployment.cluster.urls, { logMessage: () => {} });
+  test.after(() => worker.abort());
+  for (const ledger of LEDGERS) {
+    await deployment.startWorkflow(ledger, "w", "call");
+  }
+  await waitUntil(() => attemptEnds.length === LEDGERS.length);
+  for (const { pid } of deployment.cluster.servers) {
+    process.kill(pid, "SIGKILL");
+  }
+  await waitUntil(() => worker.runCount === 0);
+  for (const endAttempt of attemptEnds) {
+    endAttempt();
+  }
+  await Promise.all(LEDGERS.map((ledger) => deployment.waitForOutput(ledger, "w")));
+  assert.equal(attemptEnds.length, LEDGERS.length);
 });
