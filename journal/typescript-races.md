@@ -29,7 +29,7 @@ JavaScript programmer expects.
 Nothing tells which steps belong to the promise of an async function. It keeps running when it loses, and its wait takes the signal and runs the code after it. `context.race` takes functions, and so can give each
 a scope whose steps are dropped. Two checks catch the mistakes that remain:
 
-- The workflow pauses if it begins to wait for a signal while the previous wait for it is in progress and a losing function is still running. That is the second round of the loop above.
+- The workflow pauses if it asks for a signal, or continues as new, while an earlier wait for it is in progress and a losing function is still running. That is the second round of the loop above.
 - It pauses if it returns while a step with an effect is in progress that has not lost. That is `items.forEach(async ...)`, whose transactions would never run.
 
 The first version of the first check counted every pending loser. A test of random schedules paused at once, since it raced calls beside waits of one name. A step's own promise now names its step,
@@ -37,4 +37,5 @@ so only functions count.
 
 ## Limits
 
-A losing function whose wait is never repeated takes its signal, and the workflow ignores it unless that function's code acts on it. While a losing function runs, the second check is off.
+A signal that arrives after the race and before the next request for it goes to the losing function, and the workflow ignores it unless that function's code acts on it. The first check pauses the same code in every run
+whose signal does not arrive in that interval, so one test of the timeout shows the mistake. While a losing function runs, the second check is off.

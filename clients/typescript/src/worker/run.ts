@@ -22,6 +22,7 @@ import { StepTable } from "./step-table.js";
 import { VersionMarkers } from "./version-markers.js";
 
 const CANCELLATION: Outcome = { Err: { kind: "cancelled", message: "the workflow was cancelled" } };
+const SIGNAL_KINDS: readonly StepKind[] = ["signal", "signal_check"];
 const EFFECT_KINDS: readonly StepKind[] = ["transact", "run", "send", "call", "send_signal"];
 
 /** Calls the workflow's function. */
@@ -297,6 +298,10 @@ export class WorkflowRun {
         return `nothing awaits a promise that was rejected with ${describeBug(reason)}`;
       }
     }
+    const competition = this.#losingFunctionCount > 0 && exit?.type !== "finish" && this.#describeCompetingWait();
+    if (competition) {
+      return competition;
+    }
     if (exit !== undefined) {
       const step = isSuccess && this.#losingFunctionCount === 0 ? this.#findEffectStep() : undefined;
       return step && `the workflow ended without awaiting ${formatStep(step.id)}, which might never take effect`;
@@ -306,25 +311,30 @@ export class WorkflowRun {
       const hint = resource === undefined ? "" : `, such as the ${resource.type} that it started${resource.callSite}`;
       return `workflow code awaits something that is not a step${hint}; do I/O only inside context.run`;
     }
-    return this.#losingFunctionCount > 0 ? this.#describeCompetingWait() : undefined;
+    return undefined;
   }
 
   #findEffectStep(): Step | undefined {
     return [...this.#table.steps].find(({ id, isLoser }) => !isLoser && EFFECT_KINDS.includes(id.kind));
   }
 
-  /** An async function keeps its waits when it loses, so it would take the signal from a wait that starts in this turn. */
+  /**
+   * An async function keeps its waits when it loses. So it could take the signal of a step that starts in this turn, or one that
+   * the next run would get.
+   */
   #describeCompetingWait(): string | undefined {
-    for (const command of this.#commands) {
-      if (command.type === "start" && command.step.kind === "signal" && command.step.occurrence > 0) {
-        const { name, occurrence } = command.step;
-        const earlierWait = this.findStep({ kind: "signal", name, occurrence: occurrence - 1 });
-        if (earlierWait?.isClaimed && this.findStep(command.step)?.isClaimed) {
-          return (
-            `${formatStep(command.step)} began while an earlier wait for it is in progress, and an async function that lost ` +
-            "Promise.race, any or all is still running, which would take the signal; use context.race, which stops its losers"
-          );
-        }
+    const newSteps = this.#commands.flatMap((command) =>
+      command.type === "start" && SIGNAL_KINDS.includes(command.step.kind) ? [command.step] : [],
+    );
+    const isContinued = this.#exit?.type === "continue_as_new";
+    const newNames = new Set(newSteps.map(({ name }) => name));
+    const newIds = new Set(newSteps);
+    for (const { id, isClaimed } of newSteps.length > 0 || isContinued ? this.#table.steps : []) {
+      if (id.kind === "signal" && isClaimed && !newIds.has(id) && (isContinued || newNames.has(id.name))) {
+        return (
+          `${isContinued ? "the next run" : "a new step"} competes for the signal of ${formatStep(id)}, which may belong to an ` +
+          "async function that has lost Promise.race, any or all and is still running; use context.race, which stops its losers"
+        );
       }
     }
     return undefined;

@@ -88,14 +88,25 @@ test("a call that loses Promise.race continues, and does not keep the workflow f
   assert.deepEqual(await driver.deliver("sleep day 1"), ["finish null"]);
 });
 
-test("an async function that lost Promise.race may not compete for a signal", async () => {
-  const driver = new RunDriver(async (context) => {
-    const waitForPayment = async () => (await context.waitForSignal("paid")).payload;
-    while (!(await Promise.race([waitForPayment(), context.sleep("day", 1)]))) {}
+const COMPETITORS: Record<string, (context: Context) => Promise<unknown>> = {
+  "another wait": (context) => context.waitForSignal("paid"),
+  tryTakeSignal: (context) => context.tryTakeSignal("paid"),
+  "the next run": (context) => context.continueAsNew(),
+};
+
+for (const [name, compete] of Object.entries(COMPETITORS)) {
+  test(`an async function that lost Promise.race may not compete with ${name} for a signal`, async () => {
+    const driver = new RunDriver(async (context) => {
+      const waitForPayment = async () => (await context.waitForSignal("paid")).payload;
+      await Promise.race([waitForPayment(), context.sleep("day", 1)]);
+      await context.waitForSignal("other");
+      await compete(context);
+    });
+    await driver.start();
+    assert.deepEqual(await driver.deliver("sleep day"), ["start signal other"]);
+    assertPause(await driver.deliver("signal other"), /competes for the signal of signal "paid", .* use context\.race/);
   });
-  await driver.start();
-  assertPause(await driver.deliver("sleep day"), /signal "paid" \(occurrence 2\) began .* use context\.race/);
-});
+}
 
 test("context.race drops the steps of its losers, and runs no more of their code", async () => {
   const events: string[] = [];
