@@ -147,10 +147,11 @@ pub async fn migrate_sessions(
         "the serving processes have the schema versions {versions:?}; finish the rollout first"
     );
     // By prefix. The list is in order of version, and compiled migrations cover every session.
-    let registered = client.list_migrations().await?.migrations.into_iter();
+    let compiled_version = versions.into_iter().find(|&version| version > 0);
+    let registered = if compiled_version.is_some() { Vec::new() } else { client.list_migrations().await?.migrations };
     let mut latest_versions: BTreeMap<_, _> =
-        registered.map(|entry| (entry.prefix, u64::from(entry.version))).collect();
-    latest_versions.extend(versions.into_iter().find(|&version| version > 0).map(|version| (String::new(), version)));
+        registered.into_iter().map(|entry| (entry.prefix, u64::from(entry.version))).collect();
+    latest_versions.extend(compiled_version.map(|version| (String::new(), version)));
     latest_versions.retain(|prefix, _| prefix.starts_with(&options.prefix) || options.prefix.starts_with(prefix));
     let version = *latest_versions.values().max().context("the application registers no migration")?;
     let get_version =
