@@ -45,6 +45,13 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "The p99 of a log write with fsync on {{ $labels.instance }} is {{ $value }} s" }
+      - alert: StoreDiskNearlyFull
+        expr: >
+          quirelog_store_disk_available_bytes < 0.15 * quirelog_store_disk_capacity_bytes
+          or rate(quirelog_store_snapshots_without_space_total[5m]) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "The disk of {{ $labels.instance }} is nearly full, or has no room for a replica" }
       - alert: StoreDiskCorrupt
         expr: >
           increase(quirelog_store_corrupt_replicas_total[1h]) > 0

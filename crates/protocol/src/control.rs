@@ -7,6 +7,7 @@ use quirelog_format::{ClusterId, ClusterIdentity, SlotId};
 use serde::{Deserialize, Serialize};
 
 use crate::crash::{CodeId, CrashCommand, CrashState};
+use crate::disk_usage::DiskUsage;
 pub use crate::map_update::MapUpdate;
 use crate::migration_catalog::MigrationCatalog;
 use crate::shard::Receipt;
@@ -143,6 +144,8 @@ pub enum ControlCommand {
         workflows: Vec<WorkerWorkflow>,
         now_ms: u64,
     },
+    /// From the leader. Replaces the stored entries that it has, and places the replicas again.
+    RecordDiskUsage(DiskUsage),
 }
 
 /// The one copy of the cluster's objects that serving processes may use.

@@ -5,6 +5,7 @@ pub mod codec;
 mod command_batch;
 pub mod control;
 pub mod crash;
+pub mod disk_usage;
 pub mod envelope;
 mod map_update;
 pub mod migration_catalog;

@@ -9,6 +9,8 @@ use quirelog_process::{parse_duration, parse_size_bytes};
 use quirelog_protocol::control::NodeId;
 use quirelog_protocol::net::TlsOptions;
 
+const MIN_SNAPSHOT_BYTES_PER_SECOND: u64 = 16 << 20;
+
 /// Options of [`run_store_node`](crate::run_store_node).
 #[derive(Clone, Debug, clap::Args)]
 pub struct StoreOptions {
@@ -49,6 +51,9 @@ pub struct StoreOptions {
     /// Per shard: log bytes kept after a flush, so that a restarted node can catch up without a snapshot.
     #[arg(long = "log-retention", env = "QUIRELOG_LOG_RETENTION", default_value = "128MiB", value_parser = parse_size_bytes)]
     pub log_retention_bytes: u64,
+    /// Bytes per second at which this node copies replicas from its peers, after a failure or a change of the cluster.
+    #[arg(long = "snapshot-rate", env = "QUIRELOG_SNAPSHOT_RATE", value_name = "SIZE", default_value = "128MiB", value_parser = parse_snapshot_rate)]
+    pub snapshot_bytes_per_second: u64,
     /// How long a peer may be silent before this node forms quorums only with the remaining one. From then on this machine
     /// can crash and resume without the silent peer, which in turn can rejoin only while the remaining one runs.
     #[arg(long, env = "QUIRELOG_RESTRICT_QUORUM_AFTER", value_name = "DURATION", default_value = "30s", value_parser = parse_duration)]
@@ -67,6 +72,14 @@ pub struct StoreOptions {
     pub upgrade: bool,
     #[command(flatten)]
     pub tls: TlsOptions,
+}
+
+fn parse_snapshot_rate(text: &str) -> Result<u64, String> {
+    match parse_size_bytes(text).map_err(|error| error.to_string())? {
+        // The leader gives up on a receiver that requests no chunk for 10 s.
+        ..MIN_SNAPSHOT_BYTES_PER_SECOND => Err("expected at least 16MiB".to_owned()),
+        bytes_per_second => Ok(bytes_per_second),
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

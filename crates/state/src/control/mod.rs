@@ -6,6 +6,7 @@
 
 mod alignment;
 mod crash_table;
+mod disk_monitor;
 mod health;
 mod load;
 mod placement;
@@ -23,6 +24,7 @@ use quirelog_protocol::control::{
     ClusterMap, ClusterSettings, ControlCommand, ControlReply, NodeId, RecordedLocation, ServerId, ServerInfo,
     SlotAssignment, SlotMove, StoreInfo,
 };
+use quirelog_protocol::disk_usage::DiskUsage;
 use quirelog_protocol::shard::Rejection;
 use quirelog_protocol::version::{BASE_VERSION, VersionRange};
 use serde::{Deserialize, Serialize};
@@ -46,6 +48,7 @@ const REFUSALS_KEY: &[u8] = b"n";
 const CRASH_TABLE_KEY: &[u8] = b"x";
 const MIGRATIONS_KEY: &[u8] = b"m";
 const WORKER_WORKFLOWS_KEY: &[u8] = b"u";
+const DISK_USAGE_KEY: &[u8] = b"d";
 const MIN_SHARD_BUDGET_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +76,9 @@ pub struct ControlMachine {
     /// The same.
     #[serde(skip)]
     crash_table: CrashTable,
+    /// The same.
+    #[serde(skip)]
+    disk_usage: DiskUsage,
     #[serde(skip)]
     is_dirty: bool,
     /// The catalog is large and rarely changes, so a flush omits it while it has this revision.
@@ -96,7 +102,7 @@ impl ControlMachine {
             worker_workflows: Arc::default(),
         };
         let lost_stores = BTreeSet::new();
-        place_replicas(&mut map, &lost_stores);
+        place_replicas(&mut map, &lost_stores, &DiskUsage::default());
         Self {
             map: Arc::new(map),
             pinned_slots: BTreeMap::new(),
@@ -107,6 +113,7 @@ impl ControlMachine {
             refusals: Refusals::new(),
             location: None,
             crash_table: CrashTable::default(),
+            disk_usage: DiskUsage::default(),
             is_dirty: true,
             stored_migration_revision: 0,
         }
@@ -125,6 +132,9 @@ impl ControlMachine {
         }
         if let Some(value) = storage.get(REFUSALS_KEY)? {
             machine.refusals = decode_value(REFUSALS_KEY, value)?;
+        }
+        if let Some(value) = storage.get(DISK_USAGE_KEY)? {
+            machine.disk_usage = decode_value(DISK_USAGE_KEY, value)?;
         }
         if let Some(value) = storage.get(CRASH_TABLE_KEY)? {
             machine.crash_table = decode_value(CRASH_TABLE_KEY, value)?;
@@ -171,6 +181,7 @@ impl ControlMachine {
                 .chain(location)
                 .chain(migrations)
                 .chain(worker_workflows)
+                .chain([encode_value(DISK_USAGE_KEY.to_vec(), &machine.disk_usage)])
                 .chain([encode_value(CRASH_TABLE_KEY.to_vec(), &machine.crash_table)])
         }))
     }
@@ -250,7 +261,7 @@ impl ControlMachine {
         map.stores.values_mut().for_each(|info| info.address.clear());
         map.stores.retain(|node, _| !lost_nodes.contains(node));
         self.lost_stores.retain(|node| !lost_nodes.contains(node));
-        place_replicas(map, &self.lost_stores);
+        place_replicas(map, &self.lost_stores, &self.disk_usage);
         self.is_dirty = true;
     }
 
@@ -322,11 +333,17 @@ impl ControlMachine {
                 info.is_draining |= map.stores.get(&node).is_some_and(|known| known.is_draining);
                 map.stores.insert(node, info);
                 self.lost_stores.remove(&node);
-                place_replicas(map, &self.lost_stores);
+                place_replicas(map, &self.lost_stores, &self.disk_usage);
             }
             ControlCommand::DrainStore(node) => {
                 map.stores.get_mut(&node).ok_or_else(|| report_unknown_store(node))?.is_draining = true;
-                place_replicas(map, &self.lost_stores);
+                place_replicas(map, &self.lost_stores, &self.disk_usage);
+            }
+            ControlCommand::RecordDiskUsage(DiskUsage { capacity_bytes, hot_bytes }) => {
+                self.disk_usage.capacity_bytes.extend(capacity_bytes);
+                self.disk_usage.capacity_bytes.retain(|node, _| map.stores.contains_key(node));
+                self.disk_usage.hot_bytes.extend(hot_bytes);
+                place_replicas(map, &self.lost_stores, &self.disk_usage);
             }
             ControlCommand::RemoveStore(node) => self.remove_store(map, node)?,
             ControlCommand::SetStoreLost { node, is_lost } => {
@@ -335,7 +352,7 @@ impl ControlMachine {
                 } else {
                     self.lost_stores.remove(&node);
                 }
-                place_replicas(map, &self.lost_stores);
+                place_replicas(map, &self.lost_stores, &self.disk_usage);
             }
         }
         Ok(())
@@ -378,7 +395,7 @@ impl ControlMachine {
         );
         map.stores.remove(&node);
         self.lost_stores.remove(&node);
-        place_replicas(map, &self.lost_stores);
+        place_replicas(map, &self.lost_stores, &self.disk_usage);
         Ok(())
     }
 }

@@ -1,30 +1,73 @@
-//! Placing replicas on store nodes. In order of priority: replicas are on healthy nodes, in distinct zones, and evenly
-//! spread. A replica moves only if that improves one of these, so placement is stable.
+//! Placing replicas on store nodes. In order of priority: replicas are on healthy nodes, in distinct zones, on disks that
+//! can hold them, and evenly spread. A replica moves only if that improves one of these, so placement is stable, and only
+//! to a disk with room for it. Sessions are spread by a hash, so equal numbers of replicas mean equal load.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use quirelog_format::ShardId;
 use quirelog_protocol::control::{ClusterMap, NodeId, StoreInfo};
+use quirelog_protocol::disk_usage::DiskUsage;
 
 pub const REPLICA_COUNT: usize = 3;
+/// The recycled files of a node's log.
+const LOG_BYTES: u64 = 1 << 30;
+/// A busy shard's retained log and unmerged value files.
+const MAX_SHARD_OVERHEAD_BYTES: u64 = 200 << 20;
+/// A move fills a disk only this far, so that the next report does not move the replica back.
+const MAX_FILL_PERCENT: u64 = 90;
 
 struct Placement<'a> {
     stores: &'a BTreeMap<NodeId, StoreInfo>,
-    /// The replicas on each healthy node.
-    replica_counts: BTreeMap<NodeId, usize>,
+    /// Of each healthy node.
+    loads: BTreeMap<NodeId, NodeLoad>,
 }
 
-pub fn place_replicas(map: &mut ClusterMap, lost_stores: &BTreeSet<NodeId>) {
+#[derive(Clone, Copy)]
+struct NodeLoad {
+    replica_count: usize,
+    needed_bytes: u64,
+    capacity_bytes: u64,
+}
+
+/// The replica's peers in its zone, whether its disk is too small, and the node's other replicas.
+type Cost = (usize, bool, usize);
+
+pub fn place_replicas(map: &mut ClusterMap, lost_stores: &BTreeSet<NodeId>, usage: &DiskUsage) {
     let healthy_stores = map.stores.iter().filter(|(node, info)| !info.is_draining && !lost_stores.contains(node));
     let healthy_nodes: Vec<NodeId> = healthy_stores.map(|(&node, _)| node).collect();
-    // The control group is tiny, so it does not count toward the balance of shards.
-    for groups in [&mut map.shard_replicas[..], std::slice::from_mut(&mut map.control_replicas)] {
+    // The control group is tiny, so it needs no room, and does not count toward the balance of shards.
+    let control_groups = std::slice::from_mut(&mut map.control_replicas);
+    for (groups, usage) in [(&mut map.shard_replicas[..], usage), (control_groups, &DiskUsage::default())] {
         groups.iter_mut().for_each(|replicas| replicas.retain(|node| map.stores.contains_key(node)));
-        let mut placement =
-            Placement { stores: &map.stores, replica_counts: count_nodes(&healthy_nodes, groups.iter().flatten()) };
-        groups.iter_mut().for_each(|replicas| placement.fill_group(replicas));
-        while groups.iter_mut().fold(false, |has_moved, replicas| placement.improve_group(replicas) | has_moved) {}
+        let sizes_bytes =
+            Vec::from_iter((0..groups.len() as u16).map(|index| estimate_disk_bytes(usage, ShardId(index))));
+        let create_load = |node: &NodeId| {
+            let capacity_bytes =
+                usage.capacity_bytes.get(node).map_or(u64::MAX, |bytes| bytes.saturating_sub(LOG_BYTES));
+            (*node, NodeLoad { replica_count: 0, needed_bytes: 0, capacity_bytes })
+        };
+        let mut placement = Placement { stores: &map.stores, loads: healthy_nodes.iter().map(create_load).collect() };
+        for (replicas, &size_bytes) in groups.iter().zip(&sizes_bytes) {
+            replicas.iter().for_each(|&node| placement.add_replica(node, size_bytes));
+        }
+        // A move can make room for a replica that had none.
+        let mut has_moved = true;
+        while std::mem::take(&mut has_moved) {
+            for (replicas, &size_bytes) in groups.iter_mut().zip(&sizes_bytes) {
+                placement.fill_group(replicas, size_bytes);
+            }
+            for (replicas, &size_bytes) in groups.iter_mut().zip(&sizes_bytes) {
+                has_moved |= placement.improve_group(replicas, size_bytes);
+            }
+        }
         balance_leaders(groups, &healthy_nodes);
     }
+}
+
+/// Value files take up to twice their live bytes. It is never 0, so that each move off a full disk is progress.
+fn estimate_disk_bytes(usage: &DiskUsage, shard: ShardId) -> u64 {
+    let hot_bytes = usage.hot_bytes.get(&shard).copied().unwrap_or(0);
+    2 * hot_bytes + hot_bytes.min(MAX_SHARD_OVERHEAD_BYTES) + 1
 }
 
 /// Returns how often each of `nodes` is among `occurrences`.
@@ -37,26 +80,32 @@ fn count_nodes<'a>(nodes: &[NodeId], occurrences: impl Iterator<Item = &'a NodeI
 }
 
 impl Placement<'_> {
-    /// The cost of a replica on `node` beside `peers`: the peers in its zone, then the node's other replicas.
-    fn get_cost(&self, node: NodeId, peers: &[NodeId], other_replica_count: usize) -> (usize, usize) {
-        let zone = &self.stores[&node].zone;
-        (peers.iter().filter(|&peer| *peer != node && self.stores[peer].zone == *zone).count(), other_replica_count)
+    fn add_replica(&mut self, node: NodeId, size_bytes: u64) {
+        if let Some(load) = self.loads.get_mut(&node) {
+            (load.replica_count, load.needed_bytes) = (load.replica_count + 1, load.needed_bytes + size_bytes);
+        }
     }
 
-    fn find_cheapest_node(&self, peers: &[NodeId]) -> Option<((usize, usize), NodeId)> {
-        let candidates = self.replica_counts.iter().filter(|(node, _)| !peers.contains(node));
-        candidates.map(|(&node, &count)| (self.get_cost(node, peers, count), node)).min()
+    fn count_zone_peers(&self, node: NodeId, peers: &[NodeId]) -> usize {
+        let zone = &self.stores[&node].zone;
+        peers.iter().filter(|&peer| self.stores[peer].zone == *zone).count()
+    }
+
+    fn find_cheapest_node(&self, peers: &[NodeId], size_bytes: u64) -> Option<(Cost, NodeId)> {
+        let has_room = |load: &NodeLoad| load.needed_bytes + size_bytes <= load.capacity_bytes / 100 * MAX_FILL_PERCENT;
+        let candidates = self.loads.iter().filter(|(node, load)| !peers.contains(node) && has_room(load));
+        candidates.map(|(&node, load)| ((self.count_zone_peers(node, peers), false, load.replica_count), node)).min()
     }
 
     /// Replaces replicas on unhealthy nodes, then adds missing ones. A replica with no replacement stays.
-    fn fill_group(&mut self, replicas: &mut Vec<NodeId>) {
+    fn fill_group(&mut self, replicas: &mut Vec<NodeId>, size_bytes: u64) {
         let (mut filled, mut unhealthy): (Vec<_>, Vec<_>) =
-            replicas.iter().partition(|node| self.replica_counts.contains_key(node));
+            replicas.iter().partition(|node| self.loads.contains_key(node));
         while filled.len() < REPLICA_COUNT
-            && let Some((_, node)) = self.find_cheapest_node(&filled)
+            && let Some((_, node)) = self.find_cheapest_node(&filled, size_bytes)
         {
             filled.push(node);
-            self.replica_counts.entry(node).and_modify(|count| *count += 1);
+            self.add_replica(node, size_bytes);
             unhealthy.pop();
         }
         filled.append(&mut unhealthy);
@@ -64,17 +113,21 @@ impl Placement<'_> {
     }
 
     /// Moves the replica that gains most, if any does. Each move lowers the total cost, so repeating this ends.
-    fn improve_group(&mut self, replicas: &mut [NodeId]) -> bool {
+    fn improve_group(&mut self, replicas: &mut [NodeId], size_bytes: u64) -> bool {
         let find_move = |(index, &source): (usize, &NodeId)| {
             let peers: Vec<NodeId> = replicas.iter().copied().filter(|&node| node != source).collect();
-            let cost = self.get_cost(source, &peers, self.replica_counts.get(&source)? - 1);
-            let (target_cost, target) = self.find_cheapest_node(&peers)?;
+            let load = self.loads.get(&source)?;
+            let is_too_small = load.needed_bytes > load.capacity_bytes;
+            let cost = (self.count_zone_peers(source, &peers), is_too_small, load.replica_count - 1);
+            let (target_cost, target) = self.find_cheapest_node(&peers, size_bytes)?;
             (target_cost < cost).then_some((cost, index, target))
         };
         let Some((_, index, target)) = replicas.iter().enumerate().filter_map(find_move).max() else { return false };
         let source = std::mem::replace(&mut replicas[index], target);
-        self.replica_counts.entry(source).and_modify(|count| *count -= 1);
-        self.replica_counts.entry(target).and_modify(|count| *count += 1);
+        if let Some(load) = self.loads.get_mut(&source) {
+            (load.replica_count, load.needed_bytes) = (load.replica_count - 1, load.needed_bytes - size_bytes);
+        }
+        self.add_replica(target, size_bytes);
         true
     }
 }

@@ -14,6 +14,7 @@ use quirelog_protocol::control::{
 
 use super::ControlMachine;
 use super::alignment::plan_alignment_moves;
+use super::disk_monitor::DiskMonitor;
 use super::health::HealthMonitor;
 use super::load::LoadBalancer;
 use super::returning::FormerOwners;
@@ -73,6 +74,7 @@ pub struct ControlSupervisor {
     former_owners: FormerOwners,
     load_balancer: LoadBalancer,
     health_monitor: HealthMonitor,
+    pub disk_monitor: DiskMonitor,
     recent_proposals: Vec<(u64, ControlCommand)>,
 }
 
@@ -91,6 +93,7 @@ impl ControlSupervisor {
             former_owners: FormerOwners::default(),
             load_balancer: LoadBalancer::new(),
             health_monitor: HealthMonitor::new(config.server_timeout_ms.saturating_mul(2)),
+            disk_monitor: DiskMonitor::default(),
             recent_proposals: Vec::new(),
         }
     }
@@ -139,6 +142,7 @@ impl ControlSupervisor {
 
         let mut commands = Vec::new();
         self.check_servers(now_ms, machine, &mut commands);
+        commands.extend(self.disk_monitor.plan_update(now_ms, machine));
         self.check_stores(now_ms, machine, &mut commands);
         self.check_slot_pins(now_ms, machine, &mut commands);
         self.rebalance_slots(now_ms, machine, &mut commands);

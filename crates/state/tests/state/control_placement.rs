@@ -5,19 +5,19 @@ use quirelog_state::{ControlMachine, ControlSupervisor, SupervisorConfig};
 
 use crate::fixture::{SETTINGS, assert_invalid};
 
-const SHARD_COUNT: usize = 24;
+pub const SHARD_COUNT: usize = 24;
 
 fn create_store(node: u64, zone_count: u64) -> (NodeId, StoreInfo) {
     let (name, zone) = (format!("store-{node}"), format!("zone-{}", node % zone_count));
     (NodeId(node), StoreInfo { name, address: String::new(), zone, is_draining: false })
 }
 
-fn create_machine(node_count: u64, zone_count: u64) -> ControlMachine {
+pub fn create_machine(node_count: u64, zone_count: u64) -> ControlMachine {
     let stores = (1..=node_count).map(|node| create_store(node, zone_count)).collect();
     ControlMachine::create(ClusterSettings { shard_count: SHARD_COUNT as u16, ..SETTINGS }, stores)
 }
 
-fn count_replicas(machine: &ControlMachine, node: u64) -> usize {
+pub fn count_replicas(machine: &ControlMachine, node: u64) -> usize {
     machine.get_map().shard_replicas.iter().filter(|replicas| replicas.contains(&NodeId(node))).count()
 }
 

@@ -1,5 +1,6 @@
 mod budget;
 mod control_crashes;
+mod control_disk_usage;
 mod control_health;
 mod control_placement;
 mod control_slots;

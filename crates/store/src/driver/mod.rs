@@ -20,6 +20,7 @@ use quirelog_format::ClusterId;
 use quirelog_process::StageTimer;
 use quirelog_protocol::codec::decode_message;
 use quirelog_protocol::control::NodeId;
+use quirelog_protocol::disk_usage::DiskReport;
 use quirelog_protocol::envelope::{RequestBody, ResponseBody};
 use quirelog_protocol::net::{Connection, ConnectionHandler, ConnectionId, Identity, Responder, Transport};
 use tokio::sync::{mpsc, watch};
@@ -140,6 +141,16 @@ impl Driver {
         };
         if tokio::time::timeout(STOP_TIMEOUT, wait_until_prepared).await.is_err() {
             tracing::warn!("a peer has not confirmed the stop, so a start without the witness may wait for all voters");
+        }
+    }
+
+    pub async fn report_disk_space(&self, available_bytes: u64, capacity_bytes: u64) {
+        let led_replicas =
+            self.get_status().replicas.into_iter().filter(|status| status.leader == Some(self.config.node));
+        let hot_bytes = led_replicas.filter_map(|status| Some((status.group.to_shard()?, status.usage?.hot_bytes)));
+        let report = DiskReport { available_bytes, capacity_bytes, hot_bytes: hot_bytes.collect() };
+        for partition in 0..self.inputs.len() {
+            self.send_input(partition, Input::DiskReport(report.clone())).await;
         }
     }
 

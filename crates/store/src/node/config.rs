@@ -46,6 +46,8 @@ pub struct NodeConfig {
     pub max_request_count: usize,
     /// The size of one append message, or of one snapshot chunk.
     pub max_message_bytes: usize,
+    /// For all snapshots that the node receives.
+    pub snapshot_bytes_per_second: u64,
     /// Per group: applied entries kept in memory for a lagging follower.
     pub entry_cache_bytes: usize,
     /// Per group: the applied state is flushed after this many bytes of entries, or after `flush_ticks`.
@@ -79,6 +81,7 @@ impl NodeConfig {
             max_proposal_bytes: 64 << 20,
             max_request_count: 65_536,
             max_message_bytes: 1 << 20,
+            snapshot_bytes_per_second: 128 << 20,
             entry_cache_bytes: 4 << 20,
             flush_bytes: 16 << 20,
             flush_ticks: to_ticks(10_000),

@@ -12,6 +12,7 @@ use super::Responder;
 use super::config::{DISK_STALL_TICKS, NodeConfig, TICK_MS};
 use super::job::Job;
 use super::message::{GroupMessage, PeerMessage};
+use super::snapshot_intake::SnapshotIntake;
 use crate::storage::{AppliedStorage, GroupId, LogWrite};
 
 /// What a driver must do next.
@@ -42,6 +43,7 @@ pub struct Context {
     pub seed_nodes: Vec<NodeId>,
     /// From the last [`Input::PacketLoss`](super::Input::PacketLoss).
     pub loss_permille: u64,
+    pub snapshot_intake: SnapshotIntake,
     pub outputs: Outputs,
     pub applied_command_count: u64,
     pub persisted_sequence: u64,
@@ -67,6 +69,7 @@ impl Context {
             map: None,
             seed_nodes: Vec::new(),
             loss_permille: 0,
+            snapshot_intake: SnapshotIntake::default(),
             outputs: Outputs::default(),
             applied_command_count: 0,
             persisted_sequence: 0,

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use protobuf::ProtobufEnum;
 use quirelog_format::CommitRecord;
 use quirelog_protocol::control::{ClusterMap, NodeId, StoreInfo};
+use quirelog_protocol::disk_usage::DiskReport;
 use quirelog_protocol::shard::BufferId;
 use quirelog_state::MissingValue;
 use raft::eraftpb::{EntryType, Message, MessageType};
@@ -30,6 +31,8 @@ pub enum PeerMessage {
         protocol_version: u32,
     },
     Map(Arc<ClusterMap>),
+    /// Sent to the replicas of the control group.
+    DiskReport(DiskReport),
     Group(GroupId, GroupMessage),
 }
 
@@ -38,7 +41,7 @@ impl PeerMessage {
     pub fn get_group(&self) -> GroupId {
         match self {
             Self::Group(group, _) => *group,
-            Self::Announcement { .. } | Self::Map(_) => GroupId::CONTROL,
+            Self::Announcement { .. } | Self::Map(_) | Self::DiskReport(_) => GroupId::CONTROL,
         }
     }
 }
@@ -156,6 +159,8 @@ pub struct SnapshotId {
     pub flush_count: u64,
     /// The recipient's state was found to differ from the leader's, so only an operator may discard it.
     pub requires_empty_replica: bool,
+    /// An estimate.
+    pub size_bytes: u64,
 }
 
 /// The fields of a raft-rs message that this store uses.

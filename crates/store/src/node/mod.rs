@@ -16,6 +16,7 @@ mod record;
 pub mod recovery;
 mod replica;
 mod restriction;
+mod snapshot_intake;
 mod state_view;
 mod verification;
 mod writer;
@@ -24,6 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use quirelog_protocol::control::{ClusterMap, NodeId};
+use quirelog_protocol::disk_usage::DiskReport;
 use quirelog_protocol::envelope::{self, RequestBody, ResponseBody};
 use quirelog_protocol::net::ConnectionId;
 use quirelog_protocol::version::VersionRange;
@@ -69,6 +71,8 @@ pub enum Input {
     PacketLoss {
         permille: u64,
     },
+    /// Of this node.
+    DiskReport(DiskReport),
     /// The process is about to stop; see [`NodeStatus::is_prepared_to_stop`].
     PrepareStop,
     /// The log writes up to this sequence number are durable.
@@ -152,6 +156,7 @@ impl Node {
                 self.update_replicas(|replica, context| replica.handle_peer_closed(context, peer))
             }
             Input::PacketLoss { permille } => context.loss_permille = permille,
+            Input::DiskReport(report) => self.publish_disk_report(report),
             Input::Tick => self.handle_tick(),
             Input::PrepareStop => {
                 context.stop_tick.get_or_insert(context.tick);
@@ -299,11 +304,26 @@ impl Node {
                 });
             }
             PeerMessage::Map(map) => context.update_map(map),
+            PeerMessage::DiskReport(report) => {
+                self.update_replica(GroupId::CONTROL, |replica, _| replica.handle_disk_report(from, &report));
+            }
             PeerMessage::Group(group, message) => {
                 self.replicas.entry(group).or_insert_with(|| Replica::create_empty(context, group));
                 self.update_replica(group, |replica, context| replica.handle_message(context, from, message));
             }
         }
+    }
+
+    fn publish_disk_report(&mut self, report: DiskReport) {
+        if self.partition == 0 {
+            for node in self.context.get_placement(GroupId::CONTROL).to_vec() {
+                if node != self.context.config.node {
+                    self.context.send_to_node(node, PeerMessage::DiskReport(report.clone()));
+                }
+            }
+            self.handle_message(self.context.config.node, PeerMessage::DiskReport(report.clone()));
+        }
+        self.context.snapshot_intake.disk = Some(report);
     }
 
     fn handle_tick(&mut self) {
@@ -321,6 +341,7 @@ impl Node {
             });
         }
         self.context.tick += 1;
+        self.context.snapshot_intake.handle_tick(&self.context.config);
         self.update_replicas(Replica::handle_tick);
     }
 }

@@ -1,5 +1,6 @@
 //! A store node as a process: real disks, threads and sockets around the driver.
 
+mod disk_space;
 mod http;
 mod http_listener;
 mod identity;
@@ -128,6 +129,7 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
     config.restriction_delay_ticks = options.restrict_quorum_after.as_millis() as u64 / TICK_MS;
     config.has_direct_commits = options.commit_path == crate::options::CommitPath::Direct;
     config.supervisor.shards_per_server = options.shards_per_server;
+    config.snapshot_bytes_per_second = options.snapshot_bytes_per_second;
     config.flush_bytes = options.flush_bytes as usize;
     config.limit_log_age(options.erasure_interval);
 
@@ -171,6 +173,7 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
     let result = tokio::select! {
         error = run => Err(error.context("store node stopped")),
         result = maintain_identity(&driver, &data_directory, node, stored_cluster) => result,
+        never = disk_space::report_disk_space(&driver, &data_directory) => match never {},
         () = listener.serve(driver.clone()) => Ok(()),
         () = http_listener.serve(http::create_router(driver.clone())) => Ok(()),
         () = planned_stop => Ok(()),

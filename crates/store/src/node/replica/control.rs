@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use quirelog_protocol::codec::encode_message;
 use quirelog_protocol::control::{ControlCommand, ControlReply, ControlRequest, NodeId, ServerId, StoreInfo};
+use quirelog_protocol::disk_usage::DiskReport;
 use quirelog_protocol::envelope::ResponseBody;
 use quirelog_protocol::net::ConnectionId;
 use quirelog_protocol::shard::Rejection;
@@ -129,6 +130,12 @@ impl Replica {
         // The map that this decision rests on must not be about to change, or it could undo a drain or a removal.
         if needs_update && is_current && self.leadership.as_ref().is_some_and(|leadership| leadership.is_idle()) {
             self.queue_control_commands(vec![ControlCommand::AddStore { node, info }]);
+        }
+    }
+
+    pub fn handle_disk_report(&mut self, node: NodeId, report: &DiskReport) {
+        if let Some((control, _)) = self.get_control() {
+            control.supervisor.disk_monitor.record_report(node, report);
         }
     }
 

@@ -18,8 +18,10 @@ use crate::node::job::{JobKind, Outcome};
 use crate::node::machine::LoadedState;
 use crate::node::message::{GroupMessage, SnapshotId};
 use crate::node::record::{LogRecord, Loss};
+use crate::node::snapshot_intake::{DownloadPermit, Refusal};
 use crate::storage::{AppliedView, DiskError, DiskResult, Disks, Entry, GroupId};
 
+const NO_SPACE_METRIC: &str = "quirelog_store_snapshots_without_space_total";
 const RETRY_TICKS: u64 = to_ticks(1_000);
 pub const TRANSFER_TIMEOUT_TICKS: u64 = to_ticks(10_000);
 
@@ -38,12 +40,18 @@ pub struct Download {
     snapshot: SnapshotId,
     last_key: Option<Bytes>,
     stage: Stage,
+    /// The control group needs none: it is small, and every repair depends on it.
+    permit: Option<DownloadPermit>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
-    Requesting { since_tick: u64 },
+    Requesting {
+        since_tick: u64,
+    },
     Staging,
+    /// Waits for the rate limit before it requests the next chunk.
+    Throttled,
     Installing,
 }
 
@@ -65,13 +73,19 @@ impl Replica {
             return tracing::warn!(group = %self.group, to = message.to, cause, "delaying a snapshot");
         }
         let requires_empty_replica = self.differs_from(NodeId(message.to));
+        let size_bytes = self.get_usage().map_or(0, |usage| usage.hot_bytes);
         let Some(leadership) = self.leadership.as_mut().filter(|leadership| leadership.term == message.term) else {
             return;
         };
         // A flush may have completed since raft-rs chose the index. Its newer state serves equally well.
         let index = self.raft.store().flushed.position.index;
-        let snapshot =
-            SnapshotId { term: message.term, index, flush_count: self.flush.completed_count, requires_empty_replica };
+        let snapshot = SnapshotId {
+            term: message.term,
+            index,
+            flush_count: self.flush.completed_count,
+            requires_empty_replica,
+            size_bytes,
+        };
         let (_, view) = self.state.as_ref().expect("a leader has a state machine");
         let upload = Upload {
             snapshot,
@@ -132,7 +146,7 @@ impl Replica {
 
     pub(super) fn handle_snapshot_offer(&mut self, context: &mut Context, leader: NodeId, snapshot: SnapshotId) {
         let is_busy = self.download.as_ref().is_some_and(|download| {
-            download.snapshot == snapshot || !matches!(download.stage, Stage::Requesting { .. })
+            download.snapshot == snapshot || !matches!(download.stage, Stage::Requesting { .. } | Stage::Throttled)
         });
         // The retained log could not continue an older snapshot. The leader offers a newer one after a timeout.
         let retained_log = self.raft.store().record.retained_log.as_ref();
@@ -146,8 +160,18 @@ impl Replica {
         if snapshot.requires_empty_replica && self.state.is_some() {
             return;
         }
+        // The leader repeats an offer that is ignored. A download that this one replaces keeps its turn.
+        let permit = match self.download.take() {
+            Some(download) => download.permit,
+            None if self.group == GroupId::CONTROL => None,
+            None => match context.snapshot_intake.admit_download(snapshot.size_bytes) {
+                Ok(permit) => Some(permit),
+                Err(Refusal::NoSpace) => return counter!(NO_SPACE_METRIC).increment(1),
+                Err(Refusal::Busy) => return,
+            },
+        };
         tracing::info!(group = %self.group, leader = leader.0, index = snapshot.index, "receiving a snapshot");
-        self.download = Some(Download { leader, snapshot, last_key: None, stage: Stage::Staging });
+        self.download = Some(Download { leader, snapshot, last_key: None, stage: Stage::Staging, permit });
         let group = self.group;
         self.spawn_job(context, JobKind::Write, move |disks| {
             disks.applied.begin_staging(group).map(|()| Outcome::ChunkStaged)
@@ -162,6 +186,14 @@ impl Replica {
 
     pub(super) fn request_next_chunk(&mut self, context: &mut Context) {
         let Some(download) = &mut self.download else { return };
+        if download.permit.is_some() && !context.snapshot_intake.has_space(0) {
+            tracing::warn!(group = %self.group, "discarding a snapshot, because the disk is nearly full");
+            counter!(NO_SPACE_METRIC).increment(1);
+            return self.discard_download(context);
+        }
+        if download.permit.is_some() && !context.snapshot_intake.may_request_chunk(&context.config) {
+            return download.stage = Stage::Throttled;
+        }
         download.stage = Stage::Requesting { since_tick: context.tick };
         self.send_chunk_request(context);
     }
@@ -172,17 +204,25 @@ impl Replica {
     }
 
     pub(super) fn tick_download(&mut self, context: &mut Context) {
-        let Some(Download { stage: Stage::Requesting { since_tick }, .. }) = self.download else { return };
+        let since_tick = match self.download.as_ref().map(|download| download.stage) {
+            Some(Stage::Requesting { since_tick }) => since_tick,
+            Some(Stage::Throttled) => return self.request_next_chunk(context),
+            _ => return,
+        };
         let idle_ticks = context.tick - since_tick;
         if idle_ticks > TRANSFER_TIMEOUT_TICKS {
-            self.download = None;
-            let group = self.group;
-            self.spawn_job(context, JobKind::Write, move |disks| {
-                disks.applied.begin_staging(group).map(|()| Outcome::Done)
-            });
+            self.discard_download(context);
         } else if idle_ticks.is_multiple_of(RETRY_TICKS) {
             self.send_chunk_request(context);
         }
+    }
+
+    fn discard_download(&mut self, context: &mut Context) {
+        self.download = None;
+        let group = self.group;
+        self.spawn_job(context, JobKind::Write, move |disks| {
+            disks.applied.begin_staging(group).map(|()| Outcome::Done)
+        });
     }
 
     pub(super) fn stage_chunk(
@@ -202,6 +242,10 @@ impl Replica {
         };
         if let Some((last_key, _)) = pairs.last() {
             (download.last_key, download.stage) = (Some(last_key.clone()), Stage::Staging);
+            if let Some(permit) = &download.permit {
+                let size_bytes = pairs.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum();
+                context.snapshot_intake.record_chunk(permit, size_bytes);
+            }
             self.spawn_job(context, JobKind::Write, move |disks| {
                 disks.applied.stage(group, &pairs).map(|()| Outcome::ChunkStaged)
             });

@@ -16,7 +16,7 @@ fn get_applied_index(cluster: &Cluster, node: u64) -> u64 {
 }
 
 /// Returns the roles too. The last one has just started to receive a snapshot, and its jobs are stalled.
-fn start_snapshot() -> (Cluster, [u64; 3]) {
+pub fn start_snapshot() -> (Cluster, [u64; 3]) {
     let mut cluster = Cluster::create(3);
     let roles @ [leader, _, receiver] = cluster.get_roles();
     cluster.kill_node(receiver);

@@ -71,6 +71,8 @@ pub struct Cluster {
     is_on_leader_path: bool,
     /// For the nodes that start from now on. Without it, no script needs to act as a serving process after a power loss.
     pub requires_bucket_check: bool,
+    /// For the nodes that start from now on. `None` is the default.
+    pub snapshot_bytes_per_second: Option<u64>,
     pub fatal_errors: BTreeMap<u64, DiskError>,
     pub frame_count: usize,
     pub snapshot_chunk_count: usize,
@@ -150,6 +152,7 @@ impl Cluster {
         (config.max_message_bytes, config.entry_cache_bytes, config.max_proposal_bytes) = (1 << 10, 1 << 10, 8 << 10);
         (config.flush_bytes, config.retention_bytes, config.retention_ticks) = (4 << 10, 16 << 10, 1_000);
         config.restriction_delay_ticks = self.restriction_delay_ticks.unwrap_or(config.restriction_delay_ticks);
+        config.snapshot_bytes_per_second = self.snapshot_bytes_per_second.unwrap_or(config.snapshot_bytes_per_second);
         config.has_direct_commits = !self.is_on_leader_path;
         config.requires_bucket_check = self.requires_bucket_check;
         let disks = self.get_disk(id).to_disks();

@@ -9,6 +9,7 @@ mod direct_collections;
 mod direct_commits;
 mod direct_load;
 mod disk_faults;
+mod disk_space;
 mod duplicate_nodes;
 mod garbage;
 mod lost_disks;

@@ -1,0 +1,99 @@
+//! Placement by the capacity of the store nodes' disks.
+
+use std::collections::BTreeSet;
+
+use proptest::prelude::*;
+use quirelog_format::ShardId;
+use quirelog_protocol::control::{ControlCommand, NodeId};
+use quirelog_protocol::disk_usage::{DiskReport, DiskUsage};
+use quirelog_state::{ControlMachine, ControlSupervisor, SupervisorConfig};
+
+use crate::control_placement::{SHARD_COUNT, count_replicas, create_machine};
+
+const GIB: u64 = 1 << 30;
+
+/// Node `n` has the capacity at index `n - 1`.
+fn record_usage(machine: &mut ControlMachine, capacities_gib: &[u64], hot_gib: impl IntoIterator<Item = u64>) {
+    let capacity_bytes = (1..).map(NodeId).zip(capacities_gib.iter().map(|gib| gib * GIB)).collect();
+    let hot_bytes = (0..SHARD_COUNT as u16).map(ShardId).zip(hot_gib.into_iter().map(|gib| gib * GIB)).collect();
+    machine.apply(ControlCommand::RecordDiskUsage(DiskUsage { capacity_bytes, hot_bytes })).unwrap();
+}
+
+fn set_lost(machine: &mut ControlMachine, nodes: &[u64], is_lost: bool) {
+    for &node in nodes {
+        machine.apply(ControlCommand::SetStoreLost { node: NodeId(node), is_lost }).unwrap();
+    }
+}
+
+fn list_counts(machine: &ControlMachine) -> Vec<usize> {
+    machine.get_map().stores.keys().map(|node| count_replicas(machine, node.0)).collect()
+}
+
+#[test]
+fn lost_zone_is_repaired_only_as_far_as_the_other_disks_have_room() {
+    let mut machine = create_machine(6, 3);
+    // A replica needs 20.2 GiB, so each node has room for its 12 and one more.
+    record_usage(&mut machine, &[300; 6], [10; SHARD_COUNT]);
+    assert_eq!(list_counts(&machine), [12; 6]);
+    set_lost(&mut machine, &[3, 6], true);
+    let counts = list_counts(&machine);
+    assert_eq!(([0, 1, 3, 4].map(|index| counts[index]), counts[2] + counts[5]), ([13; 4], 20));
+
+    record_usage(&mut machine, &[600; 6], []);
+    assert_eq!(list_counts(&machine), [18, 18, 0, 18, 18, 0]);
+    set_lost(&mut machine, &[3, 6], false);
+    assert_eq!(list_counts(&machine), [12; 6]);
+}
+
+#[test]
+fn small_disk_gives_up_replicas_within_its_zone_and_does_not_get_them_back() {
+    let mut machine = create_machine(6, 3);
+    record_usage(&mut machine, &[105, 600, 600, 600, 600, 600], [10; SHARD_COUNT]);
+    assert_eq!(list_counts(&machine), [5, 12, 12, 19, 12, 12]);
+    let version = machine.get_map().version;
+    for capacity_gib in [125, 105, 130] {
+        record_usage(&mut machine, &[capacity_gib], []);
+    }
+    assert_eq!(machine.get_map().version, version);
+}
+
+#[test]
+fn leader_proposes_only_reports_that_differ_from_the_stored_ones() {
+    let (mut machine, mut supervisor) = (create_machine(3, 3), ControlSupervisor::new(SupervisorConfig::default()));
+    let proposal_counts =
+        [(0, 640), (500, 320), (1_000, 630), (2_000, 600), (3_000, 600)].map(|(now_ms, capacity_gib)| {
+            let report = DiskReport { capacity_bytes: capacity_gib * GIB, ..DiskReport::default() };
+            // Node 9 is no member.
+            [1, 9].into_iter().for_each(|node| supervisor.disk_monitor.record_report(NodeId(node), &report));
+            supervisor.tick(now_ms, &machine).into_iter().map(|command| machine.apply(command).unwrap()).count()
+        });
+    assert_eq!(proposal_counts, [1, 0, 0, 1, 0]);
+}
+
+proptest! {
+    #[test]
+    fn no_change_overfills_a_disk_or_drops_a_replica(
+        capacities_gib in prop::collection::vec(0..900_u64, 4..10),
+        hot_gib in prop::collection::vec(0..20_u64, SHARD_COUNT),
+        lost_nodes in prop::collection::vec(1..4_u64, 0..3),
+    ) {
+        let mut machine = create_machine(capacities_gib.len() as u64, 3);
+        let mut old_map = machine.get_map().clone();
+        for lost_node in [None].into_iter().chain(lost_nodes.into_iter().map(Some)) {
+            match lost_node {
+                None => record_usage(&mut machine, &capacities_gib, hot_gib.clone()),
+                Some(node) => set_lost(&mut machine, &[node], true),
+            }
+            let map = machine.get_map().clone();
+            for (node, capacity_gib) in (1..).map(NodeId).zip(&capacities_gib) {
+                let shards = Vec::from_iter((0..SHARD_COUNT).filter(|&shard| map.shard_replicas[shard].contains(&node)));
+                let has_new_replica = shards.iter().any(|&shard| !old_map.shard_replicas[shard].contains(&node));
+                prop_assert!(!has_new_replica || shards.iter().map(|&shard| 2 * hot_gib[shard]).sum::<u64>() < *capacity_gib);
+            }
+            prop_assert!(map.shard_replicas.iter().all(|replicas| BTreeSet::from_iter(replicas).len() == 3));
+            record_usage(&mut machine, &[], []);
+            prop_assert_eq!(machine.get_map(), &map);
+            old_map = map;
+        }
+    }
+}

@@ -1,0 +1,36 @@
+# Repair within the disks' capacity
+
+**Problem.** With one zone of six store nodes down and the other disks 85% full, no step failed for five minutes. Then the control group placed the lost replicas on the survivors, all at once. Two of the four
+survivors exited with `ENOSPC`, and about half of the steps failed. Placement counted replicas and zones, and knew no bytes. Growth to 36 nodes sent 61 snapshots in 10 s.
+
+## Options
+
+None was timed. They were compared on the cases that each gets wrong.
+
+| Option | Verdict |
+| --- | --- |
+| The control group's leader plans each move, and starts the next when it has ended | It must learn when a move has ended, and a new leader must learn it again. It also does not cover a replica that needs a snapshot without any move, as on a replaced disk |
+| Placement by free space | Free space falls as a move proceeds, and a new copy is compact but later takes up to twice its size. So each report would admit one more replica, and the disk would fill hours later |
+| **Placement by capacity, and limits at the receiver** | Chosen. Each half covers the other's gap |
+| Only the limits at the receiver | Safe, but a refused replica is never placed on another node that has room |
+
+## Placement
+
+A node's *capacity* is its data directory's size plus the file system's free space. The node's own writes do not change it, so a report that is seconds old is as good as a new one, and another program's files count against it.
+A replica's need follows the manual's sizing rule. The leader logs the reports when one has changed by 3%, and the state machine places by the logged values, so the replicas of the control group agree. Without reports, as in the
+logs of earlier releases, every disk has room and the placement is what it was.
+
+- A reserve as a share of the whole file system was rejected: on a large shared disk that is 85% full of other files, nothing could ever move.
+- Zones rank above a disk that is too small. Moving a replica into a zone that already has one would trade a disk alert for the loss of a majority with that zone.
+- A move fills a disk to 90%, and a disk gives replicas away above 100%, so that reports near the limit move nothing back and forth.
+- Load is not an input. Sessions are hashed, so shards have equal load apart from single busy ledgers, and replicas and leaders are balanced by count.
+- A property test found that one pass is not enough: a move off a small disk can make room for a lost replica that the pass had already skipped.
+
+## The receiver
+
+The receiver pulls a snapshot, and the leader repeats an offer that gets no answer, so the limits need no new message. A partition takes two snapshots at a time, at its share of `--snapshot-rate`, and only if they leave a reserve. It checks the
+reserve again before each chunk, which covers a wrong estimate, other partitions and other programs. A leader drops an unanswered offer after 10 s, so it retains no log for a learner that waits.
+
+The default rate of 128 MiB/s copies a 4 GiB shard in half a minute. It is a guess.
+
+**Tests.** `control_disk_usage.rs` in `crates/state/tests/state`, and `scenarios/disk_space.rs` in `crates/store/tests/store`.
