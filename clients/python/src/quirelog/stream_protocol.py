@@ -137,7 +137,10 @@ class StreamProtocol:
         if self.silent_tick_count >= SILENCE_TICK_COUNT:
             self.end(ConnectionError(f"the stream was silent for {SILENCE_TICK_COUNT * TICK_S} s"))
         elif is_worker or self.silent_tick_count % PING_TICK_COUNT == 0:
-            self._add_message(b'{"type":"ping"}')
+            self.add_ping()
+
+    def add_ping(self) -> None:
+        self._add_message(b'{"type":"ping"}')
 
     def take_output(self) -> bytes:
         self._flush_messages()

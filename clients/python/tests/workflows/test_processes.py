@@ -116,6 +116,13 @@ def test_code_that_hangs_pauses_only_its_workflow(fleet: Fleet, mistake: str) ->
     assert fleet.get_workflow("block_worker", "none").status == "completed"
 
 
+def test_slow_code_keeps_the_streams(fleet: Fleet) -> None:
+    worker = fleet.start_worker()
+    fleet.start_workflow("block_worker", "delay")
+    assert fleet.get_workflow("block_worker", "delay").status == "completed"
+    assert "no stream" not in fleet.read_log(worker)
+
+
 def test_workflow_that_ends_its_workers_is_paused(fleet: Fleet) -> None:
     def restart_worker_until_paused() -> bool:
         if fleet.workers[-1].poll() is not None:

@@ -64,6 +64,8 @@ async def call_slowly(context: Context) -> int:
 async def block_worker(context: Context, mistake: str) -> None:
     if mistake == "exit":
         os._exit(1)
+    if mistake == "delay":
+        sleep(3)  # noqa: ASYNC251
     while mistake in ("loop", "sleep"):
         sleep(3600) if mistake == "sleep" else None  # noqa: ASYNC251
 

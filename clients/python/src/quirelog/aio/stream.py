@@ -89,6 +89,11 @@ class AsyncStream(asyncio.BufferedProtocol):
         self.protocol.add_worker_message(body, statements)
         self._schedule_flush()
 
+    def send_ping(self) -> None:
+        """Writes at once, for a caller that is blocking the event loop."""
+        self.protocol.add_ping()
+        self._flush()
+
     def retire(self) -> None:
         """Takes no further request, and closes once those in progress have ended."""
         self.protocol.is_draining = True

@@ -1,6 +1,5 @@
 """A worker's stream to one serving process, and the runs that it holds."""
 
-import asyncio
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
@@ -37,21 +36,21 @@ class Connection:
             stream.close()
             self._stream = None
             self._worker.isolation_lock.release_all(self)
-            # Python 3.14 runs no task inside another.
-            asyncio.get_running_loop().call_soon(self._evict_runs)
+            for run in list(self.runs.values()):
+                run.evict(keeps_attempts=True)
 
     def request_drain(self) -> None:
         self._is_draining = True
         self.send_message({"type": "drain"})
 
+    def send_ping(self) -> None:
+        if self._stream:
+            self._stream.send_ping()
+
     def send_message(self, message: dict[str, Any], statements: list[EncodedStatement] | None = None) -> None:
         """Raises `ValueError` for a message that exceeds the stream's limit."""
         if self._stream:
             self._stream.send_worker_message(encode_message(message), statements)
-
-    def _evict_runs(self) -> None:
-        for run in list(self.runs.values()):
-            run.evict(keeps_attempts=True)
 
     def _handle_message(self, body: bytes) -> None:
         message = decode_message(body)

@@ -10,7 +10,7 @@ import signal
 import sys
 import threading
 import traceback
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from types import FrameType
 
@@ -18,16 +18,18 @@ from ..workflow.event_loop import WorkflowLoop
 from ..workflow.steps import enclosing_step
 
 TICK_S = 0.1
-# Below the 2.5 s of silence after which the server gives up the worker, so that the pause still reaches it.
-MAX_WORKFLOW_TICK_COUNT = 15
-# The streams are lost by then. The exception only brings the worker back.
+# The handler pings meanwhile. So code that is only slow, such as the start of 10,000 tasks, does not lose the streams.
+MAX_WORKFLOW_TICK_COUNT = 50
+# The streams are lost by then: a step's function can be inside a write to one, so the handler does not ping.
+# The exception only brings the worker back.
 MAX_STEP_TICK_COUNT = 100
 # It is ignored by default, and hardly any program handles it.
 _SIGNAL = signal.SIGURG
 
 
 class _Watchdog:
-    def __init__(self) -> None:
+    def __init__(self, send_pings: Callable[[], None]) -> None:
+        self._send_pings = send_pings
         self._loop = asyncio.get_running_loop()
         self._is_loop_alive = True
         self._reply_count = 0
@@ -53,6 +55,8 @@ class _Watchdog:
         blocker = (id(loop), loop.turn_count if isinstance(loop, WorkflowLoop) else id(step), self._reply_count)
         self._tick_count = self._tick_count + 1 if blocker == self._blocker else 1
         self._blocker = blocker
+        if isinstance(loop, WorkflowLoop):
+            self._send_pings()
         # A debugger has stopped the code, or an exception would leave a module half imported.
         modules = (caller.f_globals.get("__name__") for caller, _ in traceback.walk_stack(frame or sys._getframe()))
         if any(name in ("bdb", "importlib._bootstrap") for name in modules):
@@ -67,9 +71,9 @@ class _Watchdog:
 
 
 @contextmanager
-def run_watchdog() -> Iterator[None]:
+def run_watchdog(send_pings: Callable[[], None]) -> Iterator[None]:
     """Call it on the main thread, with the loop running."""
-    watchdog = _Watchdog()
+    watchdog = _Watchdog(send_pings)
     previous_handler = signal.signal(_SIGNAL, watchdog.handle_signal)
     thread = threading.Thread(target=watchdog.watch_loop, name="quirelog-watchdog", daemon=True)
     thread.start()

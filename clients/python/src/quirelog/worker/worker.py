@@ -96,7 +96,7 @@ class Worker:
 
         for signal_number in STOP_SIGNALS:
             loop.add_signal_handler(signal_number, handle_signal)
-        with run_watchdog():
+        with run_watchdog(self._send_pings):
             await self.run()
 
     async def run(self) -> None:
@@ -114,6 +114,10 @@ class Worker:
                 task.cancel()
             self.threads.close()
             await self.client.close()
+
+    def _send_pings(self) -> None:
+        for connection in self._connections:
+            connection.send_ping()
 
     async def _drain(self) -> None:
         _logger.info("draining")
