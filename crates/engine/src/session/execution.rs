@@ -169,6 +169,8 @@ pub(super) struct TransactionRetryState<'a> {
     history: RunHistory,
     inline_budget: Duration,
     has_private_memory: bool,
+    /// Whether a blocking run leaves it to the watchdog to replace its worker, as an inline run does.
+    pub is_likely_short: bool,
     cancellation: Option<CancellationToken>,
     start_prefetch: Option<StartPrefetch<'a>>,
     prefetch: Option<AbortOnDropHandle<()>>,
@@ -182,6 +184,7 @@ impl<'a> TransactionRetryState<'a> {
             history: RunHistory::default(),
             inline_budget,
             has_private_memory: true,
+            is_likely_short: false,
             cancellation: None,
             start_prefetch,
             prefetch: None,
@@ -293,7 +296,8 @@ impl<'a> TransactionRetryState<'a> {
         if !self.has_private_memory {
             limits.private_memory_bytes = 0;
         }
-        let result = run_blocking(|| transaction(pages, &limits));
+        let run = || transaction(pages, &limits);
+        let result = if self.is_likely_short { run_watched(run) } else { run_blocking(run) };
         classify_result(result, Some(&source), identity)
     }
 }

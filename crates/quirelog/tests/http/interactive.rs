@@ -400,6 +400,23 @@ async fn page_misses_and_a_move_to_a_blocking_thread_are_invisible() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn single_statement_of_a_large_transaction_fetches_a_hot_page_on_the_only_worker() {
+    let (cluster, api) = start_cluster().await;
+    api.transact("a", &[&build_bulk_insert(3_000)]).await.expect_ok();
+    api.run_maintenance("a", "checkpoint").await;
+    cluster.move_session("a", 0).await;
+    let mut transaction = Transaction::new(&api, "a", Some(0));
+    transaction.execute(&["CREATE TABLE large AS SELECT zeroblob(10000000)"]).await;
+    for rowid in (1..3_000).step_by(300) {
+        assert_eq!(
+            transaction.query_value(&format!("SELECT length(hex(value)) FROM items WHERE rowid = {rowid}")).await,
+            2_000
+        );
+    }
+    transaction.commit(&[]).await.expect_ok();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn size_and_count_are_bounded() {
     let configure =

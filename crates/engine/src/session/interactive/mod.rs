@@ -222,6 +222,10 @@ impl InteractiveTransaction {
         let mut execution = TransactionRetryState::new(&session.executor, None).with_history(self.history);
         loop {
             let permit = execution.acquire_thread(threads).await;
+            // A large transaction stays in the blocking mode for its temporary files. An ORM then sends one row in each request,
+            // and replacing the worker would cost more than the row.
+            execution.is_likely_short =
+                self.suspended.is_some() && batch.statements.len() == 1 && !session.owned.has_bulk_packs();
             let attempt = execution.run(&view, None, |source, limits| self.run_batch(source, limits, batch));
             drop(permit);
             match attempt.map_err(|error| session.convert_early_error(error))? {
