@@ -21,8 +21,13 @@ The server sees only which runs had work in progress. The options were reasoned 
 | Give a suspect a worker to itself | With one worker, everything else stops for as long as an attempt takes |
 | **One lock in the worker, for all its streams** | Three more messages. Workflows that are not suspects yet still run beside the holder |
 
-The first loss restricts nothing, which W3 needs. After the second, 64 suspects run at once, so that most are cleared before the third makes them run one at a time. Two losses under the lock pause the workflow: five in all.
-A turn ends after 5 s, times four for each further loss. Otherwise two unrelated losses would make 1,000 attempts of ten minutes run 64 at a time.
+The first loss restricts nothing, which W3 needs. After the second, 32 suspects run at once, so that most are cleared before the third makes them run one at a time. Two losses under the lock pause the workflow: five in all.
+
+The first version let 64 run at once, kept a turn until its work had completed or for 20 s, and counted every loss. With three Python workers, one fatal workflow beside 100 attempts of 3 s and 50 starts a second, it paused
+the fatal one, but the 100 had not finished when the run was stopped at its limit of 280 s. The likely cause is that they reached the lock and held it for 3 s each.
+
+A turn only needs to outlast the time that the cause takes. So it now lasts twice the age of the last run at its loss, plus 0.5 s, and a loss after its end does not count. In the same scenario the pause came after 6 s, and the last of the 100
+finished after 22 s (one run, load average 45 on 32 cores). A turn is capped at 5 s, times four for each further loss. Otherwise two unrelated losses would make 1,000 attempts of ten minutes run 32 at a time.
 
 Two rules for clearing a suspect were wrong on paper:
 
@@ -31,7 +36,7 @@ Two rules for clearing a suspect were wrong on paper:
 
 A suspect is now cleared when the worker has answered the very jobs that were open at its losses. They accumulate, because a worker may die before or after it has sent the answer that precedes the fatal function.
 
-What remains: an attempt that something else interrupts five times in a row, twice within its turn, looks like the cause. The manual says so.
+What remains: an attempt that something else interrupts five times in a row, three times within its turn, looks like the cause. The manual says so.
 
 ## A worker that is connected but stalls
 
@@ -42,5 +47,19 @@ with a deadlocked thread pool would get innocent workflows paused. So the next r
 
 Storing an attempt's result from the old owner is impossible after its crash. So the worker keeps it, by idempotency key, and rendezvous hashing leads the next owner to the same worker without any stored assignment.
 Only successes are kept: the retry of a failed workflow repeats an attempt under the same key and number, and must not get the old failure.
+
+## Measured
+
+One run of `quirelog dev` (development build, three serving processes) with three Python workers, 60 workflows that call in a loop, and 50 starts a second, at a load average of 35 to 47 on 32 cores.
+
+| Fault | Until a looping workflow's next call in another worker: median, maximum | Repeated calls |
+| --- | --- | --- |
+| SIGKILL of a worker | 40 ms, 52 ms | 18 |
+| SIGSTOP of a worker | 2.38 s. One sample was 4.05 s, the time of the SIGCONT; probably the old worker's own late call, which the script did not tell apart | 23 |
+| SIGTERM of a worker | 48 ms, 56 ms | 0 |
+| SIGKILL of a serving process | | 3, not traced |
+| SIGTERM of a serving process | | 0 |
+
+All 5,076 transactions were there once and in a serial order, every signal was taken, and no call changed its key.
 
 **Tests.** `http/workers/failures.rs` in `crates/quirelog/tests`.

@@ -31,6 +31,7 @@ The core derives each job from the steps in progress, which it knows only from t
 
 An entry alone tells whether it ends its step, apart from the value of a scheduled timer. The existing replay then runs unchanged on the fetched answers, and compares each
 job with the prediction. A replay takes one round trip for 256 entries, plus one for the last entry, which alone may be new to the code.
+From a signal to the end of an evicted Python workflow with 10,000 entries took 0.21 to 0.27 s in three trials, on a development build at a load average of about 35 on 32 cores.
 
 ## Builds
 

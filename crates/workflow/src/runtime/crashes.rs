@@ -10,6 +10,7 @@ use quirelog_engine::session::Session;
 
 use super::Runtime;
 use super::hang::pause_until_resumed;
+use super::loader::needs_worker;
 use crate::tables::{journal, lifecycle};
 
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -60,7 +61,9 @@ async fn admit_workflow(
         let db = step.get_engine_connection();
         let Some(row) = lifecycle::find_by_key(db, key)? else { return Ok(None) };
         let position = (row.journal_key, journal::count_entries(db, row.journal_key)?);
-        Ok(Some((lifecycle::read_source(db, key)?.id, row.wake_at_ms, position)))
+        let source = lifecycle::read_source(db, key)?;
+        // Code that runs in a worker cannot end this process.
+        Ok((!needs_worker(runtime, &source)).then_some((source.id, row.wake_at_ms, position)))
     });
     let Some((id, wake_at_ms, position)) = read.await? else { return Ok(Ok(None)) };
     // A workflow that is tracked while it waits for a migration shares every loss with it, so neither would be blamed. The

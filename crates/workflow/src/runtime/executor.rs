@@ -124,6 +124,10 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
         if let Err(error) = executor.perform_actions().await {
             Box::pin(executor.handle_error(error)).await?;
         }
+        // The worker may exit once the run is dropped, so the results of its attempts must be durable first.
+        if executor.is_worker_draining() {
+            Box::pin(session.read(|_| Ok::<_, Error>(()))).await?.wait().await??;
+        }
         if !executor.needs_other_worker {
             return Ok(());
         }
@@ -182,10 +186,8 @@ impl Executor<'_> {
         if is_lost { Ok(()) } else { Err(error) }
     }
 
-    /// A draining worker may exit once the run is evicted, so the results of its attempts must be durable first.
     async fn leave_worker(&mut self) -> Result<Progress> {
         self.save_buffer().await?;
-        self.session.read(|_| Ok::<_, Error>(())).await?.wait().await??;
         self.needs_other_worker = true;
         Ok(STOP)
     }

@@ -35,6 +35,7 @@ pub struct WorkerInstance {
     assignment: Assignment,
     /// Until the first message.
     input: Option<RunInput>,
+    created_at: Instant,
     is_dry_run: bool,
     /// Whether the worker runs the transaction functions.
     is_live: bool,
@@ -83,6 +84,7 @@ impl WorkerInstance {
             workflow_name: input.workflow_name.clone(),
             assignment,
             input: Some(input),
+            created_at: Instant::now(),
             is_dry_run,
             is_live: false,
             is_ended: false,
@@ -290,6 +292,7 @@ impl WorkerInstance {
                 worker_id: self.assignment.worker.info.id.clone(),
                 description: descriptions.join(" and "),
                 milestones,
+                run_age: self.created_at.elapsed(),
                 is_timeout,
             };
             self.runtime.workers.suspects.record_loss(

@@ -1,8 +1,9 @@
 //! Finds the workflow that keeps ending workers. See journal/worker-failures.md.
 //!
-//! Every run that had work in progress at a worker's loss is a suspect until it completes that work. A second loss limits
-//! how many suspects run at once, and a third makes each run under its worker's isolation lock. Only a loss under that lock
-//! is evidence. The records are a cache: a session's next owner starts again.
+//! Every run that had work in progress at a worker's loss is a suspect until it completes that work. After a second loss a
+//! suspect waits for a turn, of which only a few run at once, and after a third its turn has its worker's isolation lock. A
+//! turn lasts long enough to repeat the last loss. A loss after its end is no evidence, since other suspects run by then.
+//! The records are a cache: a session's next owner starts again.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,11 +21,12 @@ use crate::entry::StepId;
 
 const LIMITED_LOSS_COUNT: u32 = 2;
 const ISOLATED_LOSS_COUNT: u32 = 3;
-/// The losses under the isolation lock after which a workflow is paused.
-const BLAMED_LOSS_COUNT: u32 = 2;
-const LIMITED_RUN_COUNT: usize = 64;
-/// How long a suspect may keep others waiting after `LIMITED_LOSS_COUNT` losses. Each further loss quadruples it, so that
-/// work which takes minutes to end a worker is found too.
+const BLAMED_LOSS_COUNT: u32 = 5;
+const LIMITED_RUN_COUNT: usize = 32;
+/// A turn lasts this much longer than twice the age of the last run at its loss.
+const TURN_MARGIN: Duration = Duration::from_millis(500);
+/// The longest first turn, which limits the delay after two unrelated losses. Each further loss quadruples it, so that work
+/// which takes minutes to end a worker is found too.
 const INITIAL_TURN_TIMEOUT: Duration = Duration::from_secs(5);
 /// For the record of a workflow that has ended or moved meanwhile.
 const RECORD_RETENTION: Duration = Duration::from_secs(86_400);
@@ -45,7 +47,8 @@ pub enum Milestone {
 #[derive(Clone)]
 struct Record {
     loss_count: u32,
-    isolated_loss_count: u32,
+    /// Without those after the end of a turn.
+    evident_loss_count: u32,
     last_loss: Loss,
     recorded_at: Instant,
 }
@@ -56,6 +59,7 @@ pub struct Loss {
     /// What the worker had been asked to do, such as `an attempt of run "charge"`.
     pub description: String,
     pub milestones: FxHashSet<Milestone>,
+    pub run_age: Duration,
     /// Whether the worker was still connected.
     pub is_timeout: bool,
 }
@@ -76,7 +80,8 @@ pub struct Turn {
 pub struct Probation {
     /// Those that the run has not reached.
     pub milestones: FxHashSet<Milestone>,
-    isolation_end: Option<Instant>,
+    /// `None` for a run that needed no turn.
+    turn_end: Option<Instant>,
     /// Holds the turn's permit or lock until its timeout.
     _turn_task: AbortOnDropHandle<()>,
 }
@@ -108,7 +113,7 @@ impl Suspects {
         let Some(record) = self.records.lock().get(&(session.clone(), key)).cloned() else {
             return Admission::Unsuspected;
         };
-        if record.isolated_loss_count >= BLAMED_LOSS_COUNT {
+        if record.evident_loss_count >= BLAMED_LOSS_COUNT {
             self.clear_workflow(session, key);
             let Loss { worker_id, description, .. } = record.last_loss;
             return Admission::Blamed(format!(
@@ -117,7 +122,7 @@ impl Suspects {
                 record.loss_count
             ));
         }
-        let permit = match record.loss_count {
+        let permit = match record.evident_loss_count {
             LIMITED_LOSS_COUNT => self.limited_permits.clone().acquire_owned().await.ok(),
             _ => None,
         };
@@ -127,14 +132,14 @@ impl Suspects {
     pub fn record_loss(&self, session: &SessionId, key: i64, probation: Option<Probation>, mut loss: Loss) {
         let (mut records, now) = (self.records.lock(), Instant::now());
         let id = (session.clone(), key);
-        let (mut loss_count, mut isolated_loss_count) = (1, 0);
+        let (mut loss_count, mut evident_loss_count) = (1, 1);
         if let Some((probation, record)) = probation.zip(records.get(&id)) {
-            let is_isolated = probation.isolation_end.is_some_and(|end| now < end);
+            let is_evident = probation.turn_end.is_none_or(|end| now < end);
             loss_count += record.loss_count;
-            isolated_loss_count = record.isolated_loss_count + u32::from(is_isolated);
+            evident_loss_count = record.evident_loss_count + u32::from(is_evident);
             loss.milestones.extend(probation.milestones);
         }
-        records.insert(id, Record { loss_count, isolated_loss_count, last_loss: loss, recorded_at: now });
+        records.insert(id, Record { loss_count, evident_loss_count, last_loss: loss, recorded_at: now });
     }
 
     pub fn clear_workflow(&self, session: &SessionId, key: i64) {
@@ -153,21 +158,20 @@ impl Turn {
     }
 
     pub fn needs_isolation(&self) -> bool {
-        self.record.loss_count >= ISOLATED_LOSS_COUNT
+        self.record.evident_loss_count >= ISOLATED_LOSS_COUNT
     }
 
     pub fn start_probation(self, isolation_lock: Option<IsolationLock>) -> Probation {
         let Self { record, permit } = self;
         let growth = 4u32.saturating_pow(record.loss_count.saturating_sub(LIMITED_LOSS_COUNT));
-        let turn_end = Instant::now() + INITIAL_TURN_TIMEOUT * growth;
-        let isolation_end = isolation_lock.is_some().then_some(turn_end);
+        let turn_end = Instant::now() + (2 * record.last_loss.run_age + TURN_MARGIN).min(INITIAL_TURN_TIMEOUT * growth);
         let turn_task = tokio::spawn(async move {
             sleep_until(turn_end).await;
             drop((permit, isolation_lock));
         });
         Probation {
             milestones: record.last_loss.milestones,
-            isolation_end,
+            turn_end: (record.evident_loss_count >= LIMITED_LOSS_COUNT).then_some(turn_end),
             _turn_task: AbortOnDropHandle::new(turn_task),
         }
     }

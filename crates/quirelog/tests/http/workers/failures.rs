@@ -1,6 +1,9 @@
 //! Workers that are absent, lost or draining, and sessions that move.
 
 use std::collections::VecDeque;
+use std::pin::pin;
+
+use futures::FutureExt;
 
 use super::*;
 
@@ -142,63 +145,55 @@ async fn next_owner_asks_the_same_worker_for_the_same_attempt() {
     assert_eq!(second_stream.expect("start_attempt").await["idempotency_key"], attempt["idempotency_key"]);
 }
 
-/// No attempt ends before the worker does, so nothing but isolation tells the workflows apart.
+/// No attempt ends before the pause, so nothing but isolation tells the workflows apart.
 #[tokio::test(flavor = "multi_thread")]
 async fn only_the_workflow_that_ends_its_workers_is_paused() {
     const INNOCENT_IDS: [&str; 3] = ["x", "y", "z"];
     let (_cluster, api) = start_cluster(1).await;
-    let step = build_step("run", "charge");
-    let mut worker = ScriptedWorker::connect(&api, "0", "1").await;
+    let (mut worker, step) = (ScriptedWorker::connect(&api, "0", "1").await, build_step("run", "charge"));
     wait_for_name_record(&api).await;
     for id in INNOCENT_IDS.into_iter().chain(["fatal"]) {
         start_workflow(&api, id).await;
     }
-    for loss_count in 1..=3 {
-        let mut attempt_count = 0;
-        while attempt_count <= INNOCENT_IDS.len() {
-            let message = worker.receive().await;
-            match message["type"].as_str().unwrap() {
-                "activate" => worker
-                    .send(json!({"type": "commands", "run_id": message["run_id"], "answers": [[start_run(&step)]]})),
-                message_type => attempt_count += usize::from(message_type == "start_attempt"),
-            }
-        }
-        drop(worker);
-        worker = ScriptedWorker::connect(&api, &loss_count.to_string(), "1").await;
-    }
-
-    let (mut lock_ids, mut workflow_id, mut loss_count, mut finished_count) = (VecDeque::new(), Value::Null, 3, 0);
-    while loss_count < 5 || finished_count < INNOCENT_IDS.len() {
-        let (message, holder) = (worker.receive().await, lock_ids.front().cloned());
-        match message["type"].as_str().unwrap() {
-            "acquire_isolation" => lock_ids.push_back(message["lock_id"].clone()),
-            "release_isolation" => lock_ids.retain(|lock_id| *lock_id != message["lock_id"]),
-            "activate" if message.get("run").is_some() => {
-                workflow_id = message["run"]["workflow_id"].clone();
-                worker.send(json!({"type": "commands", "run_id": message["run_id"], "answers": [[start_run(&step)]]}));
-            }
-            "activate" => {
-                worker.send(json!({"type": "commands", "run_id": message["run_id"], "answers": [build_finish("1")]}));
-                wait_for_end(&api, workflow_id.as_str().unwrap()).await;
-                finished_count += 1;
-            }
-            "start_attempt" if workflow_id == "fatal" => {
-                loss_count += 1;
-                drop(worker);
-                lock_ids.clear();
-                worker = ScriptedWorker::connect(&api, &loss_count.to_string(), "1").await;
-            }
-            _ => worker.end_attempt(&message, json!({"Ok": "1"})),
+    let (mut lock_ids, mut attempts, mut loss_count) = (VecDeque::new(), Vec::new(), 0);
+    let (mut fatal_run_id, mut pause) = (Value::Null, pin!(wait_for_end(&api, "fatal").fuse()));
+    let (mut reason, mut finished_count) = (None, 0);
+    while finished_count < INNOCENT_IDS.len() {
+        let holder = lock_ids.front().cloned();
+        tokio::select! {
+            workflow = &mut pause => reason = Some(workflow["error"].as_str().expect("the workflow is paused").to_owned()),
+            message = worker.receive() => match message["type"].as_str().unwrap() {
+                "acquire_isolation" => lock_ids.push_back(message["lock_id"].clone()),
+                "release_isolation" => lock_ids.retain(|lock_id| *lock_id != message["lock_id"]),
+                "start_attempt" => attempts.push(message),
+                _ => {
+                    let is_start = message.get("run").is_some();
+                    let commands = if is_start { json!([start_run(&step)]) } else { build_finish("1") };
+                    worker.send(json!({"type": "commands", "run_id": message["run_id"], "answers": [commands]}));
+                    finished_count += usize::from(!is_start);
+                    if message["run"]["workflow_id"] == "fatal" {
+                        fatal_run_id = message["run_id"].clone();
+                    }
+                }
+            },
         }
         if let Some(lock_id) = lock_ids.front().filter(|&lock_id| Some(lock_id) != holder.as_ref()) {
             worker.send(json!({"type": "isolation_acquired", "lock_id": lock_id}));
         }
+        // Every workflow shares the first losses.
+        let is_loss_due = loss_count >= 3 || attempts.len() > INNOCENT_IDS.len();
+        if reason.is_some() {
+            attempts.drain(..).for_each(|attempt| worker.end_attempt(&attempt, json!({"Ok": "1"})));
+        } else if is_loss_due && attempts.iter().any(|attempt| attempt["run_id"] == fatal_run_id) {
+            drop(worker);
+            (lock_ids, attempts, fatal_run_id, loss_count) = (VecDeque::new(), Vec::new(), Value::Null, loss_count + 1);
+            worker = ScriptedWorker::connect(&api, &loss_count.to_string(), "1").await;
+        }
     }
-    let workflow = wait_for_end(&api, "fatal").await;
-    let reason = workflow["error"].as_str().unwrap();
-    assert_eq!(workflow["status"], "paused");
+    let (reason, expected_end) =
+        (reason.unwrap(), format!(r#"was "{}", during an attempt of run "charge""#, loss_count - 1));
     assert!(
-        reason.contains("5 times") && reason.ends_with(r#"was "4", during an attempt of run "charge""#),
+        loss_count >= 5 && reason.contains(&format!("{loss_count} times")) && reason.ends_with(&expected_end),
         "{reason}"
     );
     for id in INNOCENT_IDS {
@@ -249,4 +244,20 @@ async fn stalled_transaction_function_continues_in_another_worker() {
     workers[1].commit_insert(&run_id, &step, "2");
     workers[1].answer_delivery(&step, "2", build_finish("2")).await;
     assert_eq!(api.query_value(SESSION, COUNT).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drain_ends_only_when_the_last_result_is_durable() {
+    let (cluster, api) = start_cluster(1).await;
+    let (mut worker, step) = (ScriptedWorker::connect(&api, "w", "1").await, build_step("run", "charge"));
+    start_workflow(&api, "x").await;
+    worker.answer_start(json!([start_run(&step)])).await;
+    let attempt = worker.expect("start_attempt").await;
+    cluster.nodes[0].link.are_replies_held.send_replace(true);
+    worker.send(json!({"type": "drain"}));
+    worker.end_attempt(&attempt, json!({"Ok": "1"}));
+    worker.answer_delivery(&step, "1", build_finish("1")).await;
+    assert!(timeout(Duration::from_millis(500), worker.receive()).await.is_err());
+    cluster.nodes[0].link.are_replies_held.send_replace(false);
+    worker.expect("drained").await;
 }
