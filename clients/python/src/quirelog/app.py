@@ -93,14 +93,20 @@ class App:
         The block begins once the worker has connected, and its end drains the worker.
         """
         worker = self._create_worker(urls, options)
-        async with asyncio.TaskGroup() as tasks:
-            task = tasks.create_task(worker.run())
-            await worker.has_connected.wait()
-            try:
-                yield
-            finally:
-                worker.request_drain()
-                await asyncio.wait([task])
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                task = tasks.create_task(worker.run())
+                await worker.has_connected.wait()
+                try:
+                    yield
+                finally:
+                    worker.request_drain()
+                    await asyncio.wait([task])
+        except BaseExceptionGroup as errors:
+            # The group is no part of the interface, whether the worker or the caller's block has failed.
+            if len(errors.exceptions) > 1:
+                raise
+            raise errors.exceptions[0] from errors.exceptions[0].__cause__
 
     def _create_worker(self, urls: str | Sequence[str], options: WorkerOptions) -> "Worker":
         # aiohttp loads slowly, and a program that only has a client does not need it.

@@ -1,0 +1,89 @@
+"""A worker on a cluster with TLS and tokens."""
+
+import asyncio
+import json
+import os
+import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+from conftest import BINARY, run_cluster
+
+from quirelog import App, Context, QuirelogError, Workflow
+from quirelog.aio import AsyncClient
+
+TLS_ARGUMENTS = ["--tls-ca=tls/ca.crt", "--tls-cert=tls/node.crt", "--tls-key=tls/node.key"]
+
+
+@dataclass
+class SecureCluster:
+    url: str
+    ca_file: str
+    token: str
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SecureCluster]:
+    """Runs the nodes that `quirelog dev` has laid out, with certificates."""
+    directory: Path = tmp_path_factory.mktemp("secure")
+
+    def run_command(*arguments: str) -> str:
+        return subprocess.run([BINARY, *arguments], cwd=directory, check=True, capture_output=True, text=True).stdout
+
+    for _ in run_cluster(directory, "--servers", "1", "--stores", "1"):
+        nodes = json.loads((directory / "cluster.json").read_text())["nodes"]
+    run_command("certificates", "--dir=tls", "node=127.0.0.1")
+    scope = ["--scope=write", "--prefix=eu/", "--workflows=post_*"]
+    token = run_command("token", "create", "--tokens=tokens.toml", "--name=billing", *scope)
+    environment = os.environ | {
+        "QUIRELOG_TOKENS": "tokens.toml",
+        "AWS_ACCESS_KEY_ID": "a",
+        "AWS_SECRET_ACCESS_KEY": "b",
+    }
+    with ExitStack() as processes:
+        for node in nodes:
+            command = [argument.replace("advertise-url=http:", "advertise-url=https:") for argument in node["command"]]
+            command += [] if node["role"] == "s3" else TLS_ARGUMENTS
+            processes.callback(processes.enter_context(subprocess.Popen(command, cwd=directory, env=environment)).kill)
+        url = next(node["url"] for node in nodes if node["role"] == "server").replace("http:", "https:")
+        yield SecureCluster(url, str(directory / "tls/ca.crt"), token)
+
+
+async def run_workflow(cluster: SecureCluster, name: str, prefix: str, token: str) -> Workflow:
+    app = App(build_id="1", prefix=prefix)
+    app.add_migration(1, "CREATE TABLE invoice (text)")
+
+    @app.workflow(name=name)
+    async def post_invoice(context: Context) -> int:
+        sql = "INSERT INTO invoice VALUES (?) RETURNING text"
+        return await context.transact("post", lambda db: len(db.query_value(sql, ["x" * 1_000_000])))
+
+    async with (
+        asyncio.timeout(120),
+        app.start_worker(cluster.url, token=token, ca_file=cluster.ca_file),
+        AsyncClient(cluster.url, token=token, ca_file=cluster.ca_file) as client,
+    ):
+        await client.get_session("eu/acme").start_workflow("main", name)
+        return await client.get_session("eu/acme").get_workflow("main", 30)
+
+
+def test_worker_runs_the_workflows_of_its_token(cluster: SecureCluster) -> None:
+    assert asyncio.run(run_workflow(cluster, "post_invoice", "eu/", cluster.token)).output == 1_000_000
+
+
+@pytest.mark.parametrize(
+    ("name", "prefix", "token", "expected_code"),
+    [
+        ("close", "eu/", None, "forbidden"),
+        ("post_a", "us/", None, "forbidden"),
+        ("post_a", "eu/", "a", "unauthenticated"),
+    ],
+)
+def test_refused_worker_stops_with_the_error(
+    cluster: SecureCluster, name: str, prefix: str, token: str | None, expected_code: str
+) -> None:
+    with pytest.raises(QuirelogError, match=expected_code):
+        asyncio.run(run_workflow(cluster, name, prefix, token or cluster.token))
