@@ -29,13 +29,28 @@ JavaScript programmer expects.
 Nothing tells which steps belong to the promise of an async function. It keeps running when it loses, and its wait takes the signal and runs the code after it. `context.race` takes functions, and so can give each
 a scope whose steps are dropped. Two checks catch the mistakes that remain:
 
-- The workflow pauses if it asks for a signal, or continues as new, while an earlier wait for it is in progress and a losing function is still running. That is the second round of the loop above.
+- The workflow pauses if any signal is awaited while a losing function is still running.
 - It pauses if it returns while a step with an effect is in progress that has not lost. That is `items.forEach(async ...)`, whose transactions would never run.
 
 The first version of the first check counted every pending loser. A test of random schedules paused at once, since it raced calls beside waits of one name. A step's own promise now names its step,
 so only functions count.
 
+## The check that came too late
+
+The second version paused only when the code asked for the same signal again. A signal that arrived between the race and that request went to the losing function, which then ended, so nothing paused:
+after `race`, `sleep` and `tryTakeSignal` the workflow completed without the acknowledged signal. The check also missed a function inside a losing `Promise.all` that had a pending wait.
+
+| Option | Result |
+| --- | --- |
+| Pause when the signal is delivered | Its entry has committed by then, and code that is corrected to `context.race` no longer matches the journal |
+| Suspend all signal waits until the loser ends | A timer that is raced with one of them wins although the signal has arrived |
+| Exempt the waits that start in the race's last turn | The loser can run in that turn too, if it awaits the same promise as the winner |
+| **Pause at the end of any turn that leaves a loser running and a signal awaited** | Chosen. The core takes no step between the turn and the pause, so the signal stays buffered and the corrected code replays |
+
+The price is a pause of correct code: a loser that takes no signal beside a wait of other code, or a function that is raced again in each round. Both can be written with `context.race`.
+A loser stops counting when it settles, or when `context.race` drops the branch that raced it.
+
 ## Limits
 
-A signal that arrives after the race and before the next request for it goes to the losing function, and the workflow ignores it unless that function's code acts on it. The first check pauses the same code in every run
-whose signal does not arrive in that interval, so one test of the timeout shows the mistake. While a losing function runs, the second check is off.
+No design can tell a race that is built from `new Promise` and `then` from a listener that sets a variable: both attach a callback, and JavaScript does not report that a call of `resolve` had no effect until
+the signal has been taken. While a losing function runs, the second check is off.

@@ -3,8 +3,7 @@
  * nothing when it loses, so the functions must be wrapped. Outside workflow code a wrapper only calls the original.
  */
 
-import type { WorkflowRun } from "./run.js";
-import { findBranch } from "./scope.js";
+import { type Branch, findBranch } from "./scope.js";
 import { Wait } from "./wait.js";
 
 type Combinator = (this: unknown, values: Iterable<unknown>) => Promise<unknown>;
@@ -21,13 +20,13 @@ export function wrapCombinators(): void {
       if (branch === undefined) {
         return combine.call(this, values);
       }
-      return combineWaits(branch.run, [...values], (promises) => combine.call(this, promises), fulfilsEarly);
+      return combineWaits(branch, [...values], (promises) => combine.call(this, promises), fulfilsEarly);
     };
   }
 }
 
 function combineWaits(
-  run: WorkflowRun,
+  branch: Branch,
   values: unknown[],
   combine: (promises: unknown[]) => Promise<unknown>,
   fulfilsEarly: boolean,
@@ -35,10 +34,7 @@ function combineWaits(
   const end = (mayHaveLosers: boolean) => {
     wait?.drop();
     for (const value of mayHaveLosers ? values : []) {
-      const promise = value instanceof Wait && !value.hasPendingStep() ? value.promise : value;
-      if (promise instanceof Promise) {
-        run.trackLoser(promise);
-      }
+      trackLoser(branch, value);
     }
   };
   const promise = combine(values.map((value) => (value instanceof Wait ? value.promise : value))).then(
@@ -51,7 +47,23 @@ function combineWaits(
       throw error;
     },
   );
-  const waits = values.filter((value) => value instanceof Wait);
-  const wait = waits.length > 0 ? Wait.derive(promise, waits) : undefined;
+  const wait = values.some((value) => value instanceof Wait) ? Wait.derive(promise, values) : undefined;
   return wait ?? promise;
+}
+
+/** Reports each promise in `value` that can make progress although nothing awaits it. */
+function trackLoser(branch: Branch, value: unknown): void {
+  if (value instanceof Promise) {
+    branch.run.trackLoser(branch, value);
+  } else if (value instanceof Wait && !value.isLoser) {
+    value.isLoser = true;
+    const { origin } = value;
+    if (origin instanceof Wait) {
+      const trackCallback = () => trackLoser(branch, value.promise);
+      origin.promise.then(trackCallback, trackCallback);
+    }
+    for (const member of origin instanceof Wait ? [origin] : origin) {
+      trackLoser(branch, member);
+    }
+  }
 }

@@ -16,13 +16,12 @@ import {
   type StepId,
   type StepKind,
 } from "./protocol.js";
-import { Branch, StepScope, scopes } from "./scope.js";
+import { Branch, type Droppable, StepScope, scopes } from "./scope.js";
 import { STEP, Step, type StepPromise } from "./step.js";
 import { StepTable } from "./step-table.js";
 import { VersionMarkers } from "./version-markers.js";
 
 const CANCELLATION: Outcome = { Err: { kind: "cancelled", message: "the workflow was cancelled" } };
-const SIGNAL_KINDS: readonly StepKind[] = ["signal", "signal_check"];
 const EFFECT_KINDS: readonly StepKind[] = ["transact", "run", "send", "call", "send_signal"];
 
 /** Calls the workflow's function. */
@@ -37,7 +36,8 @@ export class WorkflowRun {
   #stepsWithChangedClaims: Step[] = [];
   #suspendedStepCount = 0;
   #deferralCount = 0;
-  #losingFunctionCount = 0;
+  /** The pending losers of combinators that are not the promise of a step. */
+  readonly #losingFunctions = new Set<Droppable>();
   #markers: VersionMarkers | undefined;
   #unhandledRejections: Map<object, unknown> | undefined;
   /** What the code has started in this turn besides steps. */
@@ -179,16 +179,24 @@ export class WorkflowRun {
     this.#commands.push({ type: "defer_cancellation", is_deferred: this.#deferralCount > 0 });
   }
 
-  /** A combinator no longer awaits `promise`. Unless that is a step's own, it is unknown which steps it stands for. */
-  trackLoser(promise: StepPromise<unknown>): void {
+  /** A combinator in `branch` no longer awaits `promise`. Unless that is a step's own, it is unknown which steps it stands for. */
+  trackLoser(branch: Branch, promise: StepPromise<unknown>): void {
     const step = promise[STEP];
     if (step !== undefined) {
       step.isLoser = true;
       return;
     }
-    const forget = () => this.#losingFunctionCount--;
-    this.#losingFunctionCount++;
-    promise.then(forget, forget);
+    const loser = {
+      drop: () => {
+        this.#losingFunctions.delete(loser);
+        branch.members?.delete(loser);
+      },
+    };
+    if (!branch.isDropped) {
+      this.#losingFunctions.add(loser);
+      branch.members?.add(loser);
+      promise.then(loser.drop, loser.drop);
+    }
   }
 
   noteResource(type: string, resource: object): void {
@@ -298,13 +306,18 @@ export class WorkflowRun {
         return `nothing awaits a promise that was rejected with ${describeBug(reason)}`;
       }
     }
-    const competition = this.#losingFunctionCount > 0 && exit?.type !== "finish" && this.#describeCompetingWait();
-    if (competition) {
-      return competition;
-    }
     if (exit !== undefined) {
-      const step = isSuccess && this.#losingFunctionCount === 0 ? this.#findEffectStep() : undefined;
+      const step = isSuccess && this.#losingFunctions.size === 0 ? this.#findEffectStep() : undefined;
       return step && `the workflow ended without awaiting ${formatStep(step.id)}, which might never take effect`;
+    }
+    // Any wait may be that of a losing function. The pause precedes the core's next step, so the signal stays buffered.
+    for (const { id, isClaimed } of this.#losingFunctions.size > 0 ? this.#table.signalWaits : []) {
+      if (isClaimed) {
+        return (
+          `${formatStep(id)} is awaited while an async function that has lost Promise.race, any or all is still running, so the ` +
+          "signal could be lost; pass the function uncalled to context.race, which stops its losers, or use Promise.allSettled"
+        );
+      }
     }
     if (this.#table.steps.size === this.#suspendedStepCount) {
       const resource = this.#resources?.findLast(({ callSite }) => callSite !== "");
@@ -316,27 +329,5 @@ export class WorkflowRun {
 
   #findEffectStep(): Step | undefined {
     return [...this.#table.steps].find(({ id, isLoser }) => !isLoser && EFFECT_KINDS.includes(id.kind));
-  }
-
-  /**
-   * An async function keeps its waits when it loses. So it could take the signal of a step that starts in this turn, or one that
-   * the next run would get.
-   */
-  #describeCompetingWait(): string | undefined {
-    const newSteps = this.#commands.flatMap((command) =>
-      command.type === "start" && SIGNAL_KINDS.includes(command.step.kind) ? [command.step] : [],
-    );
-    const isContinued = this.#exit?.type === "continue_as_new";
-    const newNames = new Set(newSteps.map(({ name }) => name));
-    const newIds = new Set(newSteps);
-    for (const { id, isClaimed } of newSteps.length > 0 || isContinued ? this.#table.steps : []) {
-      if (id.kind === "signal" && isClaimed && !newIds.has(id) && (isContinued || newNames.has(id.name))) {
-        return (
-          `${isContinued ? "the next run" : "a new step"} competes for the signal of ${formatStep(id)}, which may belong to an ` +
-          "async function that has lost Promise.race, any or all and is still running; use context.race, which stops its losers"
-        );
-      }
-    }
-    return undefined;
   }
 }

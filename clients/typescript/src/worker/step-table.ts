@@ -16,6 +16,8 @@ export class StepTable {
   readonly steps = new Set<Step>();
   /** The `transact` steps among them. */
   readonly transactions = new Set<Step>();
+  /** The steps among them that take a signal. */
+  readonly signalWaits = new Set<Step>();
   /** Hashing a name is faster than building a key from all parts of an id. */
   readonly #seriesByName = new Map<string, Series[]>();
 
@@ -34,6 +36,8 @@ export class StepTable {
     this.steps.add(step);
     if (kind === "transact") {
       this.transactions.add(step);
+    } else if (kind === "signal" || kind === "signal_check") {
+      this.signalWaits.add(step);
     }
   }
 
@@ -42,6 +46,7 @@ export class StepTable {
     this.#findSeries(kind, name)?.steps.delete(occurrence);
     this.steps.delete(step);
     this.transactions.delete(step);
+    this.signalWaits.delete(step);
   }
 
   findStep({ kind, name, occurrence }: StepId): Step | undefined {

@@ -46,8 +46,4 @@ export class Step implements Droppable, WaitSource {
   release(): void {
     this.branch.run.setClaim(this, false);
   }
-
-  hasPendingStep(): boolean {
-    return this.isPending;
-  }
 }

@@ -7,7 +7,6 @@ export interface WaitSource {
   /** The source progresses only while it has a claim. */
   claim(): void;
   release(): void;
-  hasPendingStep(): boolean;
 }
 
 /**
@@ -20,17 +19,22 @@ export class Wait<T> implements Promise<T>, WaitSource, Droppable {
   #claimCount = 0;
   /** A callback of `then` must run even if nothing awaits its result. The first code that does takes over this claim. */
   #hasOwnClaim = false;
+  /** Whether a combinator has settled without it. */
+  isLoser = false;
 
+  /** `origin` is the arguments of the combinator that returned it, or the wait whose `then` or `finally` did. */
   constructor(
     readonly promise: Promise<T>,
     sources: readonly WaitSource[],
+    readonly origin: readonly unknown[] | Wait<unknown> = [],
   ) {
     this.#sources = sources;
   }
 
-  /** Returns a wait that claims `sources` at once. */
-  static derive<T>(promise: Promise<T>, sources: readonly WaitSource[]): Wait<T> {
-    const wait = new Wait(promise, sources);
+  /** Returns a wait that claims the waits of `origin` at once. */
+  static derive<T>(promise: Promise<T>, origin: readonly unknown[] | Wait<unknown>): Wait<T> {
+    const sources = origin instanceof Wait ? [origin] : origin.filter((value) => value instanceof Wait);
+    const wait = new Wait(promise, sources, origin);
     wait.claim();
     wait.#hasOwnClaim = true;
     findBranch()?.members?.add(wait);
@@ -61,16 +65,12 @@ export class Wait<T> implements Promise<T>, WaitSource, Droppable {
     this.#sources = [];
   }
 
-  hasPendingStep(): boolean {
-    return this.#sources.some((source) => source.hasPendingStep());
-  }
-
   // biome-ignore lint/suspicious/noThenProperty: `await` must call it.
   then<Fulfilled = T, Rejected = never>(
     onFulfilled?: ((value: T) => Fulfilled | PromiseLike<Fulfilled>) | null,
     onRejected?: ((reason: unknown) => Rejected | PromiseLike<Rejected>) | null,
   ): Promise<Fulfilled | Rejected> {
-    return Wait.derive(this.promise.then(onFulfilled, onRejected), [this]);
+    return Wait.derive(this.promise.then(onFulfilled, onRejected), this);
   }
 
   catch<Rejected = never>(
@@ -80,7 +80,7 @@ export class Wait<T> implements Promise<T>, WaitSource, Droppable {
   }
 
   finally(onFinally?: (() => void) | null): Promise<T> {
-    return Wait.derive(this.promise.finally(onFinally), [this]);
+    return Wait.derive(this.promise.finally(onFinally), this);
   }
 
   #releaseSources(): void {

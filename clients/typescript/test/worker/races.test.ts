@@ -3,6 +3,7 @@ import { test } from "node:test";
 
 import type { Context } from "../../src/index.js";
 import type { Command, Job } from "../../src/worker/protocol.js";
+import { createApp, startEngine } from "./engine.js";
 import { assertPause, RunDriver } from "./run-driver.js";
 
 const FAILURE = { Err: { kind: "failure", message: "declined" } } as const;
@@ -88,25 +89,98 @@ test("a call that loses Promise.race continues, and does not keep the workflow f
   assert.deepEqual(await driver.deliver("sleep day 1"), ["finish null"]);
 });
 
-const COMPETITORS: Record<string, (context: Context) => Promise<unknown>> = {
-  "another wait": (context) => context.waitForSignal("paid"),
-  tryTakeSignal: (context) => context.tryTakeSignal("paid"),
-  "the next run": (context) => context.continueAsNew(),
+const LOSER_PAUSE = /signal(_check)? "paid" is awaited while an async function that has lost .* to context\.race/;
+const waitForPayment = async (context: Context) => (await context.waitForSignal("paid")).payload;
+
+const LOSERS: Record<string, (context: Context) => Promise<unknown>> = {
+  "an async function": waitForPayment,
+  "a wait in Promise.resolve": (context) => Promise.resolve(context.waitForSignal("paid")),
+  "an async function beside a wait": (context) => Promise.all([context.sleep("year", 1), waitForPayment(context)]),
+  "a mapped combinator": (context) => Promise.all([context.sleep("year", 1), waitForPayment(context)]).then(() => {}),
 };
 
-for (const [name, compete] of Object.entries(COMPETITORS)) {
-  test(`an async function that lost Promise.race may not compete with ${name} for a signal`, async () => {
+for (const [name, createLoser] of Object.entries(LOSERS)) {
+  test(`${name} that loses while it awaits a signal pauses the workflow at once`, async () => {
     const driver = new RunDriver(async (context) => {
-      const waitForPayment = async () => (await context.waitForSignal("paid")).payload;
-      await Promise.race([waitForPayment(), context.sleep("day", 1)]);
-      await context.waitForSignal("other");
-      await compete(context);
+      await Promise.race([createLoser(context), context.sleep("day", 1)]);
+      await context.sleep("day", 1);
     });
     await driver.start();
-    assert.deepEqual(await driver.deliver("sleep day"), ["start signal other"]);
-    assertPause(await driver.deliver("signal other"), /competes for the signal of signal "paid", .* use context\.race/);
+    assertPause(await driver.deliver("sleep day"), LOSER_PAUSE);
   });
 }
+
+for (const methodName of ["waitForSignal", "tryTakeSignal"] as const) {
+  test(`a function that calls ${methodName} after its loss pauses the workflow`, async () => {
+    const driver = new RunDriver(async (context) => {
+      const collect = async () => {
+        await context.call("bank", "remind");
+        await context[methodName]("paid");
+      };
+      await Promise.all([collect(), context.call("bank", "debit")]).catch(() => {});
+      await context.sleep("day", 1);
+    });
+    await driver.start();
+    assert.deepEqual(await driver.deliver("call debit", FAILURE), ["start sleep day"]);
+    assertPause(await driver.deliver("call remind"), LOSER_PAUSE);
+  });
+}
+
+test("the callback of a losing wait may not await a signal", async () => {
+  const driver = new RunDriver(async (context) => {
+    const opening = context.sleep("opening", 1);
+    await Promise.race([opening.then(() => waitForPayment(context)), context.sleep("day", 1)]);
+    await opening;
+    await context.sleep("day", 1);
+  });
+  await driver.start();
+  assert.deepEqual(await driver.deliver("sleep day"), []);
+  assertPause(await driver.deliver("sleep opening"), LOSER_PAUSE);
+});
+
+test("a signal may be awaited once the losing function has ended or has been stopped", async () => {
+  const driver = new RunDriver(async (context) => {
+    const poll = async () => await context.call("bank", "poll");
+    const pollWithTimeout = async () => {
+      await Promise.race([poll(), context.sleep("timeout", 1)]);
+      await context.sleep("year", 1);
+    };
+    await context.race([pollWithTimeout, () => context.sleep("day", 1)]);
+    const reply = poll();
+    await Promise.race([reply, context.sleep("day", 1)]);
+    await reply;
+    return await waitForPayment(context);
+  });
+  await driver.start();
+  for (const step of ["sleep timeout", "sleep day", "sleep day 1"]) {
+    await driver.deliver(step);
+  }
+  assert.deepEqual(await driver.deliver("call poll 1"), ["start signal paid"]);
+});
+
+test("a signal for a losing function stays buffered until the corrected build takes it", async (t) => {
+  const createBuild = (buildId: string, race: (context: Context) => Promise<unknown>) =>
+    createApp(async (context) => {
+      await race(context);
+      await context.sleep("grace", 1_000);
+      return await context.tryTakeSignal("paid");
+    }, buildId);
+  const nativeBuild = createBuild("1", (context) =>
+    Promise.race([waitForPayment(context), context.sleep("day", 1_000)]),
+  );
+  const engine = await startEngine(t, nativeBuild, { allowsPauses: true });
+  await engine.startWorkflow("ledger", "main", "main");
+  await engine.advanceClock(1_000);
+  await engine.sendSignal("ledger", "main", "paid", 7);
+  await engine.advanceClock(1_000);
+  assert.match((await engine.getWorkflow("ledger", "main")).error ?? "", LOSER_PAUSE);
+
+  await engine.deploy(
+    createBuild("2", (context) => context.race([() => waitForPayment(context), () => context.sleep("day", 1_000)])),
+  );
+  await engine.advanceClock(1_000);
+  assert.deepEqual(await engine.getOutput("ledger", "main"), { payload: 7 });
+});
 
 test("context.race drops the steps of its losers, and runs no more of their code", async () => {
   const events: string[] = [];
