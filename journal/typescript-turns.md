@@ -34,6 +34,16 @@ shows. Any other resource only supplies the line, if the code then turns out to 
 
 Rejections are taken from `process.emit`. A listener was the first plan, but the application's own listener, which commonly exits, would then see them too, and one workflow's bug would end the worker.
 
+`Date.now` and `Math.random` are not refused, because a logger calls the first for every line. Replacing them with recorded values would need the time of each journal entry in every activation, and a seed would
+depend on how often libraries draw from it. So a value of theirs that only a step's function captures can differ after a replay, without a mismatch.
+
+## Drizzle and statement lists
+
+Drizzle's proxy driver has one connection, on which SQLite refuses a second `BEGIN`. As savepoints, two concurrent calls of `orm.transaction` both began, and the rollback of one undid the rows of the other, which
+reported success. The driver now refuses the second, at each depth. Queueing it was rejected: a transaction that calls `orm.transaction` in place of its own `transaction` would wait for itself.
+
+A list of statements was hashed at the call but encoded when the step executed. A loop that reused its parameter object committed the last values in every step. It is now encoded at the call.
+
 ## Values
 
 `JSON.stringify` turns a `Date` into a string, and an exact parser returns `5n` as `5`, so the result of a step would not have the type that the compiler promises. Only this SDK reads those results, so they carry tags.

@@ -2,11 +2,19 @@
 
 import { parseJson } from "../json.js";
 import type { StatementRunner } from "../statement-runner.js";
-import { normalizeStatement, type Result, type Statement, type ValueCodec } from "../values.js";
+import { type EncodedStatement, normalizeStatement, type Result, type Statement, type ValueCodec } from "../values.js";
 import { hashArguments } from "./argument-hash.js";
 import type { Attempt, AttemptBody } from "./attempt.js";
 import type { WorkflowDefinition } from "./definition.js";
-import { decodeError, describeError, findCallSite, NotRunError, TerminalError, WorkflowError } from "./errors.js";
+import {
+  decodeError,
+  describeBug,
+  describeError,
+  findCallSite,
+  NotRunError,
+  TerminalError,
+  WorkflowError,
+} from "./errors.js";
 import {
   checkCount,
   checkFunction,
@@ -41,7 +49,7 @@ import {
 import type { WorkflowRun } from "./run.js";
 import { Branch, scopes } from "./scope.js";
 import { STEP, type Step, type StepPromise } from "./step.js";
-import type { TransactionBody } from "./transaction.js";
+import type { TransactionFunction } from "./transaction.js";
 import { Wait } from "./wait.js";
 
 const TRANSACT_REQUEST: Request = { type: "transact" };
@@ -89,17 +97,27 @@ export class Context {
    */
   transact<T>(name: string, body: (db: StatementRunner) => T | PromiseLike<T>): Promise<T>;
   transact(name: string, statements: readonly Statement[]): Promise<Result[]>;
-  transact(name: string, body: TransactionBody): Promise<unknown> {
+  transact(name: string, body: TransactionFunction | readonly Statement[]): Promise<unknown> {
     if (!Array.isArray(body)) {
       checkFunction("body", body);
       return this.#takeStep("transact", "transact", name, TRANSACT_REQUEST, decodeResult, undefined, body);
     }
     const statements = body.map(normalizeStatement);
-    const argumentHash = hashArguments(statements.map(({ parameters }) => parameters));
     const codec = this.#codec;
+    // The caller may change the parameters before the step executes.
+    let encodedStatements: EncodedStatement[];
+    try {
+      encodedStatements = statements.map((statement) => codec.encodeStatement(statement));
+    } catch (error) {
+      this.#run.pause(
+        `a statement of ${formatStep({ kind: "transact", name, occurrence: 0 })} is invalid: ${describeBug(error)}`,
+      );
+      return neverSettle();
+    }
+    const argumentHash = hashArguments(statements.map(({ parameters }) => parameters));
     const decode = (json: string) =>
       (codec.parseMessage(json) as unknown[]).map((result) => codec.decodeResult(result));
-    return this.#takeStep("transact", "transact", name, TRANSACT_REQUEST, decode, argumentHash, statements);
+    return this.#takeStep("transact", "transact", name, TRANSACT_REQUEST, decode, argumentHash, encodedStatements);
   }
 
   /**

@@ -10,13 +10,22 @@ const SAVEPOINT_STATEMENTS = new Map([
   ["rollback", ["ROLLBACK TO drizzle", "RELEASE drizzle"]],
 ]);
 const TRANSACTION_CONTROL = /^(begin|commit|rollback)(?: deferred| immediate| exclusive)?$/;
+/** The statements of a nested transaction. Drizzle names its savepoint after its depth. */
+const SAVEPOINT_CONTROL = /^(savepoint|release savepoint|rollback to savepoint) (sp\d+)$/;
+
+/** The savepoints of the Drizzle transactions that are in progress. */
+const openSavepoints = new WeakMap<StatementRunner, Set<string>>();
 
 export type DrizzleDriver = (sql: string, parameters: SqlParameter[], method: string) => Promise<{ rows: unknown[] }>;
 
 /** Pass the result to `drizzle` of `drizzle-orm/sqlite-proxy`. Its statements then commit with `db`. */
 export function createDrizzleDriver(db: StatementRunner): DrizzleDriver {
   return async (sql, parameters, method) => {
-    const savepointStatements = SAVEPOINT_STATEMENTS.get(TRANSACTION_CONTROL.exec(sql)?.[1] ?? "");
+    const [, verb = "", savepointName = "drizzle"] = TRANSACTION_CONTROL.exec(sql) ?? SAVEPOINT_CONTROL.exec(sql) ?? [];
+    if (verb !== "") {
+      trackSavepoint(db, savepointName, verb === "begin" || verb === "savepoint");
+    }
+    const savepointStatements = SAVEPOINT_STATEMENTS.get(verb);
     if (savepointStatements !== undefined) {
       await db.executeBatch(savepointStatements);
       return { rows: [] };
@@ -25,4 +34,18 @@ export function createDrizzleDriver(db: StatementRunner): DrizzleDriver {
     // For `get`, Drizzle expects the row itself, or undefined.
     return method === "get" ? { rows: result.rows[0] as unknown[] } : result;
   };
+}
+
+/** Throws if two transactions of one depth would overlap, since the rollback of one would undo the other's statements. */
+function trackSavepoint(db: StatementRunner, name: string, isOpening: boolean): void {
+  const names = openSavepoints.get(db) ?? new Set();
+  if (!isOpening) {
+    names.delete(name);
+  } else if (names.has(name)) {
+    throw new Error(
+      "a Drizzle transaction cannot begin while another is in progress on the same db; await each in turn",
+    );
+  } else {
+    openSavepoints.set(db, names.add(name));
+  }
 }

@@ -2,14 +2,14 @@
 
 import { decodeProblem, type QuirelogError } from "../errors.js";
 import { StatementRunner } from "../statement-runner.js";
-import type { EncodedStatement, Result, Statement, ValueCodec } from "../values.js";
+import type { EncodedStatement, Result, ValueCodec } from "../values.js";
 import { describeBug, encodeError, listCauses, TerminalError, WorkflowError } from "./errors.js";
 import { describeEncodingError, describeExcess, encodeResult } from "./payloads.js";
 import { formatStep, MAX_VALUE_BYTES, type StatementResults } from "./protocol.js";
 import { StepScope, scopes } from "./scope.js";
 import type { Execution, Step } from "./step.js";
 
-export type TransactionBody = ((db: StatementRunner) => unknown) | readonly Statement[];
+export type TransactionFunction = (db: StatementRunner) => unknown;
 
 /** Sends the message `type` for `step`. `fields` is JSON text, with a comma before each field. */
 export type SendRequest = (type: string, step: Step, fields: string, statements?: EncodedStatement[]) => void;
@@ -45,12 +45,11 @@ export class TransactionExecution implements Execution {
   }
 
   async execute(): Promise<void> {
-    const body = this.step.body as TransactionBody;
+    const body = this.step.body as TransactionFunction | EncodedStatement[];
     const db = new StepTransaction(this.codec, (statements, count) => this.#sendStatements(statements, count));
     try {
       if (typeof body !== "function") {
-        const statements = body.map((statement) => this.codec.encodeStatement(statement));
-        this.#send("commit_transaction", "", statements);
+        this.#send("commit_transaction", "", body);
         return;
       }
       const value = await scopes.run(this.#scope, body, db);

@@ -6,7 +6,7 @@ import { describe, test } from "node:test";
 
 import { eq } from "drizzle-orm";
 import { integer, sqliteTable } from "drizzle-orm/sqlite-core";
-import { drizzle } from "drizzle-orm/sqlite-proxy";
+import { drizzle, type SqliteRemoteDatabase } from "drizzle-orm/sqlite-proxy";
 
 import {
   type Context,
@@ -33,6 +33,51 @@ describe("a transact step", { concurrency: 4 }, () => {
     });
     assert.deepEqual([output, balances], [[1, [2n ** 63n - 1n, 255]], [2n ** 63n - 1n]]);
   });
+
+  test("commits the parameters that a list of statements had at the call", async (test) => {
+    const { balances } = await runWorkflow(test, async (context) => {
+      const parameters = { ":cents": 0 };
+      const postings = [2, 3].map((cents) => {
+        parameters[":cents"] = cents;
+        return context.transact("post", [["INSERT INTO account (cents) VALUES (:cents)", parameters]]);
+      });
+      await Promise.all(postings);
+    });
+    assert.deepEqual(balances, [100, 2, 3]);
+  });
+
+  test("pauses its workflow if a list of statements has an invalid parameter", async (test) => {
+    const { status, error } = await runWorkflow(test, (context) =>
+      context.transact("post", [["SELECT ?", [new Date() as never]]]).catch(() => {}),
+    );
+    assert.equal(status, "paused");
+    assert.match(error ?? "", /transact "post" is invalid: .*type Date.*transactions\.test\.[jt]s:\d+/);
+  });
+
+  for (const isNested of [false, true]) {
+    test(`refuses overlapping Drizzle transactions, whose rollback would undo both (isNested: ${isNested})`, async (test) => {
+      const postAll = async (orm: Pick<SqliteRemoteDatabase, "transaction">) => {
+        const post = (cents: number) =>
+          orm.transaction(async (transaction) => {
+            await transaction.insert(accounts).values({ cents });
+            if (cents < 0) {
+              transaction.rollback();
+            }
+          });
+        const [credit, debit] = await Promise.allSettled([post(5), post(-5)]);
+        await post(7);
+        return [credit.status, debit.status === "rejected" && String(debit.reason.cause)];
+      };
+      const { output, balances } = await runWorkflow(test, (context) =>
+        context.transact("post", (db) => {
+          const orm = drizzle(createDrizzleDriver(db));
+          return isNested ? orm.transaction(postAll) : postAll(orm);
+        }),
+      );
+      assert.deepEqual(balances, [100, 5, 7]);
+      assert.match(String(output), /^fulfilled,.*another is in progress/);
+    });
+  }
 
   test("returns the types of its function's result", async (test) => {
     const call = async (context: Context) => {
