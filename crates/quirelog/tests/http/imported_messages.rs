@@ -202,6 +202,8 @@ async fn workflow_that_an_imported_message_starts_again_gets_the_reply_to_its_fi
     let (sender_file, relay_file) = export_pending_message(&source, "send", "relay_call", 0).await;
     let relay_id = wait_for_delivery(&source.api(0), "a", "w").await;
     assert_eq!(wait_for_workflow(&source.api(0), "target", &relay_id).await["output"], 1);
+    // The reply leaves the outbox after it has arrived, and until then the release would ask about its target.
+    wait_until(async || source.api(0).query_value("ledger", OUTBOX_COUNT_SQL).await == 0).await;
     let ledger_file = export_session(&source.api(0), "ledger").await;
 
     let cluster = Cluster::start_app(1, create_app, |_| {}).await;
