@@ -33,6 +33,7 @@ An entry's area follows from the words in its file name.
 - [Forced recovery takes the operator's intent as an input](forced-recovery-intent.md)
 - [One cluster and one history](history-and-identity.md)
 - [The marker's receipts rotate over keys](marker-versions.md)
+- [The receipt's fsync leaves the reply](receipt-sync.md)
 
 ### Imports, exports and deleted sessions
 
@@ -48,6 +49,7 @@ An entry's area follows from the words in its file name.
 - [Layout of the journal and of idempotency keys](journal-table-layout.md)
 - [SQL math functions](math-functions.md) (see [one SQLite in every build](sqlite-build.md))
 - [Schema migrations](migrations.md)
+- [Migrations that are registered with the cluster](registered-migrations.md)
 - [One SQLite in every build](sqlite-build.md)
 - [Sharing SQLite connections between sessions](sqlite-connection-pool.md)
 - [Capturing a SQLite transaction](sqlite-write-capture.md)
@@ -60,14 +62,17 @@ An entry's area follows from the words in its file name.
 - [A workflow core without a language, and branches that the engine owns](engine-owned-branches.md)
 - [Damage, engine faults and a step's own failures](error-classes.md)
 - [The timeline of a failover](failover-timeline.md)
+- [Interactive transactions](interactive-transactions.md)
 - [The latency of ordinary ledgers beside a heavy one](isolation-latency.md)
 - [One form for keys, exact numbers, and strict queries](keys-and-values.md)
+- [The libSQL endpoint](libsql-endpoint.md)
 - [The manual and its checks](manual.md)
 - [What a restore of the latest state may omit](omitted-changes.md)
 - [One ledger at its highest rate](one-busy-ledger.md)
 - [The slowest operations other than a step](other-operations.md)
 - [Refusing work under overload](overload.md)
 - [External calls during a planned stop](planned-stops.md)
+- [Repair within the disks' capacity](repair-within-capacity.md)
 - [Memory that one client can take](resource-limits.md)
 - [From fifteen serving machines to sixty](scaling-out.md)
 - [The serving process's CPU time per step](serving-cpu.md)
@@ -76,7 +81,13 @@ An entry's area follows from the words in its file name.
 - [A default archive state left its predecessor on disk](stale-archive-state.md)
 - [Comparing replicas by an incremental hash](state-hashes.md)
 - [Code that holds its thread](stuck-workers.md)
+- [Numbers in the TypeScript client](typescript-numbers.md)
+- [The losers of a race in TypeScript](typescript-races.md)
+- [Turns and guards in the TypeScript SDK](typescript-turns.md)
+- [The CPU time of a TypeScript worker](typescript-worker-cpu.md)
 - [Serving processes that are alive but hung or slow](unhealthy-servers.md)
+- [Failures of workers](worker-failures.md)
+- [The worker protocol](worker-protocol.md)
 - [Retention under a wrong clock, and slow DNS](wrong-clocks.md)
 
 ### Store nodes and upgrades
@@ -139,11 +150,14 @@ An entry's area follows from the words in its file name.
 ### Workflows
 
 - [Calls with a deadline](call-deadlines.md)
+- [The stream and transactions in Python and TypeScript](client-streams-and-transactions.md)
 - [Finding the code that ends a serving process](crash-attribution.md)
 - [Starts and pauses during a deployment](deployments.md)
 - [What a shard checks about a merge](merge-order-rule.md)
 - [Signals and starts for a workflow that has finished](requests-for-finished-workflows.md)
 - [A retry is a crash recovery, and due waits precede messages](retry-as-crash-recovery.md)
+- [Signals between workflows](signals-between-workflows.md)
+- [One stream for requests and workers](stream-protocol.md)
 - [When a waiting workflow leaves memory](workflow-eviction.md)
 - [Messages between sessions](workflow-outbox.md)
 - [Matching a replay to the journal](workflow-replay.md)
@@ -165,7 +179,6 @@ An entry's area follows from the words in its file name.
 - [A restore could not be repeated if a forced recovery had undone it in one shard (partly open)](bug-recovered-shard-awaits-finished-restore.md)
 - [A large step blocked its session for ten minutes while its upload was refused](bug-refused-upload-blocks-session.md)
 - [A statement without a loop ignored the step timeout](bug-statement-without-loop-ignores-timeout.md)
-- [A tokio timer or a detached task beside a step is not reported](bug-timer-or-task-beside-a-step.md)
 - [Crashes that name no code are counted late, or not at all](bug-uncounted-crashes.md)
 - [One unreadable file stopped a store node at every start](bug-unreadable-sector-stops-store.md)
 - [A shard waits for its third node although two intact ones are up](bug-wait-for-a-third-node.md)
@@ -542,6 +555,7 @@ An entry's area follows from the words in its file name.
 - [A stream with a consumer stored a quadratic number of trial polls](bug-stream-journal-is-quadratic.md)
 - [A timeout passes during the pause for a missed deadline](bug-timeout-passes-during-deadline-pause.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
 - [A timer was early by a suspension if the next clock check failed](bug-timer-after-unchecked-suspension.md)
+- [A tokio timer or a detached task beside a step is not reported](bug-timer-or-task-beside-a-step.md)
 - [Nested streams and shared futures replayed in another order than they ran](bug-trial-polls-change-replay-order.md)
 - [The upgrade exchanged keys in a journal that acb5a70 had continued behind an unrecorded marker](bug-upgrade-swaps-keys-behind-marker.md)
 - [In a UTF-16 session, a keyed start ran again after a delete](bug-utf16-start-key.md)
