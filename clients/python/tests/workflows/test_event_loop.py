@@ -9,7 +9,7 @@ import subprocess
 import sys
 import time
 import weakref
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from datetime import timedelta
 from typing import Any
 
@@ -248,3 +248,41 @@ def test_eviction_takes_no_step_and_frees_the_variables_without_the_collector(
     gc.collect()
     assert handlers == []
     assert caplog.records == []
+
+
+async def leave_generator_early(context: Context) -> None:
+    lock = asyncio.Lock()
+
+    async def list_pages() -> AsyncIterator[None]:
+        async with lock:
+            try:
+                yield
+            finally:
+                await context.sleep("close", DAY)
+
+    async for _ in list_pages():
+        await context.sleep("page", DAY)
+        break
+    async with lock:
+        await context.sleep("next", DAY)
+
+
+def test_dropped_async_generator_is_closed_by_the_workflow() -> None:
+    core = FakeCore(leave_generator_early)
+    while core.pending_steps:
+        core.deliver()
+    assert [command["step"]["name"] for command in core.commands[:-1]] == ["page", "close", "next"]
+    assert core.get_output() is None
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("delivery_count", range(3))
+def test_eviction_frees_an_async_generator(delivery_count: int) -> None:
+    core = FakeCore(leave_generator_early)
+    for _ in range(delivery_count):
+        core.deliver()
+    loop = weakref.ref(core.instance._steps.loop)
+    core.instance.evict()
+    del core
+    gc.collect()
+    assert loop() is None

@@ -391,3 +391,64 @@ def test_engine_reports_a_changed_migration() -> None:
     app.add_migration(1, "CREATE TABLE other (id)")
     with TestEngine(create_app(add_cent_async)) as engine, pytest.raises(QuirelogError, match="migration_conflict"):
         engine.deploy(app)
+
+
+def test_rerun_gets_the_arguments_that_the_step_began_with(start_main: StartMain) -> None:
+    has_read, has_changed = threading.Event(), threading.Event()
+
+    def post_lines(db: Transaction, lines: list[int]) -> None:
+        db.query("SELECT * FROM account")
+        while lines:
+            db.defer_statement("UPDATE account SET cents = cents + ?", [lines.pop()])
+        has_read.set()
+        has_changed.wait(WAIT_TIMEOUT_S)
+
+    async def main(context: Context) -> list[int]:
+        lines = [1, 2]
+        task = asyncio.create_task(context.transact("post", post_lines, lines))
+        await asyncio.sleep(0)
+        lines.append(4)
+        await task
+        return lines
+
+    engine = start_main(main)
+    assert has_read.wait(WAIT_TIMEOUT_S)
+    engine.execute("acme", "UPDATE account SET cents = 100")
+    has_changed.set()
+    assert (read_cents(engine), engine.get_output("acme", "main")) == (103, [1, 2, 4])
+
+
+def test_attempt_does_not_see_what_an_earlier_one_did_to_its_arguments(start_main: StartMain) -> None:
+    async def send_lines(attempt: Attempt, lines: list[int]) -> int:
+        line = lines.pop()
+        if attempt.number == 1:
+            raise ConnectionError
+        return line
+
+    async def main(context: Context) -> object:
+        lines = [1, 2]
+        return await context.run("send", send_lines, lines), lines
+
+    engine = start_main(main)
+    engine.advance_clock(DAY)
+    assert engine.get_output("acme", "main") == [2, [1, 2]]
+
+
+def test_cancelled_task_of_a_transaction_function_does_not_pause_the_workflow(start_main: StartMain) -> None:
+    """`asyncio.run` cancels all tasks in any order, so the worker's streams may still be open."""
+    has_ended = threading.Event()
+
+    async def post_cents(db: AsyncTransaction) -> None:
+        if not has_ended.is_set() and (task := asyncio.current_task()):
+            task.add_done_callback(lambda _: asyncio.get_running_loop().call_later(0.2, has_ended.set))
+            task.cancel()
+            await asyncio.Event().wait()
+        await db.execute("UPDATE account SET cents = cents + 1")
+
+    async def main(context: Context) -> None:
+        await context.transact("post", post_cents)
+
+    engine = start_main(main)
+    assert has_ended.wait(WAIT_TIMEOUT_S)
+    engine.deploy(create_app(main))
+    assert (engine.get_workflow("acme", "main").status, read_cents(engine)) == ("completed", 1)

@@ -118,9 +118,9 @@ class AttemptTable:
         """Returns an exception as a value, because asyncio stops its loop for a task's `SystemExit`."""
         try:
             if is_async_function(body.function):
-                value, error = body.function(attempt, *body.arguments), None
+                value, error = body.call_function(attempt), None
             else:
-                value, error = await self._threads.start_function(body.function, attempt, *body.arguments)
+                value, error = await self._threads.start_function(body.call_function, attempt)
             # A lambda can return the coroutine of an async function.
             return await value if inspect.isawaitable(value) else value, error
         except BaseException as raised_error:  # noqa: BLE001 - it becomes the attempt's outcome

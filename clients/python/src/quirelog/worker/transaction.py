@@ -98,14 +98,17 @@ class TransactionCall:
         db = _AsyncStepTransaction(self)
         completion: Completion
         try:
-            completion = await body.function(db, *body.arguments), None
-        except BaseException as error:  # noqa: BLE001 - `_finish` decides what it means
+            completion = await body.call_function(db), None
+        except BaseException as error:
+            # The program's shutdown cancels every task, which is no bug of the function.
+            if isinstance(error, asyncio.CancelledError) and (task := asyncio.current_task()) and task.cancelling():
+                raise
             completion = None, error
         self._finish(db, completion)
 
     def _call_blocking_function(self, body: StepBody, threads: ThreadPool) -> tuple[Transaction, Completion]:
         db = _BlockingStepTransaction(self, threads)
-        return db, call_function(body.function, db, *body.arguments)
+        return db, call_function(body.call_function, db)
 
     def _finish_blocking_function(self, future: asyncio.Future[Completion]) -> None:
         if not future.cancelled():

@@ -15,7 +15,7 @@ from .await_check import check_awaited
 from .definition import WorkflowDefinition
 from .errors import Defect, NotRunError, WorkflowError, decode_error
 from .options import Attempt, RetryPolicy, Schedule, Signal, convert_to_ms, format_time
-from .steps import Step, StepBody, StepTable
+from .steps import Step, StepBody, StepTable, copy_arguments
 
 T = TypeVar("T")
 InputT = TypeVar("InputT")
@@ -79,11 +79,11 @@ class Context:
         if isinstance(function, list):
             statements = [encode_statement(statement) for statement in function]
             # Not the SQL, which a migration may force to change.
-            argument_hash = hash_arguments(b"[%b]" % b",".join([parameters for _, parameters in statements]))
-            step = self._steps.start_step("transact", name, _TRANSACT_REQUEST, argument_hash, statements)
+            parameter_hash = hash_arguments(b"[%b]" % b",".join([parameters for _, parameters in statements]))
+            step = self._steps.start_step("transact", name, _TRANSACT_REQUEST, parameter_hash, statements)
             return decode_results((await self._wait_for_json(step)).encode())
-        body = self._create_body(function, arguments, result_type)
-        step = self._steps.start_step("transact", name, _TRANSACT_REQUEST, self._hash_arguments(arguments), body)
+        argument_hash, body = self._hash_arguments(arguments), self._create_body(function, arguments, result_type)
+        step = self._steps.start_step("transact", name, _TRANSACT_REQUEST, argument_hash, body)
         return await self._wait_for_value(step, body.result_codec)
 
     @overload
@@ -122,10 +122,10 @@ class Context:
 
         An exception or a timeout is retried under `policy`, unless it is a `TerminalError`.
         """
-        body = self._create_body(function, arguments, result_type)
+        argument_hash, body = self._hash_arguments(arguments), self._create_body(function, arguments, result_type)
         body.timeout_s = policy.attempt_timeout.total_seconds()
         request = {"type": "run", "policy": policy.encode()}
-        step = self._steps.start_step("run", name, request, self._hash_arguments(arguments), body)
+        step = self._steps.start_step("run", name, request, argument_hash, body)
         return await self._wait_for_value(step, body.result_codec)
 
     @check_awaited
@@ -335,7 +335,7 @@ class Context:
         if not callable(function):
             raise TypeError(f"a step needs a function, not {function!r}")
         codec = get_annotation_codec(function, "return") if result_type is None else get_codec(result_type)
-        return StepBody(function, arguments, codec)
+        return StepBody(function, copy_arguments(arguments), codec)
 
     def _start_message(
         self,

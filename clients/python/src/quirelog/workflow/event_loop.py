@@ -9,9 +9,10 @@ import logging
 import sys
 import traceback
 from collections import deque
-from collections.abc import Callable, Coroutine
+from collections.abc import AsyncGenerator, Callable, Coroutine
 from contextvars import Context as Variables
 from contextvars import copy_context
+from functools import partial
 from threading import get_ident
 from types import FrameType
 from typing import Any, NoReturn, TypeVar
@@ -72,13 +73,25 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
     def run_function(self, function: Callable[..., T], *arguments: object) -> T:
         """Makes this the running loop during the call."""
         outer_loop = asyncio._get_running_loop()
+        outer_hooks = sys.get_asyncgen_hooks()
         asyncio._set_running_loop(self)
+        sys.set_asyncgen_hooks(None, partial(self._close_generator, outer_hooks.finalizer))
         self.thread_id = get_ident()
         try:
             return function(*arguments)
         finally:
             self.thread_id = 0
+            sys.set_asyncgen_hooks(*outer_hooks)
             asyncio._set_running_loop(outer_loop)
+
+    def _close_generator(
+        self, outer_finalizer: Callable[..., None] | None, generator: AsyncGenerator[Any, Any]
+    ) -> None:
+        """Closes a dropped async generator in a task of this loop, since the outer loop has no repeatable order."""
+        if get_ident() == self.thread_id:
+            self.start_task(generator.aclose(), None, copy_context())
+        elif outer_finalizer:
+            outer_finalizer(generator)
 
     def run_until_idle(self) -> None:
         """Call it through `run_function`."""

@@ -5,6 +5,7 @@ import json
 from collections import deque
 from collections.abc import Callable
 from contextvars import ContextVar
+from copy import deepcopy
 from dataclasses import dataclass
 from threading import get_ident
 from typing import Any, TypeAlias
@@ -20,7 +21,13 @@ StepKey: TypeAlias = tuple[str, str, int]
 """The kind, name and occurrence."""
 
 _UNCANCELLABLE_KINDS = ("time", "random")
+_IMMUTABLE_TYPES = frozenset([type(None), bool, int, float, str, bytes])
 _CANCELLATION = {"Err": {"kind": "cancelled", "message": "the workflow was cancelled"}}
+
+
+def copy_arguments(arguments: tuple[Any, ...]) -> tuple[Any, ...]:
+    """A step's function runs once, several times or not at all, so it must share no argument with other code."""
+    return arguments if _IMMUTABLE_TYPES.issuperset(map(type, arguments)) else deepcopy(arguments)
 
 
 @dataclass(slots=True)
@@ -31,6 +38,9 @@ class StepBody:
     arguments: tuple[Any, ...]
     result_codec: PayloadCodec
     timeout_s: float = 0
+
+    def call_function(self, first_argument: object) -> Any:
+        return self.function(first_argument, *copy_arguments(self.arguments))
 
 
 @dataclass(slots=True, eq=False)
