@@ -38,7 +38,7 @@ pub type ScanVisitor<'a> = dyn FnMut(&[u8], Bytes) -> Result<(), StorageError> +
 /// A key and its new value, or `None` to delete it.
 pub type StateWrite = (Vec<u8>, Option<Bytes>);
 
-/// The output of one flush, with each key at most once. Write it atomically, and in flush order. Iterating does the
+/// The output of one flush, with each key at most once. Write it atomically, apart from `is_short_lived` values, and in flush order. Iterating does the
 /// copying and checksumming, so do that off the thread that applies commands.
 pub type StateChanges = Box<dyn Iterator<Item = StateWrite> + Send>;
 

@@ -59,6 +59,7 @@ use self::hashed_map::HashedMap;
 use self::history::History;
 use self::index::SessionIndex;
 use self::persistence::Unflushed;
+pub use self::persistence::is_short_lived;
 pub use self::read::PendingRead;
 use self::refusals::Refusals;
 pub use self::repair::MissingValue;

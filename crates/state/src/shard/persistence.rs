@@ -51,6 +51,12 @@ pub struct Unflushed {
     pub restored_chunks: BTreeMap<Vec<u8>, Bytes>,
 }
 
+/// Whether a shard's value at `key` is usually deleted within seconds. Such values of a flush may be stored before the
+/// others, and a crash between the two is harmless. That does not hold for their deletions.
+pub fn is_short_lived(key: &[u8]) -> bool {
+    matches!(keys::Key::parse(key), Some(keys::Key::Events(_)))
+}
+
 impl ShardMachine {
     /// The bytes of records and blobs that only memory holds.
     pub fn get_unflushed_bytes(&self) -> u64 {

@@ -3,10 +3,10 @@
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use quirelog_state::{ScanVisitor, StateChanges, StateStorage, StorageError};
+use quirelog_state::{ScanVisitor, StateChanges, StateStorage, StorageError, is_short_lived};
 
 use super::record::{APPLIED_RECORD_KEY, AppliedRecord, encode_record};
-use crate::storage::{AppliedView, DiskError};
+use crate::storage::{AppliedStorage, AppliedView, DiskError, DiskResult, GroupId};
 
 /// Neighboring keys are spread over many files, and a large scan reads each of those in long runs.
 const SCAN_BYTES: usize = 16 << 20;
@@ -23,6 +23,22 @@ pub fn create_flush_batch(changes: StateChanges, applied: &AppliedRecord) -> Flu
         changes.sort_unstable_by(|left, right| left.0.cmp(&right.0));
         changes
     })))
+}
+
+/// Gives the short-lived values a file of their own. Among the others, their garbage would have a compaction copy the file.
+/// After `Corrupt` all changes are durable, as for [`AppliedStorage::write`].
+pub fn write_flush_batch(storage: &dyn AppliedStorage, group: GroupId, changes: &Changes) -> DiskResult<()> {
+    let (short_lived_values, other_changes): (Changes, Changes) = changes
+        .iter()
+        .cloned()
+        .partition(|(key, value)| value.is_some() && group.to_shard().is_some() && is_short_lived(key));
+    // The second write reports a damaged value again, unless it has replaced it.
+    if !short_lived_values.is_empty()
+        && let Err(error @ (DiskError::Io(_) | DiskError::Incompatible(_))) = storage.write(group, &short_lived_values)
+    {
+        return Err(error);
+    }
+    storage.write(group, &other_changes)
 }
 
 #[derive(Clone)]
@@ -87,5 +103,34 @@ impl From<StorageError> for DiskError {
             StorageError::Corrupt(message) => Self::Corrupt(message),
             StorageError::Io(message) => Self::Io(message),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::open_disks;
+
+    /// The newest file of a map is its current state, so removing it equals a crash before it got its name.
+    #[test]
+    fn backup_events_are_stored_in_an_earlier_file_and_their_deletions_with_the_state() {
+        let (directory, group) = (tempfile::tempdir().unwrap(), GroupId(1));
+        let open_storage =
+            || open_disks(&directory.path().join("data"), &directory.path().join("runtime")).unwrap().applied;
+        let keys = [&b"h"[..], b"j\0\0\0\0\0\0\0\x01", b"j\0\0\0\0\0\0\0\x02"].map(Bytes::from_static);
+        let [old_values, new_values] = [[Some("old"), Some("events"), None], [Some("new"), None, Some("events")]]
+            .map(|values| values.map(|value| value.map(Bytes::from)));
+        let read_values =
+            |storage: &dyn AppliedStorage| keys.clone().map(|key| storage.open_view(group).get(&key).unwrap());
+        let storage = open_storage();
+        for values in [old_values.clone(), new_values.clone()] {
+            write_flush_batch(&*storage, group, &keys.clone().into_iter().zip(values).collect()).unwrap();
+        }
+        assert_eq!(read_values(&*storage), new_values);
+        drop(storage);
+
+        std::fs::remove_file(directory.path().join("data/applied/1-0/3.values")).unwrap();
+        let [header, old_events, _] = old_values;
+        assert_eq!(read_values(&*open_storage()), [header, old_events, new_values[2].clone()]);
     }
 }

@@ -153,8 +153,10 @@ impl Archive {
         };
         let value = storage.get(keys::ARCHIVE)?;
         let is_stored = value.is_some();
-        let (state, pack_count, extension): (_, usize, _) = value.map(decode_state).transpose()?.unwrap_or_default();
-        let mut archive = Self { state, extension, is_stored, queue: EventQueue::load(storage)?, ..Self::default() };
+        let (state, pack_count, extension): (ArchiveState, usize, _) =
+            value.map(decode_state).transpose()?.unwrap_or_default();
+        let queue = EventQueue::load(storage, state.end_position)?;
+        let mut archive = Self { state, extension, is_stored, queue, ..Self::default() };
         storage.scan_prefix(keys::RETAINED_PACK_PREFIX, &mut |key, value| {
             archive.retained_packs.extend([decode_value::<(PackId, RetainedPack)>(key, value)?]);
             Ok(())

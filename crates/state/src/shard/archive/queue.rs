@@ -53,7 +53,10 @@ impl EventQueue {
             let (size_bytes, events) = (self.open_chunk.len(), Some(Bytes::copy_from_slice(&self.open_chunk)));
             self.open_chunk.clear();
             self.open_chunk.shrink_to(2 * CHUNK_BYTES);
-            self.chunks.insert(self.open_position, Chunk { size_bytes, events, is_stored: false, needs_write: true });
+            // The write replaces a chunk that an interrupted flush has left at this position.
+            let is_stored =
+                self.deleted_positions.extract_if(.., |position| *position == self.open_position).count() > 0;
+            self.chunks.insert(self.open_position, Chunk { size_bytes, events, is_stored, needs_write: true });
         }
     }
 
@@ -108,12 +111,14 @@ impl EventQueue {
         deletions.chain(new_chunks.into_iter().map(|(key, events)| encode_parts(key, &[&events])))
     }
 
-    /// Leaves out a damaged chunk, which costs a gap in the backup only if this replica leads.
-    pub fn load(storage: &dyn StateStorage) -> Result<Self, StorageError> {
+    /// Leaves out a damaged chunk, which costs a gap in the backup only if this replica leads. Also leaves out the
+    /// chunks from `end_position` on: a flush may store them before the state that has their events.
+    pub fn load(storage: &dyn StateStorage, end_position: u64) -> Result<Self, StorageError> {
         let (mut queue, mut loaded_bytes) = (Self::default(), 0);
         storage.scan_prefix(keys::EVENT_PREFIX, &mut |key, value| {
             if let Some(keys::Key::Events(position)) = keys::Key::parse(key) {
                 match decode_payload(key, value) {
+                    Ok(_) if position >= end_position => queue.deleted_positions.push(position),
                     Ok(events) => {
                         let size_bytes = events.len();
                         loaded_bytes += size_bytes;
@@ -129,5 +134,55 @@ impl EventQueue {
             Ok(())
         })?;
         Ok(queue)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryStorage;
+
+    fn flush_queue(queue: &mut EventQueue, storage: &mut MemoryStorage) {
+        let writes: Vec<_> = queue.flush().collect();
+        assert_eq!(BTreeMap::from_iter(writes.clone()).len(), writes.len(), "a flush names a key twice");
+        storage.write_changes(Box::new(writes.into_iter()));
+    }
+
+    fn read_events(queue: &EventQueue, position: u64) -> Option<Bytes> {
+        let Answer::Ready(Reply::Blob(events)) = queue.read_events(position)? else { panic!("events are not cached") };
+        Some(events)
+    }
+
+    /// The queue after a crash that kept the chunks at positions 1 and 2, but only the state that ends at position 1.
+    fn load_after_interrupted_flush() -> (EventQueue, MemoryStorage) {
+        let (mut queue, mut storage) = (EventQueue::default(), MemoryStorage::default());
+        for position in 0..3 {
+            queue.push_event(position, &(position as u8));
+            flush_queue(&mut queue, &mut storage);
+        }
+        let queue = EventQueue::load(&storage, 1).unwrap();
+        assert_eq!([0, 1, 2].map(|position| read_events(&queue, position)), [Some(vec![0].into()), None, None]);
+        (queue, storage)
+    }
+
+    #[test]
+    fn other_events_replace_the_chunks_of_an_interrupted_flush() {
+        let (mut queue, mut storage) = load_after_interrupted_flush();
+        queue.push_event(1, &[7_u8, 8]);
+        flush_queue(&mut queue, &mut storage);
+        let queue = EventQueue::load(&storage, 3).unwrap();
+        assert_eq!(
+            [1, 2].map(|position| read_events(&queue, position)),
+            [vec![7, 8], vec![8]].map(|events| Some(events.into()))
+        );
+    }
+
+    #[test]
+    fn chunks_of_an_interrupted_flush_leave_storage_although_their_replacement_is_never_stored() {
+        let (mut queue, mut storage) = load_after_interrupted_flush();
+        queue.push_event(1, &7_u8);
+        queue.trim(2);
+        flush_queue(&mut queue, &mut storage);
+        assert_eq!(storage, MemoryStorage::default());
     }
 }

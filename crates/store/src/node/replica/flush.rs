@@ -13,7 +13,7 @@ use crate::node::context::Context;
 use crate::node::job::{JobKind, Outcome};
 use crate::node::log::get_entry_bytes;
 use crate::node::record::AppliedRecord;
-use crate::node::state_view::{StateView, create_flush_batch};
+use crate::node::state_view::{StateView, create_flush_batch, write_flush_batch};
 use crate::storage::{DiskError, Entry};
 
 /// A replica stops accepting entries once this many times `flush_bytes` wait for a flush.
@@ -148,9 +148,11 @@ impl Replica {
         self.flush.threshold_percent = pick_threshold_percent(context);
         self.flush.clean_tick = context.tick;
         let group = self.group;
-        self.spawn_job(context, JobKind::Write, move |disks| match disks.applied.write(group, &changes) {
-            result @ (Ok(()) | Err(DiskError::Corrupt(_))) => Ok(Outcome::Flushed(applied, result)),
-            Err(error) => Err(error),
+        self.spawn_job(context, JobKind::Write, move |disks| {
+            match write_flush_batch(&*disks.applied, group, &changes) {
+                result @ (Ok(()) | Err(DiskError::Corrupt(_))) => Ok(Outcome::Flushed(applied, result)),
+                Err(error) => Err(error),
+            }
         });
     }
 
