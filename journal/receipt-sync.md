@@ -31,3 +31,14 @@ Three cases were new:
 - A failed sync drops the dirty page, also if another write has changed it meanwhile. The next sync would succeed without that write, so a failure discards it.
 
 The second thread also replaces the blocking task that wrote receipts during a slow sync.
+
+## Gain
+
+One cluster switched between the modes while it ran `post-invoice` at 20,000 steps/s, for 5 s each ([setup](store-write-path.md#method)). Three runs:
+
+| Mode | p50, ms | p99, ms | Serving CPU per step, us |
+| --- | --- | --- | --- |
+| Strict | 3.40, 3.74, 4.27 | 8.5, 9.9, 11.0 | 242, 277, 268 |
+| Default | 2.56, 2.76, 3.29 | 6.5, 8.0, 9.0 | 231, 225, 255 |
+
+That is 0.8 to 1.0 ms of the median, against the prototype's 1.3, which wrote on the worker. Strict mode now passes through two threads instead of one; `02f3a14` had a median of 3.5 ms in the same runs.

@@ -27,6 +27,10 @@ not compile until someone decides how it counts.
 
 Small or bounded parts, such as the last 1,024 writers, are serialized whole at each comparison.
 
+**That stalled the votes.** It had not been timed. With 50,000 ledgers nearly every session commits between two comparisons, and its hash covered its whole tail. In a profile at saturation,
+a comparison took 30 to 66 ms of the thread that votes, on all replicas of a shard at once. A session's hash is now itself a sum, of its fixed part, its last state and each entry of its tail, so a commit adds a difference of three small
+hashes. Other changes are hashed once 32 sessions have had one. The same profile then had at most 1 ms for a comparison, and hashing fell from 5% of that thread's time to under 1%.
+
 ## The protocol
 
 The leader logs `ComputeHash`, and the results travel in the peer heartbeats that exist anyway. Asking for the hash at a future index by
