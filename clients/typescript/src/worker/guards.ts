@@ -16,6 +16,10 @@ const NETWORK_CHANNELS = {
   "net.client.socket": "opened a socket",
 };
 
+type Emit = (this: unknown, event: string | symbol, ...values: unknown[]) => boolean;
+
+/** The unhandled rejections of workflow code. */
+const runsByPromise = new WeakMap<object, WorkflowRun>();
 let areGuardsInstalled = false;
 
 /** The guards stay for the life of the process, and act only inside workflow code. */
@@ -47,11 +51,23 @@ function reportNetworkUse(action: string): void {
   scope.run.pause(`${subject} ${action}${findCallSite()}; call the outside world only inside context.run`);
 }
 
-/** A listener could not keep a workflow's rejection from the other listeners, which commonly end the process. */
+/**
+ * A listener could not keep a workflow's rejection from the other listeners, which commonly end the process. A function that is
+ * assigned later is wrapped too, since it may call one that its library saved before the worker started.
+ */
 function interceptRejections(): void {
-  const runsByPromise = new WeakMap<object, WorkflowRun>();
-  const emit = process.emit as (event: string | symbol, ...values: unknown[]) => boolean;
-  process.emit = function (this: unknown, event: string | symbol, ...values: unknown[]): boolean {
+  const wrappers = new WeakSet<Emit>();
+  let wrapper: Emit;
+  const setEmit = (emit: Emit) => {
+    wrapper = wrappers.has(emit) ? emit : wrapEmit(emit);
+    wrappers.add(wrapper);
+  };
+  setEmit(process.emit as Emit);
+  Object.defineProperty(process, "emit", { get: () => wrapper, set: setEmit, configurable: true, enumerable: true });
+}
+
+function wrapEmit(emit: Emit): Emit {
+  return function (event, ...values) {
     if (event === "unhandledRejection") {
       const [reason, promise] = values as [unknown, object];
       const run = findBranch()?.run;
@@ -72,5 +88,5 @@ function interceptRejections(): void {
       return true;
     }
     return emit.call(this, event, ...values);
-  } as typeof process.emit;
+  };
 }

@@ -22,6 +22,8 @@ const MAP_INTERVAL_MS = 1_000;
 /** With their jitter, the delays are from 50 ms to 1 s. */
 const INITIAL_RECONNECT_DELAY_MS = 50;
 const MAX_RECONNECT_DELAY_MS = 500;
+/** A request that has failed for this long is logged, and then repeated. */
+const RETRY_TIMEOUT_MS = 5_000;
 /** No repeat of the request or of `hello` can succeed after these. */
 const FATAL_CODES = ["unauthenticated", "forbidden", "invalid_request"];
 
@@ -60,7 +62,7 @@ export class Worker {
   private constructor(release: Release, urls: string | readonly string[], options: WorkerOptions) {
     checkOptionNames(options, ["token", "caFile", "usesBigInts", "maxRunCount", "logMessage"]);
     const { token, caFile, usesBigInts, maxRunCount = 1_000, logMessage = console.warn } = options;
-    this.#client = new Client(urls, { token, caFile, usesStream: false });
+    this.#client = new Client(urls, { token, caFile, usesStream: false, retryTimeoutMs: RETRY_TIMEOUT_MS });
     this.#resources = {
       codec: new ValueCodec(usesBigInts),
       attempts: new AttemptTable(),
@@ -122,13 +124,10 @@ export class Worker {
     }
   }
 
-  async #run({ prefix, migrations }: Release): Promise<void> {
+  async #run(release: Release): Promise<void> {
     const { signal } = this.#stopping;
     try {
-      if (migrations.length > 0) {
-        await this.#client.registerMigrations(migrations, { prefix });
-      }
-      await this.#followMap();
+      await this.#joinCluster(release);
       while (await sleep(MAP_INTERVAL_MS, true, { signal }).catch(() => false)) {
         this.#resources.attempts.pruneSuccesses();
         await this.#followMap().catch((error) => signal.aborted || this.#handleError("the slot map", error));
@@ -140,6 +139,24 @@ export class Worker {
     }
     if (this.#fatalError !== undefined) {
       throw this.#fatalError;
+    }
+  }
+
+  /** Waits for a cluster that is unavailable. Any other error stops the worker. */
+  async #joinCluster({ prefix, migrations }: Release): Promise<void> {
+    for (;;) {
+      try {
+        if (migrations.length > 0) {
+          await this.#client.registerMigrations(migrations, { prefix });
+        }
+        return await this.#followMap();
+      } catch (error) {
+        if (!(error instanceof QuirelogError && error.retryable)) {
+          throw error;
+        }
+        this.#handleError("the cluster", error);
+        await sleep(MAP_INTERVAL_MS);
+      }
     }
   }
 

@@ -159,6 +159,25 @@ test("an unhandled rejection outside workflow code still ends the process", () =
   assert.match(stderr, /Error: foreign/);
 });
 
+test("a workflow's rejection does not end the process after a library has replaced process.emit", () => {
+  // The package signal-exit saves the function when it is imported, and replaces it when it is first used.
+  const script = `
+    const savedEmit = process.emit;
+    const { RunDriver } = await import("${new URL("run-driver.js", import.meta.url)}");
+    const driver = new RunDriver((context) => {
+      Promise.reject(new Error("stray"));
+      return context.sleep("day", 1);
+    });
+    process.emit = (...values) => savedEmit.apply(process, values);
+    const emit = process.emit;
+    process.emit = emit;
+    console.log(process.emit === emit, (await driver.start()).at(-1));`;
+  const { stdout, stderr } = spawnSync(process.execPath, ["--input-type=module", "--eval", script], {
+    encoding: "utf8",
+  });
+  assert.match(stdout + stderr, /^true pause nothing awaits .*stray/);
+});
+
 test("an attempt gets its key, and its error has its causes", async () => {
   const driver = new RunDriver((context) =>
     context.run("charge", ({ idempotencyKey, number }) => {
