@@ -10,6 +10,7 @@ use quirelog_dev::DevOptions;
 use serde::{Deserialize, Serialize};
 
 use crate::fleet::ledger_file::compute_invoice_amount;
+use crate::post_invoice::{WORKFLOW_NAME, run_invoice_workflow};
 
 pub const COUNTER_SCHEMA: &str = "CREATE TABLE counter AS SELECT 0 AS value";
 pub const INVOICE_QUERY: &str = "SELECT amount FROM invoice WHERE id = ?";
@@ -69,6 +70,7 @@ pub fn create_app() -> App {
         .workflow("time_operation", time_operation)
         .workflow("run_segments", run_segments)
         .workflow("hold_thread", hold_thread)
+        .workflow(WORKFLOW_NAME, run_invoice_workflow)
 }
 
 /// Makes a cluster's serving processes run `create_app`.

@@ -129,17 +129,19 @@ impl BenchCluster {
         Ok(Self { urls, client_options, floor, stages, local: Some((cluster, directory)) })
     }
 
-    /// Gives each serving process `core_count` of the cores that the cluster may use, and the other nodes the rest. Does
-    /// nothing if that leaves less than one core per store node.
-    pub fn partition_cores(&self, core_count: usize) -> anyhow::Result<()> {
+    /// Gives each serving process `core_count` of the cores that the cluster may use, the workers as many as there are
+    /// workers, and the other nodes the rest. Does nothing if that leaves less than one core per store node.
+    pub fn partition_cores(&self, core_count: usize, worker_pids: &[u32]) -> anyhow::Result<()> {
         let Some((cluster, _)) = &self.local else { return Ok(()) };
         let get_pid = |node: &Node| node.pid.with_context(|| format!("{} is not running", node.name));
         let cores = read_allowed_cores(get_pid(&cluster.nodes()[0])?)?;
         let server_core_count = cluster.list_nodes(Role::Server).len() * core_count;
-        if cores.len() < server_core_count + cluster.list_nodes(Role::Store).len() {
+        if cores.len() < server_core_count + worker_pids.len() + cluster.list_nodes(Role::Store).len() {
             return Ok(());
         }
         let (server_cores, other_cores) = cores.split_at(server_core_count);
+        let (worker_cores, other_cores) = other_cores.split_at(worker_pids.len());
+        worker_pids.iter().try_for_each(|&pid| set_allowed_cores(pid, worker_cores))?;
         // The serving processes are the first nodes.
         let core_sets = server_cores.chunks(core_count).chain(std::iter::repeat(other_cores));
         cluster.nodes().iter().zip(core_sets).try_for_each(|(node, cores)| set_allowed_cores(get_pid(node)?, cores))

@@ -112,7 +112,7 @@ pub async fn run_overload(options: OverloadOptions) -> anyhow::Result<()> {
     let needs_workflows = options.abuses.iter().any(|abuse| abuse.needs_workflows());
     let cluster =
         BenchCluster::start(&options.cluster, if needs_workflows { configure_app } else { |_: &mut _| {} }).await?;
-    cluster.partition_cores(options.cluster.server_threads.into())?;
+    cluster.partition_cores(options.cluster.server_threads.into(), &[])?;
     // The last ledger is the abusive one.
     let ledger_count = options.ledgers as usize + 1;
     let backend = QuirelogBackend::create_ledgers(&cluster, Transport::create_pool(&cluster)?, ledger_count).await?;

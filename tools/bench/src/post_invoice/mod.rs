@@ -7,21 +7,27 @@ mod plot;
 mod postgres;
 mod postgres_cluster;
 mod quirelog;
+mod step;
+mod workers;
 mod workload;
 
 use std::path::PathBuf;
 use std::time::Instant;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use measure::{P99_LIMIT_MS, RateResult};
 pub use measure::{WorkloadOptions, measure_checked_rates};
 use postgres::PostgresBackend;
 use postgres_cluster::{PostgresCluster, PostgresOptions};
 pub(crate) use quirelog::{QuirelogBackend, Transport};
 use quirelog_client::{Client, ClientOptions};
+use step::StepKind;
+pub(crate) use step::{WORKFLOW_NAME, run_invoice_workflow};
+use workers::{WorkerOptions, Workers};
 pub(crate) use workload::create_invoice_generator;
 pub use workload::{Backend, ExpectedTotals, Invoice, LedgerTotals};
 
+use crate::app::configure_app;
 use crate::cluster::{BenchCluster, ClusterOptions};
 use crate::floor::BaselineProbe;
 
@@ -33,10 +39,14 @@ const HOT_BUDGET_BYTES: u64 = 64 << 30;
 #[derive(Clone, Debug, clap::Args)]
 #[command(mut_arg("shards", |arg| arg.default_value("3")))]
 pub struct PostInvoiceOptions {
-    /// Steps per second, ascending and separated by commas. The rates after a saturated one are skipped
-    #[arg(long, value_delimiter = ',', value_parser = clap::value_parser!(u32).range(1..),
+    /// Steps per second, ascending and separated by commas. The rates after a saturated one are skipped. With no
+    /// value, only PostgreSQL runs
+    #[arg(long, num_args = 0.., value_delimiter = ',', value_parser = clap::value_parser!(u32).range(1..),
         default_value = "20000,40000,60000,70000,80000,90000,100000,110000,120000")]
     pub rates: Vec<u32>,
+    /// How a client posts an invoice. The aging always uses batches
+    #[arg(long, value_name = "KIND", default_value = "batch")]
+    pub step: StepKind,
     /// Instances of the Rust client, each with connections of its own, that share the ledgers
     #[arg(long, value_name = "COUNT", default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
     pub clients: u16,
@@ -54,11 +64,20 @@ pub struct PostInvoiceOptions {
     #[command(flatten)]
     pub cluster: ClusterOptions,
     #[command(flatten)]
+    pub workers: WorkerOptions,
+    #[command(flatten)]
     pub postgres: PostgresOptions,
 }
 
 pub async fn run_post_invoice(options: PostInvoiceOptions) -> anyhow::Result<()> {
-    let results = measure_quirelog(&options).await?;
+    let is_workflow = options.step == StepKind::Workflow;
+    ensure!(is_workflow || options.workers.worker_command.is_none(), "--worker-command needs --step workflow");
+    ensure!(!is_workflow || options.postgres.postgres_bin.is_none(), "--postgres-bin cannot run --step workflow");
+    ensure!(
+        options.step == StepKind::Batch || options.postgres.postgres_pipeline_depth == 1,
+        "--postgres-pipeline-depth needs --step batch"
+    );
+    let results = if options.rates.is_empty() { Vec::new() } else { measure_quirelog(&options).await? };
     let postgres_results = match options.postgres.postgres_bin {
         Some(_) => measure_postgres(&options).await?,
         None => Vec::new(),
@@ -84,21 +103,29 @@ async fn measure_postgres(options: &PostInvoiceOptions) -> anyhow::Result<Vec<Ra
     let step_count = f64::from(max_rate_per_s) * (workload.warmup + workload.duration).as_secs_f64();
     // WAL is kept for two checkpoint intervals.
     cluster.preallocate_wal((2.0 * step_count * POSTGRES_WAL_BYTES_PER_STEP) as u64).await?;
-    let backend = PostgresBackend::create_ledgers(cluster, workload.ledgers, postgres).await?;
+    let backend = PostgresBackend::create_ledgers(cluster, workload.ledgers, options.step, postgres).await?;
     let data_directory = Some(options.cluster.parent_dir.clone());
     measure_checked_rates(backend, data_directory, BaselineProbe::default(), workload, &postgres.postgres_rates).await
 }
 
 async fn measure_quirelog(options: &PostInvoiceOptions) -> anyhow::Result<Vec<RateResult>> {
-    let cluster = BenchCluster::start(&options.cluster, |dev| dev.hot_budget = Some(HOT_BUDGET_BYTES)).await?;
+    let cluster = BenchCluster::start(&options.cluster, |dev| {
+        dev.hot_budget = Some(HOT_BUDGET_BYTES);
+        if options.step == StepKind::Workflow && options.workers.worker_command.is_none() {
+            configure_app(dev);
+        }
+    });
+    let cluster = cluster.await?;
+    let workers = Workers::start(&options.workers, &options.cluster, &cluster).await?;
     if options.cluster.cpus.is_some() && !options.share_cores {
-        cluster.partition_cores(options.cluster.server_threads.into())?;
+        cluster.partition_cores(options.cluster.server_threads.into(), &workers.list_pids())?;
     }
     let start = Instant::now();
     let client_options = ClientOptions { uses_stream: !options.http, ..cluster.client_options.clone() };
     let clients = (0..options.clients).map(|_| Client::with_options(&cluster.urls, client_options.clone()));
     let transport = Transport::Clients(clients.collect::<Result<_, _>>()?);
     let backend = QuirelogBackend::create_ledgers(&cluster, transport, options.workload.ledgers as usize).await?;
+    let backend = backend.with_step(options.step, &workers.list_pids());
     eprintln!("created {} ledgers in {:.1?}", options.workload.ledgers, start.elapsed());
     let data_directory = cluster.local.is_some().then(|| options.cluster.parent_dir.clone());
     measure_checked_rates(backend, data_directory, cluster.floor.clone(), &options.workload, &options.rates).await

@@ -1,11 +1,12 @@
 //! The workload on Quirelog: one session per ledger, one transaction per step.
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use quirelog_client::{Client, Statement, StepReply};
 use serde_json::json;
 use uuid::Uuid;
 
+use super::step::{StepKind, build_statements, post_in_transaction, post_in_workflow};
 use super::workload::{Backend, Invoice, LedgerTotals};
 use crate::cluster::BenchCluster;
 use crate::cpu::RoleProcess;
@@ -41,6 +42,7 @@ impl Transport {
 }
 
 pub struct QuirelogBackend {
+    step_kind: StepKind,
     transport: Transport,
     /// It needs less CPU than the Rust client, and the engine cannot tell them apart.
     aging_transport: Transport,
@@ -75,6 +77,7 @@ impl QuirelogBackend {
         let (aging_transport, owners) =
             (Transport::create_pool(cluster)?, (0..ledger_count).map(OwnerHint::new).collect());
         Ok(Self {
+            step_kind: StepKind::Batch,
             transport,
             aging_transport,
             run_id,
@@ -87,6 +90,16 @@ impl QuirelogBackend {
     /// The same ledgers through `transport`.
     pub fn with_transport(&self, cluster: &BenchCluster, transport: Transport) -> anyhow::Result<Self> {
         Self::new(cluster, transport, self.run_id, self.owners.len())
+    }
+
+    /// Posts invoices as `step_kind`, and counts the CPU time of the workers too.
+    pub(super) fn with_step(mut self, step_kind: StepKind, worker_pids: &[u32]) -> Self {
+        self.processes.extend(worker_pids.iter().map(|&pid| ("worker", pid)));
+        Self { step_kind, ..self }
+    }
+
+    fn format_session_id(&self, ledger_index: usize) -> String {
+        format!("bench-{:08x}-{ledger_index}", self.run_id)
     }
 
     pub async fn transact(
@@ -117,7 +130,7 @@ impl QuirelogBackend {
         key: Option<Uuid>,
         statements: &[Statement],
     ) -> anyhow::Result<StepReply> {
-        let session_id = format!("bench-{:08x}-{ledger_index}", self.run_id);
+        let session_id = self.format_session_id(ledger_index);
         match transport {
             Transport::Pool(pool) => {
                 let path =
@@ -138,21 +151,8 @@ impl QuirelogBackend {
     }
 
     async fn send_invoice(&self, transport: &Transport, invoice: &Invoice) -> anyhow::Result<()> {
-        let [gross, revenue, tax] = invoice.compute_postings();
-        let Invoice { ledger_index, idempotency_key, invoice_id, customer_id, .. } = *invoice;
-        let insert_postings = Statement::new("INSERT INTO posting VALUES (1, ?1, ?2), (2, ?1, ?3), (3, ?1, ?4)");
-        let update_balance = |account_id: i64, amount: i64| {
-            Statement::new("UPDATE account SET balance = balance + ? WHERE account_id = ?")
-                .bind(amount)
-                .bind(account_id)
-        };
-        let statements = [
-            Statement::new("INSERT INTO invoice VALUES (?, ?, ?)").bind(invoice_id).bind(customer_id).bind(gross),
-            insert_postings.bind(invoice_id).bind(gross).bind(revenue).bind(tax),
-            update_balance(1, gross),
-            update_balance(2, revenue),
-            update_balance(3, tax),
-        ];
+        let Invoice { ledger_index, idempotency_key, .. } = *invoice;
+        let statements = build_statements(invoice, None);
         let reply = self.send_statements(transport, ledger_index, Some(idempotency_key), &statements).await?;
         // The check resends a failed step and gets this reply again, which voids the run.
         ensure!(reply.results.iter().map(|result| result.changes).eq(EXPECTED_CHANGES), "wrong answer {reply:?}");
@@ -167,7 +167,16 @@ impl Backend for QuirelogBackend {
     const AGING_BATCH_SIZE: i64 = 1;
 
     async fn post_invoice(&self, invoice: &Invoice) -> anyhow::Result<()> {
-        self.send_invoice(&self.transport, invoice).await
+        if self.step_kind == StepKind::Batch {
+            return self.send_invoice(&self.transport, invoice).await;
+        }
+        let Transport::Clients(clients) = &self.transport else { bail!("{:?} needs the Rust client", self.step_kind) };
+        let client = &clients[invoice.ledger_index % clients.len()];
+        let session = client.session(self.format_session_id(invoice.ledger_index));
+        match self.step_kind {
+            StepKind::Workflow => Box::pin(post_in_workflow(client, &session, invoice)).await,
+            _ => Box::pin(post_in_transaction(&session, invoice)).await,
+        }
     }
 
     async fn load_invoices(&self, invoices: &[Invoice]) -> anyhow::Result<()> {

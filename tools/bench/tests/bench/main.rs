@@ -123,6 +123,21 @@ fn post_invoice_checks_every_ledger_of_a_real_cluster() {
     }
 }
 
+/// The steps of one ledger overlap, so the balances show a lost update.
+#[test]
+fn post_invoice_checks_transactions_and_workflows() {
+    for step_kind in ["transaction", "workflow"] {
+        let output = Command::new(env!("CARGO_BIN_EXE_quirelog-bench"))
+            .args("post-invoice --ledgers 2 --aging-steps 10 --rates 200 --duration 1s --warmup 0s".split(' '))
+            .args(["--servers=1", "--stores=1", "--server-threads=1", "--step", step_kind])
+            .args(["--parent-dir", env!("CARGO_TARGET_TMPDIR")])
+            .output()
+            .unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && stderr.contains("all 2 ledgers match"), "{step_kind}: {stderr}");
+    }
+}
+
 #[test]
 fn workflow_and_one_ledger_benchmarks_pass_their_checks_on_a_real_cluster() {
     let ledger_directory = tempfile::tempdir().unwrap();
