@@ -43,6 +43,14 @@ What remains: an attempt that something else interrupts five times in a row, thr
 Its heartbeats say nothing about a transaction function on another thread. After the idle timeout of an interactive transaction the run counts as lost. The hash would choose the same worker again, and a worker
 with a deadlocked thread pool would get innocent workflows paused. So the next run prefers any other worker.
 
+## A transaction that outlasts an outage
+
+An interactive transaction ends with `limit_exceeded` after 10 minutes, and a worker's step recorded that as its failure. But the executor retries a statement for as long as bulk storage is down, so a long outage failed
+each step that had waited for it, at its next statement. A model that had not written the code found this by reading.
+
+Subtracting the engine's time would miss a pause of the process, and running again at once would loop without end on a function that is too slow. So the limit is now a second kind of stall: the run counts as lost,
+the function runs again, and one that always takes that long is paused by the rules above.
+
 ## Attempts and a moving session
 
 Storing an attempt's result from the old owner is impossible after its crash. So the worker keeps it, by idempotency key, and rendezvous hashing leads the next owner to the same worker without any stored assignment.
@@ -57,9 +65,15 @@ One run of `quirelog dev` (development build, three serving processes) with thre
 | SIGKILL of a worker | 40 ms, 52 ms | 18 |
 | SIGSTOP of a worker | 2.38 s. One sample was 4.05 s, the time of the SIGCONT; probably the old worker's own late call, which the script did not tell apart | 23 |
 | SIGTERM of a worker | 48 ms, 56 ms | 0 |
-| SIGKILL of a serving process | | 3, not traced |
+| SIGKILL of a serving process | | 3, see below |
 | SIGTERM of a serving process | | 0 |
 
 All 5,076 transactions were there once and in a serial order, every signal was taken, and no call changed its key.
 
-**Tests.** `http/workers/failures.rs` in `crates/quirelog/tests`.
+Later, 14 kills of a serving process under 3,716 calls repeated 7. All followed a restart that kept the process's sessions, and went to a worker that had reconnected 0.1 to 0.7 s before the one with the result.
+Waiting for every worker would delay each restart, and a call may repeat, so that stays. 14 drains of a worker under 3,200 calls repeated none.
+
+**The checker** gives each attempt a value that the workflow has just drawn, so an attempt before durability shows as a second value. Its relay cuts a node's outgoing connections too, which it finds in `/proc`.
+Reading `/proc/net/tcp` on the relay's own thread stopped every connection for up to 30 s on a busy machine, which looked like an outage of the store.
+
+**Tests.** `http/workers/failures.rs` in `crates/quirelog/tests`, and `test_faults.py` in `clients/python/tests/workflows`.

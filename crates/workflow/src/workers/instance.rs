@@ -144,7 +144,15 @@ impl WorkerInstance {
     }
 
     /// Waits for the next request of a transaction function. It may be one that was abandoned, and belongs to another step.
-    pub(crate) async fn receive_transaction_message(&mut self, step: &StepId) -> Result<Message, Failure> {
+    /// After `deadline` the run counts as lost, as after a stall.
+    pub(crate) async fn receive_transaction_message(
+        &mut self,
+        step: &StepId,
+        deadline: Instant,
+    ) -> Result<Message, Failure> {
+        if Instant::now() > deadline {
+            return Err(self.handle_interruption(Interruption::TimedOut, Some(Awaited::TransactionRequest(step))));
+        }
         if !std::mem::replace(&mut self.is_live, true) {
             self.exchange_activations(&[]).await?;
         }

@@ -78,7 +78,8 @@ pub struct Execution {
 pub struct InteractiveTransaction {
     session: Arc<Session>,
     options: TransactionOptions,
-    started_at: Instant,
+    /// `None` if the caller limits the duration.
+    started_at: Option<Instant>,
     log: StatementLog,
     /// `None` before the first request, and after an attempt to finish.
     view: Option<View>,
@@ -102,7 +103,7 @@ impl Session {
             memory: resources.transaction_memory.try_acquire(self.get_key(), MIN_CHARGED_BYTES)?,
             session: self.clone(),
             options,
-            started_at: Instant::now(),
+            started_at: Some(Instant::now()),
             log: StatementLog::new(resources.limits.max_result_bytes),
             view: None,
             validated_lsn: None,
@@ -118,6 +119,12 @@ impl Session {
 impl InteractiveTransaction {
     pub fn get_session(&self) -> &Arc<Session> {
         &self.session
+    }
+
+    /// For a caller that records the transaction's errors, since an outage can use up `max_transaction_duration`.
+    pub fn remove_duration_limit(mut self) -> Self {
+        self.started_at = None;
+        self
     }
 
     /// The LSN of the state that the transaction has read, if it has run no statement that writes.
@@ -152,7 +159,7 @@ impl InteractiveTransaction {
     fn check_usable(&self, batch: StatementBatch<'_>) -> Result<()> {
         self.fatal_error.clone().map_or(Ok(()), Err)?;
         let max_duration = self.session.executor.resources.limits.max_transaction_duration;
-        if self.started_at.elapsed() > max_duration {
+        if self.started_at.is_some_and(|started_at| started_at.elapsed() > max_duration) {
             return Err(Error::limit_exceeded(format!("the transaction has been open for more than {max_duration:?}")));
         }
         self.check_size(self.estimate_size_bytes(batch))

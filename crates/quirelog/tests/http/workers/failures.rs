@@ -246,6 +246,32 @@ async fn stalled_transaction_function_continues_in_another_worker() {
     assert_eq!(api.query_value(SESSION, COUNT).await, 1);
 }
 
+/// An outage of bulk storage can keep a transaction open for any time.
+#[tokio::test(flavor = "multi_thread")]
+async fn transaction_over_the_duration_limit_runs_again_and_is_no_failure() {
+    let cluster =
+        Cluster::start_with(1, |config| config.limits.max_transaction_duration = Duration::from_secs(1)).await;
+    cluster.create_ledger(SESSION, 0).await;
+    let (api, step) = (cluster.api(0), build_step("transact", "post"));
+    let mut worker = ScriptedWorker::connect(&api, "w", "1").await;
+    start_workflow(&api, "x").await;
+    let run_id = worker.answer_start(json!([start_transact(&step)])).await;
+    loop {
+        let statements = json!([{"sql": COUNT}]);
+        worker.send(json!({"type": "execute_statements", "run_id": run_id, "step": step, "statements": statements}));
+        let message = worker.receive().await;
+        if message["type"] == "evict" {
+            break;
+        }
+        assert_eq!(message["is_open"], true, "{message}");
+    }
+
+    let run_id = worker.answer_start(json!([start_transact(&step)])).await;
+    worker.commit_insert(&run_id, &step, "2");
+    worker.answer_delivery(&step, "2", build_finish("2")).await;
+    assert_eq!(api.query_value(SESSION, COUNT).await, 1);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn drain_ends_only_when_the_last_result_is_durable() {
     let (cluster, api) = start_cluster(1).await;

@@ -3,6 +3,7 @@
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::{Ending, Execution, InteractiveTransaction, TransactionAccess, TransactionOptions};
 use quirelog_workflow_protocol::worker::{MessageType, ServerMessage, TransactionRequest};
+use tokio::time::Instant;
 
 use super::transact::StepSql;
 use super::{CONTINUE, Executor, Progress};
@@ -30,9 +31,10 @@ impl Executor<'_> {
     async fn serve_transaction_function(&mut self, id: OperationId) -> Result<Progress, Failure> {
         let step = self.run.get_operations().get(id).expect("the operation is pending").step.clone();
         let conflict_count = self.conflicts.filter(|&(last_id, _)| last_id == id).map_or(0, |(_, count)| count);
+        let deadline = Instant::now() + self.runtime.engine.config.limits.max_transaction_duration;
         let mut open_transaction = None;
         loop {
-            let message = self.get_worker_instance().receive_transaction_message(&step).await?;
+            let message = self.get_worker_instance().receive_transaction_message(&step, deadline).await?;
             let TransactionRequest { step: requested_step, statements, deferred_count, output, error } =
                 message.decode()?;
             // The code has dropped that step since.
@@ -86,7 +88,7 @@ impl Executor<'_> {
             let time_ms = Some(self.runtime.engine.clock.now_ms().max(self.writer.min_time_ms));
             let access = TransactionAccess::Rerunnable { conflict_count };
             match self.session.begin_transaction(TransactionOptions { access, time_ms, is_gated: false }) {
-                Ok(transaction) => return transaction,
+                Ok(transaction) => return transaction.remove_duration_limit(),
                 Err(error) => wait_for_retry(&mut backoff, self.session, &error).await,
             }
         }
