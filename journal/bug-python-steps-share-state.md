@@ -23,4 +23,8 @@ The first copy is for a workflow that changes a list while a task's step still h
 
 **Shutdown.** A transaction function whose own task was cancelled now sends nothing. The check needs both a `CancelledError` and `cancelling()`: in Python 3.11 a `TaskGroup` whose child fails can leave the count raised.
 
+**A missing `await`** was not detected for `try_take_signal`, `now` and the random values. `if context.try_take_signal("approval"):` was always true. They now have the same check as the other steps.
+
+**Not changed.** The hash of the arguments ignores their order, because a set has another one in each process and Rust cannot tell a set from a list. So `list(a_set)` can pair a recorded list of results with other ids in a replay. The manual says so.
+
 **Tests.** `test_steps.py` and `test_event_loop.py` in `clients/python/tests/workflows`.

@@ -192,6 +192,16 @@ def test_missing_await_pauses_before_another_step(has_later_step: bool) -> None:
     ]
 
 
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+@pytest.mark.parametrize("method_name", ["try_take_signal", "now", "random_u64", "random_uuid"])
+def test_missing_await_in_a_condition_pauses(method_name: str) -> None:
+    async def forget_await(context: Context) -> None:
+        if getattr(context, method_name)(*(["approval"] if method_name == "try_take_signal" else [])):
+            await context.call("bank", "pay")
+
+    assert FakeCore(forget_await).get_pause_reason().startswith(f"context.{method_name}(")
+
+
 def test_step_may_be_awaited_later_or_cancelled() -> None:
     async def await_later(context: Context) -> None:
         later = context.sleep("second", DAY)

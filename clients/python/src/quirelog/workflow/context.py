@@ -194,6 +194,7 @@ class Context:
     @overload
     async def try_take_signal(self, name: str, payload_type: object = ...) -> Signal[Any] | None: ...
 
+    @check_awaited
     async def try_take_signal(self, name: str, payload_type: object = Any) -> Signal[Any] | None:
         """Like `wait_for_signal`, but returns None at once if no such signal is buffered."""
         codec = get_codec(payload_type)
@@ -276,15 +277,18 @@ class Context:
         fields = {"workflow_id": _check_text("workflow_id", workflow_id)}
         await self._wait_for_json(self._start_message("send_signal", session_id, name, payload, fields))
 
+    @check_awaited
     async def now(self) -> datetime:
         """Returns the workflow's time in UTC. It never precedes an expired timer's deadline."""
         step = self._steps.start_step("time", "now", {"type": "read_clock"})
         return datetime.fromisoformat(await self._wait_for_value(step, _PLAIN_CODEC))
 
+    @check_awaited
     async def random_u64(self) -> int:
         """Returns a uniformly distributed integer below 2**64."""
         return int(await self._wait_for_json(self._steps.start_step("random", "u64", {"type": "draw_integer"})))
 
+    @check_awaited
     async def random_uuid(self) -> UUID:
         step = self._steps.start_step("random", "uuid", {"type": "draw_uuid"})
         return UUID(await self._wait_for_value(step, _PLAIN_CODEC))
