@@ -2,16 +2,19 @@
 
 import asyncio
 import itertools
+import json
 import os
 import signal
 import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
 import pytest
+from conftest import run_cluster
 
 from quirelog import App, Client, Context, Workflow
 from quirelog.aio import AsyncClient
@@ -147,6 +150,25 @@ def test_worker_runs_beside_other_tasks_of_a_program(servers: list[dict[str, Any
             return await client.get_session("embedded/1").get_workflow("main", 30)
 
     assert asyncio.run(run_program()).output == "embedded/1"
+
+
+def test_crashes_of_the_serving_process_are_not_attributed_to_a_workflow_in_a_worker(tmp_path: Path) -> None:
+    """Compiled code that is in progress during three of them is paused."""
+    for servers in run_cluster(tmp_path / "cluster", "--servers", "1", "--stores", "1"):
+        fleet = Fleet(servers, tmp_path)
+        worker = fleet.start_worker()
+        with fleet.client, worker, ExitStack() as cleanup:
+            cleanup.callback(worker.kill)
+            fleet.start_workflow("call_slowly")
+            for crash_count in range(5):
+                wait_until(lambda: fleet.read_log(worker).count("connected to") > crash_count)  # noqa: B023
+                # For the replay, and for the control group to learn of code in progress.
+                time.sleep(1)
+                nodes = json.loads((tmp_path / "cluster/cluster.json").read_text())["nodes"]
+                os.kill(next(node["pid"] for node in nodes if node["role"] == "server"), signal.SIGKILL)
+            (tmp_path / "release").touch()
+            assert fleet.get_workflow("call_slowly").output == worker.pid
+            assert fleet.read_effects("attempts") == [str(worker.pid)]
 
 
 # It comes last, because it kills a serving process of the module's cluster.

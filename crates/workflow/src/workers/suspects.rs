@@ -176,3 +176,32 @@ impl Turn {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the number of losses before the blame. Loss `late_index` comes after the end of its turn.
+    async fn count_losses_until_blame(late_index: Option<u32>) -> u32 {
+        let (suspects, session) = (Suspects::default(), SessionId::new("a").unwrap());
+        for index in 0..100 {
+            let probation = match suspects.admit_workflow(&session, 1).await {
+                Admission::Unsuspected => None,
+                Admission::Suspected(turn) => Some(turn.start_probation(None)),
+                Admission::Blamed(_) => return index,
+            };
+            let run_age = if late_index == Some(index) { 3 * TURN_MARGIN } else { Duration::from_millis(10) };
+            tokio::time::sleep(run_age).await;
+            let (worker_id, description, milestones) = Default::default();
+            let loss = Loss { worker_id, description, milestones, run_age, is_timeout: false };
+            suspects.record_loss(&session, 1, probation, loss);
+        }
+        panic!("the workflow was not blamed after 100 losses")
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn blame_takes_exactly_five_losses_without_those_after_a_turn() {
+        assert_eq!(count_losses_until_blame(None).await, 5);
+        assert_eq!(count_losses_until_blame(Some(4)).await, 6);
+    }
+}
