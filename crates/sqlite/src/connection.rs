@@ -174,6 +174,12 @@ impl PooledConnection {
         result
     }
 
+    /// Stops observing a step that will not reach its checks. The connection's next step may be another session's.
+    pub fn discard_step(&self) {
+        self.handle.set_row_hook(false);
+        drop(self.handle.context().sandbox.observer.finish_step());
+    }
+
     /// Ends a transaction on `state`, and sets `is_reusable`.
     pub fn clean_up<E>(
         &mut self,

@@ -68,6 +68,11 @@ impl StepObserver {
         }
     }
 
+    /// The memory that grows with the rows that the step has changed.
+    pub fn get_size_bytes(&self) -> usize {
+        self.changed_keys.borrow().get_size_bytes() + self.replaced_rows.borrow().get_size_bytes()
+    }
+
     /// Whether a DELETE may remove the rows of `table` unobserved. The step must not have changed the schema.
     pub fn may_ignore_deletes(&self, table: &str) -> bool {
         // Without enforcement, a blob handle can write a key, and that starts no statement.

@@ -137,9 +137,11 @@ impl SuspendedTransaction {
         self.run_call(source, limits, run_body).map(|value| (self, value))
     }
 
-    /// What SQLite has allocated for the transaction so far.
+    /// What SQLite has allocated for the transaction so far, and the record of its changes.
     pub fn get_memory_bytes(&self) -> usize {
-        self.memory_bytes.max(0) as usize
+        let get_record_bytes =
+            |connection: &PooledConnection| connection.get_context().sandbox.observer.get_size_bytes();
+        self.memory_bytes.max(0) as usize + self.connection.as_deref().map_or(0, get_record_bytes)
     }
 
     fn take_connection(&mut self) -> Box<PooledConnection> {
@@ -172,6 +174,7 @@ impl SuspendedTransaction {
     }
 
     fn roll_back<E>(&self, mut connection: Box<PooledConnection>, cause: &Error<E>, budget: MemoryBudget) {
+        connection.discard_step();
         connection.clean_up(self.access, self.state, Err(cause), budget);
         if connection.is_reusable {
             self.pool.release_connection(connection);

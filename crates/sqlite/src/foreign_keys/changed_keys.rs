@@ -105,6 +105,10 @@ fn append_values(
 }
 
 impl ChangedKeys {
+    pub fn get_size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
     pub fn observe_change(&mut self, layout: &Layout, change: &RowChange<'_>, has_compiled_ddl: bool) {
         let Some(table_index) = layout.find_table(change.table) else {
             if has_compiled_ddl {

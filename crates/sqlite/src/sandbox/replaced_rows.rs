@@ -32,6 +32,10 @@ struct TableWrites {
 }
 
 impl ReplacedRows {
+    pub fn get_size_bytes(&self) -> usize {
+        self.writes.values().map(|writes| writes.depths_by_rowid.capacity() * size_of::<(i64, u32)>()).sum()
+    }
+
     pub fn start_statement(&mut self) {
         if !self.writes.is_empty() {
             self.writes.clear();

@@ -54,3 +54,30 @@ fn memory_of_a_transaction_counts_its_pages_but_not_its_results() {
     let transaction = execute_on_new_thread(&test, transaction, "INSERT INTO item VALUES (zeroblob(2000000))");
     assert!(transaction.get_memory_bytes() > 1 << 20);
 }
+
+const FOREIGN_KEY_SCHEMA: &str = "CREATE TABLE parent(id TEXT PRIMARY KEY) WITHOUT ROWID;
+    CREATE TABLE child(id REFERENCES parent); CREATE TABLE item(value)";
+
+#[test]
+fn rolled_back_transaction_leaves_no_changed_keys_for_the_next_step_of_its_connection() {
+    let pool = create_pool();
+    let [mut first, mut second] = [0; 2].map(|_| TestDatabase::create(&pool, FOREIGN_KEY_SCHEMA));
+    first.execute("INSERT INTO parent VALUES ('a')").unwrap();
+    second.execute("INSERT INTO parent VALUES ('b'); INSERT INTO child VALUES ('b')").unwrap();
+    let child_page_number = second.query("SELECT rootpage FROM sqlite_schema WHERE name = 'child'");
+    second.snapshot.missing_numbers.insert(child_page_number);
+    drop(execute_on_new_thread(&first, begin_transaction(&first), "DELETE FROM parent"));
+    // A check of the deleted key would read the page.
+    second.execute(INSERT).unwrap();
+}
+
+#[test]
+fn memory_of_a_transaction_counts_its_changed_keys() {
+    let mut test = TestDatabase::create(&create_pool(), FOREIGN_KEY_SCHEMA);
+    test.execute("INSERT INTO parent VALUES (hex(zeroblob(50000)))").unwrap();
+    let mut transaction = begin_transaction(&test);
+    for _ in 0..100 {
+        transaction = execute_on_new_thread(&test, transaction, "UPDATE parent SET id = hex(randomblob(50000))");
+    }
+    assert!(transaction.get_memory_bytes() > 10_000_000, "{}", transaction.get_memory_bytes());
+}
