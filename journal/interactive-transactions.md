@@ -71,8 +71,31 @@ because each request handed its worker to a standby thread. A single statement o
 `'now'` is fixed, and `random()` and `randomblob()` use a seed for each statement. With one seed for the transaction, a deferred statement that finds one more row would shift all later values.
 Anything else, such as `PRAGMA data_version` or a random rowid, either changes a result that the client received, which is a conflict, or was never observed.
 
+## What an independent test found
+
+A model that had not written the code read it, and recorded histories on real processes. The histories showed nothing; each find came from reading.
+
+**A committed transaction was reported as not committed.** A batch looks up its key and then runs its statements. A commit continues an open SQLite transaction, so its statements come first. Their own errors were already
+overridden by the lookup, but a limit fails the whole step, and a failed migration precedes it. So the repeat of a request that had filled the database got `limit_exceeded` with the outcome `not_committed`.
+Now every final error of a begin or a commit is followed by a lookup. A lookup before the statements would cost every commit a second SQLite transaction, and miss a concurrent commit under the key. The commit without a write had no lookup at all.
+
+**A rollback left its changed keys on the pooled connection.** Until now every step ended in the sandbox's checks, which take that record. The next step, of any session with the same schema, looked up the other's keys,
+and so could wait for pages that it did not need. No wrong result is known, since the lookups read the final state. The record was not charged either: a transaction that held 10 MB of keys counted 3,424 bytes.
+
+**Replaced tail pages.** The pages that a view keeps alive grow through other clients' commits, so a check in the transaction's own requests cannot bound them.
+
+| Option | Verdict |
+| --- | --- |
+| Charge the whole tail at the begin | Not built: four transactions on a tail of 64 MiB would use up a session's share, although they share every page |
+| Compare each view with the current tail periodically | Not built: exact, but a walk of up to 16,000 pages for each of 4,000 transactions |
+| Release the view, and continue on the current state if the log has the same results there | Built and dropped: a keyed function could see the effects of another commit under its key, after the lookup that is meant to exclude that |
+| **Charge the whole tail after 1 s, and release the view if that fails** | Chosen. It has its own pool, so that old views do not refuse new transactions. A commit needs no old view, and a release costs nothing while no step commits |
+
+**The lock.** The idle timeout doubled up to 750 ms so that a slow function would finish. A function that always stalled for longer then held the lock for 750 ms in each run, until its retry timeout.
+No design serves both sides: a function that is silent for T, while others keep changing what it read, either delays them by T or does not commit. The others now win by default, with at most 40 ms.
+A client that prefers its own progress omits `conflict_count`. A client that was never silent kept the lock for 10 minutes; now the lock is released between two requests after 5 s, and taken again if no step was waiting.
+
 ## Not done
 
 - The rate on many ledgers was not measured, nor was PostgreSQL's: the machine was never quiet.
-- An open transaction's view keeps pages of the tail that later commits have replaced. The memory for open transactions does not count them.
-- A client that keeps sending statements keeps the lock, for up to the 10 minutes of a transaction.
+- The temporary files of an open transaction have only the limits of a batch, but last for up to 10 minutes.

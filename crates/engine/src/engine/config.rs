@@ -78,11 +78,17 @@ pub struct Limits {
     pub work_memory_bytes: usize,
     /// Memory for all open interactive transactions. One session may use half of it.
     pub transaction_memory_bytes: usize,
+    /// Memory for the old states that open interactive transactions read. One session may use half of it.
+    pub retained_view_memory_bytes: usize,
     /// Memory for one interactive transaction: its statements, its last results and its SQLite connection.
     pub max_transaction_bytes: usize,
     pub max_transaction_duration: Duration,
     /// How long an interactive transaction stays open without a request.
     pub transaction_idle_timeout: Duration,
+    /// How long the silent client of a transaction that runs again after conflicts may keep the session's lock. A longer one
+    /// lets a slower function commit on a row that others keep changing, and delays the session's other steps by as much.
+    /// See journal/interactive-transactions.md.
+    pub rerun_lock_timeout: Duration,
     /// How long a client may keep a request's body or a reply waiting.
     pub transfer_timeout: Duration,
     /// How long a step may wait while its session is throttled.
@@ -108,9 +114,11 @@ impl Default for Limits {
             request_memory_bytes: 256 << 20,
             work_memory_bytes: 512 << 20,
             transaction_memory_bytes: 512 << 20,
+            retained_view_memory_bytes: 512 << 20,
             max_transaction_bytes: 128 << 20,
             max_transaction_duration: Duration::from_secs(600),
             transaction_idle_timeout: Duration::from_secs(60),
+            rerun_lock_timeout: Duration::from_millis(40),
             transfer_timeout: Duration::from_secs(30),
             throttle_timeout: Duration::from_secs(10),
             max_blocking_steps: 512,

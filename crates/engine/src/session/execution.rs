@@ -52,6 +52,7 @@ pub struct TransactionResources {
     pub step_counts: Box<[AtomicU32]>,
     pub(super) pool: ConnectionPool,
     pub(super) transaction_memory: Pool,
+    pub(super) retained_view_memory: Pool,
     pub(super) hung_migrations: HungMigrations,
     /// Their map has the registered migrations.
     pub(super) routes: Arc<ArcSwap<Routes>>,
@@ -74,6 +75,11 @@ impl TransactionResources {
                 "memory for open transactions",
                 limits.transaction_memory_bytes,
                 limits.transaction_memory_bytes / 2,
+            ),
+            retained_view_memory: Pool::with_session_limit(
+                "memory for the states of open transactions",
+                limits.retained_view_memory_bytes,
+                limits.retained_view_memory_bytes / 2,
             ),
             routes,
             hung_migrations: HungMigrations::default(),

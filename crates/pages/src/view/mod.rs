@@ -129,6 +129,11 @@ impl View {
         async move { view.fetch_pages(&[number]).await }
     }
 
+    /// The most memory that the view can keep outside the budget, once later commits have replaced its tail.
+    pub fn get_tail_memory_bytes(&self) -> u64 {
+        self.0.tail.memory_bytes()
+    }
+
     /// Whether a fetch of the page waits for bulk storage.
     pub fn needs_bulk_read(&self, number: PageNumber) -> bool {
         self.0.packs.needs_bulk_read(number)

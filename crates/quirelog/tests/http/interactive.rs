@@ -296,6 +296,45 @@ async fn one_key_commits_one_transaction_and_returns_its_output() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn repeat_of_a_commit_gets_its_reply_although_its_statements_now_exceed_a_limit() {
+    let (_cluster, api) = start_cluster_with(|limits| limits.sqlite.max_database_size_bytes = 1 << 20).await;
+    let keyed = Transaction { key: Some("key".into()), ..Transaction::new(&api, "a", Some(0)) };
+    let (mut concurrent, insert) = (keyed.clone(), ["INSERT INTO items VALUES (zeroblob(700000))"]);
+    concurrent.execute(&["SELECT 1"]).await;
+    let reply = keyed.clone().commit(&insert).await.expect_ok();
+    assert_eq!(keyed.clone().commit(&insert).await.expect_ok(), reply);
+    assert_eq!(concurrent.commit(&insert).await.expect_ok(), reply);
+
+    let mut other = Transaction { key: Some("other".into()), ..keyed };
+    assert_eq!(other.commit(&insert).await.json()["code"], "limit_exceeded");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeat_of_a_commit_gets_its_reply_although_a_later_migration_fails() {
+    let (_cluster, api) = start_cluster().await;
+    let keyed = Transaction { key: Some("key".into()), ..Transaction::new(&api, "a", Some(0)) };
+    let reply = keyed.clone().commit(&[INSERT]).await.expect_ok();
+    let body = json!({"migrations": [{"version": 1, "sql": "CREATE TABLE items(value)"}]});
+    api.send("PUT", "/v1/migrations", None, body.to_string()).await.expect_ok();
+    wait_until(async || api.query("a", COUNT).await.json()["code"] == "migration_failed").await;
+    assert_eq!(keyed.clone().commit(&[INSERT]).await.expect_ok(), reply);
+    assert_eq!(keyed.clone().execute(&[COUNT]).await, reply);
+
+    let mut other = Transaction { key: Some("other".into()), ..keyed };
+    other.commit(&[INSERT]).await.expect_error(409, "migration_failed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commit_without_a_write_gets_the_reply_to_the_commit_under_its_key() {
+    let (_cluster, api) = start_cluster().await;
+    let mut keyed = Transaction { key: Some("key".into()), ..Transaction::new(&api, "a", Some(0)) };
+    let mut concurrent = keyed.clone();
+    concurrent.execute(&[COUNT]).await;
+    let reply = keyed.send(json!({"end": "commit", "output": "1"})).await.expect_ok();
+    assert_eq!(concurrent.commit(&[]).await.expect_ok(), reply);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn rows_and_errors_wait_until_their_state_is_durable() {
     let (cluster, api) = start_cluster().await;
     cluster.nodes[1].link.are_replies_held.send_replace(true);
@@ -371,6 +410,52 @@ async fn stalled_client_loses_the_lock_and_is_validated_at_its_commit() {
     transaction.execute(&[]).await;
     api.transact("a", &[INSERT]).await.expect_ok();
     assert_eq!(transaction.query_value(COUNT).await, 5);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn client_that_keeps_sending_statements_loses_the_lock() {
+    let (_cluster, api) = start_cluster().await;
+    let mut transaction = Transaction::new(&api, "a", None);
+    transaction.execute(&[INSERT]).await;
+    let writer = api.clone();
+    let write = tokio::spawn(async move { writer.transact("a", &[INSERT]).await });
+    wait_until(async || transaction.query_value("SELECT 1").await == 1 && write.is_finished()).await;
+    write.await.unwrap().expect_ok();
+    transaction.commit(&[]).await.expect_ok();
+    assert_eq!(api.query_value("a", COUNT).await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_states_beyond_the_memory_limit_are_released() {
+    let (_cluster, api) = start_cluster_with(|limits| limits.retained_view_memory_bytes = 1 << 20).await;
+    api.transact("a", &["CREATE TABLE large AS SELECT randomblob(400000) AS value"]).await.expect_ok();
+    let mut readers = [0; 2].map(|_| Transaction::new_read_only(&api, "a"));
+    for reader in &mut readers {
+        reader.execute(&[COUNT]).await;
+    }
+    api.transact("a", &[INSERT]).await.expect_ok();
+    // The session's share of the limit has room for one state.
+    let mut reader_index = 0;
+    wait_until(async || {
+        reader_index ^= 1;
+        let reply = readers[reader_index].send(build_statements(&[COUNT])).await;
+        match reply.status {
+            200 => assert_eq!(reply.get_first_value(), 0),
+            _ => drop(reply.expect_error(410, "transaction_lost")),
+        }
+        reply.status != 200
+    })
+    .await;
+
+    let [mut committing, mut reading] = [0; 2].map(|_| Transaction::new(&api, "a", Some(0)));
+    committing.execute(&[INSERT]).await;
+    reading.execute(&[INSERT]).await;
+    api.transact("a", &[INSERT]).await.expect_ok();
+    wait_until(async || reading.send(build_statements(&[COUNT])).await.json()["code"] == "transaction_conflict").await;
+    // A commit needs only the current state.
+    committing.commit(&[]).await.expect_ok();
+    assert_eq!(api.query_value("a", COUNT).await, 3);
+    assert_eq!(readers[reader_index ^ 1].query_value(COUNT).await, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

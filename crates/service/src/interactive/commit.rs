@@ -25,6 +25,20 @@ impl SessionService {
         is_read_only: bool,
         key: &str,
     ) -> Result<Bytes> {
+        match self.run_commit(context, open, request, is_read_only, key).await {
+            Err(error) if !is_read_only => replace_error_with_commit(open.transaction.get_session(), key, error).await,
+            result => result,
+        }
+    }
+
+    async fn run_commit(
+        &self,
+        context: &RequestContext,
+        open: &mut OpenTransaction,
+        request: &InteractiveRequest<'_>,
+        is_read_only: bool,
+        key: &str,
+    ) -> Result<Bytes> {
         let (statements, deferred_count) = (&*request.statements, request.deferred_count);
         let session = open.transaction.get_session().clone();
         let needs_record = request.output.is_some() || !request.workflows.is_empty();
@@ -35,7 +49,9 @@ impl SessionService {
         };
         // Without a write, the transaction is serialized at the state that it read, and needs no validation.
         if let Some(lsn) = open.transaction.get_read_only_lsn().filter(|_| statements.is_empty() && !needs_record) {
-            return Ok(build_reply(b"[]", lsn));
+            let has_key = context.has_client_key && !is_read_only;
+            let recorded = if has_key { find_commit(&session, key).await? } else { None };
+            return Ok(recorded.unwrap_or_else(|| build_reply(b"[]", lsn)));
         }
         if is_read_only {
             let execution = open.transaction.execute(statements, deferred_count).await?;
@@ -79,6 +95,16 @@ pub(super) async fn find_commit(session: &Session, key: &str) -> Result<Option<B
     }
     let Some(reply) = session.read_ungated(|step| find_recorded_reply(step, key)).await? else { return Ok(None) };
     session.confirm().await?.wait().await.map(|_| Some(reply))
+}
+
+/// Migrations and statements run before the lookup of `key`, and can fail because of the effects of a commit under it. A
+/// final `error` would then tell the client that nothing has committed.
+pub(super) async fn replace_error_with_commit(session: &Session, key: &str, error: Error) -> Result<Bytes> {
+    if error.is_retryable() {
+        return Err(error);
+    }
+    let recorded = find_commit(session, key).await;
+    recorded.map_err(|lookup_error| lookup_error.with_outcome(error.outcome))?.ok_or(error)
 }
 
 /// As `find_commit`, but `None` is final for a transaction that is no longer open: the write lock awaits a commit in

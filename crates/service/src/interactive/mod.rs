@@ -6,13 +6,15 @@ mod id;
 mod reply;
 mod table;
 
+use std::sync::Arc;
+
 pub use body::InteractiveBody;
 use bytes::Bytes;
-use commit::{find_commit, resolve_commit};
+use commit::{find_commit, replace_error_with_commit, resolve_commit};
 use id::TransactionId;
 use quirelog_api::transaction::{InteractiveReply, InteractiveRequest, TransactionEnd};
 use quirelog_engine::error::{Error, ErrorCode, Outcome, Result};
-use quirelog_engine::session::{TransactionAccess, TransactionOptions};
+use quirelog_engine::session::{Session, TransactionAccess, TransactionOptions};
 use quirelog_engine::sql::extend_hash_with_statements;
 use reply::ReplyBuilder;
 pub(crate) use table::TransactionTable;
@@ -40,13 +42,8 @@ impl SessionService {
             };
             reply.map(Reply::Json)
         };
-        self.router.route_to_owner(context, OwnerRequest::Interactive(body), serve).await.map_err(|error| {
-            match error.code {
-                // They also cover every earlier attempt.
-                ErrorCode::TransactionConflict | ErrorCode::TransactionLost => error.mark_not_committed(),
-                _ => error,
-            }
-        })
+        let result = self.router.route_to_owner(context, OwnerRequest::Interactive(body), serve).await;
+        result.map_err(|error| if allows_rerun(&error) { error.mark_not_committed() } else { error })
     }
 
     async fn begin_transaction(
@@ -58,8 +55,12 @@ impl SessionService {
         if request.end == Some(TransactionEnd::Rollback) {
             return Ok(ReplyBuilder::new(b"[]").finish());
         }
-        let mut open = self.open_transaction(context, request, caller).await?;
-        let key = &context.idempotency_key;
+        let target = if caller.is_read_only { context.get_read_target() } else { context.get_write_target() };
+        let (session, key) = (self.engine.open_or_create_session(target).await?, &context.idempotency_key);
+        let mut open = match self.open_transaction(&session, request, caller).await {
+            Err(error) if !caller.is_read_only => return replace_error_with_commit(&session, key, error).await,
+            result => result?,
+        };
         if request.end == Some(TransactionEnd::Commit) {
             return self.commit_transaction(context, &mut open, request, caller.is_read_only, key).await;
         }
@@ -67,7 +68,7 @@ impl SessionService {
         // The lookup follows the statements, so that it finds any commit whose effects they have seen.
         if context.has_client_key
             && !caller.is_read_only
-            && let Some(recorded) = find_commit(open.transaction.get_session(), key).await?
+            && let Some(recorded) = find_commit(&session, key).await?
         {
             return Ok(recorded);
         }
@@ -79,18 +80,15 @@ impl SessionService {
 
     async fn open_transaction(
         &self,
-        context: &RequestContext,
+        session: &Arc<Session>,
         request: &InteractiveRequest<'_>,
         caller: Caller,
     ) -> Result<OpenTransaction> {
-        let (target, access) = match (caller.is_read_only, request.conflict_count) {
-            (true, _) => (context.get_read_target(), TransactionAccess::ReadOnly),
-            (false, Some(conflict_count)) => {
-                (context.get_write_target(), TransactionAccess::Rerunnable { conflict_count })
-            }
-            (false, None) => (context.get_write_target(), TransactionAccess::Locking),
+        let access = match (caller.is_read_only, request.conflict_count) {
+            (true, _) => TransactionAccess::ReadOnly,
+            (false, Some(conflict_count)) => TransactionAccess::Rerunnable { conflict_count },
+            (false, None) => TransactionAccess::Locking,
         };
-        let session = self.engine.open_or_create_session(target).await?;
         // A migration would create the session.
         if (session.exists() || !caller.is_read_only)
             && let Err(error) = session.migrate(&self.registry.migrations).await?
@@ -99,7 +97,7 @@ impl SessionService {
             return Err(confirmation.await.err().unwrap_or(error).mark_not_committed());
         }
         Ok(OpenTransaction {
-            id: TransactionId::generate(&session, self.engine.clock.now_ms()),
+            id: TransactionId::generate(session, self.engine.clock.now_ms()),
             transaction: session.begin_transaction(TransactionOptions { access, time_ms: None, is_gated: true })?,
             may_be_imported_later: !session.exists(),
             last_request: None,
@@ -176,12 +174,18 @@ impl SessionService {
             return Ok(reply);
         }
         let idle_timeout = self.engine.config.limits.transaction_idle_timeout;
+        // Only a commit has the key under which the journal shows the outcome.
+        let state = if request.end.is_some() { "is not open and has not committed" } else { "is not open" };
         let detail = format!(
-            "transaction {id} is not open and has not committed: its session changed owners, it was idle for \
-             {idle_timeout:?}, or it had ended"
+            "transaction {id} {state}: its session changed owners, it was idle for {idle_timeout:?}, or it had ended"
         );
         Err(Error::new(ErrorCode::TransactionLost, detail))
     }
+}
+
+/// Whether the transaction has not committed and never will, which also covers every earlier attempt.
+fn allows_rerun(error: &Error) -> bool {
+    matches!(error.code, ErrorCode::TransactionConflict | ErrorCode::TransactionLost)
 }
 
 /// The key of the transaction's commit. A generated key would differ in the client's retry.
@@ -219,7 +223,7 @@ async fn execute_request(
         reply = reply.add_field("transaction_id", &open.id.to_string());
     }
     let reply = match execution.error {
-        Some(error) if error.code == ErrorCode::TransactionConflict => return Ok((Err(error), false)),
+        Some(error) if allows_rerun(&error) => return Ok((Err(error), false)),
         Some(error) => reply.add_field("error", &error.to_problem(false)).finish(),
         None => reply.finish(),
     };

@@ -54,7 +54,10 @@ impl InteractiveTransaction {
         body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
     ) -> Result<Gated<Result<T, E>>> {
         let conclusion = match ending {
-            Ending::Rollback => Conclusion::Rollback(None),
+            // The function may have failed because of the conflict, even if the log is valid.
+            Ending::Rollback => Conclusion::Rollback(
+                self.fatal_error.clone().filter(|error| error.code == ErrorCode::TransactionConflict),
+            ),
             Ending::Commit { statements, deferred_count } => {
                 let batch = StatementBatch { statements, deferred_count };
                 match self.check_usable(batch) {
@@ -64,7 +67,7 @@ impl InteractiveTransaction {
             }
         };
         let (write_guard, _turn_guard) = match self.lock.take().and_then(IdleLock::resume) {
-            Some(TransactionLock { write_guard, turn_guard }) => (Some(write_guard), Some(turn_guard)),
+            Some(TransactionLock { write_guard, turn_guard, .. }) => (Some(write_guard), Some(turn_guard)),
             None => (None, None),
         };
         let (session, has_read_early_time) = (self.session.clone(), AtomicBool::new(false));

@@ -7,14 +7,19 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::Result;
 use crate::session::Session;
 
+/// After this, the lock is released between two requests even if the client is never silent, so that waiting steps can run.
+const MAX_HOLD_DURATION: Duration = Duration::from_secs(5);
+
 pub(super) struct TransactionLock {
     pub write_guard: OwnedMutexGuard<()>,
     pub turn_guard: OwnedMutexGuard<()>,
+    deadline: Instant,
 }
 
 /// A lock that is released after a timeout, or when the session closes.
@@ -34,14 +39,15 @@ impl TransactionLock {
         } else {
             session.admit_and_lock().await?
         };
-        Ok(Self { write_guard, turn_guard })
+        Ok(Self { write_guard, turn_guard, deadline: Instant::now() + MAX_HOLD_DURATION })
     }
 
     pub fn start_idle_timer(self, session: &Session, idle_timeout: Duration) -> IdleLock {
+        let deadline = self.deadline.min(Instant::now() + idle_timeout);
         let lock = Arc::new(Mutex::new(Some(self)));
         let (timed_lock, closed) = (Arc::downgrade(&lock), session.closed.clone());
         let timer = tokio::spawn(async move {
-            closed.run_until_cancelled(tokio::time::sleep(idle_timeout)).await;
+            closed.run_until_cancelled(tokio::time::sleep_until(deadline)).await;
             if timed_lock.upgrade().and_then(|lock| lock.lock().take()).is_some() {
                 metrics::counter!("quirelog_interactive_lock_timeouts_total").increment(1);
             }
@@ -53,6 +59,7 @@ impl TransactionLock {
 impl IdleLock {
     /// Returns `None` if the lock has been released.
     pub fn resume(self) -> Option<TransactionLock> {
-        self.lock.lock().take()
+        // A fast client's next request can precede the timer.
+        self.lock.lock().take().filter(|lock| lock.deadline > Instant::now())
     }
 }

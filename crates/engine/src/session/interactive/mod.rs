@@ -7,6 +7,7 @@
 mod finish;
 mod lock;
 mod log;
+mod retained_view;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -19,18 +20,21 @@ use quirelog_admission::Permit;
 use quirelog_format::{Lsn, PageSource};
 use quirelog_pages::View;
 use quirelog_sqlite::{Error as SqliteError, Limits as SqliteLimits, SuspendedTransaction};
+use retained_view::RetainedView;
 use tokio::time::Instant;
 
 use super::Session;
 use super::execution::{RunHistory, TransactionRetryState};
-use crate::error::{Error, Result};
+use crate::engine::Limits;
+use crate::error::{Error, ErrorCode, Result};
 use crate::sql::Statement;
 
 /// For the connection. It also bounds the number of open transactions.
 const MIN_CHARGED_BYTES: usize = 128 << 10;
-/// After the first conflict. It doubles with each further one, so that a slow function finishes too.
+/// After the first conflict. It doubles with each further one, up to `Limits::rerun_lock_timeout`.
 const MIN_LOCK_IDLE_TIMEOUT: Duration = Duration::from_millis(10);
-const MAX_LOCK_IDLE_TIMEOUT: Duration = Duration::from_millis(750);
+/// For a client that cannot run its transaction again.
+const LOCKING_IDLE_TIMEOUT: Duration = Duration::from_millis(750);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TransactionAccess {
@@ -45,13 +49,13 @@ pub enum TransactionAccess {
 
 impl TransactionAccess {
     /// `None` if the transaction takes the lock only to commit.
-    fn get_lock_idle_timeout(self) -> Option<Duration> {
+    fn get_lock_idle_timeout(self, limits: &Limits) -> Option<Duration> {
         match self {
             Self::ReadOnly | Self::Rerunnable { conflict_count: 0 } => None,
             Self::Rerunnable { conflict_count } => {
-                Some((MIN_LOCK_IDLE_TIMEOUT * 2_u32.saturating_pow(conflict_count - 1)).min(MAX_LOCK_IDLE_TIMEOUT))
+                Some((MIN_LOCK_IDLE_TIMEOUT * 2_u32.saturating_pow(conflict_count - 1)).min(limits.rerun_lock_timeout))
             }
-            Self::Locking => Some(MAX_LOCK_IDLE_TIMEOUT),
+            Self::Locking => Some(LOCKING_IDLE_TIMEOUT),
         }
     }
 }
@@ -82,7 +86,7 @@ pub struct InteractiveTransaction {
     started_at: Option<Instant>,
     log: StatementLog,
     /// `None` before the first request, and after an attempt to finish.
-    view: Option<View>,
+    view: Option<RetainedView>,
     /// The last state on which the whole log has had its results.
     validated_lsn: Option<Lsn>,
     /// Has run the log on `view`.
@@ -129,7 +133,7 @@ impl InteractiveTransaction {
 
     /// The LSN of the state that the transaction has read, if it has run no statement that writes.
     pub fn get_read_only_lsn(&self) -> Option<Lsn> {
-        self.validated_lsn.or(self.view.as_ref().map(|view| view.state().lsn)).filter(|_| !self.has_written)
+        self.validated_lsn.or(self.view.as_ref().map(|view| view.lsn)).filter(|_| !self.has_written)
     }
 
     /// Runs `statements` up to the first that fails. The first `deferred_count` have no result, and an error in one of them
@@ -142,7 +146,9 @@ impl InteractiveTransaction {
         }
         self.memory.try_resize(MIN_CHARGED_BYTES + self.estimate_size_bytes(batch))?;
         let lock = self.resume_lock().await?;
-        let view = self.prepare_view().await?;
+        let Some(view) = self.prepare_view().await? else {
+            return Ok(self.roll_back(self.create_released_view_error(), b"[]".into()));
+        };
         let execution = match statements.is_empty() {
             true => Execution { results: b"[]".into(), error: None, is_open: true },
             false => match self.run_with_retries(view, batch).await? {
@@ -150,7 +156,7 @@ impl InteractiveTransaction {
                 Err(error) => self.roll_back(error, b"[]".into()),
             },
         };
-        let lock = lock.zip(self.options.access.get_lock_idle_timeout()).filter(|_| execution.is_open);
+        let lock = lock.zip(self.get_lock_idle_timeout()).filter(|_| execution.is_open);
         self.lock = lock.map(|(lock, idle_timeout)| lock.start_idle_timer(&self.session, idle_timeout));
         Ok(execution)
     }
@@ -188,7 +194,7 @@ impl InteractiveTransaction {
         if let Some(lock) = self.lock.take().and_then(IdleLock::resume) {
             return Ok(Some(lock));
         }
-        if self.options.access.get_lock_idle_timeout().is_none() || (self.is_overtaken() && !self.log.is_empty()) {
+        if self.get_lock_idle_timeout().is_none() || (self.is_overtaken() && !self.log.is_empty()) {
             return Ok(None);
         }
         let lock = TransactionLock::acquire(&self.session).await?;
@@ -198,21 +204,40 @@ impl InteractiveTransaction {
         Ok((!self.is_overtaken()).then_some(lock))
     }
 
+    fn get_lock_idle_timeout(&self) -> Option<Duration> {
+        self.options.access.get_lock_idle_timeout(&self.session.executor.resources.limits)
+    }
+
     fn is_overtaken(&self) -> bool {
-        self.view.as_ref().is_some_and(|view| view.state().lsn != self.session.owned.get_state().lsn)
+        self.view.as_ref().is_some_and(|view| view.lsn != self.session.owned.get_state().lsn)
     }
 
     /// One gate covers all results from a view. It is awaited first, so that no await follows a statement's effect.
-    async fn prepare_view(&mut self) -> Result<View> {
+    /// Returns `None` if the state of the earlier results has been released, and is no longer the current one.
+    async fn prepare_view(&mut self) -> Result<Option<View>> {
         self.session.check_open()?;
-        if let Some(view) = &self.view {
-            return Ok(view.clone());
+        if let Some(view) = self.view.as_ref().and_then(RetainedView::get_view) {
+            return Ok(Some(view));
         }
         let view = self.session.get_view().await?;
+        if !self.log.is_empty() && self.view.as_ref().is_some_and(|released| released.lsn != view.state().lsn) {
+            return Ok(None);
+        }
         if self.options.is_gated {
             self.session.gate_on_view((), &view).wait().await.map_err(Error::mark_not_committed)?;
         }
-        Ok(self.view.insert(view).clone())
+        self.view = Some(RetainedView::new(&self.session, view.clone()));
+        Ok(Some(view))
+    }
+
+    /// Both codes make a client run its function again. After a conflict, that run takes the lock.
+    fn create_released_view_error(&self) -> Error {
+        let is_read_only = self.options.access == TransactionAccess::ReadOnly;
+        Error::new(
+            if is_read_only { ErrorCode::TransactionLost } else { ErrorCode::TransactionConflict },
+            "another step has committed, and the process had no memory left to keep the state that the transaction reads; \
+             nothing has committed, so run the transaction again",
+        )
     }
 
     /// The inner error is the transaction's own, such as a timeout.
@@ -297,7 +322,7 @@ impl InteractiveTransaction {
         }
         self.memory.try_resize(MIN_CHARGED_BYTES + size_bytes).inspect_err(|_| self.discard_suspended())?;
         self.log.append_batch(batch, &run);
-        self.validated_lsn = self.view.as_ref().map(|view| view.state().lsn);
+        self.validated_lsn = self.view.as_ref().map(|view| view.lsn);
         Ok(match run.failure {
             Some(failure) if failure.is_fatal => self.roll_back(failure.error, run.results),
             failure => Execution { results: run.results, error: failure.map(|failure| failure.error), is_open: true },
@@ -325,5 +350,22 @@ impl InteractiveTransaction {
 impl Drop for InteractiveTransaction {
     fn drop(&mut self) {
         self.discard_suspended();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lock_idle_timeout_doubles_up_to_its_limit() {
+        let get_timeout_ms = |conflict_count| {
+            let access = TransactionAccess::Rerunnable { conflict_count };
+            access.get_lock_idle_timeout(&Limits::default()).map(|timeout| timeout.as_millis())
+        };
+        assert_eq!(
+            [0, 1, 2, 3, 4, u32::MAX].map(get_timeout_ms),
+            [None, Some(10), Some(20), Some(40), Some(40), Some(40)]
+        );
     }
 }

@@ -1,6 +1,7 @@
 //! Steps and replays while nothing fails.
 
 use super::*;
+use crate::interactive::Transaction;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn transaction_reads_and_commits_with_its_journal_entry_as_one_record() {
@@ -54,6 +55,34 @@ async fn changed_read_restarts_the_function_before_its_commit_or_its_failure() {
     worker.answer_jobs(&[delivery], json!([build_finish("null")])).await;
     wait_for_end(&api, "x").await;
     assert_eq!(api.query_value(SESSION, COUNT).await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failure_after_a_released_view_restarts_the_function() {
+    let cluster = Cluster::start_with(1, |config| config.limits.retained_view_memory_bytes = 1).await;
+    cluster.create_ledger(SESSION, 0).await;
+    let api = cluster.api(0);
+    let (mut worker, step) = (ScriptedWorker::connect(&api, "w", "1").await, build_step("transact", "post"));
+    // A permit that is alone in its pool may have any size, and this one is the first.
+    let mut readers = [0; 2].map(|_| Transaction::new_read_only(&api, SESSION));
+    for reader in &mut readers {
+        reader.execute(&[COUNT]).await;
+    }
+    start_workflow(&api, "x").await;
+    let mut reader_index = 0;
+    wait_until(async || {
+        reader_index ^= 1;
+        readers[reader_index].send(json!({})).await.status == 410
+    })
+    .await;
+
+    let run_id = worker.answer_start(json!([start_transact(&step)])).await;
+    assert_eq!(worker.query_count(&run_id, &step).await, json!([[0]]));
+    api.transact(SESSION, &["CREATE TABLE other(value)"]).await.expect_ok();
+    wait_until(async || worker.query_count(&run_id, &step).await.is_null()).await;
+    let error = json!({"kind": "terminal", "message": "the statement failed"});
+    worker.send(json!({"type": "fail_transaction", "run_id": run_id, "step": step, "error": error}));
+    worker.expect("restart_transaction").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
