@@ -95,3 +95,15 @@ def test_stream_is_replaced_only_if_it_answers_no_ping(
         proxy.inject(reply_late)
         session.query("SELECT 1")
         assert (len(proxy.attempts), retried_query.result()) == (1, [(1,)])
+
+
+@pytest.mark.parametrize("client_name", ["python", "asyncio", "typescript"])
+@pytest.mark.parametrize("expect_changes", [-1, 1.5, True])
+def test_repeated_invalid_statement_does_not_end_the_stream(
+    session: Session, proxy: Proxy, expect_changes: Any
+) -> None:
+    for _ in range(3):
+        with expect_error("local"):
+            session.transact(Statement("SELECT 1", expect_changes=expect_changes))
+    session.transact("SELECT 1")
+    assert proxy.handshake_count == 1

@@ -185,6 +185,9 @@ def encode_parameters(parameters: Parameters) -> bytes:
 def encode_template(sql: str, expect_changes: int | None, mode: StatementMode | None) -> bytes:
     template = b'"sql":' + _encode_plain_json(sql)
     if expect_changes is not None:
+        # The server would refuse to register the template, and close the stream with all its requests.
+        if type(expect_changes) is not int or not 0 <= expect_changes < 2**64:
+            raise ValueError(f"expect_changes must be a row count, not {expect_changes!r}")
         template += b',"expect_changes":' + msgspec.json.encode(expect_changes)
     return template if mode is None else template + b',"mode":' + msgspec.json.encode(mode)
 
