@@ -40,6 +40,11 @@ def build_session_url(base_url: str, session_id: str) -> str:
     return f"{base_url}/v1/sessions/{quote(session_id, safe='')}"
 
 
+def read_metric(http: httpx.Client, url: str, name: str) -> float:
+    lines = http.get(f"{url}/metrics").raise_for_status().text.splitlines()
+    return sum(float(line.split()[-1]) for line in lines if line.startswith(name))
+
+
 @contextmanager
 def fail_owner(servers: list[Server], session_id: str, failure: signal.Signals) -> Iterator[None]:
     status = httpx.get(build_session_url(servers[0].url, session_id), timeout=60).json()

@@ -2,7 +2,7 @@
 
 import socketserver
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -59,23 +59,29 @@ def serve_fixed_reply() -> Iterator[tuple[str, FixedReplyServer]]:
             server.shutdown()
 
 
-def test_incomplete_reply_or_that_of_a_proxy_is_no_success(connect: Connect, tmp_path: Path) -> None:
+def test_incomplete_reply_or_that_of_a_proxy_is_no_success(connect: Connect, client_name: str, tmp_path: Path) -> None:
     path = tmp_path / "ledger.db"
     path.write_bytes(b"previous")
     with serve_fixed_reply() as (url, server):
         session = connect(url, retry_timeout_s=0.05).get_session("a")
+        calls: dict[str, Callable[[], object]] = {
+            "transact": lambda: session.transact("SELECT 1"),
+            "signal": lambda: session.call("signal_workflow", "w", "go", None),
+            "delete": lambda: session.call("delete"),
+            "export": lambda: session.call("export_database", str(path)),
+        }
         for server.reply in [*INCOMPLETE_REPLIES, REDIRECT]:
-            for call in (
-                lambda: session.transact("SELECT 1"),
-                lambda: session.call("signal_workflow", "w", "go", None),
-                lambda: session.call("delete"),
-            ):
-                with expect_error(outcome="unknown") as caught:
+            for name, call in calls.items():
+                with expect_error() as caught:
                     call()
-                assert caught.value.retryable or server.reply == REDIRECT, server.reply
-            with expect_error() as caught:
-                session.call("export_database", str(path))
-            assert caught.value.retryable or server.reply == REDIRECT, server.reply
+                error, case = caught.value, (name, server.reply)
+                assert error.retryable or server.reply == REDIRECT, case
+                if client_name == "rust":
+                    # It reports a complete reply that it cannot use as `unavailable`. An export commits nothing.
+                    assert error.code in ("transport", "unavailable"), case
+                    assert error.outcome == "unknown" or name == "export", case
+                else:
+                    assert (error.code, error.outcome) == ("transport", "unknown"), case
     assert not any(b"/maintenance" in line for line in server.request_lines)
     assert [file.read_bytes() for file in tmp_path.iterdir()] == [b"previous"]
 

@@ -41,6 +41,8 @@ def test_attempts_of_a_start_share_one_key(session: Session, proxy: Proxy) -> No
     first, second = proxy.attempts
     assert first.key is not None and first.key == second.key
     assert session.call("start_workflow", "w", "sql_script", SCRIPT)["is_started"] is False
+    assert session.call("cancel_workflow", "w")["is_started"] is None
+    assert session.call("start_workflow", "w", "sql_script", SCRIPT)["is_started"] is False
 
 
 def test_signal_is_delivered_once(session: Session, proxy: Proxy) -> None:

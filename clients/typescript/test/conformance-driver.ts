@@ -121,6 +121,8 @@ async function runCommand(session: Session, command: Command): Promise<unknown> 
       return await Promise.all(Array.from({ length: Number(first) }, () => session.query("SELECT NULL")));
     case "start_workflow":
       return { is_started: (await session.startWorkflow(first, name, value)).isStarted };
+    case "cancel_workflow":
+      return { is_started: (await session.cancelWorkflow(first)).isStarted ?? null };
     case "signal_workflow":
       return await session.signalWorkflow(first, name, value);
     case "create_snapshot":
@@ -152,6 +154,8 @@ const client = new Client(options.urls, {
   retryTimeoutMs: options.retry_timeout_s * 1000,
   usesOnlyGivenUrls: options.uses_only_given_urls,
   usesStream: options.uses_stream,
+  token: options.token,
+  caFile: options.ca_file,
   usesBigInts: true,
 });
 for await (const line of createInterface(process.stdin)) {

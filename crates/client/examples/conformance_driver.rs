@@ -24,6 +24,8 @@ struct Options {
     retry_timeout_s: f64,
     uses_only_given_urls: bool,
     uses_stream: bool,
+    token: Option<String>,
+    ca_file: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -154,6 +156,7 @@ async fn run_command(session: Session, command: &Command) -> Result<Value> {
         "start_workflow" => {
             return Ok(json!({ "is_started": session.start_workflow(first, name, value).await?.is_started }));
         }
+        "cancel_workflow" => return Ok(json!({ "is_started": session.cancel_workflow(first).await?.is_started })),
         "query_concurrently" => {
             let (statements, count) = ([Statement::new("SELECT NULL")], command.arguments[0].as_u64().unwrap_or(0));
             try_join_all((0..count).map(|_| session.query(&statements))).await?;
@@ -179,7 +182,8 @@ async fn main() -> Result<()> {
         retry_timeout: Duration::from_secs_f64(options.retry_timeout_s),
         uses_only_given_urls: options.uses_only_given_urls,
         uses_stream: options.uses_stream,
-        ..ClientOptions::default()
+        token: options.token,
+        ca_certificates: options.ca_file.map(std::fs::read).transpose()?,
     };
     let client = Client::with_options(options.urls, client_options)?;
     let mut lines = BufReader::new(tokio::io::stdin()).lines();
