@@ -63,5 +63,8 @@ One profile at 20,000 steps/s, by symbol:
 - An idempotency key beyond ASCII was refused on a stream and accepted over HTTP, because the conversion of a string to a header value is stricter than that of bytes.
 - The first client reported a broken stream as the problem `unavailable`. The fault harness tells a lost reply from a refusal by that code, so it is now a transport error.
 - Test proxies that parse HTTP hung after the upgrade, or never saw a write. They now record both transports.
+- An independent model tester sent 200 queries of 200 bytes whose SQL error quoted a value of 5 MB, and read nothing. The process grew from 55 to 1,152 MiB, since no budget counts an error and only unsent text
+  messages stop the reader. An error's `detail` now keeps its first and last 2 KiB, so it is always a text message. Charging errors instead could turn a refusal into another refusal, and nobody reads such a message.
+- Python sent an `expect_changes` of -1. Its second use registered the statement, which closed the stream, and made the outcome of all its requests unknown. The client now refuses the value.
 
 **Tests.** `crates/quirelog/tests/http/stream.rs`, `crates/client/tests/mock_servers`, and `write_routes.rs` and `incarnations.rs` on both transports.

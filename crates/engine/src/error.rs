@@ -7,6 +7,9 @@ use quirelog_protocol::StoreError;
 use quirelog_protocol::shard::{Rejection, ShardSequence};
 use serde::Deserialize;
 
+/// No memory budget counts an error, and SQL can put a value of any size into its message.
+const MAX_DETAIL_BYTES: usize = 4 << 10;
+
 /// An error that comes from the store or from another process has the outcome `Unknown` unless its source says otherwise, so
 /// a caller must state that it has sent nothing yet: see `mark_not_committed`.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Deserialize)]
@@ -36,7 +39,7 @@ impl Error {
         let outcome = Outcome::NotCommitted;
         Self {
             code,
-            detail: detail.into(),
+            detail: shorten_detail(detail.into()),
             outcome,
             statement_index: None,
             sqlite_code: None,
@@ -106,6 +109,16 @@ impl Error {
         use ErrorCode::*;
         matches!(self.code, Overloaded | HotTierFull | BulkUnavailable | Unavailable | InProgress)
     }
+}
+
+/// Omits the middle, since the cause may precede or follow a quoted value.
+fn shorten_detail(detail: String) -> String {
+    if detail.len() <= MAX_DETAIL_BYTES {
+        return detail;
+    }
+    let head_end = detail.floor_char_boundary(MAX_DETAIL_BYTES / 2);
+    let tail_start = detail.ceil_char_boundary(detail.len() - MAX_DETAIL_BYTES / 2);
+    format!("{}[{} bytes omitted]{}", &detail[..head_end], tail_start - head_end, &detail[tail_start..])
 }
 
 impl From<rusqlite::Error> for Error {

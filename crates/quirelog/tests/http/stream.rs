@@ -294,6 +294,21 @@ async fn client_that_stops_reading_holds_its_reply_in_the_budget_until_it_is_dis
     }
 }
 
+/// The memory budget does not count an error, and only unsent text messages stop the reader.
+#[tokio::test(flavor = "multi_thread")]
+async fn error_that_quotes_a_large_value_is_shortened() {
+    let cluster = start_cluster().await;
+    let mut stream = RawStream::open(&cluster).await;
+    let query = build_request(1, "a/query", "SELECT json_extract('{}', printf('%.*c', 1000000, '€'))");
+    let invalid_path = set_field(build_step(2, json!([])), "path", json!("\u{7f}".repeat(60_000)));
+    for (request, expected_cause) in [(query, "bad JSON path"), (invalid_path, "must start with /v1/")] {
+        let reply = stream.call(request).await;
+        let detail = reply["body"]["detail"].as_str().unwrap();
+        assert!(detail.len() < 5_000, "the detail has {} bytes", detail.len());
+        assert!(detail.contains(expected_cause) && detail.contains("bytes omitted"), "{detail}");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn flood_from_a_client_that_never_reads_is_stopped() {
     let cluster = Cluster::start_with(1, |config| config.limits.transfer_timeout = Duration::from_secs(1)).await;
