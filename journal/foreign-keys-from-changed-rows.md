@@ -54,6 +54,19 @@ The rewrite found three more ways to skip an action, each of which has a test:
 - A key of a table to itself was ignored, although its action can fire a trigger, or the `ON UPDATE` action of another table.
 - An action compares with the collation of the parent's column, and the check with that of its index. I first also assumed that an action ignores the parent's affinity, as a trigger's `OLD` does. The random test refuted that on its first seed.
 
+### A registered migration from Drizzle
+
+An independent model tester changed a column in each of `account`, `invoice` and `line`, which cascade in that order. drizzle-kit 0.31 put `ON` after the first rebuild. `migrations apply` accepted the file,
+because its trial has no rows, and the session with a line then answered `migration_failed` to everything. No row changed, and `apply --replace` ends it. This is open:
+
+| Option | Why not |
+| --- | --- |
+| Refuse in the trial as if the tables had rows | It refuses the whole history of a project that starts with empty sessions, and `DELETE` before `DROP TABLE` |
+| Keep the pragma off for a file with Drizzle's comments, as its libSQL migrator does | A guess: its migrator for `better-sqlite3` cascades on the same file |
+| Try a new migration on copies of real sessions before it takes effect | It would find every failure that depends on data, but is a new mechanism. Not built |
+
+The same tester compared `DROP TABLE` with `DELETE` for 576 combinations of key types and values, and they agreed. SQLite 3.40 differs in over 100 of them, since its actions ignore the parent's affinity.
+
 ## What went wrong
 
 - SQLite traces a foreign key action with its statement's text, and does not trace a statement that it has compiled again. The first action then looked like a new statement, and a corrupt

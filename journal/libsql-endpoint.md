@@ -47,6 +47,16 @@ That happens in the engine, for statements in the mode `driver`, so that other d
 - The first rule for ids refused only a final `/db`. The id `a/db/x` in a URL without its own `/db/` reaches `a` too.
 - `libsql` for Node got "expected 1 params, but got 0" for a named parameter. A logging server showed that it sends no value. Binding null would have hidden that.
 
+## What an independent model tester found
+
+| Find | Result |
+| --- | --- |
+| A repeated pipeline of a statement and `COMMIT` got `SQLITE_BUSY` and "has not committed" after its first copy had committed. The manual's advice would then post twice | Only a commit looked in the journal for a transaction that is not open. Now a statement does too. It cannot find a commit under a client's own key, which libSQL does not have |
+| The errors of a request were outside its limit on results | They count |
+| `pragma_table_list()` listed the engine's tables | An empty list counts as no arguments |
+| The dialect `turso`, which the manual named, changes a column with `ALTER COLUMN ... TO`, an extension of libSQL. The test's schema also added a `CHECK`, which forces a rebuild | The manual names the dialect `sqlite`. Its `push` sends each statement on its own connection, so it cannot rebuild a parent, and leaves `__new_TABLE` behind |
+| `last_insert_rowid()` is 0 after an `INSERT OR IGNORE` that inserted nothing, and in a default or `CREATE TABLE AS` | Open. A rule on a statement's text cannot see these. The counters would have to travel in the baton, and the engine would have to accept them |
+
 ## Tests
 
 `tools/libsql` runs the unchanged clients through a balancer that rotates over three serving processes. With each of five drivers, 16 clients withdraw from one balance by reading it and writing back the

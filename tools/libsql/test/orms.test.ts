@@ -10,15 +10,19 @@ import { drizzle } from "drizzle-orm/libsql";
 import { migrate } from "drizzle-orm/libsql/migrator";
 import { integer, sqliteTable, text } from "drizzle-orm/sqlite-core";
 import { type Generated, Kysely, type Migration, Migrator, sql } from "kysely";
+import { BINARY } from "../../../clients/typescript/test/cluster.ts";
 import { startFixture } from "./fixture.ts";
 
 const { cluster, openLedger, callApi, queryRows } = await startFixture();
 const NODE_MODULES = join(import.meta.dirname, "../node_modules");
 const TABLES = ["account", "invoice", "line"];
 
-/** Each version after the first makes drizzle-kit rebuild all three tables, of which two have cascading children. */
+/**
+ * Version 2 makes drizzle-kit rebuild all three tables, of which two have cascading children. Version 3 changes only
+ * a column of each.
+ */
 function buildDrizzleSchema(version: number): string {
-  const memo = `memo: text("memo")${version > 1 ? '.notNull().default("none")' : ""}`;
+  const memo = `memo: text("memo")${version > 1 ? `.notNull().default("${version}")` : ""}`;
   const definitions = TABLES.map((table, index) => {
     const parent =
       index > 0 ? `, parent: integer("parent").references(() => ${TABLES[index - 1]}.id, { onDelete: "cascade" })` : "";
@@ -69,6 +73,41 @@ test("Drizzle's migrations rebuild parents and keep their children", async () =>
   await project.runKit(2, "migrate");
   await migrate(drizzle(client), project);
   await assertRebuilt(session);
+});
+
+test("the dialect sqlite changes a column", async () => {
+  const { client, session, url } = openLedger();
+  const project = await createDrizzleProject(`${url}?authToken=unused`, "sqlite");
+  await project.runKit(2, "generate");
+  await project.runKit(2, "migrate");
+  await client.executeMultiple(FILL_TABLES);
+  await project.runKit(3, "generate");
+  await project.runKit(3, "migrate");
+  await assertRebuilt(session);
+  assert.deepEqual(await queryRows(session, "SELECT count(*) FROM sqlite_master WHERE sql LIKE '%DEFAULT ''3''%'"), [
+    [3],
+  ]);
+});
+
+/** See `journal/foreign-keys-from-changed-rows.md`. It asserts the failure, so a fix must invert it. */
+test("known_issue_registered_migration_from_drizzle_runs_on_a_session_with_rows", async () => {
+  const { client, session, url } = openLedger();
+  const project = await createDrizzleProject(url, "sqlite");
+  const generateAndApply = async (version: number): Promise<void> => {
+    await project.runKit(version, "generate");
+    const command = [
+      "migrations",
+      "apply",
+      project.migrationsFolder,
+      `--prefix=${session}`,
+      `--url=${cluster.urls[0]}`,
+    ];
+    await promisify(execFile)(BINARY, command);
+  };
+  await generateAndApply(1);
+  await client.executeMultiple(FILL_TABLES);
+  await generateAndApply(2);
+  await assert.rejects(assertRebuilt(session), /migration_failed.*DROP TABLE invoice would change rows of line/);
 });
 
 test("drizzle-kit push neither sees nor drops the engine's objects", async () => {

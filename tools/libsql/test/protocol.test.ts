@@ -94,6 +94,31 @@ test("the baton carries stored SQL and pragmas, for one session", async () => {
   assert.match((await sendPipeline(openLedger().url, [], baton)).message, /baton is not from a reply for this session/);
 });
 
+test("a repeated pipeline does not report that its committed transaction was lost", async () => {
+  const { url, session } = openLedger();
+  const { baton } = await sendPipeline(url, [execute("BEGIN"), execute("CREATE TABLE t (a)")]);
+  const requests = [execute("INSERT INTO t VALUES (1)"), execute("COMMIT")];
+  assert.deepEqual(listMessages(await sendPipeline(url, requests, baton)), ["ok", "ok"]);
+  const repeat = await sendPipeline(url, requests, baton);
+  assert.deepEqual(
+    repeat.results.map((result) => result.error?.code),
+    ["INVALID_REQUEST", "INVALID_REQUEST"],
+  );
+  assert.match(listMessages(repeat)[0] ?? "", /has already committed/);
+  assert.deepEqual(await queryRows(session, "SELECT * FROM t"), [[1]]);
+});
+
+/** See `journal/libsql-endpoint.md`. It asserts the wrong value, so a fix must invert it. */
+test("known_issue_last_insert_rowid_of_an_earlier_transaction_is_reported_or_refused", async () => {
+  const { url, session } = openLedger();
+  const script = ["CREATE TABLE t (a)", "INSERT INTO t VALUES (7)", "CREATE TABLE u AS SELECT last_insert_rowid()"];
+  await sendPipeline(
+    url,
+    script.map((sql) => execute(sql)),
+  );
+  assert.deepEqual(await queryRows(session, "SELECT * FROM u"), [[0]]);
+});
+
 test("describe sees the transaction's schema and runs nothing", async () => {
   const describe = { type: "describe", sql: "INSERT INTO t VALUES (:a) RETURNING a" };
   const requests = [
@@ -145,4 +170,10 @@ test("a small request cannot make the server hold much more than its limits", as
   assert.match(listMessages(expanded).at(-1) ?? "", /with each sql_id expanded/);
   const results = await sendPipeline(url, Array(5).fill(execute("SELECT zeroblob(9000000)")));
   assert.match(listMessages(results).join(), /^ok,ok,ok,.*exceed the limit/);
+  const failure = execute("SELECT json_extract('{}', printf('%.*c', 5000, 'x'))");
+  const errors = await sendPipeline(url, [
+    ...Array(2).fill(execute("SELECT zeroblob(12500000)")),
+    ...Array(100).fill(failure),
+  ]);
+  assert.match(listMessages(errors).at(-1) ?? "", /exceed the limit/);
 });

@@ -23,17 +23,22 @@ pub(super) fn hide_engine_objects(sql: &str) -> Cow<'_, str> {
         return sql.into();
     }
     let tokens: Vec<_> = Tokens::new(sql).collect();
-    let (mut is_listed, mut qualifiers) = ([false; LISTINGS.len()], Vec::new());
+    let (mut is_listed, mut removed_ranges) = ([false; LISTINGS.len()], Vec::new());
     for (index, token) in tokens.iter().enumerate() {
         // With arguments, `pragma_table_list` describes a table that the caller has named.
-        let has_arguments = tokens.get(index + 1).is_some_and(|next| next.matches("("));
+        let rest = &tokens[index + 1..];
+        let has_empty_list = has_prefix(rest, &["(", ")"]);
+        let has_arguments = has_prefix(rest, &["("]) && !has_empty_list;
         let Some(listing_index) = find_listing(token).filter(|_| !has_arguments) else { continue };
         is_listed[listing_index] = true;
         if let [.., schema, dot] = tokens[..index]
             && dot.matches(".")
             && schema.is_name("main")
         {
-            qualifiers.push(schema.offset..token.offset);
+            removed_ranges.push(schema.offset..token.offset);
+        }
+        if has_empty_list {
+            removed_ranges.push(rest[0].offset..rest[1].offset + 1);
         }
     }
     let definitions: Vec<_> = (LISTINGS.iter().zip(is_listed).filter(|(_, is_listed)| *is_listed))
@@ -53,10 +58,10 @@ pub(super) fn hide_engine_objects(sql: &str) -> Cow<'_, str> {
         0 => format!("WITH {} ", definitions.join(", ")),
         _ => format!("{} {}, ", &sql[..offset], definitions.join(", ")),
     };
-    for qualifier in qualifiers {
-        text.push_str(&sql[offset..qualifier.start]);
+    for range in removed_ranges {
+        text.push_str(&sql[offset..range.start]);
         text.push(' ');
-        offset = qualifier.end;
+        offset = range.end;
     }
     (text + &sql[offset..]).into()
 }

@@ -113,6 +113,7 @@ impl<'a> Backend<'a> {
             result => result
                 .and_then(|reply| self.decode_reply(&context, reply.into_json(), &TransactionHandle::new(!is_write))),
         };
+        self.total_reply_bytes += reply.as_ref().err().map_or(0, |error| error.detail.len());
         Ok(reply.map_err(|error| if is_write { error } else { error.mark_not_committed() })?.results)
     }
 

@@ -61,6 +61,7 @@ async fn driver_does_not_see_the_engines_objects_in_the_schema() {
         "SELECT name FROM (SELECT * FROM sqlite_master UNION ALL SELECT * FROM sqlite_temp_master)",
         "SELECT m.name FROM sqlite_master m JOIN pragma_table_xinfo(m.name)",
         "SELECT name FROM pragma_table_list",
+        "SELECT name FROM main.pragma_table_list( )",
         "PRAGMA table_list;",
         "PRAGMA main.table_list",
     ] {

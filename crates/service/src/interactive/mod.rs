@@ -163,15 +163,13 @@ impl SessionService {
         let resolve = async {
             let session = self.engine.open_bound_session(context.get_read_target(), true).await?;
             id.check_incarnation(&session)?;
-            match request.end {
-                Some(_) => resolve_commit(&session, &get_key(context, id)).await,
-                None => Ok(None),
-            }
+            resolve_commit(&session, &get_key(context, id)).await
         };
         if !caller.is_read_only
             && let Some(reply) = resolve.await.map_err(|error| error.with_outcome(Outcome::Unknown))?
         {
-            return Ok(reply);
+            let reject = || Error::invalid_request(format!("transaction {id} has already committed"));
+            return request.end.map(|_| reply).ok_or_else(reject);
         }
         let idle_timeout = self.engine.config.limits.transaction_idle_timeout;
         // Only a commit has the key under which the journal shows the outcome.
