@@ -46,7 +46,7 @@ with a deadlocked thread pool would get innocent workflows paused. So the next r
 ## A transaction that outlasts an outage
 
 An interactive transaction ends with `limit_exceeded` after 10 minutes, and a worker's step recorded that as its failure. But the executor retries a statement for as long as bulk storage is down, so a long outage failed
-each step that had waited for it, at its next statement. A model that had not written the code found this by reading.
+each step that had waited for it, at its next statement. A model that had not written the code found this by reading. On real processes, an outage of 615 s failed the step before the change, and only delayed it afterwards.
 
 Subtracting the engine's time would miss a pause of the process, and running again at once would loop without end on a function that is too slow. So the limit is now a second kind of stall: the run counts as lost,
 the function runs again, and one that always takes that long is paused by the rules above.
@@ -73,7 +73,8 @@ All 5,076 transactions were there once and in a serial order, every signal was t
 Later, 14 kills of a serving process under 3,716 calls repeated 7. All followed a restart that kept the process's sessions, and went to a worker that had reconnected 0.1 to 0.7 s before the one with the result.
 Waiting for every worker would delay each restart, and a call may repeat, so that stays. 14 drains of a worker under 3,200 calls repeated none.
 
-**The checker** gives each attempt a value that the workflow has just drawn, so an attempt before durability shows as a second value. Its relay cuts a node's outgoing connections too, which it finds in `/proc`.
+**The checker** gives each attempt a value that the workflow has just drawn, so an attempt before durability shows as a second value. With that gate removed it passed, until one round cut a serving process off from the store
+nodes only. Then it failed in two of three runs. Its relay cuts a node's outgoing connections too, which it finds in `/proc`.
 Reading `/proc/net/tcp` on the relay's own thread stopped every connection for up to 30 s on a busy machine, which looked like an outage of the store.
 
 **Tests.** `http/workers/failures.rs` in `crates/quirelog/tests`, and `test_faults.py` in `clients/python/tests/workflows`.

@@ -108,10 +108,11 @@ class FaultCluster:
             node.process.send_signal(signal.SIGSTOP)
             yield
             node.process.send_signal(signal.SIGCONT)
-        elif fault == "cut":
+        elif fault in ("cut", "cut_stores"):
             self._cut_nodes.add(node)
             has_scanned = asyncio.Event()
-            scan = asyncio.create_task(self._scan_links(node, has_scanned))
+            targets = self.list_nodes() if fault == "cut" else self.nodes_by_role["store"]
+            scan = asyncio.create_task(self._scan_links(node, targets, has_scanned))
             await has_scanned.wait()
             yield
             scan.cancel()
@@ -126,14 +127,14 @@ class FaultCluster:
             await asyncio.to_thread(node.process.wait)
             node.start_process()
 
-    async def _scan_links(self, node: Node, has_scanned: asyncio.Event) -> None:
-        """Cuts the links that start or end at `node`, and releases other new ones. A scan can take seconds."""
+    async def _scan_links(self, node: Node, targets: list[Node], has_scanned: asyncio.Event) -> None:
+        """Cuts the links of `node` that end at one of `targets`, and releases other new ones. A scan takes long."""
         scanned_links: set[Link] = set()
         while True:
             if new_links := self._links - scanned_links:
                 ports = await asyncio.to_thread(node.list_tcp_ports)
                 for link in new_links:
-                    is_cut = link.target is node or link.source_port in ports
+                    is_cut = link.target in targets and (link.target is node or link.source_port in ports)
                     (link.cut_nodes.add if is_cut else link.cut_nodes.discard)(node)
                 scanned_links |= new_links
                 async with self._healing:

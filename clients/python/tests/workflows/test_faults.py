@@ -93,8 +93,11 @@ def generate_rounds(generator: random.Random) -> Iterator[list[tuple[str, str]]]
     """Yields the roles and faults that overlap. The first rounds have every pair of them."""
     for offset in range(len(FAULTS)):
         yield [(role, FAULTS[(index + offset) % len(FAULTS)]) for index, role in enumerate(ROLES)]
+    # Its workflows run ahead in the workers, on commits that the next owner will not have.
+    yield [("server", "cut_stores")]
     for _ in range(int(os.environ.get("QUIRELOG_FAULT_ROUND_COUNT", "0"))):
-        yield [(role, generator.choice(FAULTS)) for role in generator.sample(ROLES, generator.randint(1, len(ROLES)))]
+        roles = generator.sample(ROLES, generator.randint(1, len(ROLES)))
+        yield [(role, generator.choice([*FAULTS, "cut_stores"] if role == "server" else FAULTS)) for role in roles]
 
 
 async def run_fault(cluster: FaultCluster, role: str, fault: str, generator: random.Random) -> None:
@@ -102,7 +105,7 @@ async def run_fault(cluster: FaultCluster, role: str, fault: str, generator: ran
     await asyncio.sleep(generator.random())
     print(f"{time.time():.3f} {fault} {node.name}")
     async with cluster.inject_fault(fault, node):
-        await asyncio.sleep(FAULT_DURATION_S if fault in ("pause", "cut") else generator.uniform(0, FAULT_DURATION_S))
+        await asyncio.sleep(generator.uniform(0, FAULT_DURATION_S) if fault in ("kill", "stop") else FAULT_DURATION_S)
 
 
 async def record_history(cluster: FaultCluster, attempt_log_path: Path) -> History:
