@@ -9,6 +9,7 @@ mod connection;
 mod context;
 mod database;
 mod error;
+mod exact_functions;
 mod excerpt;
 mod execution_timer;
 mod failure_mode;

@@ -16,6 +16,7 @@ pub(crate) use replaced_rows::{ReplacedRows, check_indexes, create_replace_error
 use rusqlite::{Connection, ErrorCode, Row, ffi};
 
 use crate::error::create_sql_error;
+use crate::exact_functions::install_exact_functions;
 use crate::schema::is_statistics_table;
 use crate::step_check::StepObserver;
 
@@ -66,7 +67,9 @@ const READ_ONLY_PRAGMAS: &[&str] = &[
 /// shared connection is not among them, so no other step can call it.
 static ALLOWED_FUNCTIONS: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
     let list_functions = || {
-        Connection::open_in_memory()?
+        let connection = Connection::open_in_memory()?;
+        install_exact_functions(&connection)?;
+        connection
             .prepare(
                 "SELECT lower(name) FROM pragma_function_list WHERE name NOT IN ('load_extension', 'fts3_tokenizer')",
             )?

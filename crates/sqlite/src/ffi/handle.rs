@@ -19,6 +19,7 @@ use super::text_functions::{install_pattern_functions, install_text_functions};
 use super::vfs::Vfs;
 use crate::context::Context;
 use crate::error::create_sql_error;
+use crate::exact_functions::install_exact_functions;
 
 const STATEMENT_CACHE_CAPACITY: usize = 128;
 /// With the other value, SQL could write a shadow table, or would see an empty database and overwrite it.
@@ -303,6 +304,7 @@ impl Owner {
             install_counters(self.raw, self.context)?;
             install_random_functions(self.raw, self.context)?;
             install_text_functions(self.raw, self.context)?;
+            install_exact_functions(connection)?;
             let (user, engine) = (Connection::from_handle(self.raw)?, Connection::from_handle(self.raw)?);
             user.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
             engine.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);

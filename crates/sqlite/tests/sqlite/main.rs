@@ -4,6 +4,7 @@ mod commit_time;
 mod compile_options;
 mod distinct_schemas;
 mod dropped_parents;
+mod exact_functions;
 mod failures;
 mod fixture;
 mod foreign_keys;

@@ -1,0 +1,110 @@
+//! Decimal arithmetic on SQLite's numbers. A float stands for the decimal of 15 digits that is nearest to it.
+
+use std::num::NonZeroU64;
+
+use bigdecimal::{BigDecimal, RoundingMode, Zero};
+use rusqlite::functions::{Aggregate, Context, WindowAggregate};
+use rusqlite::types::ValueRef;
+use rusqlite::{Connection, Result};
+
+use super::{FLAGS, create_error};
+
+/// Every decimal of this many digits survives the conversion to a float and back.
+const MAX_DIGIT_COUNT: NonZeroU64 = NonZeroU64::new(f64::DIGITS as u64).unwrap();
+const MAX_MAGNITUDE: f64 = 1e15;
+
+pub(super) fn install_functions(connection: &Connection) -> Result<()> {
+    connection.create_scalar_function(c"quirelog_decimal", 3, FLAGS, apply_operator)?;
+    connection.create_window_function(c"quirelog_decimal_sum", 1, FLAGS, Summation { is_average: false })?;
+    connection.create_window_function(c"quirelog_decimal_avg", 1, FLAGS, Summation { is_average: true })
+}
+
+fn read_decimal(context: &Context<'_>, index: usize) -> Result<Option<BigDecimal>> {
+    match context.get_raw(index) {
+        ValueRef::Null => Ok(None),
+        ValueRef::Integer(value) => Ok(Some(value.into())),
+        ValueRef::Real(value) if value.is_finite() => format!("{value:.14e}").parse().map(Some).map_err(create_error),
+        value => Err(create_error(format!("a decimal must be a finite number; this one is {}", value.data_type()))),
+    }
+}
+
+fn convert_to_float(value: &BigDecimal) -> Result<f64> {
+    let value = value.normalized();
+    let float: f64 = value.to_scientific_notation().parse().map_err(create_error)?;
+    if value.digits() > MAX_DIGIT_COUNT.get() || float.abs() >= MAX_MAGNITUDE || !(float.is_normal() || value.is_zero())
+    {
+        return Err(create_error(format!(
+            "the decimal result {value} has more than the {MAX_DIGIT_COUNT} digits that SQLite can hold; round its operands"
+        )));
+    }
+    Ok(float)
+}
+
+fn divide(dividend: &BigDecimal, divisor: &BigDecimal) -> BigDecimal {
+    (dividend / divisor).with_precision_round(MAX_DIGIT_COUNT, RoundingMode::HalfUp)
+}
+
+fn apply_operator(context: &mut Context<'_>) -> Result<Option<f64>> {
+    let (Some(left), Some(right)) = (read_decimal(context, 0)?, read_decimal(context, 2)?) else { return Ok(None) };
+    let result = match context.get_raw(1).as_str().unwrap_or_default() {
+        "+" => left + right,
+        "-" => left - right,
+        "*" => left * right,
+        // As SQLite's own operators.
+        "/" | "%" if right.is_zero() => return Ok(None),
+        "/" => divide(&left, &right),
+        "%" => left % right,
+        // The type bounds the number of zeros that this appends.
+        "round" => left.with_scale_round(context.get::<i8>(2)?.into(), RoundingMode::HalfUp),
+        _ => return Err(create_error("the operator of quirelog_decimal must be +, -, *, /, % or round")),
+    };
+    convert_to_float(&result).map(Some)
+}
+
+struct Summation {
+    is_average: bool,
+}
+
+#[derive(Default)]
+struct PartialSum {
+    sum: BigDecimal,
+    value_count: i64,
+}
+
+impl Aggregate<PartialSum, Option<f64>> for Summation {
+    fn init(&self, _: &mut Context<'_>) -> Result<PartialSum> {
+        Ok(PartialSum::default())
+    }
+
+    fn step(&self, context: &mut Context<'_>, state: &mut PartialSum) -> Result<()> {
+        if let Some(value) = read_decimal(context, 0)? {
+            state.sum += value;
+            state.value_count += 1;
+        }
+        Ok(())
+    }
+
+    fn finalize(&self, _: &mut Context<'_>, mut state: Option<PartialSum>) -> Result<Option<f64>> {
+        self.value(state.as_mut())
+    }
+}
+
+impl WindowAggregate<PartialSum, Option<f64>> for Summation {
+    fn value(&self, state: Option<&mut PartialSum>) -> Result<Option<f64>> {
+        match state.filter(|state| state.value_count > 0) {
+            None => Ok(None),
+            Some(state) if self.is_average => {
+                convert_to_float(&divide(&state.sum, &state.value_count.into())).map(Some)
+            }
+            Some(state) => convert_to_float(&state.sum).map(Some),
+        }
+    }
+
+    fn inverse(&self, context: &mut Context<'_>, state: &mut PartialSum) -> Result<()> {
+        if let Some(value) = read_decimal(context, 0)? {
+            state.sum -= value;
+            state.value_count -= 1;
+        }
+        Ok(())
+    }
+}

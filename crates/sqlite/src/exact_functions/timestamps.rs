@@ -1,0 +1,64 @@
+//! Timestamps without an offset, as text. SQLite's own functions keep only milliseconds, and know no time zones.
+
+use jiff::SignedDuration;
+use jiff::civil::DateTime;
+use jiff::fmt::temporal::{DateTimeParser, Pieces};
+use jiff::tz::{TimeZone, TimeZoneDatabase};
+use rusqlite::functions::Context;
+use rusqlite::{Connection, Result};
+
+use super::{FLAGS, create_error};
+
+/// Bounds the work of a call, and the text that an error repeats.
+const MAX_ARGUMENT_BYTES: usize = 64;
+
+pub(super) fn install_functions(connection: &Connection) -> Result<()> {
+    connection.create_scalar_function(c"quirelog_add_microseconds", 2, FLAGS, add_microseconds)?;
+    connection.create_scalar_function(c"quirelog_convert_time_zone", 3, FLAGS, convert_time_zone)
+}
+
+fn read_text<'a>(context: &'a Context<'_>, index: usize) -> Result<Option<&'a str>> {
+    match context.get_raw(index).as_str_or_null() {
+        Ok(text) if text.is_none_or(|text| text.len() <= MAX_ARGUMENT_BYTES) => Ok(text),
+        _ => Err(create_error(format!("a timestamp or time zone must be text of at most {MAX_ARGUMENT_BYTES} bytes"))),
+    }
+}
+
+fn read_timestamp(context: &Context<'_>) -> Result<Option<DateTime>> {
+    let Some(text) = read_text(context, 0)? else { return Ok(None) };
+    // Parsing a `DateTime` would ignore an offset.
+    match Pieces::parse(text) {
+        Ok(pieces) if pieces.offset().is_none() && pieces.time_zone_annotation().is_none() => {
+            Ok(Some(pieces.date().to_datetime(pieces.time().unwrap_or_default())))
+        }
+        _ => Err(create_error(format!("invalid timestamp {text:?}; expected YYYY-MM-DD HH:MM:SS without an offset"))),
+    }
+}
+
+/// The bundled database gives every machine the same result.
+fn read_time_zone(context: &Context<'_>, index: usize) -> Result<TimeZone> {
+    let name = read_text(context, index)?.unwrap_or_default();
+    DateTimeParser::new()
+        .parse_time_zone_with(&TimeZoneDatabase::bundled(), name)
+        .map_err(|_| create_error(format!("unknown time zone {name:?}; use an IANA name, or an offset such as +05:30")))
+}
+
+/// As Python's `str`, so that the result compares correctly with the text that its drivers store.
+fn format_timestamp(timestamp: DateTime) -> Result<String> {
+    if timestamp.year() < 1 {
+        return Err(create_error(format!("timestamp {timestamp} is before the year 1")));
+    }
+    let (date, time) = (timestamp.date(), timestamp.time());
+    Ok(if time.subsec_nanosecond() == 0 { format!("{date} {time}") } else { format!("{date} {time:.6}") })
+}
+
+fn add_microseconds(context: &mut Context<'_>) -> Result<Option<String>> {
+    let (Some(timestamp), Some(microseconds)) = (read_timestamp(context)?, context.get(1)?) else { return Ok(None) };
+    format_timestamp(timestamp.checked_add(SignedDuration::from_micros(microseconds)).map_err(create_error)?).map(Some)
+}
+
+fn convert_time_zone(context: &mut Context<'_>) -> Result<Option<String>> {
+    let Some(timestamp) = read_timestamp(context)? else { return Ok(None) };
+    let instant = read_time_zone(context, 1)?.to_timestamp(timestamp).map_err(create_error)?;
+    format_timestamp(read_time_zone(context, 2)?.to_datetime(instant)).map(Some)
+}
