@@ -1,8 +1,10 @@
 """The DB-API driver and the SQLAlchemy dialect, on a cluster."""
 
+import os
+import signal
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import ExitStack, closing
 from datetime import date
 from decimal import Decimal
 from typing import Any
@@ -118,3 +120,25 @@ def test_sqlalchemy_reflects_its_tables_and_loses_no_update(servers: list[dict[s
 def test_invalid_url_is_refused(url: str) -> None:
     with pytest.raises(sa.exc.ArgumentError, match="SESSION"):
         sa.create_engine(url)
+
+
+def test_commit_without_a_reply_is_reported_as_unknown(servers: list[dict[str, Any]]) -> None:
+    with closing(dbapi.connect(servers[0]["url"], session="unknown", timeout_s=5, retry_timeout_s=5)) as database:
+        database.execute("CREATE TABLE receipt (name)")
+        with ExitStack() as stack, pytest.raises(dbapi.OperationalError, match="may have committed"):
+            for server in servers:
+                os.kill(server["pid"], signal.SIGSTOP)
+                stack.callback(os.kill, server["pid"], signal.SIGCONT)
+            database.commit()
+
+
+def test_autocommit_commits_each_statement(servers: list[dict[str, Any]]) -> None:
+    with closing(dbapi.connect(servers[0]["url"], session="autocommit", autocommit=True)) as connection:
+        connection.execute("CREATE TABLE account (id INTEGER PRIMARY KEY, name TEXT)")
+        assert connection.execute("INSERT INTO account VALUES (7, 'first')").lastrowid == 7
+        connection.execute("WITH new AS (SELECT 8, 'second') INSERT INTO account SELECT * FROM new")
+        connection.rollback()
+        connection.autocommit = False
+        assert list_names(connection) == ["first", "second"]
+        with pytest.raises(dbapi.ProgrammingError, match="open transaction"):
+            connection.autocommit = True

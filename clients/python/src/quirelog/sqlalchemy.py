@@ -23,6 +23,7 @@ _enclosing_transaction: ContextVar[Transaction] = ContextVar("enclosing_transact
 class QuirelogDialect(SQLiteDialect):
     driver = "quirelog"
     supports_statement_cache = True
+    returns_native_bytes = True
 
     @classmethod
     def import_dbapi(cls) -> Any:
@@ -32,10 +33,15 @@ class QuirelogDialect(SQLiteDialect):
         """The password is the token."""
         query: dict[str, Any] = dict(url.query)
         scheme = "https" if asbool(query.pop("tls", False)) else "http"
-        options = {"is_read_only": asbool(query.pop("read_only", False)), "ca_file": query.pop("ca_file", None)}
+        options = {
+            "is_read_only": asbool(query.pop("read_only", False)),
+            "foreign_keys": asbool(query.pop("foreign_keys", True)),
+            "ca_file": query.pop("ca_file", None),
+        }
         if query or not url.host or not url.database:
             raise ArgumentError(
-                f"{url} must be quirelog://[:TOKEN@]HOST[:PORT]/SESSION, with only tls, ca_file and read_only"
+                f"{url} must be quirelog://[:TOKEN@]HOST[:PORT]/SESSION, "
+                "with only tls, ca_file, read_only and foreign_keys"
             )
         host = f"[{url.host}]" if ":" in url.host else url.host
         return [f"{scheme}://{host}:{url.port or DEFAULT_PORT}"], {
@@ -48,10 +54,13 @@ class QuirelogDialect(SQLiteDialect):
         return "SERIALIZABLE"
 
     def get_isolation_level_values(self, dbapi_connection: Any) -> Any:
-        return ["SERIALIZABLE"]
+        return ["SERIALIZABLE", "AUTOCOMMIT"]
 
     def set_isolation_level(self, dbapi_connection: Any, level: Any) -> None:
-        """There is only one."""
+        dbapi_connection.autocommit = level == "AUTOCOMMIT"
+
+    def detect_autocommit_setting(self, dbapi_connection: Any) -> bool:
+        return bool(dbapi_connection.autocommit)
 
     def do_ping(self, dbapi_connection: Any) -> bool:
         """A connection holds no socket that could be stale, and a statement would begin a transaction."""

@@ -4,7 +4,8 @@ from collections.abc import Sequence
 from typing import Any
 
 from ..client import Client
-from .connection import ClientConnection, Connection, NestedConnection
+from .client_connection import ClientConnection
+from .connection import Connection, NestedConnection
 from .cursor import Cursor
 from .errors import (
     DatabaseError,
@@ -40,6 +41,7 @@ __all__ = [
     "ROWID",
     "STRING",
     "Binary",
+    "ClientConnection",
     "Connection",
     "Cursor",
     "DataError",
@@ -69,6 +71,17 @@ sqlite_version_info = (3, 55, 0)
 """A lower bound for the server's."""
 
 
-def connect(urls: str | Sequence[str], *, session: str, is_read_only: bool = False, **options: Any) -> Connection:
+def connect(
+    urls: str | Sequence[str],
+    *,
+    session: str,
+    is_read_only: bool = False,
+    autocommit: bool = False,
+    foreign_keys: bool = True,
+    **options: Any,
+) -> ClientConnection:
     """Sends nothing. `options` are those of `Client`. A read-only connection's transactions take no lock."""
-    return ClientConnection(Client(urls, **options), session, is_read_only)
+    connection = ClientConnection(Client(urls, **options), lambda: session, is_read_only=is_read_only, owns_client=True)
+    connection.autocommit = autocommit
+    connection.set_foreign_keys(foreign_keys)
+    return connection

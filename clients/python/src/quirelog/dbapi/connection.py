@@ -1,15 +1,13 @@
-"""Connections of PEP 249. Every statement is in a transaction, a read too, so that no update is lost."""
+"""What all connections of PEP 249 share, and the connection inside a step."""
 
 from abc import ABC, abstractmethod
 from typing import Self
 
-from ..client import Client
-from ..client_transaction import ClientTransaction
 from ..messages import QuirelogError
 from ..transaction import Transaction
 from ..values import Parameters, Result, Statement
 from .cursor import Cursor
-from .errors import InterfaceError, ProgrammingError, convert_error
+from .errors import InterfaceError, NotSupportedError, ProgrammingError, convert_error
 
 
 class Connection(ABC):
@@ -46,7 +44,7 @@ class Connection(ABC):
         self.commit() if error_type is None else self.rollback()
 
     @abstractmethod
-    def _ensure_transaction(self) -> Transaction: ...
+    def _send_statements(self, statements: list[Statement]) -> list[Result]: ...
 
     @abstractmethod
     def _commit_transaction(self) -> None: ...
@@ -58,42 +56,11 @@ class Connection(ABC):
     def _execute_batch(self, statements: list[Statement]) -> list[Result]:
         self._check_open()
         try:
-            return self._ensure_transaction().execute_batch(statements)
+            return self._send_statements(statements)
         except QuirelogError as error:
             raise convert_error(error) from error
         except (TypeError, ValueError, OverflowError) as error:
             raise ProgrammingError(str(error)) from error
-
-
-class ClientConnection(Connection):
-    """It owns its client."""
-
-    def __init__(self, client: Client, session_id: str, is_read_only: bool) -> None:
-        self._client = client
-        self._session = client.get_session(session_id)
-        self._is_read_only = is_read_only
-        self._transaction: ClientTransaction | None = None
-
-    def rollback(self) -> None:
-        transaction, self._transaction = self._transaction, None
-        if transaction:
-            transaction.rollback()
-
-    def close(self) -> None:
-        super().close()
-        self._client.close()
-
-    def _ensure_transaction(self) -> Transaction:
-        if self._transaction is None:
-            self._transaction = self._session.begin(is_read_only=self._is_read_only, statement_mode="driver")
-        return self._transaction
-
-    def _commit_transaction(self) -> None:
-        try:
-            if self._transaction:
-                self._transaction.commit()
-        finally:
-            self.rollback()
 
 
 class NestedConnection(Connection):
@@ -109,16 +76,25 @@ class NestedConnection(Connection):
         self._savepoint_name = f"quirelog_dbapi_{transaction._nested_connection_count}"
         self._has_savepoint = False
 
+    @property
+    def autocommit(self) -> bool:
+        return False
+
+    @autocommit.setter
+    def autocommit(self, is_enabled: bool) -> None:
+        if is_enabled:
+            raise NotSupportedError("autocommit is impossible inside an enclosing transaction")
+
     def rollback(self) -> None:
         if self._has_savepoint:
             self._transaction.defer_statement(f"ROLLBACK TO {self._savepoint_name}")
             self._commit_transaction()
 
-    def _ensure_transaction(self) -> Transaction:
+    def _send_statements(self, statements: list[Statement]) -> list[Result]:
         if not self._has_savepoint:
             self._transaction.defer_statement(f"SAVEPOINT {self._savepoint_name}")
             self._has_savepoint = True
-        return self._transaction
+        return self._transaction.execute_batch(statements)
 
     def _commit_transaction(self) -> None:
         if self._has_savepoint:

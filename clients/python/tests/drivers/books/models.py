@@ -1,0 +1,22 @@
+from django.db import models
+
+
+class Account(models.Model):
+    name = models.CharField(max_length=40, unique=True)
+    balance = models.DecimalField(max_digits=19, decimal_places=2, db_default=0)
+
+
+class Entry(models.Model):
+    account = models.ForeignKey(Account, models.CASCADE, null=True)
+    amount = models.DecimalField(max_digits=15, decimal_places=2, null=True)
+    rate = models.DecimalField(max_digits=6, decimal_places=4, null=True)
+    posted_at = models.DateTimeField(null=True)
+    settled_at = models.DateTimeField(null=True)
+    issued_on = models.DateField(null=True)
+    due_on = models.DateField(null=True)
+    opens_at = models.TimeField(null=True)
+    closes_at = models.TimeField(null=True)
+    term = models.DurationField(null=True)
+    details = models.JSONField(null=True)
+    scan = models.BinaryField(null=True)
+    is_final = models.BooleanField(default=False)
