@@ -11,6 +11,7 @@ use crate::report::Rule;
 use crate::servers::{Failure, Route};
 
 const SNAPSHOT_TTL_MS: u64 = 60_000;
+const SNAPSHOT_LIMIT_CODE: &str = "limit_exceeded";
 
 pub struct OpenSnapshot {
     path: String,
@@ -21,7 +22,15 @@ impl Ledger<'_> {
     pub async fn create_snapshot(&self, route: Route) -> Option<OpenSnapshot> {
         let request = build_request(Method::POST, &self.id, "/snapshots").with_body(json!({"ttl_ms": SNAPSHOT_TTL_MS}));
         let start_us = get_time_us();
-        let Snapshot { snapshot_id, lsn, .. } = self.servers.call(route, &request).await?;
+        // The limit on snapshots is a share of the hot budget, which a fault lowers for a while. A lasting refusal violates liveness.
+        let attempt = async || {
+            let result = self.servers.call_once(route, &request, &[SNAPSHOT_LIMIT_CODE]).await;
+            result.map_err(|failure| Failure {
+                is_retryable: failure.is_retryable || failure.code == SNAPSHOT_LIMIT_CODE,
+                ..failure
+            })
+        };
+        let Snapshot { snapshot_id, lsn, .. } = self.servers.retry(&request.path, attempt).await?;
         let interval = Interval::end_now(start_us);
         let read = Read { kind: "snapshot", interval, lsn: Some(lsn), observations: Vec::new() };
         Some(OpenSnapshot { path: format!("/snapshots/{snapshot_id}"), read })

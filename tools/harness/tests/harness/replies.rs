@@ -1,5 +1,7 @@
 //! The rules that are checked as replies arrive fail against a mock server that breaks them.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use axum::http::StatusCode;
@@ -11,11 +13,17 @@ use quirelog_harness::report::{Report, Rule};
 use quirelog_harness::servers::{Route, Servers};
 use serde_json::{Value, json};
 
-/// Verifies a ledger on a server that acknowledges every step and gives this reply to `/verify`.
+/// Verifies a ledger on a server that gives this reply to `/verify`.
 async fn find_broken_rules(status: StatusCode, body: Value) -> Vec<Rule> {
-    let router = Router::new()
-        .route("/v1/sessions/{id}/transactions", post(async |_: String| Json(json!({"lsn": 1, "results": []}))))
-        .route("/v1/sessions/{id}/verify", post(move || std::future::ready((status, Json(body)))));
+    let router =
+        Router::new().route("/v1/sessions/{id}/verify", post(move || std::future::ready((status, Json(body)))));
+    run_operation(router, async |ledger| _ = ledger.verify(Route::Only(0)).await).await
+}
+
+/// Returns the rules that `operation` breaks on a server that has `router` and acknowledges every step.
+async fn run_operation(router: Router, operation: impl AsyncFnOnce(Ledger)) -> Vec<Rule> {
+    let router =
+        router.route("/v1/sessions/{id}/transactions", post(async |_: String| Json(json!({"lsn": 1, "results": []}))));
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let urls = [format!("http://{}", listener.local_addr().unwrap())];
     tokio::spawn(axum::serve(listener, router).into_future());
@@ -23,7 +31,7 @@ async fn find_broken_rules(status: StatusCode, body: Value) -> Vec<Rule> {
     let report = Report::default();
     let options = ClientOptions { retry_timeout: Duration::from_secs(3), ..ClientOptions::default() };
     let servers = Servers::new(&urls, options, &report).unwrap();
-    Ledger::create(&servers, 1).await.unwrap().verify(Route::Only(0)).await;
+    operation(Ledger::create(&servers, 1).await.unwrap()).await;
     report.list_broken_rules()
 }
 
@@ -44,4 +52,24 @@ async fn error_that_is_not_retryable_fails() {
 async fn retryable_error_that_never_ends_fails() {
     let body = json!({"code": "unavailable", "detail": "", "retryable": true});
     assert_eq!(find_broken_rules(StatusCode::SERVICE_UNAVAILABLE, body).await, [Rule::Liveness]);
+}
+
+#[tokio::test]
+async fn refused_snapshot_fails_only_if_the_refusal_lasts() {
+    for (refusal_count, expected_rules) in [(1, vec![]), (u64::MAX, vec![Rule::Liveness])] {
+        let attempt_count = Arc::new(AtomicU64::new(0));
+        let create_snapshot = async move |_: String| {
+            if attempt_count.fetch_add(1, Ordering::Relaxed) < refusal_count {
+                (
+                    StatusCode::PAYLOAD_TOO_LARGE,
+                    Json(json!({"code": "limit_exceeded", "detail": "", "retryable": false})),
+                )
+            } else {
+                (StatusCode::OK, Json(json!({"snapshot_id": "1", "lsn": 1})))
+            }
+        };
+        let router = Router::new().route("/v1/sessions/{id}/snapshots", post(create_snapshot));
+        let broken_rules = run_operation(router, async |ledger| _ = ledger.create_snapshot(Route::Only(0)).await).await;
+        assert_eq!(broken_rules, expected_rules);
+    }
 }
