@@ -33,4 +33,16 @@ reserve again before each chunk, which covers a wrong estimate, other partitions
 
 The default rate of 128 MiB/s copies a 4 GiB shard in half a minute. It is a guess.
 
+## What an independent test found
+
+A second model read the code and ran it on small tmpfs disks.
+
+- **An added node got replicas before its first report**, because a node without an entry counted as unlimited. The report then found the disk too small, but a replica leaves only for a disk with room, and the usual reason to add a node
+  is that none has any. So a disk with room for 2 of 8 replicas kept all 8, and the draining node deleted its own. Now a node without an entry gets nothing once any node has reported. With that rule alone, a new node would pass `/readyz`
+  for a second with no replica, so the leader also admits it only after its report is stored. Sending the capacity with the announcement was rejected, since an operator can register a node that does not run yet.
+- **`cluster remove` dropped the replicas that had nowhere to go**, and left two voters with no alert. That is the next command after a drain that does not end. It is refused now, and the drain names the cause.
+- **A group of two lost its draining replica** to the one disk with room, and stayed at two. Missing replicas now come first. Without reports each rule gives the old result, so earlier logs replay as they did.
+
+Not changed: the estimate follows the current hot bytes, so near a disk's limit a swing of over 10% can move a replica back and forth. A drain accepts two replicas in one zone if only that zone has room.
+
 **Tests.** `control_disk_usage.rs` in `crates/state/tests/state`, and `scenarios/disk_space.rs` in `crates/store/tests/store`.

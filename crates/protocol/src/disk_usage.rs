@@ -18,9 +18,17 @@ pub struct DiskReport {
     pub hot_bytes: BTreeMap<ShardId, u64>,
 }
 
-/// The reports of all nodes, as the control group stores them. A node without an entry is assumed to have room.
+/// The reports of all nodes, as the control group stores them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskUsage {
     pub capacity_bytes: BTreeMap<NodeId, u64>,
     pub hot_bytes: BTreeMap<ShardId, u64>,
+}
+
+impl DiskUsage {
+    /// Whether `node` gets no replica until it has reported. Without any report, as in the logs of earlier releases,
+    /// every disk has room.
+    pub fn awaits_report(&self, node: NodeId) -> bool {
+        !self.capacity_bytes.is_empty() && !self.capacity_bytes.contains_key(&node)
+    }
 }

@@ -148,11 +148,17 @@ async fn wait_until_drained(client: &Client, name: &str, timeout: Duration) -> a
         if count == 0 {
             return Ok(status);
         }
+        let obstacle = match node["replica_count"].as_u64().filter(|_| node["is_draining"] == true) {
+            None | Some(0) => String::new(),
+            Some(unplaced_count) => {
+                format!("; no other node has room for {unplaced_count} of its shards: add a node or grow a disk")
+            }
+        };
         ensure!(
             started_at.elapsed() < timeout,
-            "{name} still holds {count} {unit} after {timeout:?}; the drain continues if another node can take them"
+            "{name} still holds {count} {unit} after {timeout:?}, and the drain continues{obstacle}"
         );
-        progress.set_message(format!("draining, {count} {unit} left"));
+        progress.set_message(format!("draining, {count} {unit} left{obstacle}"));
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }

@@ -23,5 +23,6 @@ async fn nodes_are_drained_and_removed_and_the_budget_changes() {
 
     // No other node can take its replicas.
     cli.expect_error(&["cluster", "drain", "store-2", "--wait", "500ms"], "store-2 still holds");
+    cli.expect_error(&["cluster", "drain", "store-2", "--wait", "0s"], "no other node has room for");
     cli.expect_error(&["cluster", "drain", "store-3"], "no node is named \"store-3\"");
 }

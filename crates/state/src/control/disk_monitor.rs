@@ -14,7 +14,7 @@ const MIN_CHANGE_BYTES: u64 = 1 << 20;
 
 #[derive(Default)]
 pub struct DiskMonitor {
-    /// Since the last proposal.
+    /// Since the last proposal. A joining node reports before it is a member.
     reported: DiskUsage,
     next_proposal_ms: u64,
 }
@@ -30,8 +30,7 @@ impl DiskMonitor {
             return None;
         }
         self.next_proposal_ms = now_ms + PROPOSAL_INTERVAL_MS;
-        let (mut reported, stored) = (std::mem::take(&mut self.reported), &machine.disk_usage);
-        reported.capacity_bytes.retain(|node, _| machine.map.stores.contains_key(node));
+        let (reported, stored) = (std::mem::take(&mut self.reported), &machine.disk_usage);
         let has_changed = has_changed(&stored.capacity_bytes, &reported.capacity_bytes)
             || has_changed(&stored.hot_bytes, &reported.hot_bytes);
         has_changed.then_some(ControlCommand::RecordDiskUsage(reported))

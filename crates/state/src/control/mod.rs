@@ -30,7 +30,7 @@ use quirelog_protocol::version::{BASE_VERSION, VersionRange};
 use serde::{Deserialize, Serialize};
 
 use self::crash_table::CrashTable;
-use self::placement::{REPLICA_COUNT, place_replicas};
+use self::placement::{REPLICA_COUNT, list_healthy_nodes, place_replicas};
 use self::sequenced::{LastChanges, Refusals};
 use self::slots::{assign_slot, is_accepting_slots, plan_count_moves, reassign_orphaned_slots};
 pub use self::supervisor::{ControlSupervisor, SupervisorConfig};
@@ -190,6 +190,10 @@ impl ControlMachine {
         &self.map
     }
 
+    pub fn get_disk_usage(&self) -> &DiskUsage {
+        &self.disk_usage
+    }
+
     pub fn get_identity(&self) -> Option<ClusterIdentity> {
         self.identity
     }
@@ -261,6 +265,7 @@ impl ControlMachine {
         map.stores.values_mut().for_each(|info| info.address.clear());
         map.stores.retain(|node, _| !lost_nodes.contains(node));
         self.lost_stores.retain(|node| !lost_nodes.contains(node));
+        self.disk_usage.capacity_bytes.retain(|node, _| !lost_nodes.contains(node));
         place_replicas(map, &self.lost_stores, &self.disk_usage);
         self.is_dirty = true;
     }
@@ -341,7 +346,6 @@ impl ControlMachine {
             }
             ControlCommand::RecordDiskUsage(DiskUsage { capacity_bytes, hot_bytes }) => {
                 self.disk_usage.capacity_bytes.extend(capacity_bytes);
-                self.disk_usage.capacity_bytes.retain(|node, _| map.stores.contains_key(node));
                 self.disk_usage.hot_bytes.extend(hot_bytes);
                 place_replicas(map, &self.lost_stores, &self.disk_usage);
             }
@@ -394,8 +398,17 @@ impl ControlMachine {
             node.0
         );
         map.stores.remove(&node);
-        self.lost_stores.remove(&node);
         place_replicas(map, &self.lost_stores, &self.disk_usage);
+        let min_replica_count = REPLICA_COUNT.min(list_healthy_nodes(map, &self.lost_stores).len());
+        let shards = self.map.shard_replicas.iter().zip(&map.shard_replicas);
+        let unplaced_count = shards.filter(|(old, new)| old.contains(&node) && new.len() < min_replica_count).count();
+        ensure_valid!(
+            unplaced_count == 0,
+            "no other disk has room for {unplaced_count} replicas of store node {}: add a node or grow a disk first",
+            node.0
+        );
+        self.lost_stores.remove(&node);
+        self.disk_usage.capacity_bytes.remove(&node);
         Ok(())
     }
 }

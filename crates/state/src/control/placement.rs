@@ -18,6 +18,7 @@ const MAX_FILL_PERCENT: u64 = 90;
 
 struct Placement<'a> {
     stores: &'a BTreeMap<NodeId, StoreInfo>,
+    usage: &'a DiskUsage,
     /// Of each healthy node.
     loads: BTreeMap<NodeId, NodeLoad>,
 }
@@ -32,9 +33,13 @@ struct NodeLoad {
 /// The replica's peers in its zone, whether its disk is too small, and the node's other replicas.
 type Cost = (usize, bool, usize);
 
-pub fn place_replicas(map: &mut ClusterMap, lost_stores: &BTreeSet<NodeId>, usage: &DiskUsage) {
+pub fn list_healthy_nodes(map: &ClusterMap, lost_stores: &BTreeSet<NodeId>) -> Vec<NodeId> {
     let healthy_stores = map.stores.iter().filter(|(node, info)| !info.is_draining && !lost_stores.contains(node));
-    let healthy_nodes: Vec<NodeId> = healthy_stores.map(|(&node, _)| node).collect();
+    healthy_stores.map(|(&node, _)| node).collect()
+}
+
+pub fn place_replicas(map: &mut ClusterMap, lost_stores: &BTreeSet<NodeId>, usage: &DiskUsage) {
+    let healthy_nodes = list_healthy_nodes(map, lost_stores);
     // The control group is tiny, so it needs no room, and does not count toward the balance of shards.
     let control_groups = std::slice::from_mut(&mut map.control_replicas);
     for (groups, usage) in [(&mut map.shard_replicas[..], usage), (control_groups, &DiskUsage::default())] {
@@ -46,7 +51,8 @@ pub fn place_replicas(map: &mut ClusterMap, lost_stores: &BTreeSet<NodeId>, usag
                 usage.capacity_bytes.get(node).map_or(u64::MAX, |bytes| bytes.saturating_sub(LOG_BYTES));
             (*node, NodeLoad { replica_count: 0, needed_bytes: 0, capacity_bytes })
         };
-        let mut placement = Placement { stores: &map.stores, loads: healthy_nodes.iter().map(create_load).collect() };
+        let mut placement =
+            Placement { stores: &map.stores, usage, loads: healthy_nodes.iter().map(create_load).collect() };
         for (replicas, &size_bytes) in groups.iter().zip(&sizes_bytes) {
             replicas.iter().for_each(|&node| placement.add_replica(node, size_bytes));
         }
@@ -93,11 +99,14 @@ impl Placement<'_> {
 
     fn find_cheapest_node(&self, peers: &[NodeId], size_bytes: u64) -> Option<(Cost, NodeId)> {
         let has_room = |load: &NodeLoad| load.needed_bytes + size_bytes <= load.capacity_bytes / 100 * MAX_FILL_PERCENT;
-        let candidates = self.loads.iter().filter(|(node, load)| !peers.contains(node) && has_room(load));
+        let candidates = self
+            .loads
+            .iter()
+            .filter(|(node, load)| !peers.contains(node) && !self.usage.awaits_report(**node) && has_room(load));
         candidates.map(|(&node, load)| ((self.count_zone_peers(node, peers), false, load.replica_count), node)).min()
     }
 
-    /// Replaces replicas on unhealthy nodes, then adds missing ones. A replica with no replacement stays.
+    /// Adds missing replicas, then replaces those on unhealthy nodes. A replica with no replacement stays.
     fn fill_group(&mut self, replicas: &mut Vec<NodeId>, size_bytes: u64) {
         let (mut filled, mut unhealthy): (Vec<_>, Vec<_>) =
             replicas.iter().partition(|node| self.loads.contains_key(node));
@@ -106,7 +115,9 @@ impl Placement<'_> {
         {
             filled.push(node);
             self.add_replica(node, size_bytes);
-            unhealthy.pop();
+            if filled.len() + unhealthy.len() > REPLICA_COUNT.min(self.loads.len()) {
+                unhealthy.pop();
+            }
         }
         filled.append(&mut unhealthy);
         *replicas = filled;

@@ -8,7 +8,8 @@ use quirelog_protocol::control::{ControlCommand, NodeId};
 use quirelog_protocol::disk_usage::{DiskReport, DiskUsage};
 use quirelog_state::{ControlMachine, ControlSupervisor, SupervisorConfig};
 
-use crate::control_placement::{SHARD_COUNT, count_replicas, create_machine};
+use crate::control_placement::{SHARD_COUNT, count_replicas, create_machine, create_store};
+use crate::fixture::assert_invalid;
 
 const GIB: u64 = 1 << 30;
 
@@ -57,14 +58,53 @@ fn small_disk_gives_up_replicas_within_its_zone_and_does_not_get_them_back() {
     assert_eq!(machine.get_map().version, version);
 }
 
+fn add_store(machine: &mut ControlMachine, node: u64) {
+    let (node, info) = create_store(node, 3);
+    machine.apply(ControlCommand::AddStore { node, info }).unwrap();
+}
+
+#[test]
+fn added_node_gets_replicas_only_once_it_has_reported_its_capacity() {
+    let mut machine = create_machine(3, 3);
+    record_usage(&mut machine, &[600; 3], [10; SHARD_COUNT]);
+    set_lost(&mut machine, &[3], true);
+    add_store(&mut machine, 4);
+    assert_eq!(list_counts(&machine), [24, 24, 24, 0]);
+    record_usage(&mut machine, &[600, 600, 600, 105], []);
+    assert_eq!(list_counts(&machine), [24, 24, 20, 4]);
+}
+
+#[test]
+fn removal_is_refused_while_other_nodes_lack_room_for_the_replicas() {
+    let mut machine = create_machine(3, 3);
+    record_usage(&mut machine, &[600, 600, 600, 105], [10; SHARD_COUNT]);
+    set_lost(&mut machine, &[3], true);
+    add_store(&mut machine, 4);
+    let old_machine = machine.clone();
+    assert_invalid(machine.apply(ControlCommand::RemoveStore(NodeId(3))), "no other disk has room for 20 replicas");
+    assert_eq!(machine, old_machine);
+    record_usage(&mut machine, &[600; 4], []);
+    machine.apply(ControlCommand::RemoveStore(NodeId(3))).unwrap();
+    assert_eq!(list_counts(&machine), [24; 3]);
+}
+
+#[test]
+fn draining_node_keeps_its_replica_while_the_only_disk_with_room_adds_a_missing_one() {
+    let mut machine = create_machine(2, 3);
+    record_usage(&mut machine, &[600, 600, 0, 0], [10; SHARD_COUNT]);
+    [3, 4].into_iter().for_each(|node| add_store(&mut machine, node));
+    machine.apply(ControlCommand::DrainStore(NodeId(2))).unwrap();
+    record_usage(&mut machine, &[600, 600, 600, 0], []);
+    assert_eq!(list_counts(&machine), [24, 24, 24, 0]);
+}
+
 #[test]
 fn leader_proposes_only_reports_that_differ_from_the_stored_ones() {
     let (mut machine, mut supervisor) = (create_machine(3, 3), ControlSupervisor::new(SupervisorConfig::default()));
     let proposal_counts =
         [(0, 640), (500, 320), (1_000, 630), (2_000, 600), (3_000, 600)].map(|(now_ms, capacity_gib)| {
             let report = DiskReport { capacity_bytes: capacity_gib * GIB, ..DiskReport::default() };
-            // Node 9 is no member.
-            [1, 9].into_iter().for_each(|node| supervisor.disk_monitor.record_report(NodeId(node), &report));
+            supervisor.disk_monitor.record_report(NodeId(1), &report);
             supervisor.tick(now_ms, &machine).into_iter().map(|command| machine.apply(command).unwrap()).count()
         });
     assert_eq!(proposal_counts, [1, 0, 0, 1, 0]);

@@ -7,7 +7,7 @@ use crate::fixture::{SETTINGS, assert_invalid};
 
 pub const SHARD_COUNT: usize = 24;
 
-fn create_store(node: u64, zone_count: u64) -> (NodeId, StoreInfo) {
+pub fn create_store(node: u64, zone_count: u64) -> (NodeId, StoreInfo) {
     let (name, zone) = (format!("store-{node}"), format!("zone-{}", node % zone_count));
     (NodeId(node), StoreInfo { name, address: String::new(), zone, is_draining: false })
 }

@@ -16,7 +16,7 @@ const RESERVE_DIVISOR: u64 = 8;
 
 #[derive(Default)]
 pub struct SnapshotIntake {
-    /// `None` until the first measurement, and for a disk that cannot be measured.
+    /// `None` until the first measurement.
     pub disk: Option<DiskReport>,
     /// The bytes that each download has yet to receive. One whose permit was dropped has ended.
     remaining_bytes: Vec<Arc<AtomicU64>>,

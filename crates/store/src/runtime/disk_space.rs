@@ -13,6 +13,7 @@ use crate::driver::Driver;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// Only every so many samples visit the files.
 const SAMPLES_PER_WALK: u64 = 20;
+const UNLIMITED_BYTES: u64 = 1 << 60;
 
 pub async fn report_disk_space(driver: &Driver, data_directory: &Path) -> Infallible {
     let (mut capacity_bytes, mut sample_count) = (None, 0_u64);
@@ -20,11 +21,9 @@ pub async fn report_disk_space(driver: &Driver, data_directory: &Path) -> Infall
         let (path, walks) =
             (data_directory.to_owned(), capacity_bytes.is_none() || sample_count.is_multiple_of(SAMPLES_PER_WALK));
         let measure = move || (walks.then(|| measure_directory(&path)), rustix::fs::statvfs(&path));
-        if let Ok((directory_bytes, Ok(space))) = spawn_blocking(measure).await
+        if let Ok((directory_bytes, Ok(space))) = spawn_blocking(measure).await {
             // A file system without a fixed size reports no blocks.
-            && space.f_blocks > 0
-        {
-            let available_bytes = space.f_bavail * space.f_frsize;
+            let available_bytes = if space.f_blocks == 0 { UNLIMITED_BYTES } else { space.f_bavail * space.f_frsize };
             capacity_bytes = directory_bytes.map(|bytes| bytes + available_bytes).or(capacity_bytes);
             let capacity_bytes = capacity_bytes.unwrap_or(available_bytes);
             gauge!("quirelog_store_disk_available_bytes").set(available_bytes as f64);

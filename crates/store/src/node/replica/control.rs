@@ -120,7 +120,9 @@ impl Replica {
         let Some((control, machine)) = self.get_control() else { return };
         control.supervisor.record_store_contact(context.get_now_ms(), node);
         control.member_versions.record_report(context.get_now_ms(), Member::Store(node), protocol_version);
-        let needs_update = machine.get_map().stores.get(&node).map_or(is_joining, |listed_info| {
+        // A member without its replicas would be ready at once.
+        let may_join = is_joining && !machine.get_disk_usage().awaits_report(node);
+        let needs_update = machine.get_map().stores.get(&node).map_or(may_join, |listed_info| {
             info.is_draining = listed_info.is_draining;
             if info.zone.is_empty() {
                 info.zone.clone_from(&listed_info.zone);

@@ -74,3 +74,16 @@ fn drained_node_keeps_its_replica_until_another_disk_has_room() {
     cluster.wait_until(|cluster| cluster.get_replica(leader, SHARD).is_none());
     cluster.assert_replica_complete(spare);
 }
+
+#[test]
+fn node_joins_only_with_its_capacity_and_its_replicas() {
+    let mut cluster = Cluster::create(2);
+    (1..=2).for_each(|node| report_space(&mut cluster, node, 20 * GIB, GIB));
+    cluster.run_ticks(100);
+    cluster.start_node(3);
+    cluster.run_ticks(100);
+    assert!(!cluster.get_map(3).stores.contains_key(&NodeId(3)));
+    report_space(&mut cluster, 3, 20 * GIB, GIB);
+    cluster.wait_until(|cluster| cluster.get_map(3).stores.contains_key(&NodeId(3)));
+    assert!(cluster.get_map(3).shard_replicas[0].contains(&NodeId(3)));
+}
