@@ -33,6 +33,14 @@ reserve again before each chunk, which covers a wrong estimate, other partitions
 
 The default rate of 128 MiB/s copies a 4 GiB shard in half a minute. It is a guess.
 
+## A full disk
+
+A node exited at `ENOSPC`. Now the write is repeated until it succeeds, so the node is one with a stalled disk: it hands over its leaderships, the others commit without it, and it continues by itself. An fsync that fails
+still ends the node, since a second one could succeed without the data.
+
+Failing the write upward was rejected, because every caller would need a way to undo its in-memory state, and the log's engine has none. The cost of waiting is that a full node cannot delete a replica that has moved away,
+since that needs a write to the log. So it needs a little space from an operator. Refusing steps before any disk is full needs a hot budget that follows the disks, which is not built.
+
 ## What an independent test found
 
 A second model read the code and ran it on small tmpfs disks.

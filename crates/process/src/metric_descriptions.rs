@@ -147,6 +147,7 @@ pub const METRIC_DESCRIPTIONS: &[(&str, &str)] = &[
     ("quirelog_store_scrubbed_bytes_total", "Bytes reread to check for damage"),
     ("quirelog_store_snapshots_installed_total", "Raft snapshots installed from a leader"),
     ("quirelog_store_snapshots_without_space_total", "Offers of a snapshot that the disk had no room for"),
+    ("quirelog_store_writes_waiting_for_space", "Writes that wait because the disk is full"),
     ("quirelog_store_state_comparisons_total", "Comparisons of a shard's replicas that this leader began"),
     ("quirelog_store_stalled_collections", "Shards whose leader cannot collect commit records from its replicas"),
     ("quirelog_store_unapplied_entries", "Raft log entries that are not applied yet"),

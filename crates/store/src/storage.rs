@@ -59,7 +59,7 @@ pub enum DiskError {
     /// Stored data is damaged or missing. The affected replica is repaired from its peers.
     #[error("stored data is corrupt: {0}")]
     Corrupt(String),
-    /// A read, write or fsync failed, or the disk is full. The node stops.
+    /// A read, write or fsync failed. The node stops.
     #[error("disk I/O failed: {0}")]
     Io(String),
     /// Stored data is intact, but this release cannot read it. The node stops and discards nothing.

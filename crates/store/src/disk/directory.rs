@@ -4,6 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use super::full_disk::wait_for_space;
 use crate::storage::{DiskError, DiskResult};
 
 const VERSION_FILE_NAME: &str = "format-version";
@@ -83,16 +84,18 @@ pub(super) fn quarantine_directory(path: &Path, quarantine_path: &Path, reason: 
 /// Atomically and durably sets the contents of the file at `path`.
 pub fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     let temporary_path = path.with_extension("tmp");
-    let mut file = File::create(&temporary_path)?;
-    file.write_all(contents)?;
-    file.sync_all()?;
-    fs::rename(&temporary_path, path)?;
+    wait_for_space(|| {
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(contents)?;
+        file.sync_all()?;
+        fs::rename(&temporary_path, path)
+    })?;
     sync_parent(&path.canonicalize()?)
 }
 
 /// Durably creates `path` if it is absent, and returns its canonical form.
 pub(super) fn create_directory(path: &Path) -> DiskResult<PathBuf> {
-    quirelog_process::create_private_directory(path)
+    wait_for_space(|| quirelog_process::create_private_directory(path))
         .and_then(|()| path.canonicalize())
         .and_then(|path| sync_parent(&path).map(|()| path))
         .map_err(|error| describe_io_error(path, error))

@@ -25,6 +25,7 @@ use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use super::damage::DamageFlag;
 use super::direct_io::{AlignedBuffer, BLOCK_BYTES, find_write_unit_bytes, open_direct};
 use super::directory::sync_parent;
+use super::full_disk::wait_for_space;
 use super::sector::{
     PAYLOAD_BYTES, SECTOR_BYTES, SectorFile, correct_bit, create_encoder, read_payload, to_file_bytes, to_payload_bytes,
 };
@@ -132,7 +133,7 @@ impl FileSystem for DirectFileSystem {
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
         self.check_no_file_is_skipped()?;
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
+        let file = wait_for_space(|| File::options().read(true).write(true).create(true).truncate(false).open(&path))?;
         Ok(LogFile::new(file, path.as_ref()))
     }
 
@@ -147,12 +148,12 @@ impl FileSystem for DirectFileSystem {
     }
 
     fn rename<P: AsRef<Path>>(&self, source_path: P, target_path: P) -> io::Result<()> {
-        fs::rename(source_path, target_path)
+        wait_for_space(|| fs::rename(&source_path, &target_path))
     }
 
     fn reuse<P: AsRef<Path>>(&self, source_path: P, target_path: P) -> io::Result<()> {
         if !self.is_erasing.load(Ordering::Relaxed) {
-            return fs::rename(source_path, target_path);
+            return self.rename(source_path, target_path);
         }
         fs::remove_file(source_path)?;
         self.create(target_path).map(drop)
@@ -271,7 +272,7 @@ impl Write for LogFileWriter {
         let end = end.next_multiple_of(self.block_payload_bytes);
         let blocks = self.buffer.get_prefix(to_file_bytes(end - start));
         blocks.as_chunks_mut().0.iter_mut().for_each(create_encoder([&self.partial_block[..], data]));
-        self.direct_file.write_all_at(blocks, to_file_bytes(start) as u64)?;
+        wait_for_space(|| self.direct_file.write_all_at(blocks, to_file_bytes(start) as u64))?;
         self.written_bytes.increment(blocks.len() as u64);
         self.extension_bytes.increment(to_file_bytes(end - data_end.next_multiple_of(self.block_payload_bytes)) as u64);
         let partial_bytes = data_end % self.block_payload_bytes;

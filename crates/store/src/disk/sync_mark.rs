@@ -20,6 +20,7 @@ use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::directory::{describe_io_error, sync_parent};
+use super::full_disk::wait_for_space;
 use super::sector::{SECTOR_BYTES, SectorFile, correct_bit, create_encoder, read_payload};
 use crate::storage::{DiskError, DiskResult};
 
@@ -138,7 +139,7 @@ impl SyncMarkFile {
         if (self.mark, self.rewrite_end) != (Some(mark), rewrite_end) {
             let mut sector = [0; SECTOR_BYTES];
             create_encoder([&mark.encode()[..], &rewrite_end.encode()[..]])(&mut sector);
-            let result = self.file.write_all_at(&sector, 0).and_then(|()| self.file.sync_data());
+            let result = wait_for_space(|| self.file.write_all_at(&sector, 0)).and_then(|()| self.file.sync_data());
             result.map_err(|error| describe_io_error(&self.path, error))?;
             (self.mark, self.rewrite_end) = (Some(mark), rewrite_end);
         }

@@ -4,7 +4,8 @@
 //! A file gets its name only once it is durable, so a named file is complete unless it is damaged.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -20,6 +21,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::damage::DamageFlag;
 use super::directory::{create_directory, describe_io_error, replace_file, sync_parent};
+use super::full_disk::wait_for_space;
 use super::parity::{count_payload_bytes, encode_file};
 use super::sector::{PAYLOAD_BYTES, SECTOR_BYTES, Sector, SectorFile, read_payload};
 use super::unreadable::{ZeroFillingFile, mark_if_unreadable};
@@ -141,21 +143,21 @@ impl PieceSizes {
 impl WritePacer {
     /// Makes `sectors` the durable contents of a new file, and returns its size.
     fn write_file(&self, path: &Path, sectors: impl Iterator<Item = Sector>) -> io::Result<u64> {
-        let (mut file, mut piece, mut sectors) = (File::create(path)?, Vec::new(), sectors.peekable());
+        let (file, mut piece, mut sectors) = (wait_for_space(|| File::create(path))?, Vec::new(), sectors.peekable());
         let mut piece_bytes = self.sizes.lock().next_bytes;
         while sectors.peek().is_some() {
             piece.clear();
             piece.extend(sectors.by_ref().take(piece_bytes / SECTOR_BYTES));
-            piece_bytes = self.write_piece(&mut file, piece.as_flattened())?;
+            piece_bytes = self.write_piece(&file, piece.as_flattened())?;
         }
         file.get_size_bytes()
     }
 
     /// Returns the size of the next piece.
-    fn write_piece(&self, file: &mut File, piece: &[u8]) -> io::Result<usize> {
+    fn write_piece(&self, file: &File, piece: &[u8]) -> io::Result<usize> {
         let mut sizes = self.sizes.lock();
-        let start = Instant::now();
-        file.write_all(piece)?;
+        let (start, offset) = (Instant::now(), file.get_size_bytes()?);
+        wait_for_space(|| file.write_all_at(piece, offset))?;
         file.sync_data()?;
         sizes.record_duration(start.elapsed());
         Ok(sizes.next_bytes)
@@ -232,7 +234,9 @@ impl ValueFile {
         let (path, temporary_path) = (&self.location.path, self.location.path.with_extension("tmp"));
         let size_bytes = (pacer.write_file(&temporary_path, sectors))
             .and_then(|size_bytes| {
-                fs::rename(&temporary_path, path).and_then(|()| sync_parent(path)).and(Ok(size_bytes))
+                wait_for_space(|| fs::rename(&temporary_path, path))
+                    .and_then(|()| sync_parent(path))
+                    .and(Ok(size_bytes))
             })
             .map_err(|error| describe_io_error(path, error))?;
         metrics::counter!("quirelog_store_applied_written_bytes_total").increment(size_bytes);

@@ -1,11 +1,13 @@
 //! The threads that block on the disks: one for the log, a few for flushes and snapshots, and a pool for reads.
 
 use std::io;
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread::{Builder, JoinHandle};
 
 use parking_lot::RwLock;
 
+use crate::disk::allow_waits_for_space;
 use crate::driver::{DiskQueue, DiskScheduler, DiskTask};
 
 const WRITE_THREAD_COUNT: usize = 4;
@@ -17,24 +19,36 @@ struct Threads {
     /// The log thread, then the write threads.
     queues: Vec<(mpsc::Sender<DiskTask>, JoinHandle<()>)>,
     read_pool: tokio::runtime::Runtime,
+    is_stopping: Arc<AtomicBool>,
 }
 
 impl DiskThreads {
     pub fn start() -> io::Result<Self> {
         let names = ["store-log"].into_iter().chain(["store-write"; WRITE_THREAD_COUNT]);
+        let is_stopping = Arc::<AtomicBool>::default();
+        let shared_flag = is_stopping.clone();
+        let prepare_thread = move || allow_waits_for_space(shared_flag.clone());
         let queues = names.map(|name| {
             let (sender, receiver) = mpsc::channel::<DiskTask>();
-            Ok((sender, Builder::new().name(name.to_owned()).spawn(|| receiver.into_iter().for_each(|task| task()))?))
+            let prepare_thread = prepare_thread.clone();
+            let run_tasks = move || {
+                prepare_thread();
+                receiver.into_iter().for_each(|task| task());
+            };
+            Ok((sender, Builder::new().name(name.to_owned()).spawn(run_tasks)?))
         });
         let queues = queues.collect::<io::Result<_>>()?;
         let mut pool_builder = tokio::runtime::Builder::new_current_thread();
+        // Erasures and rewrites of the log run there too.
+        pool_builder.on_thread_start(prepare_thread);
         let read_pool = pool_builder.max_blocking_threads(MAX_READ_THREAD_COUNT).thread_name("store-read").build()?;
-        Ok(Self(RwLock::new(Some(Threads { queues, read_pool }))))
+        Ok(Self(RwLock::new(Some(Threads { queues, read_pool, is_stopping }))))
     }
 
     /// Blocks until the scheduled tasks have ended. Later ones are dropped.
     pub fn stop(&self) {
-        let Some(Threads { queues, read_pool }) = self.0.write().take() else { return };
+        let Some(Threads { queues, read_pool, is_stopping }) = self.0.write().take() else { return };
+        is_stopping.store(true, Ordering::Relaxed);
         for (sender, thread) in queues {
             drop(sender);
             thread.join().expect("disk tasks catch their panics");
@@ -46,6 +60,7 @@ impl DiskThreads {
 impl Drop for DiskThreads {
     fn drop(&mut self) {
         if let Some(threads) = self.0.get_mut().take() {
+            threads.is_stopping.store(true, Ordering::Relaxed);
             threads.read_pool.shutdown_background();
         }
     }
