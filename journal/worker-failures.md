@@ -56,6 +56,11 @@ the function runs again, and one that always takes that long is paused by the ru
 Storing an attempt's result from the old owner is impossible after its crash. So the worker keeps it, by idempotency key, and rendezvous hashing leads the next owner to the same worker without any stored assignment.
 Only successes are kept: the retry of a failed workflow repeats an attempt under the same key and number, and must not get the old failure.
 
+## Targets of a token
+
+`--target-prefixes` was meant to let one application call another's workflows. It also allowed a `call` of the built-in `sql_script`, and so any read or write of the other's ledgers. That workflow can now be
+started only under the token's own prefix. A list of target names would be finer, but every other workflow is code that the target's application chose to offer.
+
 ## Measured
 
 One run of `quirelog dev` (development build, three serving processes) with three Python workers, 60 workflows that call in a loop, and 50 starts a second, at a load average of 35 to 47 on 32 cores.

@@ -13,7 +13,7 @@ use serde_json::value::RawValue;
 use crate::definition::RustDefinition;
 use crate::{Context, Error, Result};
 
-pub const NAME: &str = "sql_script";
+pub const NAME: &str = quirelog_workflow::SQL_SCRIPT_NAME;
 
 /// What the results of all steps may add up to. The step that would exceed it fails, rather than the script after
 /// its last step has committed.

@@ -53,3 +53,6 @@ pub fn check_name(description: &str, name: &str) -> quirelog_engine::error::Resu
     let detail = format!("{description} must be 1 to {MAX_NAME_BYTES} bytes, but has {} bytes", name.len());
     Err(quirelog_engine::error::Error::invalid_request(detail))
 }
+
+/// The built-in workflow that runs the SQL of its input.
+pub const SQL_SCRIPT_NAME: &str = "sql_script";

@@ -36,7 +36,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SecureCluster]
     for _ in run_cluster(directory, "--servers", "1", "--stores", "1"):
         nodes = json.loads((directory / "cluster.json").read_text())["nodes"]
     run_command("certificates", "--dir=tls", "node=127.0.0.1")
-    scope = ["--scope=write", "--prefix=eu/", "--workflows=post_*"]
+    scope = ["--scope=write", "--prefix=eu/", "--workflows=post_*", "--target-prefixes=bank/"]
     token = run_command("token", "create", "--tokens=tokens.toml", "--name=billing", *scope)
     environment = os.environ | {
         "QUIRELOG_TOKENS": "tokens.toml",
@@ -87,3 +87,34 @@ def test_refused_worker_stops_with_the_error(
 ) -> None:
     with pytest.raises(QuirelogError, match=expected_code):
         asyncio.run(run_workflow(cluster, name, prefix, token or cluster.token))
+
+
+@pytest.mark.parametrize(
+    ("kind", "target", "name", "expected_status"),
+    [
+        ("call", "eu/other", "sql_script", "completed"),
+        ("send", "bank/1", "credit", "completed"),
+        ("send", "bank/1", "sql_script", "paused"),
+        ("call", "bank/1", "sql_script", "paused"),
+    ],
+)
+def test_target_prefix_allows_no_sql(
+    cluster: SecureCluster, kind: str, target: str, name: str, expected_status: str
+) -> None:
+    app, workflow_id = App(build_id="1"), f"{kind}-{name}-{expected_status}"
+
+    @app.workflow
+    async def post_message(context: Context) -> None:
+        script = {"steps": [{"statements": [{"sql": "SELECT * FROM sqlite_schema"}]}]}
+        await getattr(context.with_session_creation(), kind)(target, name, script)
+
+    async def run_sender() -> Workflow:
+        async with (
+            asyncio.timeout(120),
+            app.start_worker(cluster.url, token=cluster.token, ca_file=cluster.ca_file),
+            AsyncClient(cluster.url, token=cluster.token, ca_file=cluster.ca_file) as client,
+        ):
+            await client.get_session("eu/sender").start_workflow(workflow_id, "post_message")
+            return await client.get_session("eu/sender").get_workflow(workflow_id, 30)
+
+    assert asyncio.run(run_sender()).status == expected_status

@@ -140,9 +140,7 @@ impl WorkerConnection {
             max_run_count,
             is_draining: false,
         };
-        let WorkerPermissions { prefix, mut target_prefixes, .. } = permissions;
-        target_prefixes.push(prefix);
-        let worker = Arc::new(Worker::new(info, target_prefixes, sink));
+        let worker = Arc::new(Worker::new(info, permissions, sink));
         self.runtime.workers.add_worker(&worker, || worker.send_message(&ServerMessage::Welcome));
         self.worker = Some(worker);
         Ok(())

@@ -179,8 +179,8 @@ impl WorkerInstance {
         if self.prefetched_answers.is_empty() {
             self.prefetched_bytes = 0;
         }
-        let target_prefixes = &self.assignment.worker.target_prefixes;
-        self.checker.check_answer(&activation.job, &commands, target_prefixes).map_err(Failure::Defect)?;
+        let permissions = &self.assignment.worker.permissions;
+        self.checker.check_answer(&activation.job, &commands, permissions).map_err(Failure::Defect)?;
         self.reserve_memory(0)?;
         for command in &commands {
             if let Command::Drop { step } = command {

@@ -4,8 +4,9 @@ use quirelog_workflow_protocol::{Command, Job, MAX_ERROR_BYTES, Request, Timer};
 use rustc_hash::FxHashMap;
 use serde::de::IgnoredAny;
 
-use crate::Error;
+use super::WorkerPermissions;
 use crate::entry::{EntryKind, MAX_VALUE_BYTES, Outcome, StepId};
+use crate::{Error, SQL_SCRIPT_NAME};
 
 const MAX_STEP_NAME_BYTES: usize = 1_024;
 /// About what the core's tables in memory need for a step in progress.
@@ -23,8 +24,13 @@ impl CommandChecker {
         self.total_size_bytes
     }
 
-    /// `commands` answer `job`. Messages may go only to sessions with one of `target_prefixes`.
-    pub fn check_answer(&mut self, job: &Job, commands: &[Command], target_prefixes: &[String]) -> Result<(), String> {
+    /// `commands` answer `job`. Messages may go only where `permissions` allow.
+    pub fn check_answer(
+        &mut self,
+        job: &Job,
+        commands: &[Command],
+        permissions: &WorkerPermissions,
+    ) -> Result<(), String> {
         match job {
             Job::Deliver { step, .. } => self.remove_step(step),
             Job::Cancel => {
@@ -33,14 +39,14 @@ impl CommandChecker {
             }
             _ => {}
         }
-        commands.iter().try_for_each(|command| self.check_command(job, command, target_prefixes))
+        commands.iter().try_for_each(|command| self.check_command(job, command, permissions))
     }
 
-    fn check_command(&mut self, job: &Job, command: &Command, target_prefixes: &[String]) -> Result<(), String> {
+    fn check_command(&mut self, job: &Job, command: &Command, permissions: &WorkerPermissions) -> Result<(), String> {
         match command {
             Command::Start { step, request, .. } => {
                 check_step_name(step)?;
-                let size_bytes = check_request(step, request, target_prefixes)?
+                let size_bytes = check_request(step, request, permissions)?
                     + STEP_OVERHEAD_BYTES
                     + step.name.len()
                     + step.branch.as_str().len();
@@ -86,7 +92,7 @@ fn check_step_name(step: &StepId) -> Result<(), String> {
 }
 
 /// Returns the size of the request's text.
-fn check_request(step: &StepId, request: &Request, target_prefixes: &[String]) -> Result<usize, String> {
+fn check_request(step: &StepId, request: &Request, permissions: &WorkerPermissions) -> Result<usize, String> {
     let (message, workflow_id) = match request {
         Request::Send { message } | Request::Call { message, .. } => (message, ""),
         Request::SendSignal { message, workflow_id } => (message, workflow_id.as_str()),
@@ -95,9 +101,14 @@ fn check_request(step: &StepId, request: &Request, target_prefixes: &[String]) -
         }
         _ => return Ok(0),
     };
-    if !target_prefixes.iter().any(|prefix| message.session_id.starts_with(prefix)) {
+    let mut prefixes = vec![&permissions.prefix];
+    // That workflow runs any SQL, which the token allows only under its own prefix.
+    if step.kind == EntryKind::SendSignal || *step.name != *SQL_SCRIPT_NAME {
+        prefixes.extend(&permissions.target_prefixes);
+    }
+    if !prefixes.iter().any(|prefix| message.session_id.starts_with(*prefix)) {
         return Err(truncate_reason(format!(
-            "the worker's token allows messages to the session prefixes {target_prefixes:?}, but {step} has the target {:?}",
+            "the worker's token allows {step} only to the session prefixes {prefixes:?}, but it has the target {:?}",
             message.session_id
         )));
     }

@@ -11,17 +11,16 @@ use quirelog_workflow_protocol::worker::{LockId, RunId, ServerMessage};
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use super::MessageSink;
 use super::mailbox::{Interruption, Mailbox};
 use super::suspects::Probation;
+use super::{MessageSink, WorkerPermissions};
 
 const TYPICAL_MESSAGE_BYTES: usize = 512;
 
 pub struct Worker {
     /// Its `workflows` are sorted. Its `run_count` and `is_draining` are not kept current.
     pub info: WorkerInfo,
-    /// Of the sessions to which its workflows may send messages.
-    pub target_prefixes: Vec<String>,
+    pub permissions: WorkerPermissions,
     /// One permit for each run that it can still take. It is closed once the worker drains or is lost.
     pub run_permits: Arc<Semaphore>,
     pub is_draining: AtomicBool,
@@ -69,9 +68,9 @@ fn encode_message(message: &ServerMessage<'_>) -> Vec<u8> {
 }
 
 impl Worker {
-    pub fn new(info: WorkerInfo, target_prefixes: Vec<String>, sink: MessageSink) -> Self {
+    pub fn new(info: WorkerInfo, permissions: WorkerPermissions, sink: MessageSink) -> Self {
         let run_permits = Arc::new(Semaphore::new(info.max_run_count as usize));
-        Self { info, target_prefixes, run_permits, is_draining: AtomicBool::new(false), sink, state: Mutex::default() }
+        Self { info, permissions, run_permits, is_draining: AtomicBool::new(false), sink, state: Mutex::default() }
     }
 
     pub fn describe_worker(&self) -> WorkerInfo {
