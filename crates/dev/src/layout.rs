@@ -1,5 +1,6 @@
 //! Turns options into the nodes of a cluster, and keeps what must stay the same when it resumes.
 
+use std::env::var_os;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -158,7 +159,10 @@ impl NodeBuilder<'_> {
             Some(path) => vec![path.display().to_string()],
             None => self.build_program("serve"),
         };
-        Node { cache_dir: Some(cache_directory), ..self.build_node(name, Role::Server, port, program, arguments) }
+        let node_count = u64::from(self.options.servers) + self.settings.store_ports.len() as u64;
+        let memory_bytes = quirelog_process::read_memory_limit_bytes().filter(|_| var_os("QUIRELOG_MEMORY").is_none());
+        let memory_bytes = memory_bytes.map(|size_bytes| size_bytes / node_count);
+        Node { cache_dir: Some(cache_directory), memory_bytes, ..self.build_node(name, Role::Server, port, program, arguments) }
     }
 
     fn build_store(&self, index: usize, http_port: u16) -> Node {
@@ -209,6 +213,7 @@ impl NodeBuilder<'_> {
             url: format!("{scheme}://{}", format_address(port)),
             data_dir: None,
             cache_dir: None,
+            memory_bytes: None,
             command: [self.options.wrapper.clone(), program, arguments].concat(),
         }
     }

@@ -30,6 +30,9 @@ pub struct Node {
     pub cache_dir: Option<PathBuf>,
     pub log_file: PathBuf,
     pub command: Vec<String>,
+    /// A serving process's share of the machine. It is a variable, which yields to a flag and which older programs ignore.
+    #[serde(skip)]
+    pub memory_bytes: Option<u64>,
 }
 
 impl Node {
@@ -40,6 +43,7 @@ impl Node {
             .args(arguments)
             // The launcher's own configuration file has settings that a node would reject.
             .env_remove("QUIRELOG_CONFIG")
+            .envs(self.memory_bytes.map(|size_bytes| ("QUIRELOG_MEMORY", size_bytes.to_string())))
             .stdin(Stdio::null())
             .stdout(log_file.try_clone()?)
             .stderr(log_file)

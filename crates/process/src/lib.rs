@@ -4,10 +4,10 @@ mod descriptors;
 mod logging;
 mod metric_descriptions;
 mod options;
+mod resource_limits;
 mod resources;
 mod stage_timer;
 mod text_file;
-mod thread_limit;
 
 use std::fs::DirBuilder;
 use std::io;
@@ -23,9 +23,9 @@ pub use metric_descriptions::METRIC_DESCRIPTIONS;
 pub use metrics_exporter_prometheus::PrometheusHandle;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder};
 pub use options::{describe_toml_error, parse_duration, parse_options, parse_size_bytes, try_parse_options};
+pub use resource_limits::{read_memory_limit_bytes, read_thread_limit};
 pub use stage_timer::{STAGE_METRIC_NAME, STAGE_NAMES, Stage, StageTimer};
 pub use text_file::read_text_file;
-pub use thread_limit::read_thread_limit;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
 

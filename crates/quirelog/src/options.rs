@@ -19,6 +19,10 @@ const SERVICE_THREAD_COUNT: usize = 16;
 const MIN_RETENTION: Duration = Duration::from_secs(600);
 const MIN_BACKUP_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_SQL_MEMORY_BYTES: u64 = 32 << 20;
+/// The default of `--memory-cache` for 1.5 to 3 GiB of memory, and for an unknown amount.
+const BASE_CACHE_BYTES: u64 = 192 << 20;
+/// With less, the tails have no room for a transaction of 8 MiB.
+const MIN_CACHE_BYTES: u64 = 32 << 20;
 
 /// Options of a serving process.
 #[derive(Clone, Debug, clap::Args)]
@@ -50,9 +54,13 @@ pub struct ServeOptions {
     #[arg(long, env = "QUIRELOG_MIN_ACTIVE_THREADS", value_name = "COUNT", default_value = "1")]
     pub min_active_threads: NonZeroUsize,
 
-    /// Memory for cached pack pages
-    #[arg(long, env = "QUIRELOG_MEMORY_CACHE", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "192MiB")]
-    pub memory_cache: u64,
+    /// Memory that this process may use, which sets the defaults of its caches. Give each process its share of a machine
+    /// that runs several [default: the machine's, or the limit of the process's cgroup]
+    #[arg(long, env = "QUIRELOG_MEMORY", value_name = "SIZE", value_parser = parse_size_bytes)]
+    pub memory: Option<u64>,
+    /// Memory for cached pack pages [default: 1/16 of --memory, and at least 192MiB unless that exceeds 1/8]
+    #[arg(long, env = "QUIRELOG_MEMORY_CACHE", value_name = "SIZE", value_parser = parse_size_bytes)]
+    pub memory_cache: Option<u64>,
     /// Disk space for the local copy of sessions, under --cache-dir. 0 turns it off [default: four fifths of the free
     /// space, shared with other serving processes on the disk]
     #[arg(long, env = "QUIRELOG_DISK_CACHE", value_name = "SIZE", value_parser = parse_size_bytes)]
@@ -60,9 +68,10 @@ pub struct ServeOptions {
     /// Bytes a second that all serving processes together may download to complete their local copies. 0 turns that off
     #[arg(long, env = "QUIRELOG_FILL_RATE", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "512MiB")]
     pub fill_rate: u64,
-    /// Memory for the pages that open sessions changed since their last checkpoint
-    #[arg(long, env = "QUIRELOG_TAIL_MEMORY", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "384MiB")]
-    pub tail_memory: u64,
+    /// Memory for the pages that open sessions changed since their last checkpoint [default: twice the default of
+    /// --memory-cache]
+    #[arg(long, env = "QUIRELOG_TAIL_MEMORY", value_name = "SIZE", value_parser = parse_size_bytes)]
+    pub tail_memory: Option<u64>,
     /// Memory for requests in progress, and as much again for unsent replies; beyond it they get `overloaded`
     #[arg(long, env = "QUIRELOG_REQUEST_MEMORY", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "256MiB")]
     pub request_memory: u64,
@@ -195,8 +204,9 @@ impl ServeOptions {
         config.pool.max_idle_connections = self.max_idle_connections;
         config.pool.schema_cache_bytes = self.schema_cache;
         config.pages.max_opens_per_s = self.max_open_rate.get();
-        config.pages.tail_memory_bytes = self.tail_memory;
-        config.pages.read.memory_cache_bytes = self.memory_cache;
+        let cache_bytes = compute_cache_bytes(self.memory.or_else(quirelog_process::read_memory_limit_bytes));
+        config.pages.tail_memory_bytes = self.tail_memory.unwrap_or(2 * cache_bytes);
+        config.pages.read.memory_cache_bytes = self.memory_cache.unwrap_or(cache_bytes);
         config.pages.read.fill_cluster_bytes_per_s = self.fill_rate;
         if let Some(directory) = &self.cache_dir {
             std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
@@ -206,5 +216,31 @@ impl ServeOptions {
             config.pages.read.disk_cache = Some(disk_cache);
         }
         Ok(config)
+    }
+}
+
+/// The default of `--memory-cache`. Together with the tails it takes 3/16 of a large machine, which leaves room for the kernel's
+/// cache of the local copy, and for a few processes that do not know of each other. See journal/cache-sizes.md.
+fn compute_cache_bytes(memory_bytes: Option<u64>) -> u64 {
+    let Some(memory_bytes) = memory_bytes else { return BASE_CACHE_BYTES };
+    (memory_bytes / 16).max((memory_bytes / 8).clamp(MIN_CACHE_BYTES, BASE_CACHE_BYTES))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn caches_follow_the_memory_unless_their_sizes_are_given() {
+        let compute_sizes_mib = |memory_mib: u64, tail_memory| {
+            let options = ServeOptions { memory: Some(memory_mib << 20), tail_memory, ..ServeOptions::new(["store"]) };
+            let pages = options.build_config(options.listen).unwrap().pages;
+            [pages.read.memory_cache_bytes >> 20, pages.tail_memory_bytes >> 20]
+        };
+        assert_eq!(compute_sizes_mib(0, None), [32, 64]);
+        assert_eq!(compute_sizes_mib(512, None), [64, 128]);
+        assert_eq!(compute_sizes_mib(2 << 10, None), [192, 384]);
+        assert_eq!(compute_sizes_mib(64 << 10, None), [4 << 10, 8 << 10]);
+        assert_eq!(compute_sizes_mib(64 << 10, Some(1 << 20)), [4 << 10, 1]);
     }
 }
