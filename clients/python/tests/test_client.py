@@ -63,6 +63,12 @@ def test_workflow_waits_for_its_signal(client: Client) -> None:
     assert session.get_workflow("w", wait_s=60).output["results"][0][0]["rows"] == [[7]]
 
 
+def test_start_waits_for_the_workflow(client: Client) -> None:
+    script = {"steps": [{"statements": [{"sql": "SELECT 7"}]}]}
+    workflow = client.get_session("awaited").start_workflow("w", "sql_script", script, wait_s=60)
+    assert workflow.is_started and workflow.output["results"][0][0]["rows"] == [[7]]
+
+
 def test_failed_workflow_is_found_and_retried(client: Client) -> None:
     session = client.get_session("failed/1")
     session.start_workflow("w", "sql_script", {"steps": [{"statements": [{"sql": "SELECT * FROM late"}]}]})

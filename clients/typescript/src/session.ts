@@ -235,11 +235,17 @@ export class Session {
 
   /**
    * Starts workflow `name` at most once per `workflowId`. If that id is in use, also by a workflow that has ended, it
-   * returns that workflow with `isStarted` false.
+   * returns that workflow with `isStarted` false. It waits up to `waitMs` for the workflow to finish.
    */
-  async startWorkflow(workflowId: string, name: string, input?: unknown): Promise<Workflow> {
+  async startWorkflow<Output = unknown>(
+    workflowId: string,
+    name: string,
+    input?: unknown,
+    { waitMs = 0, signal }: CallOptions & { waitMs?: number } = {},
+  ): Promise<Workflow<Output>> {
     const body = `{"name":${JSON.stringify(name)},"input":${this.#transport.codec.encodeWorkflowInput(name, input)}}`;
-    return await this.#run("PUT", buildWorkflowPath(workflowId), { decode: decodeWorkflow, body, key: generateKey() });
+    const path = buildWorkflowPath(workflowId) + (waitMs ? `?wait_ms=${Math.round(waitMs)}` : "");
+    return await this.#run("PUT", path, { decode: decodeWorkflow<Output>, body, key: generateKey(), waitMs, signal });
   }
 
   /** Returns the workflow once it has finished, or as it is after `waitMs`. */

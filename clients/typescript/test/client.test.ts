@@ -51,6 +51,12 @@ test("a script binds parameters as a transaction does", async () => {
   assert.deepEqual(results[0]?.rows, [[2n ** 63n - 1n, "real", Buffer.from([0, 255])]]);
 });
 
+test("a start waits for the workflow", async () => {
+  const script = { steps: [{ statements: [{ sql: "SELECT 7" }] }] };
+  const workflow = await client.getSession("awaited").startWorkflow("w", "sql_script", script, { waitMs: 60_000 });
+  assert.deepEqual([workflow.status, workflow.isStarted], ["completed", true]);
+});
+
 test("a payload keeps its digits and its field names", async () => {
   const session = client.getSession("payload");
   const payload = { net_amount: new ExactNumber("123456789012345678901.234567891"), id: 2n ** 70n };

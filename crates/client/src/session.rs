@@ -225,7 +225,24 @@ impl Session {
     /// Starts workflow `name` at most once per `workflow_id`. If that id is in use, also by a workflow that has ended,
     /// it returns that workflow with `is_started` false.
     pub async fn start_workflow(&self, workflow_id: &str, name: &str, input: Value) -> Result<Workflow, Error> {
-        let request = self.build_workflow_request(Method::PUT, workflow_id, "")?;
+        self.send_start(self.build_workflow_request(Method::PUT, workflow_id, "")?, name, input).await
+    }
+
+    /// As [`start_workflow`](Self::start_workflow) followed by [`wait_for_workflow`](Self::wait_for_workflow), in one
+    /// request. A short workflow is then one commit.
+    pub async fn run_workflow(
+        &self,
+        workflow_id: &str,
+        name: &str,
+        input: Value,
+        timeout: Duration,
+    ) -> Result<Workflow, Error> {
+        let request =
+            self.build_workflow_request(Method::PUT, workflow_id, &format!("?wait_ms={}", timeout.as_millis()));
+        self.send_start(request?.without_timeout(), name, input).await
+    }
+
+    async fn send_start(&self, request: Request, name: &str, input: Value) -> Result<Workflow, Error> {
         let input = to_raw_value(&input).expect("a `Value` serializes to JSON");
         self.client.call(request.with_json(&NewWorkflow { name: name.into(), input: Some(&input) })).await
     }

@@ -162,7 +162,11 @@ impl NodeBuilder<'_> {
         let node_count = u64::from(self.options.servers) + self.settings.store_ports.len() as u64;
         let memory_bytes = quirelog_process::read_memory_limit_bytes().filter(|_| var_os("QUIRELOG_MEMORY").is_none());
         let memory_bytes = memory_bytes.map(|size_bytes| size_bytes / node_count);
-        Node { cache_dir: Some(cache_directory), memory_bytes, ..self.build_node(name, Role::Server, port, program, arguments) }
+        Node {
+            cache_dir: Some(cache_directory),
+            memory_bytes,
+            ..self.build_node(name, Role::Server, port, program, arguments)
+        }
     }
 
     fn build_store(&self, index: usize, http_port: u16) -> Node {

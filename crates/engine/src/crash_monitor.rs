@@ -162,6 +162,12 @@ impl CrashMonitor {
         self.is_inherited(session, now_ms.saturating_sub(if has_crash { UNATTRIBUTED_REPEAT_PERIOD_MS } else { 0 }))
     }
 
+    /// As `may_repeat_fatal_request`, for a request whose first copy may be known to have been sent at `created_at_ms`.
+    pub fn may_be_fatal_request(&self, session: &SessionId, created_at_ms: Option<u64>, now_ms: u64) -> bool {
+        let created_at_ms = created_at_ms.unwrap_or(now_ms.saturating_sub(UNATTRIBUTED_REPEAT_PERIOD_MS));
+        self.is_inherited(session, created_at_ms) || self.may_repeat_fatal_request(session, now_ms)
+    }
+
     pub fn has_evidence(&self, session: &SessionId) -> bool {
         let first_code = CodeId { session: Some(session.clone()), unit: CodeUnit::Workflow { id: String::new() } };
         self.states.load().range(first_code..).next().is_some_and(|(code, _)| code.session.as_ref() == Some(session))

@@ -34,10 +34,9 @@ fn read_own_group_limit(controller: &str, file_names: &[&str]) -> Option<u64> {
 /// `groups` has a line `id:controllers:path` for each hierarchy. That of cgroup v2 names no controller.
 fn read_group_limit(mount_path: &Path, groups: &str, controller: &str, file_names: &[&str]) -> Option<u64> {
     let hierarchies = groups.lines().filter_map(|line| line.split_once(':')?.1.split_once(":/"));
-    let directories =
-        hierarchies.filter(|(controllers, _)| ["", controller].contains(controllers)).flat_map(|(controllers, path)| {
-            Path::new(path).ancestors().map(move |path| mount_path.join(controllers).join(path))
-        });
+    let directories = hierarchies.filter(|(controllers, _)| ["", controller].contains(controllers)).flat_map(
+        |(controllers, path)| Path::new(path).ancestors().map(move |path| mount_path.join(controllers).join(path)),
+    );
     let paths = directories.flat_map(|directory| file_names.iter().map(move |name| directory.join(name)));
     paths.filter_map(|path| read_to_string(path).ok()?.trim().parse().ok()).min()
 }

@@ -1,6 +1,7 @@
 //! Starts and signals that are part of a client's step. The step's idempotency key covers them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use quirelog_api::transaction::WorkflowActions;
 use quirelog_engine::error::{Error, ErrorCode, Result};
@@ -8,6 +9,7 @@ use quirelog_engine::idempotency_key::canonicalize_key;
 use quirelog_engine::session::{Session, Step};
 use quirelog_format::SessionId;
 use serde_json::value::RawValue;
+use uuid::Uuid;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::entry::MAX_VALUE_BYTES;
@@ -17,15 +19,18 @@ use crate::requests::{check_size, find_workflow};
 use crate::runtime::{Runtime, Task, WakeGuard};
 use crate::tables::lifecycle::{self, NewWorkflow};
 use crate::tables::{self, signals};
+use crate::time::convert_to_ms;
 use crate::{check_name, events};
 
 const MAX_ACTION_COUNT: usize = 1_000;
 
 /// A client's request to start a workflow.
 pub(crate) struct StartRequest {
-    id: String,
-    name: String,
-    input: String,
+    pub id: String,
+    pub name: String,
+    pub input: String,
+    /// When the first copy of the request was sent, if its idempotency key is a version 7 UUID.
+    pub created_at_ms: Option<u64>,
     hash: i64,
     /// Tells a retry of the request that started the workflow from another request.
     pub key_hash: i64,
@@ -39,13 +44,26 @@ impl StartRequest {
         check_name("workflow id", id)?;
         check_size("input", input, MAX_VALUE_BYTES)?;
         let hash = hash_request(&[name], input)? as i64;
-        let key_hash = xxh3_64(canonicalize_key(idempotency_key).as_bytes()) as i64;
-        Ok(Self { id: id.into(), name: name.into(), input: input.into(), hash, key_hash, validation })
+        let key = canonicalize_key(idempotency_key);
+        let key_hash = xxh3_64(key.as_bytes()) as i64;
+        let key_time = Uuid::try_parse(&key).ok().and_then(|uuid| uuid.get_timestamp()).map(|time| time.to_unix());
+        let created_at_ms =
+            key_time.map(|(seconds, nanoseconds)| Duration::new(seconds, nanoseconds)).map(convert_to_ms);
+        Ok(Self { id: id.into(), name: name.into(), input: input.into(), created_at_ms, hash, key_hash, validation })
+    }
+
+    pub fn is_valid(&self) -> bool {
+        self.validation.is_ok()
+    }
+
+    pub fn describe_workflow(&self) -> NewWorkflow<'_> {
+        let (Self { id, name, input, .. }, start_key_hash) = (self, Some(self.key_hash));
+        NewWorkflow { id, name, input, start_hash: self.hash, start_key_hash, sender: None, caller: None }
     }
 
     /// Returns the workflow's key, and false if it had been started before.
     pub fn insert_workflow(&self, step: &Step<'_>, session: &SessionId, tasks: &mut Vec<Task>) -> Result<(i64, bool)> {
-        let (db, Self { id, name, input, .. }) = (step.get_engine_connection(), self);
+        let (db, id) = (step.get_engine_connection(), &self.id);
         tables::ensure_tables(db, session)?;
         if let Some(row) = lifecycle::find_by_id(db, id)? {
             if row.start_hash != self.hash {
@@ -55,9 +73,7 @@ impl StartRequest {
             return Ok((row.key, false));
         }
         self.validation.clone()?;
-        let (start_hash, start_key_hash) = (self.hash, Some(self.key_hash));
-        let workflow = NewWorkflow { id, name, input, start_hash, start_key_hash, sender: None, caller: None };
-        tasks.extend(lifecycle::insert_workflow(db, &workflow, step.now_ms())?);
+        tasks.extend(lifecycle::insert_workflow(db, &self.describe_workflow(), step.now_ms())?);
         Ok((find_workflow(db, id)?.key, true))
     }
 }

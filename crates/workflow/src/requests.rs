@@ -10,11 +10,12 @@ use quirelog_engine::error::{Error, ErrorCode, Outcome, Result};
 use quirelog_engine::idempotency_key::canonicalize_key;
 use quirelog_engine::session::{Session, Step};
 use rusqlite::Connection;
+use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::actions::{StartRequest, validate_signal};
 use super::request_hash::hash_request;
-use super::runtime::{Runtime, Task, WakeGuard, WorkflowSession};
+use super::runtime::{Runtime, Task, WakeGuard, WorkflowSession, try_short_run};
 use super::tables::lifecycle::{self, WorkflowRow, build_ended_error};
 use super::tables::{self, import_marks, listing, signals};
 use super::time::convert_to_ms;
@@ -143,10 +144,18 @@ impl SessionWorkflows<'_> {
         input: &str,
         idempotency_key: &str,
         validation: Result<()>,
-        wait_timeout: Duration,
+        mut wait_timeout: Duration,
     ) -> Result<WorkflowInfo> {
-        let request = StartRequest::new(id, name, input, idempotency_key, validation)?;
+        let request = Arc::new(StartRequest::new(id, name, input, idempotency_key, validation)?);
         let session = self.runtime.engine.open_or_create_session(self.target).await?;
+        // The reply to a start that does not wait must not depend on the speed of the workflow's code.
+        if !wait_timeout.is_zero() {
+            let deadline = Instant::now() + wait_timeout.min(MAX_WAIT);
+            if let Some(workflow) = try_short_run(self.runtime, &session, &request, deadline).await? {
+                return Ok(workflow);
+            }
+            wait_timeout = deadline.saturating_duration_since(Instant::now());
+        }
         let (is_inserted, is_started) = (AtomicBool::new(false), AtomicBool::new(true));
         let write = self.write(&session, |step, tasks| {
             let (key, is_new) = request.insert_workflow(step, session.id(), tasks)?;
@@ -187,16 +196,14 @@ impl SessionWorkflows<'_> {
         if timeout.is_zero() || !workflow.status.is_active() {
             return Ok(workflow);
         }
-        let deadline = tokio::time::Instant::now() + timeout.min(MAX_WAIT);
+        let deadline = Instant::now() + timeout.min(MAX_WAIT);
         let mut watcher = session.workflows().watch(key);
         loop {
             let read = session.read(|step| {
                 listing::read_workflow(step, find_workflow(step.get_engine_connection(), &workflow.id)?.key)
             });
             let (result, gate) = read.await?.split();
-            if !result.as_ref().is_ok_and(|workflow| workflow.status.is_active())
-                || tokio::time::Instant::now() >= deadline
-            {
+            if !result.as_ref().is_ok_and(|workflow| workflow.status.is_active()) || Instant::now() >= deadline {
                 return gate.wait().await.and(result);
             }
             tokio::select! {

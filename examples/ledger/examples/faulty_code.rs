@@ -83,6 +83,14 @@ async fn run_faulty_workflow(context: Context, (site, fault): (String, Fault)) -
     Ok(())
 }
 
+async fn run_faulty_step(context: Context, fault: Fault) -> Result<()> {
+    let step = context.transact("fail", |_| {
+        meet_fault(fault);
+        Ok(())
+    });
+    step.await
+}
+
 /// An input whose decoding meets the fault that it names, if any.
 #[derive(serde::Deserialize)]
 #[serde(from = "Option<Fault>")]
@@ -176,6 +184,7 @@ fn main() -> ExitCode {
         .version(&std::env::var("RELEASE").unwrap_or_default())
         .migration(1, migration)
         .workflow("run_faulty_workflow", run_faulty_workflow)
+        .workflow("run_faulty_step", run_faulty_step)
         .workflow("wait_for_file", wait_for_file)
         .workflow("log_calls", log_calls)
         .workflow("make_slow_call", make_slow_call)

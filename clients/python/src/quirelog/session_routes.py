@@ -198,13 +198,16 @@ class SessionRoutes:
         return Operation("DELETE", f"{self._path}/snapshots/{encode_id(snapshot_id)}", ignore_reply)
 
     @declare_operation
-    def start_workflow(self, workflow_id: str, name: str, workflow_input: Any = None) -> Operation[Workflow]:
-        """Starts workflow `name` at most once per `workflow_id`.
+    def start_workflow(
+        self, workflow_id: str, name: str, workflow_input: Any = None, *, wait_s: float = 0
+    ) -> Operation[Workflow]:
+        """Starts workflow `name` at most once per `workflow_id`, and waits up to `wait_s` for it to finish.
 
         If that id is in use, also by a workflow that has ended, it returns that workflow with `is_started` false.
         """
         body = f'{{"name":{encode_json(name)},"input":{encode_workflow_input(name, workflow_input)}}}'
-        return Operation("PUT", self._build_workflow_path(workflow_id), self._decode_workflow, body, generate_key())
+        path = self._build_workflow_path(workflow_id) + (f"?wait_ms={round(wait_s * 1000)}" if wait_s else "")
+        return Operation("PUT", path, self._decode_workflow, body, generate_key(), wait_s=wait_s)
 
     @declare_operation
     def get_workflow(self, workflow_id: str, wait_s: float = 0) -> Operation[Workflow]:

@@ -218,6 +218,7 @@ impl<'a> TransactionRetryState<'a> {
     {
         let mut step = Step::new(transaction, self.executor, view.state().lsn.next(), summary);
         step.initial_size_bytes = view.state().size_bytes();
+        step.is_blocking = self.history.is_blocking;
         step
     }
 

@@ -130,11 +130,10 @@ impl Session {
     ///
     /// The inner error says why application SQL must not run. Return it from a transaction, whose gate then covers it.
     pub async fn migrate(self: &Arc<Self>, migrations: &Migrations) -> Result<Result<()>> {
-        let routes = &self.executor.resources.routes;
-        if self.migration.is_current(routes.load().map.migrations.revision) {
+        if self.is_migrated() {
             return Ok(Ok(()));
         }
-        let catalog = routes.load().map.migrations.clone();
+        let catalog = self.executor.resources.routes.load().map.migrations.clone();
         let result = if migrations.is_empty() && catalog.find_scripts(self.id().as_str()).is_none() {
             Box::pin(self.run_migrations(migrations, &catalog)).await
         } else {
@@ -144,6 +143,11 @@ impl Session {
             self.run_until_closed(task).await.flatten().flatten()
         };
         result.map_err(|error| error.with_outcome(Outcome::NotCommitted))
+    }
+
+    /// Whether an earlier `migrate` has found the session current, so that the next one would do nothing.
+    pub fn is_migrated(&self) -> bool {
+        self.migration.is_current(self.executor.resources.routes.load().map.migrations.revision)
     }
 
     /// Makes the next `migrate` read the version again, and repeat a migration that failed.

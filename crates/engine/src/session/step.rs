@@ -24,6 +24,7 @@ pub struct Step<'a> {
     pub(super) has_read_early_time: Cell<bool>,
     /// The database's size before a `write`.
     pub(super) initial_size_bytes: u64,
+    pub(super) is_blocking: bool,
     /// Only in `InteractiveTransaction::finish`, until the body takes it.
     pub(super) transaction_result: Option<Result<Vec<u8>>>,
     pub(super) has_transaction_written: bool,
@@ -44,6 +45,7 @@ impl<'a> Step<'a> {
             is_journaled: false,
             has_read_early_time: false.into(),
             initial_size_bytes: 0,
+            is_blocking: false,
             transaction_result: None,
             has_transaction_written: false,
         }
@@ -78,6 +80,11 @@ impl<'a> Step<'a> {
     /// Whether the step commits an interactive transaction that has run a write.
     pub fn has_transaction_written(&self) -> bool {
         self.has_transaction_written
+    }
+
+    /// Whether a `write` runs on a thread that may block, because its earlier runs were slow or missed many pages.
+    pub fn is_blocking(&self) -> bool {
+        self.is_blocking
     }
 
     /// Completes the `message` of an error from `user` with the sandbox rule that caused it, if one did.

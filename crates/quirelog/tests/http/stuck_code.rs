@@ -24,8 +24,8 @@ struct Latch {
     opened: Condvar,
 }
 
-static LATCHES: [Latch; 6] =
-    [const { Latch { entry_count: AtomicU32::new(0), is_open: Mutex::new(false), opened: Condvar::new() } }; 6];
+static LATCHES: [Latch; 8] =
+    [const { Latch { entry_count: AtomicU32::new(0), is_open: Mutex::new(false), opened: Condvar::new() } }; 8];
 
 impl Latch {
     fn sleep_until_open(&self) {
@@ -190,6 +190,24 @@ async fn hung_transaction_that_returns_on_the_same_owner_commits_nothing() {
     api.post("/v1/sessions/stuck/workflows/w/resume", json!({})).await.expect_ok();
     assert_eq!(wait_for_workflow(&api, "w").await["status"], "completed");
     assert_eq!(api.query_value("stuck", "SELECT count(*) FROM items").await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn workflow_that_hangs_in_the_transaction_of_its_start_is_paused_without_a_second_run() {
+    for (location, latch_index) in [("function", 6), ("sleeping_transaction", 7)] {
+        let cluster = start_cluster(1, Duration::from_millis(500)).await;
+        let (api, latch) = (cluster.api(0), &LATCHES[latch_index]);
+        let body = json!({"name": "get_stuck", "input": [location, latch_index]}).to_string();
+        let workflow = api.send("PUT", "/v1/sessions/stuck/workflows/w?wait_ms=55000", None, body).await.expect_ok();
+        assert_eq!((&workflow["status"], &workflow["is_started"]), (&json!("paused"), &json!(true)));
+        assert_eq!(workflow["error"], "the code hung: it computed or blocked for more than 1.5s without awaiting");
+        assert_eq!(latch.get_entry_count(), 1);
+
+        latch.open();
+        api.post("/v1/sessions/stuck/workflows/w/resume", json!({})).await.expect_ok();
+        assert_eq!(wait_for_workflow(&api, "w").await["status"], "completed");
+        assert_eq!(api.query_value("stuck", "SELECT count(*) FROM items").await, 1);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -26,6 +26,7 @@ mod retry_deadlines;
 mod retry_nesting;
 mod routes;
 mod sent_signals;
+mod short_runs;
 mod signals;
 mod step_identity;
 mod timers;

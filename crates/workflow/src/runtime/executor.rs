@@ -38,7 +38,8 @@ const RESIDENCY_MS_PER_ENTRY: u64 = 1;
 /// A nearer deadline is awaited in memory, because the shard is polled too rarely to serve it precisely.
 const NEAR_DEADLINE_MS: u64 = 2_000;
 
-static STEP_COUNTER: LazyLock<metrics::Counter> = LazyLock::new(|| metrics::counter!("quirelog_workflow_steps_total"));
+pub(super) static STEP_COUNTER: LazyLock<metrics::Counter> =
+    LazyLock::new(|| metrics::counter!("quirelog_workflow_steps_total"));
 
 struct Executor<'a> {
     runtime: &'a Arc<Runtime>,
@@ -570,7 +571,7 @@ impl Executor<'_> {
 }
 
 /// The entry of operation `id`, which must be delivered next. It is `None` if the code has dropped the step.
-fn build_entry(run: &mut dyn Run, id: OperationId, outcome: Outcome) -> Option<Entry> {
+pub(super) fn build_entry(run: &mut dyn Run, id: OperationId, outcome: Outcome) -> Option<Entry> {
     let operation = run.get_operations().get(id)?;
     let (step, argument_hash) = (operation.step.clone(), operation.argument_hash);
     let mut entry = Entry { step, outcome, argument_hash, trial_polls: Vec::new() };

@@ -12,24 +12,50 @@ use quirelog_engine::error::Result;
 use quirelog_engine::session::Session;
 use quirelog_format::SessionId;
 use quirelog_watchdog::{HangListener, SectionCrashListener, run_with_hang_timeout};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::runtime::Handle;
 
 use super::{RETRY_BACKOFF, Runtime, WorkflowSession};
 use crate::Status;
+use crate::actions::StartRequest;
+use crate::run_identity::hash_parts;
 use crate::tables::{self, lifecycle};
 
 /// The hang timeout exceeds the step timeout by half, and by at least this, so that slow SQL fails only its step.
 const MIN_TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
 
-/// The hung workflows whose pause is not durable yet, by session and key.
+/// The hung workflows whose pause is not durable yet.
 #[derive(Default)]
-pub struct HungWorkflows(Mutex<FxHashSet<(SessionId, i64)>>);
+pub struct HungWorkflows {
+    keys: Mutex<FxHashSet<(SessionId, i64)>>,
+    /// The reasons of those that hung in the transaction of their start, and so have no row until it is repeated.
+    starts: Mutex<FxHashMap<StartIdentity, String>>,
+}
+
+#[derive(PartialEq, Eq, Hash)]
+pub struct StartIdentity([u8; 16]);
+
+impl StartIdentity {
+    pub fn new(session: &SessionId, workflow_id: &str, name: &str, input: &str) -> Self {
+        Self(hash_parts([session.as_str(), workflow_id, name, input]))
+    }
+}
 
 impl HungWorkflows {
     pub fn contains(&self, session: &SessionId, key: i64) -> bool {
-        let workflows = self.0.lock();
+        let workflows = self.keys.lock();
         !workflows.is_empty() && workflows.contains(&(session.clone(), key))
+    }
+
+    /// Returns the reason for the pause. `identify_start` is called only if some start has hung.
+    pub fn find_start(&self, identify_start: impl FnOnce() -> StartIdentity) -> Option<String> {
+        let is_empty = self.starts.lock().is_empty();
+        let identity = (!is_empty).then(identify_start)?;
+        self.starts.lock().get(&identity).cloned()
+    }
+
+    pub fn remove_start(&self, identity: &StartIdentity) {
+        self.starts.lock().remove(identity);
     }
 }
 
@@ -37,15 +63,34 @@ impl HungWorkflows {
 pub struct HangGuard {
     runtime: Arc<Runtime>,
     session: Arc<Session>,
-    key: i64,
+    workflow: GuardedWorkflow,
     workflow_id: String,
     tokio_runtime: Handle,
 }
 
+enum GuardedWorkflow {
+    Stored { key: i64 },
+    Starting(Arc<StartRequest>),
+}
+
 impl HangGuard {
     pub(super) fn new(runtime: &Arc<Runtime>, session: &Arc<Session>, key: i64, workflow_id: String) -> Arc<Self> {
+        Self::for_workflow(runtime, session, GuardedWorkflow::Stored { key }, workflow_id)
+    }
+
+    /// For code that runs before the start of `request` has committed.
+    pub(super) fn for_start(runtime: &Arc<Runtime>, session: &Arc<Session>, request: &Arc<StartRequest>) -> Arc<Self> {
+        Self::for_workflow(runtime, session, GuardedWorkflow::Starting(request.clone()), request.id.clone())
+    }
+
+    fn for_workflow(
+        runtime: &Arc<Runtime>,
+        session: &Arc<Session>,
+        workflow: GuardedWorkflow,
+        workflow_id: String,
+    ) -> Arc<Self> {
         let (runtime, session) = (runtime.clone(), session.clone());
-        Arc::new(Self { runtime, session, key, workflow_id, tokio_runtime: Handle::current() })
+        Arc::new(Self { runtime, session, workflow, workflow_id, tokio_runtime: Handle::current() })
     }
 
     pub fn run_code<T>(self: &Arc<Self>, code: impl FnOnce() -> T) -> T {
@@ -55,23 +100,23 @@ impl HangGuard {
     }
 
     /// Gives up once another process owns the session. That one detects the hang again.
-    async fn pause_workflow(self: Arc<Self>, reason: String) {
+    async fn pause_workflow(self: Arc<Self>, key: i64, reason: String) {
         let (engine, id) = (&self.runtime.engine, self.session.id());
         tracing::error!(session = %id, workflow_id = self.workflow_id, reason, "pausing a hung workflow");
         let mut backoff = RETRY_BACKOFF;
-        while let Err(error) = self.write_pause(&reason).await {
+        while let Err(error) = self.write_pause(key, &reason).await {
             tracing::warn!(session = %id, %error, "cannot pause a hung workflow");
             if !error.is_retryable() || !engine.is_owner(id) {
                 break;
             }
             tokio::time::sleep(backoff.draw_delay()).await;
         }
-        self.runtime.hung_workflows.0.lock().remove(&(id.clone(), self.key));
+        self.runtime.hung_workflows.keys.lock().remove(&(id.clone(), key));
     }
 
-    async fn write_pause(&self, reason: &str) -> Result<()> {
+    async fn write_pause(&self, key: i64, reason: &str) -> Result<()> {
         let session = self.runtime.engine.open_session(self.session.id(), false).await?;
-        pause_until_resumed(&session, self.key, &self.workflow_id, reason).await
+        pause_until_resumed(&session, key, &self.workflow_id, reason).await
     }
 }
 
@@ -83,10 +128,21 @@ impl HangListener for HangGuard {
     }
 
     fn report_hang(self: Arc<Self>, timeout: Duration) {
-        self.runtime.hung_workflows.0.lock().insert((self.session.id().clone(), self.key));
-        self.session.abandon();
         let reason = format!("the code hung: it computed or blocked for more than {timeout:?} without awaiting");
-        self.tokio_runtime.clone().spawn(self.pause_workflow(reason));
+        let (hung_workflows, session_id) = (&self.runtime.hung_workflows, self.session.id());
+        match &self.workflow {
+            &GuardedWorkflow::Stored { key } => {
+                hung_workflows.keys.lock().insert((session_id.clone(), key));
+                self.session.abandon();
+                self.tokio_runtime.spawn(self.clone().pause_workflow(key, reason));
+            }
+            GuardedWorkflow::Starting(request) => {
+                let identity = StartIdentity::new(session_id, &request.id, &request.name, &request.input);
+                hung_workflows.starts.lock().insert(identity, reason.clone());
+                self.session.abandon();
+                tracing::error!(session = %session_id, workflow_id = request.id, reason, "a workflow hung in its start");
+            }
+        }
     }
 }
 

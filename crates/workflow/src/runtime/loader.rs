@@ -7,7 +7,7 @@ use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_engine::session::Session;
 use quirelog_workflow_protocol::RunInput;
 
-use super::hang::pause_until_resumed;
+use super::hang::{StartIdentity, pause_until_resumed};
 use super::import_pause::pause_marked_workflow;
 use super::worker_waits::defer_until_worker;
 use super::{HangGuard, Runtime, WorkflowSession};
@@ -64,6 +64,13 @@ pub async fn load_workflow(
         let Some(mut stored) = read_due_workflow(session, key).await? else { return Ok(None) };
         if stored.source.has_import_mark {
             return Box::pin(pause_marked_workflow(runtime, session, key, &stored.source.id)).await.map(|()| None);
+        }
+        let Source { id, name, input, .. } = &stored.source;
+        let identify_start = || StartIdentity::new(session.id(), id, name, input);
+        if let Some(reason) = runtime.hung_workflows.find_start(identify_start) {
+            Box::pin(pause_until_resumed(session, key, id, &reason)).await?;
+            runtime.hung_workflows.remove_start(&identify_start());
+            return Ok(None);
         }
         let input_bytes = stored.source.input.len();
         let mut run = None;

@@ -18,6 +18,7 @@ mod loader;
 mod recorder;
 mod resumption;
 mod retry;
+mod short_run;
 mod worker_waits;
 mod writer;
 
@@ -40,6 +41,8 @@ use quirelog_engine::{Engine, SessionWaker};
 use quirelog_format::SessionId;
 use quirelog_random::Backoff;
 use rustc_hash::FxHashMap;
+use short_run::ShortRunBackoffs;
+pub use short_run::try_short_run;
 use tokio::sync::futures::OwnedNotified;
 use tokio::sync::{Notify, Semaphore};
 
@@ -65,11 +68,13 @@ pub struct Runtime {
     pub workers: WorkerPool,
     peer: Weak<dyn Peer>,
     hung_workflows: HungWorkflows,
+    short_run_backoffs: ShortRunBackoffs,
 }
 
 impl Runtime {
     pub fn new(engine: Arc<Engine>, registry: Arc<Registry>, peer: Weak<dyn Peer>) -> Self {
-        Self { engine, registry, workers: WorkerPool::default(), peer, hung_workflows: HungWorkflows::default() }
+        let (workers, hung_workflows) = Default::default();
+        Self { short_run_backoffs: ShortRunBackoffs::new(&registry), engine, registry, workers, peer, hung_workflows }
     }
 
     /// Starts the background work that concerns no single session. It ends when the engine stops.

@@ -85,11 +85,10 @@ impl<'a> Recorder<'a> {
         let stable_step = operations.get(id).and_then(|operation| operations.stable_steps.derive_id(&operation.step));
         let Operation { step, work, .. } = operations.get_mut(id).expect("the operation is pending");
         let step = stable_step.as_ref().unwrap_or(step);
+        if let Some(outcome) = record_value(work, time_ms) {
+            return (outcome, None);
+        }
         let outcome = match work {
-            Work::Marker(version) => encode_entry(version),
-            Work::ReadClock => encode_entry(&convert_to_timestamp(time_ms)),
-            Work::DrawInteger => encode_entry(&quirelog_random::draw_value::<u64>()),
-            Work::DrawUuid => encode_entry(&quirelog_random::draw_uuid().to_string()),
             // Rounding up would let a message that races with a zero duration leave before the timer is due.
             Work::StartTimer(Timer::Duration { duration_ms: 0 }) => encode_entry(&convert_to_timestamp(time_ms)),
             Work::StartTimer(Timer::Duration { duration_ms }) => encode_entry(&convert_to_timestamp(
@@ -162,6 +161,17 @@ impl<'a> Recorder<'a> {
         let message = Message::Signal(Signal { id: id.clone(), workflow_id, name, payload, sender, binding });
         Ok((id, OutgoingMessage { target, message }))
     }
+}
+
+/// The outcome of `work`, if it only records a value. `time_ms` is the workflow's time.
+pub fn record_value(work: &Work, time_ms: u64) -> Option<Outcome> {
+    Some(match work {
+        Work::Marker(version) => encode_entry(version),
+        Work::ReadClock => encode_entry(&convert_to_timestamp(time_ms)),
+        Work::DrawInteger => encode_entry(&quirelog_random::draw_value::<u64>()),
+        Work::DrawUuid => encode_entry(&quirelog_random::draw_uuid().to_string()),
+        _ => return None,
+    })
 }
 
 fn split_message(result: Result<(String, OutgoingMessage), Error>) -> (Outcome, Option<OutgoingMessage>) {

@@ -205,17 +205,51 @@ fn allocate_journal_key(db: &Connection) -> Result<i64> {
 
 /// Returns the task that runs the workflow, unless an earlier workflow from the same sender holds it back.
 pub fn insert_workflow(db: &Connection, workflow: &NewWorkflow<'_>, now_ms: u64) -> Result<Option<Task>> {
+    let is_runnable = workflow.sender.map_or(Ok(None), |sender| find_first_from_sender(db, sender))?.is_none();
+    let key = insert_row(db, workflow, now_ms, is_runnable.then_some(now_ms), None)?;
+    Ok(is_runnable.then_some(Task::Execute(key)))
+}
+
+/// For a workflow without a sender or a caller that has returned `output` already. Returns its empty journal.
+pub fn insert_completed_workflow(
+    step: &Step<'_>,
+    workflow: &NewWorkflow<'_>,
+    output: &str,
+    now_ms: u64,
+    retention_ms: u64,
+) -> Result<Journal> {
+    let expires_at_ms = compute_expiry_ms(step, retention_ms);
+    let key = insert_row(step.get_engine_connection(), workflow, now_ms, expires_at_ms, Some(output))?;
+    Ok(Journal { key, version: JournalVersion::Two })
+}
+
+fn compute_expiry_ms(step: &Step<'_>, retention_ms: u64) -> Option<u64> {
+    let bucket_ms = (retention_ms / EXPIRY_BUCKET_COUNT).max(1);
+    step.read_time().latest_ms().saturating_add(retention_ms).checked_next_multiple_of(bucket_ms)
+}
+
+/// Returns the key. The workflow is completed if it has an `output`, and otherwise running.
+fn insert_row(
+    db: &Connection,
+    workflow: &NewWorkflow<'_>,
+    now_ms: u64,
+    wake_at_ms: Option<u64>,
+    output: Option<&str>,
+) -> Result<i64> {
     let NewWorkflow { id, name, input, start_hash, start_key_hash, sender, caller } = *workflow;
-    let key = allocate_journal_key(db)?;
-    let is_runnable = sender.map_or(Ok(None), |sender| find_first_from_sender(db, sender))?.is_none();
-    let wake_at = is_runnable.then_some(Millis(now_ms));
+    let (key, wake_at, caller) = (allocate_journal_key(db)?, wake_at_ms.map(Millis), caller.map(Json));
+    let status = if output.is_some() { Status::Completed } else { Status::Running };
     let sql = "INSERT INTO _quirelog_workflows \
         (key, id, name, status, wake_at_ms, cancellation, sender, journal_key, created_at_ms, start_hash, caller, \
-        start_key_hash) \
-        VALUES (?1, ?2, ?3, 'running', ?4, 0, ?5, ?1, ?6, ?7, ?8, ?9)";
-    execute(db, sql, (key, id, name, wake_at, sender, Millis(now_ms), start_hash, caller.map(Json), start_key_hash))?;
+        start_key_hash, output) \
+        VALUES (?1, ?2, ?3, ?4, ?5, 0, ?6, ?1, ?7, ?8, ?9, ?10, ?11)";
+    execute(
+        db,
+        sql,
+        (key, id, name, status, wake_at, sender, Millis(now_ms), start_hash, caller, start_key_hash, output),
+    )?;
     execute(db, "INSERT INTO _quirelog_workflow_inputs VALUES (?1, ?2)", (key, input))?;
-    Ok(is_runnable.then_some(Task::Execute(key)))
+    Ok(key)
 }
 
 /// Whether a request with `start_key_hash` started workflow `key`.
@@ -363,9 +397,7 @@ impl WorkflowRow {
             Err(error) if error.is_cancelled() => Status::Cancelled,
             Err(_) => Status::Failed,
         };
-        let bucket_ms = (retention_ms / EXPIRY_BUCKET_COUNT).max(1);
-        let expires_at_ms =
-            step.read_time().latest_ms().saturating_add(retention_ms).checked_next_multiple_of(bucket_ms);
+        let expires_at_ms = compute_expiry_ms(step, retention_ms);
         self.set_status(db, status, expires_at_ms, outcome.as_ref().err().map(Error::message))?;
         let sql = "SELECT id, caller FROM _quirelog_workflows WHERE key = ?1";
         let (callee_id, caller): (String, Option<Json<Caller>>) =

@@ -33,6 +33,16 @@ fn count_stopped_servers(cluster: &mut TestCluster) -> usize {
     cluster.list_nodes(Role::Server).iter().filter(|node| !cluster.is_running(&node.name)).count()
 }
 
+/// A process's sockets close, and its sessions fail over, before its exit can be seen.
+async fn count_crashes(cluster: &mut TestCluster) -> usize {
+    for node in cluster.list_nodes(Role::Server) {
+        let mut is_settled =
+            async || !cluster.is_running(&node.name) || reqwest::get(format!("{}/healthz", node.url)).await.is_ok();
+        wait_until("the process has exited or answers", async || is_settled().await.then_some(())).await;
+    }
+    count_stopped_servers(cluster)
+}
+
 /// `assignment` sets an environment variable.
 fn restart_servers(cluster: &mut TestCluster, assignment: &str) -> Result<()> {
     for mut node in cluster.list_nodes(Role::Server) {
@@ -64,13 +74,7 @@ async fn run_until_paused(site: &str, fault: &str, bystander_count: usize) -> Re
     for id in &bystander_ids {
         assert_eq!(session.wait_for_workflow(id, TIMEOUT).await?.status, "completed");
     }
-    // A process's sockets close, and its sessions fail over, before its exit can be seen.
-    for node in cluster.list_nodes(Role::Server) {
-        let mut is_settled =
-            async || !cluster.is_running(&node.name) || reqwest::get(format!("{}/healthz", node.url)).await.is_ok();
-        wait_until("the process has exited or answers", async || is_settled().await.then_some(())).await;
-    }
-    let crash_count = count_stopped_servers(&mut cluster);
+    let crash_count = count_crashes(&mut cluster).await;
 
     restart_servers(&mut cluster, "IS_FIXED=1")?;
     cluster.wait_until_ready().await?;
@@ -115,6 +119,22 @@ async fn workflow_that_uses_up_the_memory_is_paused_after_two_crashes() -> Resul
 async fn workflow_that_kills_its_process_without_notice_is_paused_after_three_crashes() -> Result<()> {
     let (reason, crash_count) = run_until_paused("attempt", "kill", 0).await?;
     assert!(reason.contains("lost repeatedly") && crash_count == 3, "{crash_count} crashes: {reason}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn workflow_that_ends_its_process_in_the_transaction_of_its_start_is_paused() -> Result<()> {
+    for (fault, expected_reason, expected_crash_count) in
+        [("abort", "SIGABRT", 1), ("kill_after_growth", "lost repeatedly", 2), ("kill", "lost repeatedly", 3)]
+    {
+        let mut cluster = start_faulty_cluster().await?;
+        let session = cluster.client.session("acme");
+        // Only a session that is open and migrated runs a workflow in its start.
+        session.transact(&[Statement::new("CREATE TABLE item (id)")]).await?;
+        let workflow = session.run_workflow("faulty", "run_faulty_step", json!(fault), TIMEOUT).await?;
+        assert!(workflow.status == "paused" && workflow.error.to_string().contains(expected_reason), "{workflow:?}");
+        assert_eq!(count_crashes(&mut cluster).await, expected_crash_count, "{fault}");
+    }
     Ok(())
 }
 
