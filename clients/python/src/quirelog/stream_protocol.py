@@ -98,7 +98,7 @@ class StreamProtocol:
         self._unsent_bytes = 0
         # Those of a WebSocket message, which a proxy may split.
         self._frames: list[Frame] = []
-        self._fragments: list[memoryview] = []
+        self._fragments = bytearray()
         try:
             uri = parse_uri(f"ws{url.removeprefix('http')}/v1/stream")
             self._websocket = ClientProtocol(uri, max_size=2 * MAX_FRAME_BYTES)
@@ -201,12 +201,13 @@ class StreamProtocol:
         if frames[0].opcode is Opcode.TEXT:
             return _parse_messages(data)
         if data[0] & FIRST_FRAGMENT_FLAG:
-            self._fragments = []
-        self._fragments.append(memoryview(data)[1:])
+            self._fragments.clear()
+        # A copy now lets the next frame reuse this one's memory, which saves its page faults.
+        self._fragments += memoryview(data)[1:]
         if not data[0] & LAST_FRAGMENT_FLAG:
             return []
-        fragments, self._fragments = self._fragments, []
-        return [_parse_message(b"".join(fragments))]
+        fragments, self._fragments = self._fragments, bytearray()
+        return [_parse_message(fragments)]
 
     def _add_message_with_body(
         self,

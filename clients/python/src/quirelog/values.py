@@ -213,7 +213,8 @@ _parse_results = msgspec.json.Decoder(list[Result]).decode
 
 def convert_blobs(results: list[Result], source: bytes) -> list[Result]:
     """Completes `results` in place. `source` is the JSON text that they were parsed from."""
-    if b'"$base64"' in source:
+    # A search for one byte is many times faster.
+    if b"$" in source and b'"$base64"' in source:
         for result in results:
             rows: list[Any] = result.rows
             for index, row in enumerate(rows):

@@ -33,10 +33,25 @@ pub fn get_min_json_size(value: ValueRef<'_>) -> usize {
         _ => 1,
     };
     match value {
+        ValueRef::Text(bytes) if !needs_escapes(bytes) => bytes.len(),
         ValueRef::Text(bytes) => bytes.iter().map(get_escaped_size).sum(),
         ValueRef::Blob(bytes) => bytes.len().div_ceil(3) * 4,
         _ => 0,
     }
+}
+
+/// Whether `text` has a control character, a quote or a backslash. It tests eight bytes at a time.
+fn needs_escapes(text: &[u8]) -> bool {
+    const ONES: u64 = u64::MAX / 0xff;
+    // Sets the high bit of some byte if a byte of `word` is below `limit`, and only then.
+    let flag_below = |word: u64, limit: u64| word.wrapping_sub(ONES * limit) & !word;
+    let (chunks, rest) = text.as_chunks();
+    let mut flags = 0;
+    for &chunk in chunks {
+        let word = u64::from_ne_bytes(chunk);
+        flags |= flag_below(word, 0x20) | flag_below(word ^ (ONES * 0x22), 1) | flag_below(word ^ (ONES * 0x5c), 1);
+    }
+    flags & (ONES * 0x80) != 0 || rest.iter().any(|byte| matches!(byte, ..0x20 | b'"' | b'\\'))
 }
 
 /// Appends the JSON form of the value in column `column_index` of a result row.
@@ -49,7 +64,13 @@ pub fn write_value(value: ValueRef<'_>, column_index: usize, output: &mut Vec<u8
         ValueRef::Real(_) => return Err(reject("an infinite real, which JSON cannot represent")),
         ValueRef::Text(bytes) => {
             let text = str::from_utf8(bytes).map_err(|_| reject("text that is not UTF-8; cast it to BLOB"))?;
-            write_json(&text, output);
+            if needs_escapes(bytes) {
+                write_json(&text, output);
+            } else {
+                output.push(b'"');
+                output.extend_from_slice(bytes);
+                output.push(b'"');
+            }
         }
         ValueRef::Blob(bytes) => write_json(&EncodedBlob::new(bytes), output),
     }
@@ -58,4 +79,22 @@ pub fn write_value(value: ValueRef<'_>, column_index: usize, output: &mut Vec<u8
 
 pub fn write_json(value: &impl Serialize, output: &mut Vec<u8>) {
     serde_json::to_writer(output, value).expect("scalars serialize to a vector without error");
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_is_written_and_sized_as_serde_json_writes_it() {
+        for character in '\0'..='\u{100}' {
+            for prefix_length in 0..17 {
+                let text = format!("{}{character}xxx", "x".repeat(prefix_length));
+                let (value, mut output) = (ValueRef::Text(text.as_bytes()), Vec::new());
+                write_value(value, 0, &mut output).unwrap();
+                assert_eq!(output, serde_json::to_vec(&text).unwrap());
+                assert_eq!(get_min_json_size(value) + 2, output.len());
+            }
+        }
+    }
 }
