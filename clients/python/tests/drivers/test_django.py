@@ -107,6 +107,15 @@ def test_atomic_blocks_and_savepoints_roll_back(ledger: None) -> None:
     assert (list_names(), committed) == (["kept", "autocommit"], ["kept"])
 
 
+def test_manual_transaction_rolls_back(ledger: None) -> None:
+    transaction.set_autocommit(False)
+    for name, end_transaction in [("lost", transaction.rollback), ("kept", transaction.commit)]:
+        Account.objects.create(name=name)
+        end_transaction()
+    transaction.set_autocommit(True)
+    assert list_names() == ["kept"]
+
+
 def test_atomic_block_that_the_server_ended_commits_nothing(ledger: None) -> None:
     with pytest.raises(IntegrityError), transaction.atomic():
         Account.objects.create(name="first")

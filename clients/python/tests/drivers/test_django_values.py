@@ -176,6 +176,11 @@ def test_decimal_arithmetic_matches_python(entries: list[Entry]) -> None:
         (F("amount") + F("rate") - F("amount"), lambda entry: entry.rate),
         (F("amount") * F("rate"), lambda entry: entry.amount * entry.rate),
         (F("amount") / F("rate"), lambda entry: SQLITE_PRECISION.divide(entry.amount, entry.rate)),
+        (sum([F("rate")] * 20, F("amount")), lambda entry: entry.amount + 20 * entry.rate),
+        (
+            Round(F("amount") * F("rate") * Decimal("1.123456"), 2),
+            lambda entry: (entry.amount * entry.rate * Decimal("1.123456")).quantize(CENT, ROUND_HALF_UP),
+        ),
         (F("rate") / 8, lambda entry: entry.rate / 8),
         (F("amount") % F("rate"), lambda entry: entry.amount % entry.rate),
         (Mod("amount", Decimal("0.05")), lambda entry: entry.amount % Decimal("0.05")),
@@ -225,6 +230,9 @@ def test_columns_store_what_django_reads(ledger: None) -> None:
     for _ in range(3):
         assert Entry.objects.filter(amount__gte=Decimal("0.10")).update(amount=F("amount") - Decimal("0.10")) == 1
     assert Entry.objects.filter(amount=0).update(due_on=F("issued_on") + timedelta(30), posted_at=F("issued_on")) == 1
+    Entry.objects.update(amount=Decimal("1234567890.12"))
+    Entry.objects.update(amount=F("amount") * Decimal("1.123456"))
+    assert Entry.objects.get().amount == Decimal("1386982703.56")
     entry.rate = Decimal("0.00005")
     Entry.objects.bulk_update([entry], ["rate"])
     midnight = datetime(2027, 1, 31, tzinfo=UTC)

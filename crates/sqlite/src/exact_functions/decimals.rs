@@ -12,9 +12,11 @@ use super::{FLAGS, create_error};
 /// Every decimal of this many digits survives the conversion to a float and back.
 const MAX_DIGIT_COUNT: NonZeroU64 = NonZeroU64::new(f64::DIGITS as u64).unwrap();
 const MAX_MAGNITUDE: f64 = 1e15;
+/// Bounds the size of intermediate results.
+const MAX_OPERATOR_COUNT: usize = 16;
 
 pub(super) fn install_functions(connection: &Connection) -> Result<()> {
-    connection.create_scalar_function(c"quirelog_decimal", 3, FLAGS, apply_operator)?;
+    connection.create_scalar_function(c"quirelog_decimal", -1, FLAGS, apply_operators)?;
     connection.create_window_function(c"quirelog_decimal_sum", 1, FLAGS, Summation { is_average: false })?;
     connection.create_window_function(c"quirelog_decimal_avg", 1, FLAGS, Summation { is_average: true })
 }
@@ -34,7 +36,7 @@ fn convert_to_float(value: &BigDecimal) -> Result<f64> {
     if value.digits() > MAX_DIGIT_COUNT.get() || float.abs() >= MAX_MAGNITUDE || !(float.is_normal() || value.is_zero())
     {
         return Err(create_error(format!(
-            "the decimal result {value} has more than the {MAX_DIGIT_COUNT} digits that SQLite can hold; round its operands"
+            "the decimal result {value} has more than the {MAX_DIGIT_COUNT} digits that SQLite can hold; round it"
         )));
     }
     Ok(float)
@@ -44,20 +46,29 @@ fn divide(dividend: &BigDecimal, divisor: &BigDecimal) -> BigDecimal {
     (dividend / divisor).with_precision_round(MAX_DIGIT_COUNT, RoundingMode::HalfUp)
 }
 
-fn apply_operator(context: &mut Context<'_>) -> Result<Option<f64>> {
-    let (Some(left), Some(right)) = (read_decimal(context, 0)?, read_decimal(context, 2)?) else { return Ok(None) };
-    let result = match context.get_raw(1).as_str().unwrap_or_default() {
-        "+" => left + right,
-        "-" => left - right,
-        "*" => left * right,
-        // As SQLite's own operators.
-        "/" | "%" if right.is_zero() => return Ok(None),
-        "/" => divide(&left, &right),
-        "%" => left % right,
-        // The type bounds the number of zeros that this appends.
-        "round" => left.with_scale_round(context.get::<i8>(2)?.into(), RoundingMode::HalfUp),
-        _ => return Err(create_error("the operator of quirelog_decimal must be +, -, *, /, % or round")),
-    };
+/// Only the last result must fit a float, so that a long product can be rounded.
+fn apply_operators(context: &mut Context<'_>) -> Result<Option<f64>> {
+    if context.len().is_multiple_of(2) || context.len() / 2 > MAX_OPERATOR_COUNT {
+        return Err(create_error(format!(
+            "quirelog_decimal takes a number, and then up to {MAX_OPERATOR_COUNT} pairs of an operator and a number"
+        )));
+    }
+    let Some(mut result) = read_decimal(context, 0)? else { return Ok(None) };
+    for index in (2..context.len()).step_by(2) {
+        let Some(operand) = read_decimal(context, index)? else { return Ok(None) };
+        result = match context.get_raw(index - 1).as_str().unwrap_or_default() {
+            "+" => result + operand,
+            "-" => result - operand,
+            "*" => result * operand,
+            // As SQLite's own operators.
+            "/" | "%" if operand.is_zero() => return Ok(None),
+            "/" => divide(&result, &operand),
+            "%" => result % operand,
+            // The type bounds the number of zeros that this appends.
+            "round" => result.with_scale_round(context.get::<i8>(index)?.into(), RoundingMode::HalfUp),
+            _ => return Err(create_error("an operator of quirelog_decimal must be +, -, *, /, % or round")),
+        };
+    }
     convert_to_float(&result).map(Some)
 }
 

@@ -9,13 +9,14 @@ from typing import Any
 
 from django.core.exceptions import FieldError
 from django.db import NotSupportedError
-from django.db.models import Avg, DateTimeField, ExpressionWrapper, Lookup, Sum
+from django.db.models import Avg, DateTimeField, ExpressionWrapper, Lookup, Sum, Value
 from django.db.models.expressions import CombinedExpression, DurationExpression, ExpressionList, TemporalSubtraction
 from django.db.models.functions import Cast, Mod, Random, Round
 
 from .operations import Fragment, fill_template
 
 DATE_TYPES = frozenset(["DateField", "DateTimeField"])
+MAX_OPERATOR_COUNT = 16
 MICROSECONDS_PER_DAY = 86_400_000_000
 
 _DECIMAL_OPERATORS = frozenset(["+", "-", "*", "/", "%%"])
@@ -36,10 +37,24 @@ def _join_fragments(template: str, *fragments: Fragment) -> Fragment:
     return template.format(*[sql for sql, _ in fragments]), [value for _, values in fragments for value in values]
 
 
-def _apply_decimal_operator(left: Fragment, operator: str, right: Fragment) -> Fragment:
-    """The outer CAST gives the result an affinity, so that it compares as a number with a parameter's text."""
-    template = f"CAST(quirelog_decimal(CAST({{}} AS NUMERIC), '{operator}', CAST({{}} AS NUMERIC)) AS NUMERIC)"
-    return _join_fragments(template, left, right)
+def _is_decimal_arithmetic(node: Any) -> bool:
+    if not isinstance(node, CombinedExpression) or isinstance(node, DurationExpression):
+        return False
+    type_names = {get_type_name(node.lhs), get_type_name(node.rhs)}
+    return node.connector in _DECIMAL_OPERATORS and "DecimalField" in type_names and "FloatField" not in type_names
+
+
+def _apply_decimal_operator(compiler: Any, left: Any, operator: str, right: Any) -> Fragment:
+    """Takes the operators of `left` into the same call, where intermediate results may have any number of digits."""
+    operators, operands = [operator], [right]
+    while len(operators) < MAX_OPERATOR_COUNT and _is_decimal_arithmetic(left):
+        operators.insert(0, left.connector)
+        operands.insert(0, left.rhs)
+        left = left.lhs
+    steps = "".join(f", '{name}', CAST({{}} AS NUMERIC)" for name in operators)
+    # The outer CAST gives the result an affinity, so that it compares as a number with a parameter's text.
+    template = f"CAST(quirelog_decimal(CAST({{}} AS NUMERIC){steps}) AS NUMERIC)"
+    return _join_fragments(template, *map(compiler.compile, [left, *operands]))
 
 
 @singledispatch
@@ -58,8 +73,8 @@ def _compile_arithmetic(node: Any, compiler: Any) -> Fragment | None:
         operands = compiler.compile(node.lhs), compiler.compile(node.rhs)
         difference: Fragment = compiler.connection.ops.subtract_temporals("DateTimeField", *operands)
         return difference
-    if node.connector in _DECIMAL_OPERATORS and "DecimalField" in type_names and "FloatField" not in type_names:
-        return _apply_decimal_operator(compiler.compile(node.lhs), node.connector, compiler.compile(node.rhs))
+    if _is_decimal_arithmetic(node):
+        return _apply_decimal_operator(compiler, node.lhs, node.connector, node.rhs)
     return None
 
 
@@ -104,8 +119,8 @@ def _compile_aggregate(node: Any, compiler: Any) -> Fragment | None:
 def _compile_decimal_function(node: Any, compiler: Any) -> Fragment | None:
     if get_type_name(node) != "DecimalField":
         return None
-    left, right = map(compiler.compile, node.get_source_expressions())
-    return _apply_decimal_operator(left, "round" if isinstance(node, Round) else "%%", right)
+    left, right = node.get_source_expressions()
+    return _apply_decimal_operator(compiler, left, "round" if isinstance(node, Round) else "%%", right)
 
 
 @compile_expression.register(Cast)
@@ -114,7 +129,7 @@ def _compile_cast(node: Any, compiler: Any) -> Fragment | None:
     (source,) = node.get_source_expressions()
     source_type, target_type = get_type_name(source), get_type_name(node)
     if target_type == "DecimalField" and node.output_field.decimal_places is not None:
-        return _apply_decimal_operator(compiler.compile(source), "round", ("%s", [node.output_field.decimal_places]))
+        return _apply_decimal_operator(compiler, source, "round", Value(node.output_field.decimal_places))
     if source_type == "DateTimeField" and target_type == "TimeField":
         return fill_template("substr({0}, 12)", compiler.compile(source))
     if source_type == target_type == "TimeField" or {source_type, target_type} <= DATE_TYPES:
