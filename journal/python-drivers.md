@@ -26,3 +26,29 @@ Two leaks between requests were found by reading Django, and have tests. A strea
 Where Django's SQLite backend is right, the tests compare with it, on 600 random rows in seven time zones. Where it is wrong (decimals, a date with a timestamp, a time with a duration), they compare with Python.
 
 Two assumptions were wrong. Registering a function does not make it callable, because the sandbox lists the functions of a plain connection. And jiff's `DateTime` parser ignores an offset, so the functions check for one.
+
+The first `quirelog_decimal` took one operator. So `1234567890.12 * 1.123456` was refused for its 18 digits, although the assignment would have rounded it to 12. It now takes a chain, and only the last result must fit.
+
+## Speed
+
+`clients/python/benchmark_drivers.py` ran three times, alternately with psycopg 3 on PostgreSQL 15, in one loopback-only network namespace with both stores in memory. The machine's 32 cores had a load of 100 to 125, so only large ratios mean anything.
+PostgreSQL was one unreplicated process, and Quirelog was `quirelog dev` with three stores: a release build from before the server's change below. The figures are ranges in ms, Quirelog's first.
+
+| | DB-API | SQLAlchemy | Django |
+| --- | --- | --- | --- |
+| One row in | 2.3-2.6, 0.3-0.4 | 3.6-4.9, 0.6-0.9 | 2.7-3.5, 0.4-0.6 |
+| One row out | 1.1-1.5, 0.2-0.3 | 2.5-3.0, 0.7-1.0 | 1.0-1.4, 0.4-0.6 |
+| 100,000 rows in | 1,530-2,030, 4,730-7,710 | 2,150-2,980, 3,510-5,770 | 2,770-3,050, 1,900-2,820 |
+| 32 MiB out | 400-800, 130-150 | 2,330-2,760, 1,550-2,550 | 1,000-1,670, 640-1,190 |
+
+So T4 is met only for rows in through DB-API and SQLAlchemy. Its worst gap, 32 MiB out through DB-API, got these changes:
+
+| Change | CPU time for one result, before and after |
+| --- | --- |
+| The client appends each fragment to one buffer, instead of keeping all frames until the last | 156-177 ms, 123-141 ms |
+| The client looks for `$` before it looks for `"$base64"` | 12 ms, 3.5 ms for that search. It is below the noise of the whole, and gains nothing on text with a `$` |
+| The server tests text for JSON escapes with a loop that the compiler could vectorize | No gain in a development build, which does not vectorize. Replaced by the next |
+| The server tests eight bytes at a time, and copies text that needs no escape | 185-205 ms, 89-103 ms of user time, in development builds some commits apart. An earlier run without the change took 136-155 ms |
+
+The gap remains. PostgreSQL sends rows while it produces them, whereas here the server builds the whole result, then sends it, and only then does the client parse it. Closing it needs streamed results.
+One row out costs about 0.5 ms of the Python client's CPU for its two requests, which is more than PostgreSQL's whole time.
