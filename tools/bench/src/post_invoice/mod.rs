@@ -126,6 +126,9 @@ async fn measure_quirelog(options: &PostInvoiceOptions) -> anyhow::Result<Vec<Ra
     let transport = Transport::Clients(clients.collect::<Result<_, _>>()?);
     let backend = QuirelogBackend::create_ledgers(&cluster, transport, options.workload.ledgers as usize).await?;
     let backend = backend.with_step(options.step, &workers.list_pids());
+    if options.step == StepKind::Workflow {
+        backend.run_first_workflows().await?;
+    }
     eprintln!("created {} ledgers in {:.1?}", options.workload.ledgers, start.elapsed());
     let data_directory = cluster.local.is_some().then(|| options.cluster.parent_dir.clone());
     measure_checked_rates(backend, data_directory, cluster.floor.clone(), &options.workload, &options.rates).await

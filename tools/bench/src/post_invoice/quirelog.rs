@@ -2,11 +2,11 @@
 
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use quirelog_client::{Client, Statement, StepReply};
+use quirelog_client::{Client, Session, Statement, StepReply};
 use serde_json::json;
 use uuid::Uuid;
 
-use super::step::{StepKind, build_statements, post_in_transaction, post_in_workflow};
+use super::step::{StepKind, build_statements, check_refusal, post_in_transaction, post_in_workflow};
 use super::workload::{Backend, Invoice, LedgerTotals};
 use crate::cluster::BenchCluster;
 use crate::cpu::RoleProcess;
@@ -98,6 +98,21 @@ impl QuirelogBackend {
         Self { step_kind, ..self }
     }
 
+    /// A ledger's first workflow creates the engine's tables for workflows, which is no part of a step's cost.
+    pub(super) async fn run_first_workflows(&self) -> anyhow::Result<()> {
+        let run_workflow = async |index| {
+            let (client, session) = self.get_session(index)?;
+            check_refusal(client, &session).await.with_context(|| format!("cannot run a workflow in ledger {index}"))
+        };
+        stream::iter(0..self.owners.len()).map(run_workflow).buffer_unordered(SETUP_CONCURRENCY).try_collect().await
+    }
+
+    fn get_session(&self, ledger_index: usize) -> anyhow::Result<(&Client, Session)> {
+        let Transport::Clients(clients) = &self.transport else { bail!("{:?} needs the Rust client", self.step_kind) };
+        let client = &clients[ledger_index % clients.len()];
+        Ok((client, client.session(self.format_session_id(ledger_index))))
+    }
+
     fn format_session_id(&self, ledger_index: usize) -> String {
         format!("bench-{:08x}-{ledger_index}", self.run_id)
     }
@@ -170,9 +185,7 @@ impl Backend for QuirelogBackend {
         if self.step_kind == StepKind::Batch {
             return self.send_invoice(&self.transport, invoice).await;
         }
-        let Transport::Clients(clients) = &self.transport else { bail!("{:?} needs the Rust client", self.step_kind) };
-        let client = &clients[invoice.ledger_index % clients.len()];
-        let session = client.session(self.format_session_id(invoice.ledger_index));
+        let (client, session) = self.get_session(invoice.ledger_index)?;
         match self.step_kind {
             StepKind::Workflow => Box::pin(post_in_workflow(client, &session, invoice)).await,
             _ => Box::pin(post_in_transaction(&session, invoice)).await,

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use quirelog::{Context, Error};
-use quirelog_client::{Client, Method, Session, Statement};
+use quirelog_client::{Client, Method, Session, Statement, Workflow};
 use rusqlite::params;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use uuid::Uuid;
 
 use super::workload::Invoice;
 
@@ -74,13 +75,24 @@ pub async fn post_in_transaction(session: &Session, invoice: &Invoice) -> anyhow
 pub async fn post_in_workflow(client: &Client, session: &Session, invoice: &Invoice) -> anyhow::Result<()> {
     let ([gross, revenue, tax], Invoice { invoice_id, customer_id, .. }) = (invoice.compute_postings(), *invoice);
     let input = WorkflowInput { invoice_id, customer_id, gross, revenue, tax, credit_limit: CREDIT_LIMIT };
-    let query = format!("?wait_ms={}", WORKFLOW_TIMEOUT.as_millis());
-    let request = session.build_workflow_request(Method::PUT, &invoice.idempotency_key.to_string(), &query)?;
-    let request = request.with_body(json!({"name": WORKFLOW_NAME, "input": input})).without_timeout();
-    let workflow: quirelog_client::Workflow = client.call(request).await?;
+    let workflow = run_workflow(client, session, invoice.idempotency_key, input).await?;
     // The output is the new balance, and no balance is negative.
     ensure!(workflow.output.as_i64() >= Some(gross), "wrong answer {workflow:?}");
     Ok(())
+}
+
+/// Runs a workflow whose invoice exceeds its credit limit, and so posts nothing.
+pub async fn check_refusal(client: &Client, session: &Session) -> anyhow::Result<()> {
+    let input = WorkflowInput { invoice_id: 0, customer_id: 0, gross: 1, revenue: -1, tax: 0, credit_limit: 0 };
+    let workflow = run_workflow(client, session, Uuid::now_v7(), input).await?;
+    ensure!(workflow.error.to_string().contains("exceeds the credit limit"), "wrong answer {workflow:?}");
+    Ok(())
+}
+
+async fn run_workflow(client: &Client, session: &Session, id: Uuid, input: WorkflowInput) -> anyhow::Result<Workflow> {
+    let query = format!("?wait_ms={}", WORKFLOW_TIMEOUT.as_millis());
+    let request = session.build_workflow_request(Method::PUT, &id.to_string(), &query)?;
+    Ok(client.call(request.with_body(json!({"name": WORKFLOW_NAME, "input": input})).without_timeout()).await?)
 }
 
 /// The workflow in Rust. Returns the new balance of the receivable account.
