@@ -39,7 +39,8 @@ The generator's figure includes creating, pacing and timing the steps.
 | 2,000 | HTTP | 223, 185, 212 | 522, 469, 499 |
 | 2,000 | Stream | 194, 170, 109 | 542, 520, 382 |
 
-At 20,000 steps/s, only the first run of each transport kept the rate. Two runs on streams had 2,002 and 3,550 retries, and one over HTTP had 9,174 and 9,983 failed steps. The retries were not traced.
+At 20,000 steps/s, only the first run of each transport kept the rate. Two runs on streams had 2,002 and 3,550 retries, and one over HTTP had 9,174 and 9,983 failed steps. A later run under a load average of 190 completed 6,100 of 20,000 steps/s, with 112,598 retries. The servers counted 23,140
+refusals as `overloaded` and 17 as `unavailable`, and no other error. So the cluster was starved of CPU time and shed load. The other retries reached no server as an error: they are probably the client's own throttle, and its copies of stalled attempts.
 
 **The table flatters the client.** In two further runs on streams whose median was about 2 ms, the generator took 66 and 76 us, and the serving processes 213 and 238. A client with idle threads pays a wake-up for most steps.
 At 2,000 steps/s there is nothing to batch, and the transports do not differ beyond the noise. Neither transport reached 60,000 steps/s on that machine, and two of six runs of that series were stopped after 40 s.
@@ -57,6 +58,7 @@ One profile at 20,000 steps/s, by symbol:
 | Generator: copies | 5% |
 
 **What is left.** The generator's pacing thread allocates each task, and another thread frees it. The client allocates the SQL of each `Statement`, the column names of each result, and a box and two timers for each attempt. None of that has been tuned.
+In later runs with one client, the generator took 44 to 93 us a step at 5,000 steps/s, and least when the replies were slowest, since they then arrive in larger batches.
 
 ## What the tests found
 
