@@ -93,7 +93,16 @@ and so could wait for pages that it did not need. No wrong result is known, sinc
 
 **The lock.** The idle timeout doubled up to 750 ms so that a slow function would finish. A function that always stalled for longer then held the lock for 750 ms in each run, until its retry timeout.
 No design serves both sides: a function that is silent for T, while others keep changing what it read, either delays them by T or does not commit. The others now win by default, with at most 40 ms.
-A client that prefers its own progress omits `conflict_count`. A client that was never silent kept the lock for 10 minutes; now the lock is released between two requests after 5 s, and taken again if no step was waiting.
+`--rerun-lock-timeout 750ms` restores the former choice, and a client that prefers its own progress omits `conflict_count`. A Python function paused between its read and its write of a row that one client
+updated every few milliseconds, with a retry timeout of 8 s. These are single runs of debug builds at a load average of 140:
+
+| Pause | Up to 750 ms: the function; the slowest batch | Up to 40 ms |
+| --- | --- | --- |
+| 25 ms | Commits in run 4; 29 ms | Commits in run 4; 28 ms |
+| 200 ms | Commits in run 7; 203 ms | Fails after 39 runs; 48 ms |
+| 1 s | Fails after 8 runs; 644 ms | Fails after 8 runs; 45 ms |
+
+A client that was never silent kept the lock for 10 minutes; now the lock is released between two requests after 5 s, and taken again if no step was waiting.
 
 ## Not done
 

@@ -107,6 +107,10 @@ pub struct ServeOptions {
     /// Most CPU time of one transaction or query
     #[arg(long, env = "QUIRELOG_STEP_TIMEOUT", value_name = "DURATION", value_parser = parse_duration, default_value = "30s")]
     pub step_timeout: Duration,
+    /// How long a transaction function that runs again after conflicts may pause and keep its session's lock. Raise it if slow
+    /// or distant functions do not commit on busy rows. The session's other steps then wait for as long
+    #[arg(long, env = "QUIRELOG_RERUN_LOCK_TIMEOUT", value_name = "DURATION", value_parser = parse_duration, default_value = "40ms")]
+    pub rerun_lock_timeout: Duration,
     /// How long a planned stop waits for external calls in progress, before the next owner repeats them
     #[arg(long, env = "QUIRELOG_DRAIN_TIMEOUT", value_name = "DURATION", value_parser = parse_duration, default_value = "10s")]
     pub drain_timeout: Duration,
@@ -197,6 +201,7 @@ impl ServeOptions {
         config.limits.work_memory_bytes = self.work_memory as usize;
         config.drain_timeout = self.drain_timeout;
         config.limits.retention = self.retention;
+        config.limits.rerun_lock_timeout = self.rerun_lock_timeout;
         config.limits.sqlite.execution_timeout = self.step_timeout;
         config.limits.sqlite.max_process_memory_bytes = self.sql_memory;
         config.limits.sqlite.max_memory_bytes = self.sql_memory / 2;
