@@ -30,6 +30,7 @@ because the whole function now holds the session's lock. That is the price of th
 | A start needs no page of the application's tables | It ran no application SQL | The attempt ends at `wait_ms`, or when a page cannot be read, and the ordinary start follows |
 
 Disabling the path for ten minutes after every takeover was rejected: it triples the records just when the cluster has lost a process.
+A repeat under the same key that came 10 s after the restart was paused after one crash for `abort`, and after four instead of three for `SIGKILL`.
 What remains is a caller that repeats a start under a **new** key, over a second after each takeover, when the code dies by a `SIGKILL` without growing. Each such request can end one process uncounted.
 
 ## Measurements
