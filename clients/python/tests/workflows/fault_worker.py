@@ -18,6 +18,7 @@ SINGLE_ATTEMPT = RetryPolicy(max_attempts=1)
 app = App(build_id="1")
 app.add_migration(1, "CREATE TABLE entry (workflow_id, item, token, idempotency_key, position)")
 app.add_migration(2, "CREATE TABLE credit (token)")
+app.add_migration(3, "CREATE TABLE script (workflow_id, random_value)")
 
 
 def post_entry(db: Transaction, row: list[object]) -> int:

@@ -37,6 +37,8 @@ class History:
     """The workflow id, item, token and idempotency key of each call."""
     ledgers: list[list[tuple[Any, ...]]] = field(default_factory=list)
     credits: list[str] = field(default_factory=list)
+    script_outputs: list[tuple[Any, ...]] = field(default_factory=list)
+    script_rows: list[tuple[Any, ...]] = field(default_factory=list)
 
 
 def check_history(history: History) -> None:
@@ -50,6 +52,7 @@ def check_history(history: History) -> None:
     assert set(history.attempts) == {row[:4] for row in rows}, "an attempt had another key or token than its row"
     assert len({row[3] for row in rows}) == len(rows), "two steps had the same key"
     assert sorted(history.credits) == sorted(row[2] for row in rows), "a call was lost or repeated"
+    assert sorted(history.script_rows) == sorted(history.script_outputs), "a short workflow returned another row"
 
 
 async def wait_for_output(session: AsyncSession, workflow_id: str) -> Any:
@@ -77,9 +80,18 @@ class Load:
             await session.start_workflow(workflow_id, "post_item", item)
             self.history.items |= {(receiver_id, item), (workflow_id, item)}
             self.history.positions[workflow_id, item] = await wait_for_output(session, workflow_id)
+            await self._run_script(session, f"script-{index}-{item}")
             self._item_counts[index] += 1
         await session.signal_workflow(receiver_id, "item")
         await wait_for_output(session, receiver_id)
+
+    async def _run_script(self, session: AsyncSession, workflow_id: str) -> None:
+        """A compiled workflow of one step commits with its start, if that waits."""
+        statement = {"sql": "INSERT INTO script VALUES (?, random()) RETURNING *", "params": [workflow_id]}
+        script = {"steps": [{"statements": [statement]}]}
+        workflow = await session.start_workflow(workflow_id, "sql_script", script, wait_s=5)
+        output = workflow.output or await wait_for_output(session, workflow_id)
+        self.history.script_outputs.append(tuple(output["results"][0][0]["rows"][0]))
 
     async def wait_for_progress(self) -> None:
         """Returns once every client has started and completed another workflow."""
@@ -128,6 +140,7 @@ async def record_history(cluster: FaultCluster, attempt_log_path: Path) -> Histo
             load.is_stopped = True
         for session in load.sessions:
             load.history.ledgers.append((await session.query("SELECT * FROM entry ORDER BY rowid")).results[0].rows)
+            load.history.script_rows += (await session.query("SELECT * FROM script")).results[0].rows
         for index in range(3):
             reply = await client.get_session(f"bank-{index}").query("SELECT token FROM credit")
             load.history.credits += [str(token) for (token,) in reply.results[0].rows]
@@ -168,6 +181,7 @@ CORRUPTIONS: dict[str, Callable[[History], History]] = {
         change_ledgers(history, lambda rows: [(*row[:3], "key", row[4]) for row in rows]),
         attempts=[(*attempt[:3], "key") for attempt in history.attempts],
     ),
+    "another row": lambda history: replace(history, script_rows=history.script_rows[1:]),
     "lost or repeated": lambda history: replace(history, credits=history.credits[1:]),
 }
 
