@@ -50,6 +50,7 @@ A second model read the code and ran it on small tmpfs disks.
   for a second with no replica, so the leader also admits it only after its report is stored. Sending the capacity with the announcement was rejected, since an operator can register a node that does not run yet.
 - **`cluster remove` dropped the replicas that had nowhere to go**, and left two voters with no alert. That is the next command after a drain that does not end. It is refused now, and the drain names the cause.
 - **A group of two lost its draining replica** to the one disk with room, and stayed at two. Missing replicas now come first. Without reports each rule gives the old result, so earlier logs replay as they did.
+- **A node that returned with 200 MiB free refused every snapshot and logged nothing.** Only a counter rose. It now logs the sizes once a minute.
 
 Not changed: the estimate follows the current hot bytes, so near a disk's limit a swing of over 10% can move a replica back and forth. A drain accepts two replicas in one zone if only that zone has room.
 

@@ -6,13 +6,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use quirelog_protocol::disk_usage::DiskReport;
 
-use super::config::{NodeConfig, TICK_MS};
+use super::config::{NodeConfig, TICK_MS, to_ticks};
 
 /// More would only delay the first complete replica, and make their leaders retain more of their logs.
 const MAX_DOWNLOAD_COUNT: usize = 2;
 /// A snapshot leaves this much free for the node's other replicas, or an eighth of the data directory if that is more.
 const MIN_RESERVE_BYTES: u64 = 256 << 20;
 const RESERVE_DIVISOR: u64 = 8;
+const WARNING_INTERVAL_TICKS: u64 = to_ticks(60_000);
 
 #[derive(Default)]
 pub struct SnapshotIntake {
@@ -22,6 +23,8 @@ pub struct SnapshotIntake {
     remaining_bytes: Vec<Arc<AtomicU64>>,
     /// Received beyond the rate.
     excess_bytes: u64,
+    /// Until the next warning of a refusal.
+    warning_delay_ticks: u64,
 }
 
 /// Held for as long as a download lasts.
@@ -38,6 +41,15 @@ impl SnapshotIntake {
         self.remaining_bytes.retain(|bytes| Arc::strong_count(bytes) > 1);
         let promised_bytes: u64 = self.remaining_bytes.iter().map(|bytes| bytes.load(Ordering::Relaxed)).sum();
         if !self.has_space(size_bytes) {
+            if self.warning_delay_ticks == 0 {
+                self.warning_delay_ticks = WARNING_INTERVAL_TICKS;
+                let available_bytes = self.disk.as_ref().map(|disk| disk.available_bytes);
+                tracing::warn!(
+                    size_bytes,
+                    available_bytes,
+                    "a replica cannot catch up: the disk has no room for its snapshot"
+                );
+            }
             return Err(Refusal::NoSpace);
         }
         if self.remaining_bytes.len() >= MAX_DOWNLOAD_COUNT || !self.has_space(promised_bytes + size_bytes) {
@@ -67,6 +79,7 @@ impl SnapshotIntake {
 
     pub fn handle_tick(&mut self, config: &NodeConfig) {
         self.excess_bytes = self.excess_bytes.saturating_sub(get_tick_bytes(config));
+        self.warning_delay_ticks = self.warning_delay_ticks.saturating_sub(1);
     }
 }
 
