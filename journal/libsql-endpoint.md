@@ -43,7 +43,7 @@ That happens in the engine, for statements in the mode `driver`, so that other d
 ## What went wrong
 
 - `last_insert_rowid()` is 0 in each step, so a statement that follows an earlier commit on its stream would silently store 0. The first rule allowed it after any write of the same transaction, also an `UPDATE`
-  or a `SAVEPOINT`. Each function now needs a statement that sets it.
+  or a `SAVEPOINT`. The second required a statement that sets the function, and [was wrong too](#counters-of-earlier-transactions).
 - The first rule for ids refused only a final `/db`. The id `a/db/x` in a URL without its own `/db/` reaches `a` too.
 - `libsql` for Node got "expected 1 params, but got 0" for a named parameter. A logging server showed that it sends no value. Binding null would have hidden that.
 
@@ -55,7 +55,21 @@ That happens in the engine, for statements in the mode `driver`, so that other d
 | The errors of a request were outside its limit on results | They count |
 | `pragma_table_list()` listed the engine's tables | An empty list counts as no arguments |
 | The dialect `turso`, which the manual named, changes a column with `ALTER COLUMN ... TO`, an extension of libSQL. The test's schema also added a `CHECK`, which forces a rebuild | The manual names the dialect `sqlite`. Its `push` sends each statement on its own connection, so it cannot rebuild a parent, and leaves `__new_TABLE` behind |
-| `last_insert_rowid()` is 0 after an `INSERT OR IGNORE` that inserted nothing, and in a default or `CREATE TABLE AS` | Open. A rule on a statement's text cannot see these. The counters would have to travel in the baton, and the engine would have to accept them |
+| `last_insert_rowid()` is 0 after an `INSERT OR IGNORE` that inserted nothing, and in a default or `CREATE TABLE AS` | A rule on a statement's text cannot see these, so [the functions themselves fail](#counters-of-earlier-transactions) |
+
+## Counters of earlier transactions
+
+Two bugs in the rule on a statement's text called for another design. Python's DB-API driver had the same fault with no guard at all: after a commit, all three functions and `lastrowid` were 0.
+
+| Option | Result |
+| --- | --- |
+| Carry the counters in the baton, and start the step from them | Not built. It refuses least, but needs new fields in requests and results, and state in each driver. After a failed step or an unknown outcome there is no value to carry, so it needs a refusal as well |
+| Fail if the value is 0 and no top-level statement has set it | Not built. It refuses the rowid 0, and a trigger that tests `changes() = 0` after its own `UPDATE` |
+| **Start from a sentinel, on which the function fails** | Chosen. SQLite overwrites the sentinel exactly when it sets the counter, wherever the call is. The mode `driver` selects it, so it covers every driver without a change to any |
+
+The price is that the server does not know whether a connection is new. So a call fails also where SQLite would return its initial 0, and `total_changes()` always fails. A row whose rowid equals the sentinel causes a false refusal.
+
+The sentinel needs a setter for `changes()`, which is one assignment in `sqlite.c`. That also replaces the virtual table whose `DELETE` reset it for each step.
 
 ## Tests
 

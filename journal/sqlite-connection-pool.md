@@ -38,7 +38,7 @@ fingerprint, swaps the page source, and resets the page cache unless the connect
   `ANALYZE` keep table contents in the connection, so those connections serve only the state that they last saw.
 - **Two statement caches** over one C handle keep engine statements from user code. The authorizer is installed once and
   reads a flag, because installing it expires every statement.
-- **`changes()` has no setter.** It is reset by a `DELETE ... WHERE 0` on an eponymous virtual table.
+- **`changes()` has no setter.** It was reset by a `DELETE ... WHERE 0` on an eponymous virtual table, until [`sqlite.c` got one](libsql-endpoint.md#counters-of-earlier-transactions).
 
 ## Wrong guesses and known gaps
 

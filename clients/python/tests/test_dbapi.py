@@ -36,6 +36,16 @@ def test_cursor_describes_and_fetches_its_result(connection: dbapi.Connection) -
     assert (cursor.fetchone(), cursor.fetchmany(), cursor.fetchall(), cursor.fetchone()) == (row, [row], [row], None)
 
 
+def test_counters_of_an_earlier_transaction_are_refused(connection: dbapi.Connection) -> None:
+    with connection:
+        connection.execute("INSERT INTO account VALUES (7, 'cash')")
+        assert connection.execute("SELECT last_insert_rowid(), changes()").fetchone() == (7, 1)
+    for name in ["last_insert_rowid", "changes", "total_changes"]:
+        with pytest.raises(dbapi.OperationalError, match=rf"{name}\(\) is unknown"):
+            connection.execute(f"SELECT {name}()")
+    assert connection.execute("INSERT OR IGNORE INTO account VALUES (7, 'cash')").lastrowid is None
+
+
 def test_only_a_commit_keeps_changes(connection: dbapi.Connection) -> None:
     connection.execute("INSERT INTO account (name) VALUES ('lost')")
     connection.rollback()

@@ -16,7 +16,7 @@ use crate::foreign_keys::{RESET_VIOLATION_COUNT_SQL, has_orphan_list};
 use crate::memory_budget::{MemoryBudget, get_exceeded_memory_limit};
 use crate::sandbox::count_reserved_objects;
 use crate::schema::SchemaFingerprint;
-use crate::transaction::{execute_cached, reset_changes, roll_back_if_open, run_restricted};
+use crate::transaction::{execute_cached, roll_back_if_open, run_restricted};
 use crate::{Error, Limits, PoolOptions, Transaction};
 
 /// With these two, an idle connection holds little memory whatever it last ran.
@@ -223,21 +223,10 @@ impl PooledConnection {
             && !handle.have_settings_changed();
     }
 
-    /// Makes `changes()` 0 in a transaction of its own.
-    pub fn reset_changes(&self) -> Result<(), Failure> {
-        let context = self.handle.context();
-        context.is_read_only.set(false);
-        context.may_commit.set(true);
-        context.resolve_result(reset_changes(&self.handle))
-    }
-
     pub fn begin(&self, access: Access) -> Result<(), Failure> {
         let (handle, context) = (&self.handle, self.handle.context());
         if context.limits.get().allows_long_patterns {
             context.resolve_result(handle.replace_pattern_functions())?;
-        }
-        if access == Access::Read {
-            self.reset_changes()?;
         }
         context.is_read_only.set(access == Access::Read);
         if access != Access::Autocommit {

@@ -38,7 +38,8 @@ pub(crate) struct Context {
     pub has_refused_allocation: Cell<bool>,
     /// The transaction has run a step, so its base state is not the one that the next step starts from.
     pub has_run_step: Cell<bool>,
-    pub total_changes_at_start: Cell<u64>,
+    /// `None` after `forget_initial_counters`.
+    pub total_changes_at_start: Cell<Option<i64>>,
     /// The Unix time that SQL reads in this transaction instead of the system clock.
     pub fixed_time_ms: Cell<Option<u64>>,
     pub random: RandomSource,
@@ -65,7 +66,7 @@ impl Context {
             is_interruptible: Cell::new(false),
             has_refused_allocation: Cell::new(false),
             has_run_step: Cell::new(false),
-            total_changes_at_start: Cell::new(0),
+            total_changes_at_start: Cell::new(Some(0)),
             fixed_time_ms: Cell::new(None),
             random: RandomSource::default(),
             source_panic: Cell::new(None),

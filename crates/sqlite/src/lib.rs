@@ -36,7 +36,10 @@ mod transaction;
 
 pub use database::Database;
 pub use error::{Error, LimitExceeded};
-pub use ffi::{initialize_sqlite, list_column_types, release_free_memory, visit_column_names};
+pub use ffi::{
+    forget_initial_counters, get_last_insert_rowid, initialize_sqlite, list_column_types, release_free_memory,
+    visit_column_names,
+};
 pub use import::{FileSplitter, set_user_actions_enabled};
 pub use memory_budget::reserve_transaction_memory;
 pub use options::{Limits, PoolOptions};

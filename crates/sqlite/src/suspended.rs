@@ -80,8 +80,6 @@ impl Database {
         };
         let mut transaction = run_on_sql_stack(begin).map_err(Error::Io).flatten()?;
         let step = transaction.run_call(source, limits, |connection| {
-            // Inside the transaction, the reset would count as a write.
-            connection.reset_changes()?;
             connection.begin(access)?;
             let step = connection.run_body(|transaction| transaction.begin_suspended_step());
             step.map_err(|error| error.replace_body(Error::Sqlite))

@@ -6,7 +6,7 @@ use rusqlite::{Connection, ffi};
 
 use crate::connection::SchemaProperties;
 use crate::error::{Failure, create_sql_error};
-use crate::ffi::{Handle, RESET_CHANGES_SQL};
+use crate::ffi::Handle;
 use crate::foreign_keys::DROP_ORPHAN_LIST_SQL;
 use crate::sandbox::{check_user_schema, count_reserved_objects};
 use crate::step_check::StepRecord;
@@ -227,9 +227,7 @@ impl<'a> Transaction<'a> {
                 .observer
                 .start_step(handle.get_engine_connection(), context.sandbox.has_compiled_ddl.get())?;
         }
-        reset_changes(handle)?;
-        handle.reset_last_insert_rowid();
-        context.total_changes_at_start.set(handle.get_engine_connection().total_changes());
+        handle.reset_counters();
         handle.set_max_value_size(context.limits.get().max_value_size_bytes);
         context.sandbox.denial_reason.take();
         if !context.is_read_only.get() {
@@ -331,11 +329,6 @@ pub(crate) fn run_restricted<T>(handle: &Handle, code: impl FnOnce() -> T) -> T 
     context.sandbox.is_active.set(false);
     handle.set_max_value_size(u32::MAX);
     value
-}
-
-/// Makes `changes()` 0. That takes the write lock.
-pub(crate) fn reset_changes(handle: &Handle) -> rusqlite::Result<()> {
-    if handle.get_engine_connection().changes() == 0 { Ok(()) } else { execute_cached(handle, RESET_CHANGES_SQL) }
 }
 
 pub(crate) fn execute_cached(handle: &Handle, sql: &str) -> rusqlite::Result<()> {

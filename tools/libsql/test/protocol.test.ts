@@ -108,15 +108,54 @@ test("a repeated pipeline does not report that its committed transaction was los
   assert.deepEqual(await queryRows(session, "SELECT * FROM t"), [[1]]);
 });
 
-/** See `journal/libsql-endpoint.md`. It asserts the wrong value, so a fix must invert it. */
-test("known_issue_last_insert_rowid_of_an_earlier_transaction_is_reported_or_refused", async () => {
+const COUNTER_SCHEMA = [
+  "CREATE TABLE t (a UNIQUE)",
+  "CREATE TABLE copy (rowid_copy DEFAULT (last_insert_rowid()), change_count DEFAULT (changes()))",
+  "CREATE TABLE keyed (a PRIMARY KEY) WITHOUT ROWID",
+  "CREATE VIEW counters AS SELECT changes()",
+  "INSERT INTO t VALUES (7)",
+];
+
+test("a function that would report on an earlier transaction fails", async () => {
   const { url, session } = openLedger();
-  const script = ["CREATE TABLE t (a)", "INSERT INTO t VALUES (7)", "CREATE TABLE u AS SELECT last_insert_rowid()"];
-  await sendPipeline(
+  const { baton } = await sendPipeline(
     url,
-    script.map((sql) => execute(sql)),
+    COUNTER_SCHEMA.map((sql) => execute(sql)),
   );
-  assert.deepEqual(await queryRows(session, "SELECT * FROM u"), [[0]]);
+  for (const [name, ...statements] of [
+    ["last_insert_rowid", "CREATE TABLE u AS SELECT last_insert_rowid()"],
+    ["last_insert_rowid", "INSERT INTO copy (change_count) VALUES (1)"],
+    ["last_insert_rowid", "INSERT OR IGNORE INTO t VALUES (7)", "SELECT last_insert_rowid()"],
+    ["last_insert_rowid", "INSERT INTO keyed VALUES (1)", "SELECT last_insert_rowid()"],
+    ["changes", "CREATE TABLE u AS SELECT changes()"],
+    ["changes", "INSERT INTO copy (rowid_copy) VALUES (1)"],
+    ["changes", "SELECT * FROM counters"],
+    ["total_changes", "INSERT INTO t VALUES (8)", "SELECT total_changes()"],
+  ]) {
+    const requests = ["BEGIN", ...statements, "COMMIT"].map((sql) => execute(sql));
+    const messages = listMessages(await sendPipeline(url, requests, baton));
+    assert.match(messages.splice(-2, 1).join(), new RegExp(`\\b${name}\\(\\) is unknown`), statements.join());
+    assert.deepEqual(new Set(messages), new Set(["ok"]));
+  }
+  assert.deepEqual(await queryRows(session, "SELECT * FROM copy"), []);
+});
+
+test("a counter that the transaction has set to 0 is reported, also in a trigger", async () => {
+  const { url, session } = openLedger();
+  const script = [
+    ...COUNTER_SCHEMA,
+    `CREATE TRIGGER upsert BEFORE INSERT ON keyed BEGIN
+      UPDATE t SET a = a WHERE a = new.a; INSERT INTO t SELECT new.a WHERE changes() = 0; END`,
+    "INSERT INTO keyed VALUES (8)",
+    "BEGIN",
+    "INSERT INTO t (rowid, a) VALUES (0, 9)",
+    "DELETE FROM t WHERE 0",
+    "INSERT INTO copy DEFAULT VALUES",
+    "COMMIT",
+  ];
+  const requests = script.map((sql) => execute(sql));
+  assert.deepEqual(new Set(listMessages(await sendPipeline(url, requests))), new Set(["ok"]));
+  assert.deepEqual(await queryRows(session, "SELECT *, (SELECT sum(a) FROM t) FROM copy"), [[0, 0, 24]]);
 });
 
 test("describe sees the transaction's schema and runs nothing", async () => {

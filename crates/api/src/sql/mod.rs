@@ -55,7 +55,7 @@ pub struct StatementResult {
     /// Only for a statement with a `mode`: the declared type of each column, or null for an expression.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub column_types: Option<Vec<Option<String>>>,
-    /// Only for the mode `driver`: the value of `last_insert_rowid()` after the statement.
+    /// Only for the mode `driver`: the value of `last_insert_rowid()` after the statement, if the transaction has inserted a rowid.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub last_insert_rowid: Option<i64>,
     /// Only for the mode `describe`.

@@ -63,6 +63,8 @@ impl Statement<'_> {
 #[serde(rename_all = "snake_case")]
 pub enum StatementMode {
     /// The result has `column_types` and `last_insert_rowid`, and a query of the schema omits the engine's tables and views.
+    /// For the rest of the transaction, `last_insert_rowid()`, `changes()` and `total_changes()` fail where SQLite would report on
+    /// an earlier transaction.
     Driver,
     /// The statement is only compiled, and `params` is ignored. The result has `column_types` and `description`.
     Describe,

@@ -4,7 +4,9 @@ use std::sync::LazyLock;
 
 use memchr::memmem::Finder;
 use quirelog_api::sql::{StatementDescription, StatementMode};
-use quirelog_sqlite::{list_column_types, reserve_transaction_memory, visit_column_names};
+use quirelog_sqlite::{
+    forget_initial_counters, get_last_insert_rowid, list_column_types, reserve_transaction_memory, visit_column_names,
+};
 use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 
@@ -76,7 +78,10 @@ pub(crate) fn execute_statement(
     }
     let sql = match statement.mode {
         None => statement.sql.as_ref().into(),
-        Some(StatementMode::Driver) => hide_engine_objects(&statement.sql),
+        Some(StatementMode::Driver) => {
+            forget_initial_counters(connection);
+            hide_engine_objects(&statement.sql)
+        }
         Some(StatementMode::Describe) => {
             return describe_statement(connection, &statement.sql, max_result_bytes, output);
         }
@@ -134,7 +139,7 @@ pub(crate) fn execute_statement(
     if statement.mode.is_some() {
         write_column_types(connection, prepared, max_result_bytes, output)?;
         output.extend_from_slice(br#","last_insert_rowid":"#);
-        write_json(&connection.last_insert_rowid(), output);
+        write_json(&get_last_insert_rowid(connection), output);
     }
     output.push(b'}');
     check_result_size(output.len(), max_result_bytes)

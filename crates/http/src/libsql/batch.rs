@@ -12,9 +12,6 @@ use super::output::{StepOutcome, StepResult};
 use super::state::{ConnectionState, TransactionState};
 use super::step::{Pragma, Step, StepKind};
 
-const COUNTER_REFUSAL: &str = "last_insert_rowid(), changes() and total_changes() do not see earlier transactions; put the \
-    statements between BEGIN and COMMIT, or use RETURNING";
-
 pub struct BatchRunner<'a, 'b> {
     backend: &'a mut Backend<'b>,
     state: &'a mut ConnectionState,
@@ -105,23 +102,17 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
     fn plan_run(&self) -> &'a [Step<'a>] {
         let first_index = self.outcomes.len();
         let max_length = if self.state.is_autocommit() && !self.is_script { 1 } else { self.max_run_length };
-        let mut updated_counter = self.state.updated_counter;
         let rest = &self.steps[first_index..];
-        let run = rest.iter().take(max_length).zip(first_index..).take_while(|(step, index)| {
-            let is_included = step.is_statement()
-                && self.is_enabled(*index)
-                && (!self.state.has_earlier_write || step.find_read_counter() <= updated_counter);
-            updated_counter = updated_counter.max(step.find_updated_counter());
-            is_included
-        });
+        let run = rest
+            .iter()
+            .take(max_length)
+            .zip(first_index..)
+            .take_while(|(step, index)| step.is_statement() && self.is_enabled(*index));
         &rest[..run.count()]
     }
 
     /// Adds the outcomes of the statements that succeed. An error is that of the next one.
     async fn execute_run(&mut self, run: &[Step<'_>]) -> Result<(), HranaError> {
-        if run.is_empty() {
-            return Err(HranaError::from_message(COUNTER_REFUSAL));
-        }
         let TransactionState::Open(handle) = &self.state.transaction else {
             return self.execute_outside_transaction(run).await;
         };
@@ -216,7 +207,6 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
             if let StepKind::SetPragma(pragma, value) = step.kind {
                 self.state.set_pragma(pragma, self.get_effective_value(pragma, value));
             }
-            self.state.updated_counter = self.state.updated_counter.max(step.find_updated_counter());
             if !step.needs_rows() {
                 result.rows.clear();
             }

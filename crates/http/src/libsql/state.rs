@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::backend::TransactionHandle;
 use super::error::HranaError;
-use super::step::{Counter, Pragma};
+use super::step::Pragma;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct StreamState {
@@ -27,10 +27,6 @@ pub struct ConnectionState {
     pub transaction: TransactionState,
     /// Those that differ from their defaults.
     pub pragmas: BTreeMap<Pragma, bool>,
-    /// An earlier transaction has changed rows, so in SQLite the counters would not start at 0.
-    pub has_earlier_write: bool,
-    /// The highest that the current transaction has set.
-    pub updated_counter: Option<Counter>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -75,7 +71,6 @@ impl ConnectionState {
     /// Returns the state that it had.
     pub fn end_transaction(&mut self) -> TransactionState {
         self.pragmas.remove(&Pragma::DeferForeignKeys);
-        self.has_earlier_write |= self.updated_counter.take().is_some();
         std::mem::take(&mut self.transaction)
     }
 }

@@ -36,15 +36,6 @@ impl Pragma {
     }
 }
 
-/// The functions that report on a connection's earlier statements, but start at 0 in each step. A statement that sets one
-/// also sets the lower ones.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Counter {
-    Changes,
-    LastRowid,
-    TotalChanges,
-}
-
 pub enum StepKind {
     Begin {
         is_read_only: bool,
@@ -99,36 +90,6 @@ impl<'a> Step<'a> {
 
     pub fn needs_rows(&self) -> bool {
         self.message.is_some_and(|message| message.want_rows != Some(false))
-    }
-
-    /// The highest counter whose value no longer depends on earlier statements once this one has run.
-    pub fn find_updated_counter(&self) -> Option<Counter> {
-        let keyword = Tokens::new(self.sql).next().filter(|_| self.is_write())?;
-        let is_row_change = matches_any(&keyword, &["UPDATE", "DELETE", "WITH"]);
-        if matches_any(&keyword, &["INSERT", "REPLACE"]) {
-            Some(Counter::LastRowid)
-        } else {
-            is_row_change.then_some(Counter::Changes)
-        }
-    }
-
-    /// The highest counter that it reads. A definition only stores the call.
-    pub fn find_read_counter(&self) -> Option<Counter> {
-        use Counter::*;
-        let (mut tokens, mut highest) = (Tokens::new(self.sql).peekable(), None);
-        if matches!(self.kind, StepKind::Describe) || tokens.peek()?.matches("CREATE") {
-            return None;
-        }
-        while let Some(token) = tokens.next() {
-            let functions = [("changes", Changes), ("last_insert_rowid", LastRowid), ("total_changes", TotalChanges)];
-            if let Some((_, counter)) = functions.into_iter().find(|(name, _)| token.is_name(name))
-                && tokens.next_if(|next| next.matches("(")).is_some()
-                && tokens.next_if(|next| next.matches(")")).is_some()
-            {
-                highest = highest.max(Some(counter));
-            }
-        }
-        highest
     }
 
     pub fn build_statement(&self) -> Statement<'static> {

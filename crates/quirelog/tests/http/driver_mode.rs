@@ -36,6 +36,15 @@ async fn driver_gets_declared_types_and_the_last_rowid() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn counters_are_unknown_only_in_a_step_of_a_driver() {
+    let (_cluster, api) = start_cluster().await;
+    for route in ["query", "transactions"] {
+        assert_eq!(run_statement(&api, route, "driver", "SELECT 1").await["last_insert_rowid"], Value::Null);
+        assert_eq!(api.query_value("a", "SELECT last_insert_rowid() || changes() || total_changes()").await, "000");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn described_statement_does_not_run() {
     let (_cluster, api) = start_cluster().await;
     for route in ["query", "transactions"] {

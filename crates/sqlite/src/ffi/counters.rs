@@ -1,86 +1,110 @@
-//! Makes `changes()` and `total_changes()` start at 0 for each step on a shared connection.
+//! `last_insert_rowid()`, `changes()` and `total_changes()` for each step on a shared connection.
 //!
-//! SQLite has no setter for either. `changes()` is reset by a DELETE of no rows, from a virtual table so that it works
-//! on any schema. The SQL function `total_changes()` is replaced by one that subtracts the value at the step's start.
+//! They start at 0. A driver's connection spans several steps, so there that 0 could be wrong. `forget_initial_counters`
+//! replaces it with a sentinel, which SQLite overwrites exactly when it sets the counter, and on which the SQL function fails.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{CStr, c_int};
 
-use rusqlite::ffi::{self, sqlite3_vtab};
+use rusqlite::{Connection, ffi};
 
 use super::{check_result_code, create_function};
 use crate::context::Context;
 
-pub(crate) const RESET_CHANGES_SQL: &str = "DELETE FROM _quirelog_no_rows WHERE 0";
+const CONTEXT_DATA_NAME: &CStr = c"quirelog_counters";
+/// No statement changes this many rows. A row that has it as its rowid causes an error, not a wrong value.
+const UNKNOWN_VALUE: i64 = 0x7f3a_91c4_5be2_d867;
 
-/// An eponymous-only module: it exists in every database without a row in `sqlite_schema`. It cannot be scanned.
-static NO_ROWS_MODULE: ffi::sqlite3_module = ffi::sqlite3_module {
-    iVersion: 1,
-    xConnect: Some(connect_table),
-    xBestIndex: Some(accept_plan),
-    xDisconnect: Some(disconnect_table),
-    xOpen: Some(refuse_scan),
-    xUpdate: Some(refuse_update),
-    // SAFETY: the remaining fields are optional function pointers, for which zero is `None`.
-    ..unsafe { std::mem::zeroed() }
-};
+unsafe extern "C" {
+    /// Defined in `sqlite.c`.
+    fn quirelog_set_changes(database: *mut ffi::sqlite3, change_count: i64);
+}
 
+/// Replaces SQLite's three functions.
+///
 /// # Safety
 /// `database` must be open, and `context` must outlive it.
 pub(super) unsafe fn install_counters(database: *mut ffi::sqlite3, context: *const Context) -> rusqlite::Result<()> {
-    // SAFETY: guaranteed by the caller; the module is static.
+    // SAFETY: guaranteed by the caller.
     unsafe {
-        check_result_code(ffi::sqlite3_create_module_v2(
-            database,
-            c"_quirelog_no_rows".as_ptr(),
-            &raw const NO_ROWS_MODULE,
-            std::ptr::null_mut(),
-            None,
-        ))?;
-        create_function(database, c"total_changes", 0, 0, context, get_total_changes)
+        let data = context.cast_mut().cast();
+        check_result_code(ffi::sqlite3_set_clientdata(database, CONTEXT_DATA_NAME.as_ptr(), data, None))?;
+        create_function(database, c"last_insert_rowid", 0, 0, context, report_last_insert_rowid)?;
+        create_function(database, c"changes", 0, 0, context, report_changes)?;
+        create_function(database, c"total_changes", 0, 0, context, report_total_changes)
     }
 }
 
-unsafe extern "C" fn get_total_changes(call: *mut ffi::sqlite3_context, _: c_int, _: *mut *mut ffi::sqlite3_value) {
+/// Makes all three 0.
+///
+/// # Safety
+/// `database` must be the open connection of `context`.
+pub(super) unsafe fn reset_counters(database: *mut ffi::sqlite3, context: &Context) {
+    // SAFETY: guaranteed by the caller.
+    unsafe {
+        ffi::sqlite3_set_last_insert_rowid(database, 0);
+        quirelog_set_changes(database, 0);
+        context.total_changes_at_start.set(Some(ffi::sqlite3_total_changes64(database)));
+    }
+}
+
+/// For the rest of the step on the pooled `connection`, makes each function fail while its value would depend on earlier
+/// steps. Only the first call in a step has an effect.
+pub fn forget_initial_counters(connection: &Connection) {
+    // SAFETY: the connection is open, and its client data is null or the live context from `install_counters`.
+    unsafe {
+        let database = connection.handle();
+        let context = ffi::sqlite3_get_clientdata(database, CONTEXT_DATA_NAME.as_ptr()).cast::<Context>().as_ref();
+        if context.and_then(|context| context.total_changes_at_start.take()).is_none() {
+            return;
+        }
+        if ffi::sqlite3_last_insert_rowid(database) == 0 {
+            ffi::sqlite3_set_last_insert_rowid(database, UNKNOWN_VALUE);
+        }
+        if ffi::sqlite3_changes64(database) == 0 {
+            quirelog_set_changes(database, UNKNOWN_VALUE);
+        }
+    }
+}
+
+/// Returns `None` where `last_insert_rowid()` fails.
+pub fn get_last_insert_rowid(connection: &Connection) -> Option<i64> {
+    Some(connection.last_insert_rowid()).filter(|&rowid| rowid != UNKNOWN_VALUE)
+}
+
+unsafe extern "C" fn report_last_insert_rowid(
+    call: *mut ffi::sqlite3_context,
+    _: c_int,
+    _: *mut *mut ffi::sqlite3_value,
+) {
+    let message = c"last_insert_rowid() is unknown until this transaction has inserted a rowid; use RETURNING";
+    // SAFETY: `call` is valid during this call.
+    unsafe { set_result(call, ffi::sqlite3_last_insert_rowid(ffi::sqlite3_context_db_handle(call)), message) }
+}
+
+unsafe extern "C" fn report_changes(call: *mut ffi::sqlite3_context, _: c_int, _: *mut *mut ffi::sqlite3_value) {
+    let message = c"changes() is unknown until this transaction has run an INSERT, UPDATE or DELETE; use RETURNING";
+    // SAFETY: `call` is valid during this call.
+    unsafe { set_result(call, ffi::sqlite3_changes64(ffi::sqlite3_context_db_handle(call)), message) }
+}
+
+unsafe extern "C" fn report_total_changes(call: *mut ffi::sqlite3_context, _: c_int, _: *mut *mut ffi::sqlite3_value) {
+    let message = c"total_changes() is unknown for a driver's connection; add up the row counts of its statements";
     // SAFETY: `call` is valid during this call, and its user data is the live context.
     unsafe {
         let context = &*ffi::sqlite3_user_data(call).cast::<Context>();
         let total = ffi::sqlite3_total_changes64(ffi::sqlite3_context_db_handle(call));
-        ffi::sqlite3_result_int64(call, total - context.total_changes_at_start.get() as i64);
+        set_result(call, context.total_changes_at_start.get().map_or(UNKNOWN_VALUE, |start| total - start), message);
     }
 }
 
-unsafe extern "C" fn connect_table(
-    database: *mut ffi::sqlite3,
-    _: *mut c_void,
-    _: c_int,
-    _: *const *const c_char,
-    table: *mut *mut sqlite3_vtab,
-    _: *mut *mut c_char,
-) -> c_int {
-    // SAFETY: SQLite passes valid pointers, and expects a zeroed `sqlite3_vtab`, which `disconnect_table` frees.
+/// # Safety
+/// `call` must be the running call of a SQL function.
+unsafe fn set_result(call: *mut ffi::sqlite3_context, value: i64, error_message: &CStr) {
+    // SAFETY: guaranteed by the caller; SQLite copies the message.
     unsafe {
-        let code = ffi::sqlite3_declare_vtab(database, c"CREATE TABLE x(value)".as_ptr());
-        if code == ffi::SQLITE_OK {
-            *table = Box::into_raw(Box::new(std::mem::zeroed()));
+        match value {
+            UNKNOWN_VALUE => ffi::sqlite3_result_error(call, error_message.as_ptr(), -1),
+            value => ffi::sqlite3_result_int64(call, value),
         }
-        code
     }
-}
-
-unsafe extern "C" fn disconnect_table(table: *mut sqlite3_vtab) -> c_int {
-    // SAFETY: `table` is the box from `connect_table`, and SQLite disconnects it once.
-    drop(unsafe { Box::from_raw(table) });
-    ffi::SQLITE_OK
-}
-
-extern "C" fn accept_plan(_: *mut sqlite3_vtab, _: *mut ffi::sqlite3_index_info) -> c_int {
-    ffi::SQLITE_OK
-}
-
-extern "C" fn refuse_scan(_: *mut sqlite3_vtab, _: *mut *mut ffi::sqlite3_vtab_cursor) -> c_int {
-    ffi::SQLITE_AUTH
-}
-
-extern "C" fn refuse_update(_: *mut sqlite3_vtab, _: c_int, _: *mut *mut ffi::sqlite3_value, _: *mut i64) -> c_int {
-    ffi::SQLITE_AUTH
 }

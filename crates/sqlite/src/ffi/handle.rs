@@ -11,7 +11,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags, ffi};
 
 use super::check_result_code;
-use super::counters::install_counters;
+use super::counters::{install_counters, reset_counters};
 use super::excerpt_functions::install_excerpt_functions;
 use super::hooks::{install_hooks, install_trace_callback, remove_trace_callback, set_row_hook};
 use super::random::install_random_functions;
@@ -183,9 +183,9 @@ impl Handle {
         }
     }
 
-    pub fn reset_last_insert_rowid(&self) {
-        // SAFETY: the connection is open.
-        unsafe { ffi::sqlite3_set_last_insert_rowid(self.owner.raw, 0) };
+    pub fn reset_counters(&self) {
+        // SAFETY: the connection is open, and this is its context.
+        unsafe { reset_counters(self.owner.raw, self.context()) };
     }
 
     /// SQLite lowers `size_bytes` to its compile-time maximum.

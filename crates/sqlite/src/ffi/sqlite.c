@@ -112,3 +112,8 @@ int quirelog_fail_statement(sqlite3_stmt *statement, int code, const char *messa
     program->expired = 1;
     return 1;
 }
+
+/* The setter of `changes()`, which SQLite has only for `last_insert_rowid()`. */
+void quirelog_set_changes(sqlite3 *database, sqlite3_int64 change_count) {
+    database->nChange = change_count;
+}
