@@ -52,3 +52,15 @@ So T4 is met only for rows in through DB-API and SQLAlchemy. Its worst gap, 32 M
 
 The gap remains. PostgreSQL sends rows while it produces them, whereas here the server builds the whole result, then sends it, and only then does the client parse it. Closing it needs streamed results.
 One row out costs about 0.5 ms of the Python client's CPU for its two requests, which is more than PostgreSQL's whole time.
+
+## What an independent test found
+
+A model that had not written the backend read it, and found five defects. `tests/drivers/test_django_edge_cases.py` reproduces each.
+
+| Defect | Cause | Fix |
+| --- | --- | --- |
+| An `atomic` block returned normally and committed nothing, if it had caught the error of a nested block during which the transaction was lost | When `ROLLBACK TO` fails, Django marks the outer block for a silent rollback | After the transaction has ended, the end of a savepoint does not fail. So the next statement or the commit raises `transaction_lost` |
+| After a client disconnected, the `finally` clause of a streaming response wrote to another session | Only the iteration had the request's context. Django closes a generator outside it, and leaves an async one to the garbage collector | `close` runs in that context, and closes an async generator too |
+| `Coalesce("amount", 0) / 4` was 2 for 10.00, and the `Sum` of such values used floats | Django infers no type for mixed operands, and an expression without a type got SQLite's arithmetic | `type_names.py` promotes the operands' types |
+| `update(due_on=Coalesce("due_on", F("issued_on") + timedelta(30)))`, and `bulk_update` with such a sum, stored a timestamp in a date column, which Django read as `None` | Only `Cast` and `ExpressionWrapper` converted to their declared type. `Now` had a format of its own too | So does each built-in expression that returns one of its operands. The operands are converted, because nothing may come between an aggregate and its `OVER` |
+| A migration that failed its foreign key check left its transaction open, so later writes on that connection never committed | Django's schema editor does not exit its `atomic` block then. With one database the process exits, but a loop over sessions may continue | The editor always exits the block, and enables foreign keys again |

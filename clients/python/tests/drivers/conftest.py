@@ -1,9 +1,11 @@
+import asyncio
 import os
 from collections.abc import Iterator
 from typing import Any
 
 import django
 import pytest
+from asgiref.sync import sync_to_async
 from django.db import connections
 
 from quirelog.django import use_session
@@ -18,6 +20,8 @@ def django_url(servers: list[dict[str, Any]]) -> Iterator[str]:
     connections.settings["default"]["OPTIONS"]["urls"] = url = servers[0]["url"]
     yield url
     connections.close_all()
+    # The thread that runs async code's queries has a connection to this cluster too.
+    asyncio.run(sync_to_async(connections.close_all)())
 
 
 @pytest.fixture

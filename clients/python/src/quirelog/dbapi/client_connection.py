@@ -41,6 +41,11 @@ class ClientConnection(Connection):
             raise ProgrammingError("commit or roll back the open transaction before you enable autocommit")
         self._is_autocommit = is_enabled
 
+    @property
+    def has_failed_transaction(self) -> bool:
+        """Whether an error has ended the transaction, so that every statement and the commit fail."""
+        return self._transaction is not None and not self._transaction.is_active
+
     def set_foreign_keys(self, is_enabled: bool) -> None:
         """As `PRAGMA foreign_keys`, for the open transaction and all later ones."""
         self._has_foreign_keys = is_enabled

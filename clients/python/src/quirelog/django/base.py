@@ -1,9 +1,12 @@
 """Django's SQLite backend on the DB-API driver. Django loads a backend from the module with this name."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import cache
 from typing import Any
 
 from django.core.exceptions import ImproperlyConfigured
+from django.db import DatabaseError
 from django.db.backends.base.client import BaseDatabaseClient
 from django.db.backends.sqlite3 import base, features
 
@@ -92,6 +95,23 @@ class DatabaseWrapper(base.DatabaseWrapper):
 
     def _savepoint_allowed(self) -> bool:
         return not self.get_autocommit()
+
+    def _savepoint_rollback(self, sid: str) -> None:
+        with self._defer_transaction_failure():
+            super()._savepoint_rollback(sid)
+
+    def _savepoint_commit(self, sid: str) -> None:
+        with self._defer_transaction_failure():
+            super()._savepoint_commit(sid)
+
+    @contextmanager
+    def _defer_transaction_failure(self) -> Iterator[None]:
+        """The next statement or the commit raises it. Raised here, it makes the outer `atomic` roll back silently."""
+        try:
+            yield
+        except DatabaseError:
+            if not self.connection.has_failed_transaction:
+                raise
 
     def _set_autocommit(self, autocommit: bool) -> None:
         with self.wrap_database_errors:

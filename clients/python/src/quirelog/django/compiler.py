@@ -7,7 +7,8 @@ from django.db.models import ExpressionWrapper
 from django.db.models.functions import Cast
 from django.db.models.sql import compiler
 
-from .expressions import DATE_TYPES, compile_expression, get_type_name
+from .expressions import compile_expression
+from .type_names import DATE_TYPES, get_type_name
 
 # Its precision exceeds that of every finite float.
 _ROUNDING_CONTEXT = Context(prec=400, rounding=ROUND_HALF_UP)

@@ -7,15 +7,43 @@ from copy import copy
 from functools import singledispatch
 from typing import Any
 
-from django.core.exceptions import FieldError
 from django.db import NotSupportedError
-from django.db.models import Avg, DateTimeField, ExpressionWrapper, Lookup, Sum, Value
+from django.db.models import (
+    Avg,
+    Case,
+    DateField,
+    DateTimeField,
+    ExpressionWrapper,
+    Lookup,
+    Max,
+    Min,
+    Subquery,
+    Sum,
+    Value,
+    When,
+    Window,
+)
 from django.db.models.expressions import CombinedExpression, DurationExpression, ExpressionList, TemporalSubtraction
-from django.db.models.functions import Cast, Mod, Random, Round
+from django.db.models.functions import (
+    Cast,
+    Coalesce,
+    FirstValue,
+    Greatest,
+    Lag,
+    LastValue,
+    Lead,
+    Least,
+    Mod,
+    Now,
+    NthValue,
+    NullIf,
+    Random,
+    Round,
+)
 
 from .operations import Fragment, fill_template
+from .type_names import DATE_TYPES, FRACTIONAL_TYPES, INTEGER_TYPE_SUFFIXES, get_type_name
 
-DATE_TYPES = frozenset(["DateField", "DateTimeField"])
 MAX_OPERATOR_COUNT = 16
 MICROSECONDS_PER_DAY = 86_400_000_000
 
@@ -24,13 +52,6 @@ CONVERSIONS_BY_TYPES: dict[tuple[str | None, str | None], str] = {
     ("DateTimeField", "DateField"): "substr({0}, 1, 10)",
     ("DateField", "DateTimeField"): "({0} || ' 00:00:00')",
 }
-
-
-def get_type_name(expression: Any) -> str | None:
-    try:
-        return str(expression.output_field.get_internal_type())
-    except (AttributeError, FieldError):
-        return None
 
 
 def _join_fragments(template: str, *fragments: Fragment) -> Fragment:
@@ -69,7 +90,7 @@ def _compile_arithmetic(node: Any, compiler: Any) -> Fragment | None:
         return None
     if node.connector == "#":
         return _compile_xor(compiler.compile(node.lhs), compiler.compile(node.rhs))
-    if node.connector == "-" and type_names == DATE_TYPES:
+    if node.connector == "-" and type_names <= DATE_TYPES:
         operands = compiler.compile(node.lhs), compiler.compile(node.rhs)
         difference: Fragment = compiler.connection.ops.subtract_temporals("DateTimeField", *operands)
         return difference
@@ -96,8 +117,8 @@ def _compile_duration_arithmetic(node: Any, compiler: Any) -> Fragment:
         if other_type == "TimeField":
             offset = f"{operator}({{}}) %% {MICROSECONDS_PER_DAY}"
             return _join_fragments(f"substr(quirelog_add_microseconds('2000-01-01 ' || {{}}, {offset}), 12)", *operands)
-    is_number = other_type.endswith(("IntegerField", "AutoField", "DecimalField", "FloatField"))
-    if is_number and operator == "*" and not other_type.endswith(("DecimalField", "FloatField")):
+    is_number = other_type.endswith(INTEGER_TYPE_SUFFIXES + FRACTIONAL_TYPES)
+    if is_number and operator == "*" and not other_type.endswith(FRACTIONAL_TYPES):
         return _join_fragments("({} * {})", *operands)
     if is_number and (operator == "*" or (operator == "/" and is_duration_first)):
         return _join_fragments(f"CAST(round({{}} {operator} CAST({{}} AS REAL)) AS INTEGER)", *reversed(operands))
@@ -150,6 +171,50 @@ def _compile_random(node: Any, compiler: Any) -> Fragment:
 def _compile_wrapper(node: Any, compiler: Any) -> Fragment | None:
     template = CONVERSIONS_BY_TYPES.get((get_type_name(node.expression), get_type_name(node)))
     return fill_template(template, compiler.compile(node.expression)) if template else None
+
+
+@compile_expression.register(Now)
+def _compile_now(node: Any, compiler: Any) -> Fragment:
+    """Timestamps compare as text, and a parameter has six decimal places or none."""
+    return "replace(strftime('%%Y-%%m-%%d %%H:%%M:%%f000', 'now'), '.000000', '')", []
+
+
+@compile_expression.register(Case | Coalesce | Greatest | Least | Max | Min | NullIf)
+@compile_expression.register(FirstValue | Lag | LastValue | Lead | NthValue)
+def _compile_operand_selection(node: Any, compiler: Any) -> Fragment | None:
+    """The value is that of an operand, so each date or timestamp among those must have the node's type."""
+    if (type_name := get_type_name(node)) not in DATE_TYPES:
+        return None
+    converted = _convert_operands(node, DateField() if type_name == "DateField" else DateTimeField())
+    fragment: Fragment = getattr(converted, "as_sqlite", converted.as_sql)(compiler, compiler.connection)
+    return fragment
+
+
+def _convert_operands(node: Any, field: Any) -> Any:
+    def convert_operand(operand: Any) -> Any:
+        if isinstance(operand, When):
+            return _convert_operands(operand, field)
+        needs_conversion = {get_type_name(operand), field.get_internal_type()} == DATE_TYPES
+        return ExpressionWrapper(operand, field) if needs_conversion else operand
+
+    converted = node.copy()
+    converted.set_source_expressions(list(map(convert_operand, node.get_source_expressions())))
+    return converted
+
+
+@compile_expression.register(Window)
+def _compile_window(node: Any, compiler: Any) -> Fragment | None:
+    template = CONVERSIONS_BY_TYPES.get((get_type_name(node.source_expression), get_type_name(node)))
+    return fill_template(template, node.as_sql(compiler, compiler.connection)) if template else None
+
+
+@compile_expression.register(Subquery)
+def _compile_subquery(node: Any, compiler: Any) -> Fragment | None:
+    """It converts each row, since the operand of `IN` has several."""
+    if not (template := CONVERSIONS_BY_TYPES.get((get_type_name(node.query), get_type_name(node)))):
+        return None
+    query = f"(WITH unconverted(value) AS {{0}} SELECT {template.format('value')} FROM unconverted)"
+    return fill_template(query, node.as_sql(compiler, compiler.connection))
 
 
 @compile_expression.register(Lookup)

@@ -2,11 +2,12 @@
 
 import asyncio
 from abc import ABC, abstractmethod
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
 from contextvars import Context, copy_context
+from functools import partial
 from typing import Any
 
-from asgiref.sync import iscoroutinefunction, markcoroutinefunction
+from asgiref.sync import async_to_sync, iscoroutinefunction, markcoroutinefunction
 from django.http import HttpRequest
 
 from .scope import use_session
@@ -39,11 +40,24 @@ class BaseSessionRouter(ABC):
 
 
 def _bind_content(response: Any) -> Any:
-    """The server iterates over a streaming response after the middleware has returned."""
+    """The server iterates over a streaming response, and closes it, after the middleware has returned."""
     if response.streaming:
+        context, closers = copy_context(), response._resource_closers
+        if isinstance(response._iterator, AsyncGenerator):
+            # Django does not close it, and the event loop would in the context of whichever request collects it.
+            closers.append(partial(_close_async_generator, response._iterator))
+        closers[:] = [partial(context.run, close) for close in closers]
         iterate = _iterate_async_content if response.is_async else _iterate_content
-        response.streaming_content = iterate(response.streaming_content, copy_context())
+        response.streaming_content = iterate(response.streaming_content, context)
     return response
+
+
+def _close_async_generator(generator: AsyncGenerator[Any, Any]) -> None:
+    @async_to_sync
+    async def close_generator() -> None:
+        await generator.aclose()
+
+    close_generator()
 
 
 def _iterate_content(chunks: Iterator[bytes], context: Context) -> Iterator[bytes]:

@@ -1,5 +1,7 @@
 """Django's schema editor for SQLite, with what its table rebuilds need here."""
 
+from contextlib import ExitStack
+from types import TracebackType
 from typing import Any
 
 from django.db import transaction
@@ -19,6 +21,22 @@ def _find_conversion(old_field: Any, new_field: Any) -> str | None:
 
 
 class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
+    def __exit__(
+        self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
+    ) -> None:
+        """If its check or a deferred statement fails, the base class leaves its block open and foreign keys off."""
+        cleanup = ExitStack()
+        cleanup.callback(self.connection.enable_constraint_checking)
+        if self.atomic_migration:
+            cleanup.push(self.atomic)
+        if error_type is not None:
+            cleanup.__exit__(error_type, error, traceback)
+            return
+        with cleanup:
+            self.connection.check_constraints()
+            for sql in self.deferred_sql:
+                self.execute(sql, None)
+
     def _remake_table(self, model: Any, *arguments: Any, **options: Any) -> None:
         # Also in a migration that is not atomic, since no step may end between a parent's DROP and its RENAME.
         with transaction.atomic(self.connection.alias, savepoint=False):
