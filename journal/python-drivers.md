@@ -55,7 +55,8 @@ One row out costs about 0.5 ms of the Python client's CPU for its two requests, 
 
 ## What an independent test found
 
-A model that had not written the backend read it, and found five defects. `tests/drivers/test_django_edge_cases.py` reproduces each.
+A model that had not written the backend read it, and found five defects. `tests/drivers/test_django_edge_cases.py` reproduces each. With serving processes killed, the first one confirmed withdrawals that were never stored.
+[Smaller defects](bug-python-django-value-ranges.md) have their own entry.
 
 | Defect | Cause | Fix |
 | --- | --- | --- |

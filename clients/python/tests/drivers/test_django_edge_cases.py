@@ -4,7 +4,7 @@ import asyncio
 import gc
 from collections.abc import AsyncIterator, Iterator
 from contextlib import suppress
-from datetime import UTC, date, datetime, timedelta
+from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
 from typing import Any
 
@@ -12,7 +12,7 @@ import pytest
 from asgiref.sync import sync_to_async
 from books.models import Account, Entry
 from books.urls import HeaderSessionRouter
-from django.db import DatabaseError, OperationalError, connection, transaction
+from django.db import DatabaseError, DataError, OperationalError, connection, transaction
 from django.db.models import (
     Case,
     DateField,
@@ -26,6 +26,7 @@ from django.db.models import (
     Q,
     Subquery,
     Sum,
+    TimeField,
     When,
     Window,
 )
@@ -39,6 +40,12 @@ ISSUE_DATE = date(2027, 1, 31)
 DUE_DATE = date(2027, 3, 2)
 # Django's type for a date plus a duration is `DateTimeField`.
 DEFAULT_DUE_DATE = F("issued_on") + timedelta(30)
+
+
+def alter_field(model: Any, name: str, new_field: Any) -> None:
+    new_field.set_attributes_from_name(name)
+    with connection.schema_editor() as editor:
+        editor.alter_field(model, model._meta.get_field(name), new_field)
 
 
 def check_value(expression: Any, expected: Any) -> None:
@@ -113,6 +120,61 @@ def test_update_stores_no_time_of_day_in_a_date_column(ledger: None) -> None:
     entry.due_on = DEFAULT_DUE_DATE
     Entry.objects.bulk_update([entry], ["due_on"])
     assert Entry.objects.get().due_on == DUE_DATE
+
+
+def test_timestamp_stored_in_a_time_column_is_its_time_of_day(ledger: None) -> None:
+    Entry.objects.create(posted_at=datetime(2027, 1, 31, 23, 59, 59, 999_999, UTC))
+    Entry.objects.update(opens_at=F("posted_at"))
+    alter_field(Entry, "posted_at", TimeField())
+    rows = connection.cursor().execute("SELECT opens_at, posted_at FROM books_entry").fetchall()
+    assert rows == [(time.max, time.max)]
+
+
+def test_migration_to_a_decimal_column_rounds_or_fails(ledger: None) -> None:
+    field = DecimalField(max_digits=19, decimal_places=2, default=Decimal("1.005"))
+    for name in ("2.005", "12345678901234567.89"):
+        Account.objects.create(name=name)
+    with pytest.raises(OperationalError, match="15 digits"):
+        alter_field(Account, "name", field)
+    Account.objects.filter(name="12345678901234567.89").update(name="3")
+    alter_field(Account, "name", field)
+    assert connection.cursor().execute("SELECT name FROM books_account ORDER BY id").fetchall() == [(2.01,), (3,)]
+
+    Entry.objects.create()
+    field = field.clone()
+    field.set_attributes_from_name("fee")
+    with connection.schema_editor() as editor:
+        editor.add_field(Entry, field)
+    assert connection.cursor().execute("SELECT fee FROM books_entry").fetchall() == [(1.01,)]
+
+
+def test_decimal_parameter_compares_as_a_number_in_raw_sql(ledger: None) -> None:
+    Entry.objects.create(amount=10)
+    cursor = connection.cursor().execute("SELECT sum(amount) > %s FROM books_entry", [Decimal("9.99")])
+    assert cursor.fetchall() == [(1,)]
+
+
+def test_value_beyond_max_digits_is_refused(ledger: None) -> None:
+    """Django could not read the row."""
+    Entry.objects.create(rate=Decimal("-99.99994"))
+    with pytest.raises(DataError, match="max_digits=6"):
+        Entry.objects.create(rate=Decimal("99.99995"))
+    with pytest.raises(DataError, match="max_digits=6"):
+        Entry.objects.update(rate=-100)
+    assert Entry.objects.get().rate == Decimal("-99.9999")
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True)
+def test_known_issue_expression_beyond_max_digits_is_refused(ledger: None) -> None:
+    Entry.objects.create(rate=99)
+    with pytest.raises(DatabaseError):
+        Entry.objects.update(rate=F("rate") + 1)
+
+
+@pytest.mark.xfail(raises=OperationalError, strict=True)
+def test_known_issue_last_day_converts_to_a_time_zone(ledger: None) -> None:
+    Entry.objects.create(settled_at=datetime(9999, 12, 31, 12, tzinfo=UTC))
+    assert Entry.objects.filter(settled_at__date=date.max).exists()
 
 
 def test_stored_current_time_equals_its_parameter(ledger: None) -> None:

@@ -3,12 +3,13 @@
 from decimal import ROUND_HALF_UP, Context, Decimal
 from typing import Any
 
+from django.db import DataError
 from django.db.models import ExpressionWrapper
 from django.db.models.functions import Cast
 from django.db.models.sql import compiler
 
-from .expressions import compile_expression
-from .type_names import DATE_TYPES, get_type_name
+from .expressions import CONVERSIONS_BY_TYPES, compile_expression
+from .type_names import get_type_name
 
 # Its precision exceeds that of every finite float.
 _ROUNDING_CONTEXT = Context(prec=400, rounding=ROUND_HALF_UP)
@@ -20,9 +21,12 @@ def convert_for_column(field: Any, value: Any) -> Any:
     if hasattr(value, "resolve_expression"):
         if type_name == "DecimalField":
             return Cast(value, field)
-        return ExpressionWrapper(value, field) if {type_name, get_type_name(value)} == DATE_TYPES else value
+        return ExpressionWrapper(value, field) if (get_type_name(value), type_name) in CONVERSIONS_BY_TYPES else value
     if type_name == "DecimalField" and (decimal := field.to_python(value)) is not None:
-        return decimal.quantize(Decimal(1).scaleb(-field.decimal_places), context=_ROUNDING_CONTEXT)
+        rounded = decimal.quantize(Decimal(1).scaleb(-field.decimal_places), context=_ROUNDING_CONTEXT)
+        if len(rounded.as_tuple().digits) > field.max_digits:
+            raise DataError(f"decimal {rounded} exceeds max_digits={field.max_digits} of {field}")
+        return rounded
     return value
 
 

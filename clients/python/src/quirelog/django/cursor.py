@@ -25,12 +25,12 @@ _PARSERS_BY_COLUMN_TYPE: dict[str, Callable[[Any], Any]] = {
 }
 
 
-def adapt_decimal(value: Decimal) -> str:
-    """A `decimal` column converts the text to a float, so more digits would be lost silently."""
+def adapt_decimal(value: Decimal) -> float:
+    """A `decimal` column holds a float, which would lose more digits silently. Text would exceed every number."""
     digits = "".join(map(str, value.as_tuple().digits)).rstrip("0")
     if not value.is_finite() or (digits and (len(digits) > MAX_DIGIT_COUNT or value.adjusted() >= MAX_DIGIT_COUNT)):
         raise dbapi.DataError(f"decimal {value} does not fit the {MAX_DIGIT_COUNT} digits that SQLite can hold")
-    return str(value)
+    return float(value)
 
 
 _ADAPTERS_BY_TYPE: dict[type, Callable[[Any], Any]] = {

@@ -50,6 +50,7 @@ MICROSECONDS_PER_DAY = 86_400_000_000
 _DECIMAL_OPERATORS = frozenset(["+", "-", "*", "/", "%%"])
 CONVERSIONS_BY_TYPES: dict[tuple[str | None, str | None], str] = {
     ("DateTimeField", "DateField"): "substr({0}, 1, 10)",
+    ("DateTimeField", "TimeField"): "substr({0}, 12)",
     ("DateField", "DateTimeField"): "({0} || ' 00:00:00')",
 }
 
@@ -151,10 +152,10 @@ def _compile_cast(node: Any, compiler: Any) -> Fragment | None:
     source_type, target_type = get_type_name(source), get_type_name(node)
     if target_type == "DecimalField" and node.output_field.decimal_places is not None:
         return _apply_decimal_operator(compiler, source, "round", Value(node.output_field.decimal_places))
-    if source_type == "DateTimeField" and target_type == "TimeField":
-        return fill_template("substr({0}, 12)", compiler.compile(source))
-    if source_type == target_type == "TimeField" or {source_type, target_type} <= DATE_TYPES:
-        return fill_template(CONVERSIONS_BY_TYPES.get((source_type, target_type), "{0}"), compiler.compile(source))
+    if template := CONVERSIONS_BY_TYPES.get((source_type, target_type)):
+        return fill_template(template, compiler.compile(source))
+    if source_type == target_type and target_type in {*DATE_TYPES, "TimeField"}:
+        return fill_template("{0}", compiler.compile(source))
     if target_type == "DateTimeField":
         return fill_template("quirelog_add_microseconds({0}, 0)", compiler.compile(source))
     if target_type == "TimeField":
