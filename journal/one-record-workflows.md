@@ -28,6 +28,7 @@ because the whole function now holds the session's lock. That is the price of th
 | A fatal signal is blamed on the workflow | By session and id, in the control group | The same. A session with any evidence takes the ordinary path |
 | A `SIGKILL` is counted | The next owner tracked the rows that were due at the takeover | The time in the request's key takes the place of the due time. A request from before the takeover takes the ordinary path, and so commits its start. Without such a time, that holds for all requests for ten minutes |
 | A start needs no page of the application's tables | It ran no application SQL | The attempt ends at `wait_ms`, or when a page cannot be read, and the ordinary start follows |
+| A start whose client disconnects before it begins never runs | It was dropped with its request | The request aborts the task. At first it did not, as an independent model reviewer found: the start waited for the lock until `wait_ms`, with an input of up to 16 MiB outside every budget, and then committed |
 
 Disabling the path for ten minutes after every takeover was rejected: it triples the records just when the cluster has lost a process.
 A repeat under the same key that came 10 s after the restart was paused after one crash for `abort`, and after four instead of three for `SIGKILL`.

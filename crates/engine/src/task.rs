@@ -1,6 +1,7 @@
 //! Work that runs apart from the task that started it.
 
 use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::task::JoinError;
 
 use crate::error::{Error, Outcome, Result};
 
@@ -11,8 +12,12 @@ pub fn can_block() -> bool {
 
 /// Runs `future` in its own task, which continues if the caller is dropped.
 pub async fn run_to_completion<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> Result<T> {
-    let result = tokio::spawn(future).await;
-    result.map_err(|error| Error::unavailable(format!("operation aborted: {error}")).with_outcome(Outcome::Unknown))
+    tokio::spawn(future).await.map_err(convert_join_error)
+}
+
+/// For a task that may have committed before it panicked or was aborted.
+pub fn convert_join_error(error: JoinError) -> Error {
+    Error::unavailable(format!("operation aborted: {error}")).with_outcome(Outcome::Unknown)
 }
 
 pub fn describe_panic(payload: Box<dyn std::any::Any + Send>) -> String {

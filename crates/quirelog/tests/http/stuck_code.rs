@@ -24,8 +24,8 @@ struct Latch {
     opened: Condvar,
 }
 
-static LATCHES: [Latch; 8] =
-    [const { Latch { entry_count: AtomicU32::new(0), is_open: Mutex::new(false), opened: Condvar::new() } }; 8];
+static LATCHES: [Latch; 9] =
+    [const { Latch { entry_count: AtomicU32::new(0), is_open: Mutex::new(false), opened: Condvar::new() } }; 9];
 
 impl Latch {
     fn sleep_until_open(&self) {
@@ -208,6 +208,34 @@ async fn workflow_that_hangs_in_the_transaction_of_its_start_is_paused_without_a
         assert_eq!(wait_for_workflow(&api, "w").await["status"], "completed");
         assert_eq!(api.query_value("stuck", "SELECT count(*) FROM items").await, 1);
     }
+}
+
+/// Its input would otherwise stay in memory after the request has left the budget.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn awaited_start_whose_client_disconnects_while_the_session_is_locked_never_runs() {
+    let cluster = start_cluster(1, NO_TIMEOUT).await;
+    let (api, latch) = (cluster.api(0), &LATCHES[8]);
+    start_stuck_workflow(&api, "holder", "sleeping_transaction", 8).await;
+    wait_until(async || latch.get_entry_count() == 1).await;
+    let run_queries = async || {
+        for _ in 0..200 {
+            api.query_value("other", "SELECT 1").await;
+        }
+    };
+    let body = json!({"name": "get_stuck", "input": ["function", 8]}).to_string();
+    tokio::select! {
+        reply = api.send("PUT", "/v1/sessions/stuck/workflows/w?wait_ms=600000", None, body) => {
+            panic!("reply while the session is locked: {reply:?}")
+        }
+        () = run_queries() => {}
+    }
+    run_queries().await;
+
+    latch.open();
+    assert_eq!(wait_for_workflow(&api, "holder").await["status"], "completed");
+    api.transact("stuck", &[INSERT]).await.expect_ok();
+    assert_eq!(api.query_value("stuck", "SELECT count(*) FROM items").await, 2);
+    api.get("/v1/sessions/stuck/workflows/w").await.expect_error(404, "not_found");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

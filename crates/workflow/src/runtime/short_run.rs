@@ -13,11 +13,12 @@ use futures::FutureExt;
 use quirelog_admission::Class;
 use quirelog_engine::error::{Error, Outcome, Result};
 use quirelog_engine::session::{Gated, Session, Step, StepError};
-use quirelog_engine::task::run_to_completion;
+use quirelog_engine::task::convert_join_error;
 use quirelog_faults::{Switch, has_switch};
 use quirelog_workflow_protocol::RunInput;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::executor::{STEP_COUNTER, build_entry};
 use super::hang::StartIdentity;
@@ -107,10 +108,12 @@ pub async fn try_short_run(
         return Ok(None);
     }
     let run = ShortRun { runtime: runtime.clone(), session: session.clone(), request: request.clone() };
-    // Code that hangs keeps its task, and ends the session's epoch. The request is then repeated.
+    // Code that hangs keeps its task, and ends the session's epoch. The request is then repeated. The task ends with the
+    // request, since no budget counts the input afterwards.
+    let task = AbortOnDropHandle::new(tokio::spawn(run.commit(deadline)));
     let result = tokio::select! {
         biased;
-        result = run_to_completion(run.commit(deadline)) => result.flatten()?,
+        result = task => result.map_err(convert_join_error).flatten()?,
         () = session.wait_until_closed() => {
             return Err(Error::ownership_lost("the session was closed").with_outcome(Outcome::Unknown));
         }
