@@ -15,4 +15,9 @@ one value in the transaction before a sleep, and another in the one after it.
 | Pass arguments to the function by value, as Python does | A closure still compiles, and is what JavaScript programmers write |
 | Refuse or replace `Date.now` and `Math.random` | Loggers call them in workflow code ([details](typescript-turns.md#what-is-refused)) |
 
-**Tests.** `known_issue_changed_variable` and `known_issue_captured_random` in `clients/typescript/test/worker/known-issues.test.ts`.
+**The other languages.** A Rust closure that captures `SystemTime::now()` also commits two values, and Python checks only a step's arguments. Rust's closure is `Fn`, so it changes a variable only through interior mutability.
+
+**It is not an assumption of the guarantees.** Those are limits that no design can remove, and an independent model reviewer found no such argument here. A replay after a conflict restores every variable of the workflow.
+An SDK can give workflow code a recorded clock and a seeded generator, at the price of wrong times in its logs. A sandbox without other inputs, such as WebAssembly, would make any code deterministic. Each is a cost, so this stays a bug.
+
+**Tests.** `known_issue_closures_that_capture_the_system_time_get_one_value_or_pause` in quirelog `workflows/transactions.rs`; `known_issue_changed_variable` and `known_issue_captured_random` in `clients/typescript/test/worker/known-issues.test.ts`.
