@@ -271,6 +271,14 @@ async fn retry_that_a_delete_overtakes_does_not_run_in_the_next_incarnation() {
     }
 }
 
+/// One read can hold a ping and the request after it. Such a frame has 6 bytes of header and at most 125 of text.
+fn skip_short_frames(mut bytes: &[u8]) -> &[u8] {
+    while let [0x81, masked_length @ 0x80..=0xfd, ..] = bytes {
+        bytes = bytes.get(6 + usize::from(masked_length & 0x7f)..).unwrap_or_default();
+    }
+    bytes
+}
+
 async fn check_retry_that_a_delete_overtakes(uses_stream: bool) {
     // A WebSocket text frame of more than 125 bytes, which is too long for a ping.
     let attempt_prefix: &[u8] = if uses_stream { b"\x81\xfe" } else { b"POST " };
@@ -285,7 +293,7 @@ async fn check_retry_that_a_delete_overtakes(uses_stream: bool) {
         let forward_requests = async {
             let mut request = Vec::with_capacity(1 << 16);
             while client_reader.read_buf(&mut request).await? > 0 {
-                if request.starts_with(attempt_prefix) {
+                if skip_short_frames(&request).starts_with(attempt_prefix) {
                     attempt_count.send_modify(|count| *count += 1);
                     if *attempt_count.borrow() == 1 {
                         break;
