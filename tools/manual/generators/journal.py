@@ -44,7 +44,7 @@ AREA_PATTERNS = {
     ),
     "Tiers and caches": (
         "bulk|cache|pack|hot|cold|warm|tail|snapshot|upload|promotion|compaction|checkpoint|object|page|local-copy|large|"
-        "maintenance|commit|listing|credit|404"
+        "maintenance|commit|listing|credit|404|tiering"
     ),
     "Serving processes": "",
 }
