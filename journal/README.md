@@ -24,6 +24,9 @@ An entry's area follows from the words in its file name.
 - [Failover as a client sees it](client-failover.md)
 - [Securing the HTTP API](http-security.md)
 - [Two Python clients with one set of routes](python-clients.md)
+- [Python's drivers](python-drivers.md)
+- [asyncio in a workflow](python-event-loop.md)
+- [The CPU time of a Python worker](python-worker-cpu.md)
 - [Forwarding takes one hop, and only the first process retries](request-forwarding.md)
 - [One session service](session-service.md)
 
@@ -69,6 +72,7 @@ An entry's area follows from the words in its file name.
 - [The manual and its checks](manual.md)
 - [What a restore of the latest state may omit](omitted-changes.md)
 - [One ledger at its highest rate](one-busy-ledger.md)
+- [An ORM inside a step](orm-in-a-step.md)
 - [The slowest operations other than a step](other-operations.md)
 - [Refusing work under overload](overload.md)
 - [External calls during a planned stop](planned-stops.md)
@@ -104,6 +108,7 @@ An entry's area follows from the words in its file name.
 - [How a shard keeps its state](shard-state-storage.md)
 - [Batching and failover in the store client](store-client.md)
 - [Store tail latency](store-tail-latency.md)
+- [The store's write path](store-write-path.md)
 - [What a step costs the store nodes](store-writes-and-packets.md)
 - [Write amplification with random keys](write-amplification.md)
 - [Write-back of the applied state](write-back-state.md)
@@ -118,6 +123,7 @@ An entry's area follows from the words in its file name.
 - [Checking histories on real processes](fault-harness.md)
 - [The figures of release 0.1.0](figures-of-0.1.0.md)
 - [The figures of releases 0.2.0 and 0.3.0, against their goals](figures-of-0.3.0.md)
+- [The figures of release 0.4.0, against their goals](figures-of-0.4.0.md)
 - [Fuzzing the decoders and the API](fuzzing.md)
 - [Other systems' bugs as tests](known-bugs-as-tests.md)
 - [The known faults of 0.1.0, and the test of each](known-faults-and-their-tests.md)
@@ -132,6 +138,7 @@ An entry's area follows from the words in its file name.
 - [Three failures of the S3 client that were not the service's](bulk-client-failures.md)
 - [Bulk scheduler, read-ahead and caches](bulk-scheduler.md)
 - [2,000 steps a second on 2 GiB with random keys](busy-large-ledger.md)
+- [Cache sizes follow the machine](cache-sizes.md)
 - [When to checkpoint](checkpoint-frequency.md)
 - [Cold open, and the first runs on large ledgers](cold-open.md)
 - [Cold reads of a ledger that grew by inserts](cold-reads.md)
@@ -140,6 +147,7 @@ An entry's area follows from the words in its file name.
 - [Which packs to merge](compaction-policy.md)
 - [Accounting for the hot tier budget](hot-budget-accounting.md)
 - [Freeing space in a full hot tier](hot-tier-pressure.md)
+- [Offloading idle ledgers](idle-tiering.md)
 - [Import, export and scan at the speed of the link](large-transfers.md)
 - [The local copy of large ledgers](local-copy.md)
 - [One maintenance scheduler, paced for each shard](maintenance-scheduler.md)
@@ -154,6 +162,7 @@ An entry's area follows from the words in its file name.
 - [Finding the code that ends a serving process](crash-attribution.md)
 - [Starts and pauses during a deployment](deployments.md)
 - [What a shard checks about a merge](merge-order-rule.md)
+- [A short workflow is one record](one-record-workflows.md)
 - [Signals and starts for a workflow that has finished](requests-for-finished-workflows.md)
 - [A retry is a crash recovery, and due waits precede messages](retry-as-crash-recovery.md)
 - [Signals between workflows](signals-between-workflows.md)
@@ -175,10 +184,12 @@ An entry's area follows from the words in its file name.
 - [Damage to one replica's queue leaves a gap in the backup](bug-damaged-queue-chunk-causes-backup-gap.md)
 - [A workflow pauses for a value that was meant to be `null`](bug-intended-null-pauses-workflow.md)
 - [The late copy of a call undid a later one](bug-late-copy-of-a-write.md)
+- [Django stored or refused values at the ends of their ranges](bug-python-django-value-ranges.md)
 - [A damaged session that kept committing could not be opened after a restore](bug-rebuilt-image-exceeds-a-frame.md)
 - [A restore could not be repeated if a forced recovery had undone it in one shard (partly open)](bug-recovered-shard-awaits-finished-restore.md)
 - [A large step blocked its session for ten minutes while its upload was refused](bug-refused-upload-blocks-session.md)
 - [A statement without a loop ignored the step timeout](bug-statement-without-loop-ignores-timeout.md)
+- [What a TypeScript step's function captures is not checked](bug-typescript-closures-are-unchecked.md)
 - [Crashes that name no code are counted late, or not at all](bug-uncounted-crashes.md)
 - [One unreadable file stopped a store node at every start](bug-unreadable-sector-stops-store.md)
 - [A shard waits for its third node although two intact ones are up](bug-wait-for-a-third-node.md)
@@ -276,6 +287,7 @@ An entry's area follows from the words in its file name.
 - [A 0.2.0 process that missed `set-version` still forwarded requests](bug-outdated-process-forwards-requests.md)
 - [A `QuirelogError` hung a `multiprocessing.Pool`](bug-python-error-hangs-process-pool.md)
 - [A committed step raised `RuntimeError`](bug-python-step-fails-without-threads.md)
+- [Python steps that depended on more than the journal](bug-python-steps-share-state.md)
 - [Steps were acknowledged by another cluster](bug-request-reaches-another-cluster.md)
 - [Deletes and large steps waited far over 30 s for a shard without a quorum](bug-requests-outwait-lost-quorum.md)
 - [The Rust client could not read a workflow whose output has `1e400`](bug-rust-client-cannot-read-output.md)
