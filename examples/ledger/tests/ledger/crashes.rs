@@ -265,7 +265,9 @@ async fn migration_whose_thread_aborts_is_told_from_the_workflow_that_waits_for_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn migration_whose_thread_aborts_is_told_from_a_workflow_of_another_session() -> Result<()> {
-    assert_eq!(crash_in_thread_of_migration(true).await?, 3);
+    // Two suffice if the migration crashes again before the restarted process has resumed the bystander.
+    let crash_count = crash_in_thread_of_migration(true).await?;
+    assert!((2..=3).contains(&crash_count), "the migration failed after {crash_count} crashes");
     Ok(())
 }
 
