@@ -14,4 +14,5 @@ pub mod operations;
 pub mod overload;
 pub mod post_invoice;
 pub mod stages;
+mod thread_time;
 pub mod workflows;

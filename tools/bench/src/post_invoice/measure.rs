@@ -13,12 +13,14 @@ use jiff::Timestamp;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
+use super::slow_steps::{SlowStepReport, StepTiming};
 use super::workload::{Backend, ExpectedTotals, Invoice, create_invoice_generator};
 use crate::cpu::{CpuSample, read_stolen_seconds};
 use crate::disk::DiskSample;
 use crate::floor::{BaselineProbe, format_baseline_comparison};
 use crate::load::{LatencyStats, LoadPlan, SATURATED_P50_MS, run_open_loop, wait_for_start};
 use crate::stages::StageReport;
+use crate::thread_time::{ThreadReport, ThreadSample};
 
 pub const P99_LIMIT_MS: f64 = 10.0;
 const RESEND_CONCURRENCY: usize = 64;
@@ -57,6 +59,8 @@ pub struct RateResult {
     disk_usage: Option<DiskSample>,
     stolen_seconds: f64,
     stages: StageReport,
+    threads: ThreadReport,
+    slow_steps: Option<SlowStepReport>,
 }
 
 impl RateResult {
@@ -83,11 +87,14 @@ impl fmt::Display for RateResult {
             write!(formatter, ", CPU {total_us:.0} us/step ({})", roles.join(" "))?;
         }
         write!(formatter, ", generator {:.1} us/step", self.generator_cpu_seconds * 1e6 / step_count)?;
-        if let Some(DiskSample { written_bytes, flush_count }) = self.disk_usage {
+        if let Some(DiskSample { written_bytes, flush_count, busy_ms }) = self.disk_usage {
             let [bytes, flushes] = [written_bytes, flush_count].map(|count| count as f64 / step_count);
-            write!(formatter, ", disk {bytes:.0} B and {flushes:.3} flushes/step")?;
+            let busy_percent = 100.0 * busy_ms as f64 / self.elapsed.as_millis() as f64;
+            write!(formatter, ", disk {bytes:.0} B and {flushes:.3} flushes/step, {busy_percent:.0}% busy")?;
         }
-        write!(formatter, ", steal {:.2} cores{}", self.stolen_seconds / self.elapsed.as_secs_f64(), self.stages)
+        write!(formatter, ", steal {:.2} cores", self.stolen_seconds / self.elapsed.as_secs_f64())?;
+        write!(formatter, "{}{}", self.stages, self.threads)?;
+        self.slow_steps.iter().try_for_each(|report| write!(formatter, "\n  {report}"))
     }
 }
 
@@ -100,6 +107,8 @@ struct Run<B> {
     next_invoice_id: AtomicI64,
     /// Steps that failed and so may or may not have committed.
     unresolved_invoices: Mutex<Vec<Invoice>>,
+    /// Of the current rate.
+    step_timings: Mutex<Vec<StepTiming>>,
 }
 
 /// Skips the rates after a saturated one. Reports the writes to the device that holds `data_directory`.
@@ -119,6 +128,7 @@ pub async fn measure_checked_rates<B: Backend>(
         expected_totals: ExpectedTotals::new(ledger_count),
         next_invoice_id: AtomicI64::new(1),
         unresolved_invoices: Mutex::default(),
+        step_timings: Mutex::default(),
     });
     run.age_ledgers(options.aging_steps.into()).await.context("cannot age the ledgers")?;
     wait_for_start(options.start_at).await?;
@@ -175,16 +185,22 @@ impl<B: Backend> Run<B> {
         let stage_probe = self.backend.get_stage_probe();
         let stages_before = stage_probe.take_sample().await;
         let cpu_before = CpuSample::take(self.backend.list_processes());
+        let threads_before = ThreadSample::take(&self.backend.list_processes());
         let take_generator_sample = || CpuSample::take(vec![("generator", std::process::id())]);
         let generator_cpu_before = take_generator_sample();
         let take_disk_sample = || DiskSample::take(self.data_directory.as_ref()?);
         let (disk_before, stolen_seconds_before, start) = (take_disk_sample(), read_stolen_seconds()?, Instant::now());
-        let load = run_open_loop(LoadPlan::with_bounded_backlog(rate_per_s, duration), move |rng, _| {
-            (0, run.clone().post_invoice(generate_invoice(rng, run.next_invoice_id.fetch_add(1, Relaxed))))
+        // With a margin, so that the vector does not grow while steps wait for its lock.
+        let max_step_count = (1.1 * f64::from(rate_per_s) * duration.as_secs_f64()) as usize;
+        *self.step_timings.lock() = Vec::with_capacity(max_step_count);
+        let load = run_open_loop(LoadPlan::with_bounded_backlog(rate_per_s, duration), move |rng, send_time| {
+            let invoice = generate_invoice(rng, run.next_invoice_id.fetch_add(1, Relaxed));
+            (0, run.clone().post_invoice(invoice, start, send_time))
         });
         let ([stats], floor) = tokio::try_join!(load, self.floor.measure_latency(duration))?;
         let elapsed = start.elapsed();
         let cpu_seconds_by_role = CpuSample::take(self.backend.list_processes()).compute_seconds_since(&cpu_before);
+        let threads = ThreadSample::take(&self.backend.list_processes()).subtract(&threads_before);
         let generator_cpu_seconds = take_generator_sample().compute_seconds_since(&generator_cpu_before).values().sum();
         let disk_usage = take_disk_sample().zip(disk_before).map(|(after, before)| after.subtract(before));
         let stolen_seconds = read_stolen_seconds()? - stolen_seconds_before;
@@ -201,11 +217,15 @@ impl<B: Backend> Run<B> {
             disk_usage,
             stolen_seconds,
             stages: stage_probe.take_sample().await.subtract(&stages_before),
+            threads,
+            slow_steps: SlowStepReport::compute(std::mem::take(&mut *self.step_timings.lock())),
         })
     }
 
-    async fn post_invoice(self: Arc<Self>, invoice: Invoice) -> bool {
+    async fn post_invoice(self: Arc<Self>, invoice: Invoice, start: Instant, send_time: Instant) -> bool {
         let result = self.backend.post_invoice(&invoice).await;
+        let (send_offset, latency) = (send_time - start, send_time.elapsed());
+        self.step_timings.lock().push(StepTiming { ledger_index: invoice.ledger_index, send_offset, latency });
         match &result {
             Ok(()) => self.expected_totals.add_invoice(&invoice),
             Err(error) => {

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use quirelog_bench::floor::BaselineProbe;
 use quirelog_bench::load::LatencyStats;
-use quirelog_bench::post_invoice::{Backend, Invoice, LedgerTotals, WorkloadOptions, measure_checked_rates};
+use quirelog_bench::post_invoice::{
+    Backend, Invoice, LedgerTotals, SlowStepReport, StepTiming, WorkloadOptions, measure_checked_rates,
+};
 
 #[test]
 fn failed_requests_count_as_infinitely_slow() {
@@ -16,6 +18,22 @@ fn failed_requests_count_as_infinitely_slow() {
     }
     assert_eq!(stats.get_quantile_ms(0.97), 1.0);
     assert_eq!(stats.get_quantile_ms(0.99), f64::INFINITY);
+}
+
+#[test]
+fn slow_steps_are_attributed_to_their_ledgers_and_moments() {
+    // Ten steps in each of 100 windows, on 1,000 ledgers.
+    let compute_report = |is_slow: fn(u64) -> bool| {
+        let create_step = |index| StepTiming {
+            ledger_index: (index % 100 * 10 + index / 100) as usize,
+            send_offset: Duration::from_millis(index),
+            latency: Duration::from_millis(if is_slow(index) { 50 } else { 1 }),
+        };
+        let report = SlowStepReport::compute((0..1000).map(create_step).collect()).unwrap();
+        (report.busy_ledger_fraction, report.slow_busy_ledger_fraction, report.slow_window_fraction)
+    };
+    assert_eq!(compute_report(|index| index % 100 == 0), (0.01, 1.0, 0.05));
+    assert_eq!(compute_report(|index| (10..20).contains(&index)), (0.01, 0.0, 0.01));
 }
 
 /// Acknowledges every step and stores none.
