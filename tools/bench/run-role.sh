@@ -138,12 +138,12 @@ run_floor() {
     trap 'kill $(jobs -p) 2>/dev/null' EXIT
     if index=$(find_address_index "${stores[@]}"); then
         mkdir -p "$data"
-        "$bench" floor-hop --listen "$(offset_port "$listen_address" 3)" --data-dir "$data" &
-        "$bench" floor-hop --listen "$(offset_port "$listen_address" 2)" \
+        "$bench" baseline-hop --listen "$(offset_port "$listen_address" 3)" --data-dir "$data" &
+        "$bench" baseline-hop --listen "$(offset_port "$listen_address" 2)" \
             --next "$(offset_port "${stores[(index + 1) % ${#stores[@]}]}" 3)" &
     else
         index=$(find_address_index "${servers[@]}") || fail "--address $address is not in --stores or --servers"
-        "$bench" floor-hop --listen "$(offset_port "$listen_address" 1)" \
+        "$bench" baseline-hop --listen "$(offset_port "$listen_address" 1)" \
             --next "$(offset_port "${stores[index % ${#stores[@]}]}" 2)" &
     fi
     wait -n
@@ -171,7 +171,7 @@ run_load() {
     QUIRELOG_BENCH_STORE_URLS=$(join_with_commas "${store_urls[@]}")
     [[ $1 != post-invoice && $1 != overload ]] || fleet_arguments=()
     exec "$bench" "$@" --urls "$(join_with_commas "${servers[@]/#/https://}")" "${client_arguments[@]}" \
-        --floor-addresses "$(join_with_commas "${floor_addresses[@]}")" "${fleet_arguments[@]}"
+        --baseline-addresses "$(join_with_commas "${floor_addresses[@]}")" "${fleet_arguments[@]}"
 }
 
 case $role in

@@ -24,7 +24,7 @@ pub struct ClusterOptions {
     /// Start the cluster with TLS on every connection but that to bulk storage, and with bearer tokens
     #[arg(long, conflicts_with = "urls")]
     pub tls: bool,
-    /// The first `floor-hop` of each chain on the machines of the cluster at --urls, separated by commas
+    /// The first `baseline-hop` of each chain on the machines of the cluster at --urls, separated by commas
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', requires = "urls")]
     pub baseline_addresses: Vec<String>,
     /// The HTTP ports of the store nodes of the cluster at --urls, separated by commas, for their stages of a step
