@@ -37,8 +37,7 @@ Rejections are taken from `process.emit`. A listener was the first plan, but the
 A plain assignment was not enough. The package `signal-exit` saves `process.emit` when it is imported, and later installs a function that calls the saved one. That removed the wrapper, and the next unhandled rejection of a workflow
 ended the worker. The property is now an accessor that wraps whatever is assigned.
 
-`Date.now` and `Math.random` are not refused, because a logger calls the first for every line. Replacing them with recorded values would need the time of each journal entry in every activation, and a seed would
-depend on how often libraries draw from it. So a value of theirs that only a step's function captures can differ after a replay, without a mismatch.
+`Date.now` and `Math.random` are not refused, because a logger calls the first for every line. The first is now recorded, and a captured value of the second pauses a replay ([details](closures-and-replay.md)).
 
 ## Drizzle and statement lists
 

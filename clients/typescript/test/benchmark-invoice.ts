@@ -4,7 +4,7 @@
  * Usage: node dist/test/benchmark-invoice.js URL...
  */
 
-import { App, WorkflowError } from "../src/index.js";
+import { App, type StatementRunner, WorkflowError } from "../src/index.js";
 
 const ADD_TO_BALANCE = "UPDATE account SET balance = balance + ? WHERE account_id = ?";
 
@@ -19,25 +19,25 @@ interface Invoice {
 
 const app = new App({ buildId: "benchmark" });
 
-app.workflow("post_invoice", (context, invoice: Invoice) =>
-  context.transact("post", async (db) => {
-    const { invoice_id: invoiceId, gross, revenue, tax } = invoice;
-    const receivable = Number(await db.queryValue("SELECT balance FROM account WHERE account_id = 1")) + gross;
-    if (receivable > invoice.credit_limit) {
-      throw new WorkflowError(`the balance ${receivable} exceeds the credit limit`);
-    }
-    db.deferStatement("INSERT INTO invoice VALUES (?, ?, ?)", [invoiceId, invoice.customer_id, gross]);
-    db.deferStatement("INSERT INTO posting VALUES (1, ?1, ?2), (2, ?1, ?3), (3, ?1, ?4)", [
-      invoiceId,
-      gross,
-      revenue,
-      tax,
-    ]);
-    db.deferStatement("UPDATE account SET balance = ? WHERE account_id = 1", [receivable]);
-    db.deferStatement(ADD_TO_BALANCE, [revenue, 2]);
-    db.deferStatement(ADD_TO_BALANCE, [tax, 3]);
-    return receivable;
-  }),
-);
+async function writeInvoice(db: StatementRunner, invoice: Invoice): Promise<number> {
+  const { invoice_id: invoiceId, gross, revenue, tax } = invoice;
+  const receivable = Number(await db.queryValue("SELECT balance FROM account WHERE account_id = 1")) + gross;
+  if (receivable > invoice.credit_limit) {
+    throw new WorkflowError(`the balance ${receivable} exceeds the credit limit`);
+  }
+  db.deferStatement("INSERT INTO invoice VALUES (?, ?, ?)", [invoiceId, invoice.customer_id, gross]);
+  db.deferStatement("INSERT INTO posting VALUES (1, ?1, ?2), (2, ?1, ?3), (3, ?1, ?4)", [
+    invoiceId,
+    gross,
+    revenue,
+    tax,
+  ]);
+  db.deferStatement("UPDATE account SET balance = ? WHERE account_id = 1", [receivable]);
+  db.deferStatement(ADD_TO_BALANCE, [revenue, 2]);
+  db.deferStatement(ADD_TO_BALANCE, [tax, 3]);
+  return receivable;
+}
+
+app.workflow("post_invoice", (context, invoice: Invoice) => context.transact("post", writeInvoice, invoice));
 
 await app.runWorker(process.argv.slice(2));

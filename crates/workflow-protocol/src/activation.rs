@@ -23,6 +23,8 @@ pub struct Activation {
     pub job: Job,
     /// Whether an earlier execution has run the code that follows this event.
     pub is_replay: bool,
+    /// When this event occurred, in milliseconds since 1970. The system clock shows it to the code that follows the event.
+    pub time_ms: u64,
     /// The markers that the earlier execution passed in that code.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub markers: Vec<Marker>,

@@ -3,7 +3,7 @@
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::{EntryKind, Marker, Outcome, StepId};
+use crate::{ArgumentHash, EntryKind, Marker, Outcome, StepId};
 
 /// The core applies the commands of one answer together. If they end the run, none of their steps begins.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,9 +13,9 @@ pub enum Command {
     Start {
         step: StepId,
         request: Request,
-        /// The journal keeps it, and a replay with another one pauses the workflow. `None` matches any.
+        /// The journal keeps it, and a replay with one that conflicts pauses the workflow. `None` matches any.
         #[serde(default, skip_serializing_if = "Option::is_none")]
-        argument_hash: Option<u32>,
+        argument_hash: Option<ArgumentHash>,
     },
     /// The code holds `step` without awaiting it. Its timer does not expire, its signal stays buffered, and its transaction,
     /// message or attempt does not begin.
@@ -143,7 +143,7 @@ mod tests {
         let message = MessageRequest { session_id: "acme".into(), input: input.clone(), create_session: true };
         let request = Request::Call { message, deadline: Some(Timestamp::UNIX_EPOCH) };
         let commands = [
-            Command::Start { step, request, argument_hash: Some(7) },
+            Command::Start { step, request, argument_hash: Some(ArgumentHash { values: 7, names: 1 }) },
             Command::Finish { outcome: Err(crate::Error::terminal("declined")) },
         ];
         let expected_json = json!([
@@ -155,7 +155,7 @@ mod tests {
                     "message": {"session_id": "acme", "input": input, "create_session": true},
                     "deadline": "1970-01-01T00:00:00Z",
                 },
-                "argument_hash": 7,
+                "argument_hash": (1_u64 << 32) + 7,
             },
             {"type": "finish", "outcome": {"Err": {"kind": "terminal", "message": "declined"}}},
         ]);

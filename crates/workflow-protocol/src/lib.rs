@@ -8,12 +8,14 @@
 //! The same activations must give the same commands. A replay sends those that the journal implies.
 
 mod activation;
+mod argument_hash;
 mod command;
 mod error;
 mod step_id;
 pub mod worker;
 
 pub use activation::{Activation, Job, Marker, RunInput};
+pub use argument_hash::ArgumentHash;
 pub use command::{AttemptPolicy, Command, MessageRequest, Request, Timer};
 pub use error::{Error, MAX_ERROR_BYTES, Outcome, Result};
 pub use quirelog_api::workflow::EntryKind;

@@ -100,10 +100,6 @@ pub enum ServerMessage<'a> {
         error: Option<Problem>,
         is_open: bool,
     },
-    RestartTransaction {
-        run_id: RunId,
-        step: &'a StepId,
-    },
     StartAttempt {
         run_id: RunId,
         step: StepId,

@@ -80,8 +80,9 @@ impl Attempt {
 impl Context {
     /// Calls the outside world at least once, under the default [`RetryPolicy`].
     ///
-    /// No attempt starts before all earlier steps are durable. `body` must not take steps itself.
-    pub async fn run<T, F>(&self, name: &str, body: impl FnMut(Attempt) -> F) -> Result<T>
+    /// No attempt starts before all earlier steps are durable. `body` must not take steps itself. A replay does not
+    /// call it, so it returns whatever the workflow needs instead of changing a variable.
+    pub async fn run<T, F>(&self, name: &str, body: impl Fn(Attempt) -> F) -> Result<T>
     where
         T: Serialize + DeserializeOwned,
         F: Future<Output = Result<T>>,
@@ -90,12 +91,7 @@ impl Context {
     }
 
     /// Like [`Context::run`], under `policy`.
-    pub async fn run_with_policy<T, F>(
-        &self,
-        name: &str,
-        policy: RetryPolicy,
-        mut body: impl FnMut(Attempt) -> F,
-    ) -> Result<T>
+    pub async fn run_with_policy<T, F>(&self, name: &str, policy: RetryPolicy, body: impl Fn(Attempt) -> F) -> Result<T>
     where
         T: Serialize + DeserializeOwned,
         F: Future<Output = Result<T>>,

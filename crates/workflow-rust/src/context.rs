@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use quirelog_workflow::{Defect, Exit, Registry, Schedule, check_message, convert_to_ms};
-use quirelog_workflow_protocol::{MessageRequest, Request, Timer};
+use quirelog_workflow_protocol::{ArgumentHash, MessageRequest, Request, Timer};
 use rusqlite::Connection;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -54,8 +54,8 @@ impl Context {
 
     /// Runs `body` in one SQL transaction, which commits exactly once, atomically with the journal entry.
     ///
-    /// `body` may be called again after a rollback, so it must have no effect outside the database. If it returns an
-    /// error, its changes are rolled back and the error is the step's result.
+    /// After a rollback the workflow is replayed, and `body` is called again. So it must have no effect outside the database.
+    /// If it returns an error, its changes are rolled back and the error is the step's result.
     pub async fn transact<T: Serialize + DeserializeOwned>(
         &self,
         name: &str,
@@ -174,7 +174,7 @@ impl Context {
         let message = MessageRequest { session_id: session.into(), input, create_session: self.creates_sessions };
         let argument_hash = hash_signal(&message, workflow_id);
         let request = Request::SendSignal { message, workflow_id: workflow_id.into() };
-        self.shared.run.start_step(name, request, Some(argument_hash)).wait().await
+        self.shared.run.start_step(name, request, Some(ArgumentHash { values: argument_hash, names: 0 })).wait().await
     }
 
     async fn start_workflow<T: DeserializeOwned>(
@@ -191,7 +191,11 @@ impl Context {
         check_message(name, &message).map_err(mark_not_run)?;
         let has_null = message.input.contains("null");
         let argument_hash = hash_message(&message);
-        let step = self.shared.run.start_step(name, create_request(message), Some(argument_hash));
+        let step = self.shared.run.start_step(
+            name,
+            create_request(message),
+            Some(ArgumentHash { values: argument_hash, names: 0 }),
+        );
         if has_null
             && let Err(reason) = check_plain_json("the input", value)
             && !find_input_probe(&self.shared.registry, name)

@@ -11,6 +11,7 @@ use quirelog_workflow_protocol::Outcome;
 use tokio::task::unconstrained;
 
 use crate::branch_tree::{SharedTree, run_with_tree};
+use crate::system_clock::run_at_time;
 use crate::wake::WakeFlag;
 use crate::waker_probe::poll_and_check_branch;
 
@@ -24,6 +25,8 @@ pub struct Function {
     future: Option<WorkflowFuture>,
     pub tree: SharedTree,
     pub wake_flag: Arc<WakeFlag>,
+    /// What the system clock shows to the function. `None` in journal version 1.
+    pub time_ms: Option<u64>,
     waker: Waker,
     hang_guard: Arc<HangGuard>,
 }
@@ -42,7 +45,7 @@ impl Function {
     pub fn new(future: WorkflowFuture, tree: SharedTree, wake_flag: Arc<WakeFlag>, hang_guard: Arc<HangGuard>) -> Self {
         let waker = Waker::from(wake_flag.clone());
         waker.wake_by_ref();
-        Self { future: Some(future), tree, wake_flag, waker, hang_guard }
+        Self { future: Some(future), tree, wake_flag, time_ms: None, waker, hang_guard }
     }
 
     /// Polls the function for as long as it has been woken.
@@ -58,7 +61,8 @@ impl Function {
             let poll = AssertUnwindSafe(|| {
                 poll_and_check_branch(&self.tree, &mut context, |context| future.poll_unpin(context))
             });
-            let end = match self.hang_guard.run_code(|| run_with_tree(Some(self.tree.clone()), || catch_unwind(poll))) {
+            let run = || run_with_tree(Some(self.tree.clone()), || run_at_time(self.time_ms, || catch_unwind(poll)));
+            let end = match self.hang_guard.run_code(run) {
                 Ok(Poll::Pending) => continue,
                 Ok(Poll::Ready(result)) => BatchEnd::Returned(result.map_or_else(Exit::Paused, Exit::Returned)),
                 Err(payload) => BatchEnd::Panicked(Defect::from_panic(payload)),

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use quirelog_engine::error::Result;
 use quirelog_faults::has_defect;
 use quirelog_workflow::{Defect, Exit, Instance};
-use quirelog_workflow_protocol::{Activation, Command, Error, Job, Marker, Outcome, Request, StepId};
+use quirelog_workflow_protocol::{Activation, ArgumentHash, Command, Error, Job, Marker, Outcome, Request, StepId};
 use rusqlite::Connection;
 use rustc_hash::FxHashMap;
 
@@ -124,6 +124,7 @@ impl RustInstance {
 
 impl Instance for RustInstance {
     fn activate(&mut self, activation: Activation) -> BoxFuture<'_, Result<Vec<Command>>> {
+        self.function.time_ms = Some(activation.time_ms);
         self.steps.lock().apply_activation(activation);
         Box::pin(std::future::ready(Ok(self.run_code())))
     }
@@ -166,7 +167,7 @@ impl Instance for RustInstance {
 }
 
 impl Steps {
-    fn apply_activation(&mut self, Activation { job, is_replay, markers }: Activation) {
+    fn apply_activation(&mut self, Activation { job, is_replay, markers, .. }: Activation) {
         self.is_replay = is_replay && !has_defect(quirelog_faults::Defect::MarkerIgnoresReplay);
         self.recorded_versions = markers.into_iter().map(|marker| (marker.step, marker.version)).collect();
         match job {
@@ -213,7 +214,7 @@ impl Steps {
 }
 
 impl StepTable for Steps {
-    fn start_step(&mut self, node: NodeId, step: &StepId, request: Request, argument_hash: Option<u32>) {
+    fn start_step(&mut self, node: NodeId, step: &StepId, request: Request, argument_hash: Option<ArgumentHash>) {
         self.states.insert(node, StepState::new(step, None));
         self.nodes_by_step.insert(step.clone(), node);
         self.commands.push(Command::Start { step: step.clone(), request, argument_hash });

@@ -14,6 +14,7 @@ mod instance;
 mod null_markers;
 mod sql_script;
 mod step;
+mod system_clock;
 mod values;
 mod version_1;
 mod wake;

@@ -10,12 +10,13 @@ use std::task::{Poll, Waker, ready};
 
 use parking_lot::Mutex;
 use quirelog_workflow::{Defect, Exit};
-use quirelog_workflow_protocol::{EntryKind, Outcome, Request, StepId};
+use quirelog_workflow_protocol::{ArgumentHash, EntryKind, Outcome, Request, StepId};
 use rusqlite::Connection;
 use serde::de::DeserializeOwned;
 
 use crate::branch_tree::{NodeId, SharedTree, is_current_tree, run_with_tree};
 use crate::null_markers::decode_with_markers;
+use crate::system_clock::run_at_time;
 use crate::{Attempt, Result};
 
 // The core holds the transaction while the function is polled.
@@ -35,7 +36,7 @@ pub enum StepEvent {
 
 /// The steps in progress, as a run of one journal version keeps them.
 pub trait StepTable: Send {
-    fn start_step(&mut self, node: NodeId, step: &StepId, request: Request, argument_hash: Option<u32>);
+    fn start_step(&mut self, node: NodeId, step: &StepId, request: Request, argument_hash: Option<ArgumentHash>);
 
     /// Its value is the version.
     fn start_marker(&mut self, node: NodeId, step: &StepId, current_version: u32);
@@ -72,7 +73,7 @@ pub struct RunState {
 }
 
 impl RunState {
-    pub fn start_step(&self, name: &str, request: Request, argument_hash: Option<u32>) -> PendingStep<'_> {
+    pub fn start_step(&self, name: &str, request: Request, argument_hash: Option<ArgumentHash>) -> PendingStep<'_> {
         let step = self.create_step(request.get_kind(), name);
         self.steps.lock().start_step(step.node, &step.id, request, argument_hash);
         step
@@ -104,6 +105,11 @@ impl RunState {
         self.tree.lock().mark_exit();
         std::future::pending().await
     }
+}
+
+/// Runs the closure of a step, which takes no steps and reads the real clock.
+fn run_step_code<T>(code: impl FnOnce() -> T) -> T {
+    run_with_tree(None, || run_at_time(None, code))
 }
 
 /// Dropping it withdraws the step, which is how the loser of a race has no effect.
@@ -142,7 +148,7 @@ impl PendingStep<'_> {
                 return Poll::Ready(outcome);
             }
             // Caught here, so that the workflow survives a closure that unwraps the error of a page miss.
-            let result = run_with_tree(None, || catch_unwind(AssertUnwindSafe(|| CONNECTION.with(&mut body))));
+            let result = run_step_code(|| catch_unwind(AssertUnwindSafe(|| CONNECTION.with(&mut body))));
             let result = result.unwrap_or_else(|payload| Err(Defect::from_panic(payload)));
             self.run.steps.lock().end_transaction(result.map_err(|defect| self.add_step_to_defect(defect)));
             Poll::Pending
@@ -162,7 +168,7 @@ impl PendingStep<'_> {
                 StepEvent::PollAttempt { new_attempt, waker } => (new_attempt, waker),
                 StepEvent::RunTransaction => return Poll::Pending,
             };
-            let result = ready!(run_with_tree(None, || {
+            let result = ready!(run_step_code(|| {
                 if let Some(new_attempt) = new_attempt {
                     attempt.set(Some(start_attempt(new_attempt)));
                 }

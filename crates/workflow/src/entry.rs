@@ -1,6 +1,6 @@
 //! Journal entries, and the reasons for a pause.
 
-use quirelog_workflow_protocol::BranchPath;
+use quirelog_workflow_protocol::{ArgumentHash, BranchPath};
 pub use quirelog_workflow_protocol::{EntryKind, MAX_VALUE_BYTES, Outcome, StepId};
 
 use crate::version_1::TrialPoll;
@@ -10,7 +10,7 @@ pub struct Entry {
     pub step: StepId,
     pub outcome: Outcome,
     /// Only in journal version 2, and only in the first entry of a step.
-    pub argument_hash: Option<u32>,
+    pub argument_hash: Option<ArgumentHash>,
     /// Only in journal version 1.
     pub trial_polls: Vec<TrialPoll>,
 }

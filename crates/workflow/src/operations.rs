@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use quirelog_workflow_protocol::ArgumentHash;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::entry::{Defect, Outcome, StepId};
@@ -23,7 +24,7 @@ pub struct Operation {
     /// That of its entry.
     pub step: StepId,
     pub work: Work,
-    pub argument_hash: Option<u32>,
+    pub argument_hash: Option<ArgumentHash>,
     /// The index of the last entry that a replay had delivered when the operation began.
     pub origin_index: Option<u32>,
     /// Whether the code holds the step without awaiting it.
@@ -84,7 +85,7 @@ pub struct Operations {
 }
 
 impl Operations {
-    pub fn insert(&mut self, step: StepId, work: Work, argument_hash: Option<u32>) -> OperationId {
+    pub fn insert(&mut self, step: StepId, work: Work, argument_hash: Option<ArgumentHash>) -> OperationId {
         let id = self.next_id;
         self.next_id += 1;
         self.ids_by_step.insert(step.clone(), id);

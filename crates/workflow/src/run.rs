@@ -38,6 +38,9 @@ pub trait Run: Send {
     /// Adds what the journal version needs to the new `entry` of operation `id`.
     fn complete_entry(&mut self, _id: OperationId, _entry: &mut Entry) {}
 
+    /// Sets the time that the journal has for the entry that is delivered next.
+    fn set_entry_time(&mut self, _time_ms: u64) {}
+
     /// Completes the operation of the new `entry`. `advance` must follow before the next one.
     fn deliver(&mut self, entry: Entry);
 

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use quirelog_engine::error::Result;
-use quirelog_workflow_protocol::{Activation, Command, Job, Marker, Request};
+use quirelog_workflow_protocol::{Activation, ArgumentHash, Command, Job, Marker, Request};
 use rusqlite::Connection;
 use rustc_hash::FxHashMap;
 
@@ -34,23 +34,26 @@ pub struct SdkRun {
     instance: Box<dyn Instance>,
     operations: Operations,
     /// Those that the SDK has not had. In a replay there is at most one, which waits for the markers that follow its entry.
-    jobs: VecDeque<Job>,
+    jobs: VecDeque<(Job, u64)>,
+    /// The time of the last entry, or of the run's start. Each job is queued with it.
+    time_ms: u64,
     /// Those markers with their indexes, until the code passes them.
     recorded_markers: FxHashMap<StepId, (u32, u32)>,
     is_mismatch: bool,
 }
 
 impl SdkRun {
-    pub fn new(instance: Box<dyn Instance>) -> Self {
+    pub fn new(instance: Box<dyn Instance>, started_at_ms: u64) -> Self {
         let (operations, recorded_markers) = Default::default();
-        Self { instance, operations, jobs: [Job::Start].into(), recorded_markers, is_mismatch: false }
+        let jobs = [(Job::Start, started_at_ms)].into();
+        Self { instance, operations, jobs, time_ms: started_at_ms, recorded_markers, is_mismatch: false }
     }
 
     async fn send_jobs(&mut self, is_replay: bool) -> Result<()> {
-        while let Some(job) = self.jobs.pop_front().filter(|_| self.operations.exit.is_none()) {
+        while let Some((job, time_ms)) = self.jobs.pop_front().filter(|_| self.operations.exit.is_none()) {
             let markers = self.recorded_markers.iter();
             let markers = markers.map(|(step, &(_, version))| Marker { step: step.clone(), version }).collect();
-            let commands = self.instance.activate(Activation { job, is_replay, markers }).await?;
+            let commands = self.instance.activate(Activation { job, is_replay, time_ms, markers }).await?;
             self.apply_commands(commands);
         }
         let missed_marker = self.recorded_markers.drain().min_by_key(|(_, (index, _))| *index);
@@ -97,7 +100,7 @@ impl SdkRun {
         None
     }
 
-    fn start_step(&mut self, step: StepId, request: Request, argument_hash: Option<u32>) -> Option<Exit> {
+    fn start_step(&mut self, step: StepId, request: Request, argument_hash: Option<ArgumentHash>) -> Option<Exit> {
         if step.kind != request.get_kind() || self.find_operation(&step).is_some() {
             let reason = format!("the SDK started {step} twice, or with a request of kind {}", request.get_kind());
             return Some(Exit::Paused(Defect(reason)));
@@ -129,8 +132,14 @@ impl SdkRun {
         let hashes = operation.and_then(|operation| operation.argument_hash).zip(entry.argument_hash);
         if !is_expected || self.operations.exit.is_some() {
             self.report_mismatch(index, &entry.step);
-        } else if hashes.is_some_and(|(hash, recorded_hash)| hash != recorded_hash) {
-            let defect = Defect::from_mismatch(index, &entry.step, "gives that step other arguments");
+        } else if hashes.is_some_and(|(hash, recorded_hash)| hash.conflicts_with(recorded_hash)) {
+            let code_behaviour = match entry.argument_hash.is_some_and(|hash| hash.names != 0) {
+                true => {
+                    "gives that step other arguments or captured variables, such as a random value from outside the context"
+                }
+                false => "gives that step other arguments",
+            };
+            let defect = Defect::from_mismatch(index, &entry.step, code_behaviour);
             (self.operations.exit, self.is_mismatch) = (Some(Exit::Paused(defect)), true);
         } else {
             self.operations.record_replay(index, &entry.step);
@@ -150,7 +159,7 @@ impl SdkRun {
         for id in Vec::from_iter(operations.map(|(id, _)| id)) {
             self.operations.remove(id);
         }
-        self.jobs.push_back(Job::Cancel);
+        self.jobs.push_back((Job::Cancel, self.time_ms));
     }
 }
 
@@ -160,8 +169,9 @@ impl Run for SdkRun {
             if let Some(instance) = self.instance.as_worker_instance().filter(|_| self.operations.exit.is_none()) {
                 instance.prefetch_answers(&page).await?;
             }
-            for StoredEntry { index, entry, .. } in page {
+            for StoredEntry { index, entry, committed_at_ms } in page {
                 if !self.is_mismatch {
+                    self.set_entry_time(committed_at_ms);
                     self.replay_entry(index, entry).await?;
                 }
             }
@@ -188,6 +198,10 @@ impl Run for SdkRun {
         })
     }
 
+    fn set_entry_time(&mut self, time_ms: u64) {
+        self.time_ms = time_ms;
+    }
+
     fn deliver(&mut self, Entry { step, outcome, .. }: Entry) {
         if step.kind == EntryKind::Cancel {
             return self.cancel_operations();
@@ -203,7 +217,7 @@ impl Run for SdkRun {
             }
             // The code has passed a marker before its entry.
             Some(Continuation::End(outcome)) if step.kind != EntryKind::Version => {
-                self.jobs.push_back(Job::Deliver { step: convert_to_sdk_step(step), outcome });
+                self.jobs.push_back((Job::Deliver { step: convert_to_sdk_step(step), outcome }, self.time_ms));
             }
             _ => {}
         }
@@ -219,7 +233,7 @@ impl Run for SdkRun {
 
     fn start_attempt(&mut self, id: OperationId, idempotency_key: String, number: u32) {
         let step = self.operations.get(id).map(|operation| operation.step.clone());
-        self.jobs.extend(step.map(|step| Job::StartAttempt { step, number, idempotency_key }));
+        self.jobs.extend(step.map(|step| (Job::StartAttempt { step, number, idempotency_key }, self.time_ms)));
     }
 
     fn wait_for_attempts(&mut self) -> BoxFuture<'_, Result<()>> {

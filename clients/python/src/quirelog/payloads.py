@@ -26,19 +26,19 @@ def parse_real(text: str) -> float | Decimal:
     return real if Decimal(repr(real)) == exact else exact
 
 
-def _is_model_type(value_type: object) -> bool:
+def is_model_type(value_type: object) -> bool:
     pydantic = sys.modules.get("pydantic")
     return pydantic is not None and isinstance(value_type, type) and issubclass(value_type, pydantic.BaseModel)
 
 
 def _encode_model(value: Any) -> msgspec.Raw:
-    if not _is_model_type(type(value)):
+    if not is_model_type(type(value)):
         raise TypeError(f"a value of type {type(value).__qualname__} has no JSON form")
     return msgspec.Raw(value.model_dump_json(by_alias=True, round_trip=True))
 
 
 def _decode_model(model_type: Any, value: Any) -> Any:
-    if not _is_model_type(model_type):
+    if not is_model_type(model_type):
         raise TypeError(f"{format_type(model_type)} has no JSON form")
     # Pydantic parses a JSON number as a float, so one with more digits reaches it as a string.
     return model_type.model_validate_json(msgspec.json.encode(value))
@@ -61,7 +61,7 @@ def _get_children(value: Any) -> dict[Any, Any] | None:
         return {field.name: getattr(value, field.name) for field in dataclasses.fields(value)}
     if isinstance(value, msgspec.Struct):
         return msgspec.structs.asdict(value)
-    return dict(value) if _is_model_type(type(value)) else None
+    return dict(value) if is_model_type(type(value)) else None
 
 
 def _check_finite(value: Any) -> None:

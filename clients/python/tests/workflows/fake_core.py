@@ -18,7 +18,7 @@ class FakeCore:
         self.activate({"type": "start"}, **activation)
 
     def activate(self, job: dict[str, Any], **activation: Any) -> list[dict[str, Any]]:
-        (commands,) = self.instance.activate([{"job": job, "is_replay": False, **activation}])
+        (commands,) = self.instance.activate([{"job": job, "is_replay": False, "time_ms": 0, **activation}])
         self.commands += commands
         for command in commands:
             if command["type"] == "start":

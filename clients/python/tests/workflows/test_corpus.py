@@ -83,6 +83,8 @@ class Interpreter:
                 await context.send_signal(operation["session"], operation["workflow_id"], name, operation["payload"])
             case "now":
                 return convert_time(await context.now())
+            case "read_system_clock":
+                return convert_time(datetime.now(UTC))
             case "random_u64":
                 await context.random_u64()
             case "random_uuid":

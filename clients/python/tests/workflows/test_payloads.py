@@ -101,8 +101,16 @@ def test_number_that_is_not_finite_is_refused(value: Any) -> None:
         encode_payload(value)
 
 
-def test_argument_hash_equals_that_of_the_rust_sdk() -> None:
-    assert hash_arguments(b'{"tags":[null,true,1.5,"a"],"cents":5}', "acme") == 1_240_873_744
+def test_argument_hash_is_stable_and_ignores_only_the_order_of_sets() -> None:
+    def compute_hash(*arguments: object) -> int:
+        return hash_arguments(arguments, encode_payload(arguments))
+
+    assert compute_hash("debit", "credit") == 790_508_661 != compute_hash("credit", "debit")
+    stored_hash = 1_488_818_261
+    assert compute_hash({"tags": [None, 1.5, "a"], "ids": {0, 8}}) == stored_hash
+    # Those integers collide, so a set keeps them in the order of their insertion.
+    assert compute_hash({"tags": [None, 1.5, "a"], "ids": set([8, 0])}) == stored_hash  # noqa: C405
+    assert compute_hash({"tags": ["a", 1.5, None], "ids": {0, 8}}) != stored_hash
 
 
 async def sum_page(context: Context, page: "Page[Invoice]") -> int:

@@ -11,6 +11,22 @@ export function hashArguments(value: unknown): number {
   return hashValue(value, FNV_OFFSET) >>> 0;
 }
 
+/** Hashes the members of an object after `convert`. Only the order of those without a name makes a difference. */
+export function hashMembers(
+  members: readonly (readonly [string, unknown])[],
+  convert: (value: unknown) => unknown,
+): number {
+  let [hash, sum] = [FNV_OFFSET, 0];
+  for (const [name, value] of members) {
+    if (name === "") {
+      hash = hashValue(convert(value), hash);
+    } else {
+      sum = addField(sum, name, convert(value));
+    }
+  }
+  return addUnit(hash, sum) >>> 0;
+}
+
 function hashValue(value: unknown, seed: number): number {
   if (typeof value === "string") {
     return hashText(value, addUnit(seed, 1));
@@ -30,12 +46,16 @@ function hashValue(value: unknown, seed: number): number {
   let sum = 0;
   for (const [key, member] of Object.entries(value)) {
     if (member !== undefined) {
-      const hash = hashValue(member, hashText(key, FNV_OFFSET));
-      // Without this mixing, two fields that swap their values could keep their sum.
-      sum = (sum + Math.imul(hash ^ (hash >>> 15), 0x85ebca6b)) | 0;
+      sum = addField(sum, key, member);
     }
   }
   return addUnit(addUnit(seed, 5), sum);
+}
+
+function addField(sum: number, name: string, value: unknown): number {
+  const hash = hashValue(value, hashText(name, FNV_OFFSET));
+  // Without this mixing, two fields that swap their values could keep their sum.
+  return (sum + Math.imul(hash ^ (hash >>> 15), 0x85ebca6b)) | 0;
 }
 
 function hashText(text: string, seed: number): number {

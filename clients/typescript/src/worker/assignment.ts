@@ -43,13 +43,6 @@ export class Assignment {
       case "statement_results":
         this.#findTransaction(message.step)?.handleResults(message);
         break;
-      case "restart_transaction": {
-        const step = this.#findTransaction(message.step)?.step;
-        if (step !== undefined) {
-          this.#startTransaction(step);
-        }
-        break;
-      }
       case "start_attempt": {
         const step = this.#run.findStep(message.step);
         if (step !== undefined) {
@@ -116,7 +109,6 @@ export class Assignment {
   }
 
   #startTransaction(step: Step): void {
-    step.execution?.abort();
     step.execution = this.#transaction = new TransactionExecution(step, this.host.codec, this.#sendRequest);
     void this.#transaction.execute();
   }

@@ -8,7 +8,7 @@ import { encodeError } from "./errors.js";
 import { describeEncodingError, describeExcess, encodeResult } from "./payloads.js";
 import { formatStep, MAX_VALUE_BYTES, type Outcome } from "./protocol.js";
 import { StepScope, scopes } from "./scope.js";
-import type { Execution, Step } from "./step.js";
+import type { Execution, FunctionBody, Step } from "./step.js";
 
 /** `setTimeout` fires at once for a longer delay. */
 const MAX_TIMEOUT_MS = 2 ** 31 - 1;
@@ -27,8 +27,7 @@ export interface Attempt {
   readonly signal: AbortSignal;
 }
 
-export interface AttemptBody {
-  call(attempt: Attempt): unknown;
+export interface AttemptBody extends FunctionBody<Attempt> {
   timeoutMs: number;
 }
 
@@ -114,11 +113,19 @@ class AttemptExecution implements Execution {
     this.#scope = new StepScope(step.id);
     this.#timer = setTimeout(() => this.#expire(timeoutMs), Math.min(timeoutMs, MAX_TIMEOUT_MS));
     const attempt: Attempt = { idempotencyKey, number, signal: this.#controller.signal };
+    // The receiver can be another run by then, which lacks the change too.
+    const { run } = step.branch;
+    const endWatch = run.watchCall(step);
+    const endCall = (end: (result: unknown) => void) => (result: unknown) => {
+      endWatch();
+      const mistake = run.variables?.mistake;
+      return mistake === undefined ? end(result) : this.#end()?.step.branch.run.pause(mistake);
+    };
     scopes
       .run(this.#scope, async () => call(attempt))
       .then(
-        (value) => this.#endWithValue(value),
-        (error) => this.#end()?.sendOutcome({ Err: encodeError(error) }),
+        endCall((value) => this.#endWithValue(value)),
+        endCall((error) => this.#end()?.sendOutcome({ Err: encodeError(error) })),
       );
   }
 

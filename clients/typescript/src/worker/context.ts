@@ -48,8 +48,8 @@ import {
 } from "./protocol.js";
 import type { WorkflowRun } from "./run.js";
 import { Branch, scopes } from "./scope.js";
-import { STEP, type Step, type StepPromise } from "./step.js";
-import type { TransactionFunction } from "./transaction.js";
+import { type FunctionBody, STEP, type Step, type StepPromise } from "./step.js";
+import { IS_OPAQUE } from "./variable-watch.js";
 import { Wait } from "./wait.js";
 
 const TRANSACT_REQUEST: Request = { type: "transact" };
@@ -84,6 +84,10 @@ export class Context {
     this.#createsSessions = createsSessions;
   }
 
+  get [IS_OPAQUE](): true {
+    return true;
+  }
+
   /** Whether this code has run before. Use it only to suppress logs and metrics, never to choose a step. */
   get isReplaying(): boolean {
     return this.#run.isReplay;
@@ -92,15 +96,24 @@ export class Context {
   /**
    * Runs `body` in one SQL transaction, which commits exactly once, atomically with the journal entry.
    *
-   * A function may be called more than once, so it must have no effect outside the database. If it throws a `WorkflowError` or
-   * the error of a statement, its changes are rolled back and the step fails.
+   * After a conflict the workflow is replayed and the function is called again, so it must have no effect outside the database.
+   * If it throws a `WorkflowError` or the error of a statement, its changes are rolled back and the step fails. It gets
+   * `parameters` after `db`, which costs less than to capture them.
    */
-  transact<T>(name: string, body: (db: StatementRunner) => T | PromiseLike<T>): Promise<T>;
+  transact<T, Parameters extends unknown[]>(
+    name: string,
+    body: (db: StatementRunner, ...parameters: Parameters) => T | PromiseLike<T>,
+    ...parameters: Parameters
+  ): Promise<T>;
   transact(name: string, statements: readonly Statement[]): Promise<Result[]>;
-  transact(name: string, body: TransactionFunction | readonly Statement[]): Promise<unknown> {
+  transact(
+    name: string,
+    body: FunctionBody<StatementRunner>["call"] | readonly Statement[],
+    ...parameters: unknown[]
+  ): Promise<unknown> {
     if (!Array.isArray(body)) {
-      checkFunction("body", body);
-      return this.#takeStep("transact", "transact", name, TRANSACT_REQUEST, decodeResult, undefined, body);
+      const functionBody = { call: checkFunction("body", body), parameters };
+      return this.#takeStep("transact", "transact", name, TRANSACT_REQUEST, decodeResult, undefined, functionBody);
     }
     const statements = body.map(normalizeStatement);
     const codec = this.#codec;
@@ -136,7 +149,7 @@ export class Context {
       },
     };
     const timeoutMs = convertDuration("attemptTimeoutMs", attemptTimeoutMs);
-    const attemptBody: AttemptBody = { call: checkFunction("body", body), timeoutMs };
+    const attemptBody: AttemptBody = { call: checkFunction("body", body), parameters: [], timeoutMs };
     return this.#takeStep("run", "run", name, request, decodeResult as Decoder<T>, undefined, attemptBody);
   }
 

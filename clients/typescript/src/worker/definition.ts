@@ -7,6 +7,7 @@ import { describeError, OutcomeUnknownError, truncateMessage } from "./errors.js
 import { describeEncodingError, describeExcess, encodePayload, type Parser } from "./payloads.js";
 import { type ExitCommand, MAX_VALUE_BYTES, type RunInput } from "./protocol.js";
 import type { WorkflowRun } from "./run.js";
+import { VariableWatch } from "./variable-watch.js";
 
 export type WorkflowFunction<Input, Output> = (context: Context, input: Input) => Output | PromiseLike<Output>;
 
@@ -39,6 +40,7 @@ export async function callWorkflow(
   } catch (error) {
     return { type: "pause", reason: truncateMessage(`invalid workflow input: ${describeError(error)}`) };
   }
+  run.variables = new VariableWatch(call);
   const output = await call(new Context(runInput.session_id, runInput.workflow_id, run, codec), input as never);
   let json: string;
   try {

@@ -8,6 +8,7 @@ import { describeBug, findCallSite } from "./errors.js";
 import { formatStep } from "./protocol.js";
 import type { WorkflowRun } from "./run.js";
 import { Branch, findBranch, StepScope, scopes } from "./scope.js";
+import { wrapSystemClock } from "./system-clock.js";
 
 /** Node publishes to each of them inside the call that uses the network. */
 const NETWORK_CHANNELS = {
@@ -29,6 +30,7 @@ export function installGuards(): void {
   }
   areGuardsInstalled = true;
   wrapCombinators();
+  wrapSystemClock();
   interceptRejections();
   for (const [channel, action] of Object.entries(NETWORK_CHANNELS)) {
     subscribe(channel, () => reportNetworkUse(action));

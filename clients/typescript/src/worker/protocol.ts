@@ -47,6 +47,7 @@ export type Job = { type: "start" } | { type: "deliver"; step: StepId; outcome: 
 export interface Activation {
   job: Job;
   is_replay: boolean;
+  time_ms: number;
   markers?: Marker[];
 }
 
@@ -89,7 +90,6 @@ export interface StatementResults {
 export type RunMessage = { run_id: number } & (
   | { type: "activate"; run?: RunInput; activations: Activation[]; is_live: boolean }
   | ({ type: "statement_results" } & StatementResults)
-  | { type: "restart_transaction"; step: StepId }
   | { type: "start_attempt"; step: StepId; number: number; idempotency_key: string }
   | { type: "evict"; keeps_attempts: boolean }
 );

@@ -19,6 +19,7 @@ import {
 import { Branch, type Droppable, StepScope, scopes } from "./scope.js";
 import { STEP, Step, type StepPromise } from "./step.js";
 import { StepTable } from "./step-table.js";
+import type { StepFunction, VariableWatch } from "./variable-watch.js";
 import { VersionMarkers } from "./version-markers.js";
 
 const CANCELLATION: Outcome = { Err: { kind: "cancelled", message: "the workflow was cancelled" } };
@@ -30,9 +31,15 @@ export type RunFunction = (run: WorkflowRun) => Promise<ExitCommand>;
 export class WorkflowRun {
   isInTurn = false;
   isReplay = false;
+  /** The time of the last event. */
+  timeMs = 0;
+  /** Set before the workflow's function is called. */
+  variables: VariableWatch | undefined;
   readonly #root = new Branch(this);
   readonly #table = new StepTable();
   #commands: Command[] = [];
+  /** The steps that have begun in this turn and have a function. */
+  readonly #unhashedSteps: [Step, Command & { type: "start" }][] = [];
   #stepsWithChangedClaims: Step[] = [];
   #suspendedStepCount = 0;
   #deferralCount = 0;
@@ -57,7 +64,9 @@ export class WorkflowRun {
   }
 
   /** The run must not have ended. The caller must let the microtask queue drain, and then call `endTurn`. */
-  beginTurn({ job, is_replay, markers }: Activation): void {
+  beginTurn({ job, is_replay, time_ms, markers }: Activation): void {
+    this.variables?.beginTurn();
+    this.timeMs = time_ms;
     this.isInTurn = true;
     this.isReplay = is_replay;
     if (markers !== undefined || this.#markers !== undefined) {
@@ -84,6 +93,7 @@ export class WorkflowRun {
     if (this.isInTurn) {
       this.isInTurn = false;
       this.#declareSuspensions();
+      this.#hashVariables();
       const mistake = this.#exit?.type === "pause" ? undefined : this.#findMistake();
       this.#exit = mistake === undefined ? this.#exit : { type: "pause", reason: truncateMessage(mistake) };
       this.#resources = undefined;
@@ -103,6 +113,8 @@ export class WorkflowRun {
     }
     this.#commands = [];
     this.#unhandledRejections = undefined;
+    this.#unhashedSteps.length = 0;
+    this.variables?.releaseVariables();
   }
 
   /**
@@ -138,8 +150,17 @@ export class WorkflowRun {
     const step = new Step(id, branch, end, body);
     this.#table.addStep(step);
     branch.members?.add(step);
-    this.#commands.push({ type: "start", step: id, request, argument_hash: argumentHash });
+    const command = { type: "start" as const, step: id, request, argument_hash: argumentHash };
+    this.#commands.push(command);
+    if (step.getFunction() !== undefined) {
+      this.#unhashedSteps.push([step, command]);
+    }
     return step;
+  }
+
+  /** Watches the workflow's variables during one call of the function of `step`. Call the result when that call has ended. */
+  watchCall(step: Step): () => void {
+    return (this.variables as VariableWatch).beginCall(step.getFunction() as StepFunction);
   }
 
   findStep(id: StepId): Step | undefined {
@@ -289,8 +310,20 @@ export class WorkflowRun {
     this.#stepsWithChangedClaims.length = 0;
   }
 
+  #hashVariables(): void {
+    for (const [step, command] of this.#unhashedSteps) {
+      if (step.isPending) {
+        command.argument_hash = this.variables?.hashVariables(step.getFunction() as StepFunction);
+      }
+    }
+    this.#unhashedSteps.length = 0;
+  }
+
   /** Returns the reason to pause at the end of a turn. */
   #findMistake(): string | undefined {
+    if (this.variables?.mistake !== undefined) {
+      return this.variables.mistake;
+    }
     // A logger's timer has no reference, since it must not keep the process alive.
     const timer = this.#resources?.find(
       ({ type, resource }) => type === "Timeout" && (resource as NodeJS.Timeout).hasRef(),

@@ -2,6 +2,7 @@
 
 import type { Outcome, StepId } from "./protocol.js";
 import type { Branch, Droppable } from "./scope.js";
+import type { StepFunction } from "./variable-watch.js";
 import type { WaitSource } from "./wait.js";
 
 /** The function of a `transact` or `run` step, while it runs. */
@@ -16,6 +17,12 @@ export interface Execution {
 export const STEP = Symbol("step");
 
 export type StepPromise<T> = Promise<T> & { [STEP]?: Step };
+
+/** The function of a `transact` or `run` step, with what it gets after its first parameter. */
+export interface FunctionBody<First> {
+  call(first: First, ...parameters: unknown[]): unknown;
+  parameters: readonly unknown[];
+}
 
 export class Step implements Droppable, WaitSource {
   isPending = true;
@@ -34,6 +41,12 @@ export class Step implements Droppable, WaitSource {
     readonly end: (outcome: Outcome, step: Step) => void,
     readonly body: unknown,
   ) {}
+
+  /** Undefined unless the step has a function. */
+  getFunction(): StepFunction | undefined {
+    const { call, parameters } = (this.body ?? {}) as Partial<FunctionBody<never>>;
+    return call && parameters && { id: this.id, call, parameters };
+  }
 
   drop(): void {
     this.branch.run.dropStep(this);

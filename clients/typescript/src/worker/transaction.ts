@@ -7,9 +7,7 @@ import { describeBug, encodeError, listCauses, TerminalError, WorkflowError } fr
 import { describeEncodingError, describeExcess, encodeResult } from "./payloads.js";
 import { formatStep, MAX_VALUE_BYTES, type StatementResults } from "./protocol.js";
 import { StepScope, scopes } from "./scope.js";
-import type { Execution, Step } from "./step.js";
-
-export type TransactionFunction = (db: StatementRunner) => unknown;
+import type { Execution, FunctionBody, Step } from "./step.js";
 
 /** Sends the message `type` for `step`. `fields` is JSON text, with a comma before each field. */
 export type SendRequest = (type: string, step: Step, fields: string, statements?: EncodedStatement[]) => void;
@@ -28,13 +26,14 @@ class StepTransaction extends StatementRunner {
   }
 }
 
-/** One call of a step's function. Once it is aborted, its statements never return. */
+/** The one call of a step's function. Once it is aborted, its statements never return. */
 export class TransactionExecution implements Execution {
   readonly #scope: StepScope;
   #pendingRequest: { resolve(results: Result[]): void; reject(error: Error): void; deferredCount: number } | undefined;
   #statementErrors: unknown[] = [];
   /** The error with which SQLite has rolled the whole transaction back. */
   #rollbackError: QuirelogError | undefined;
+  #endWatch: (() => void) | undefined;
 
   constructor(
     readonly step: Step,
@@ -45,17 +44,21 @@ export class TransactionExecution implements Execution {
   }
 
   async execute(): Promise<void> {
-    const body = this.step.body as TransactionFunction | EncodedStatement[];
+    const body = this.step.body as FunctionBody<StatementRunner> | EncodedStatement[];
     const db = new StepTransaction(this.codec, (statements, count) => this.#sendStatements(statements, count));
     try {
-      if (typeof body !== "function") {
+      if (Array.isArray(body)) {
         this.#send("commit_transaction", "", body);
         return;
       }
-      const value = await scopes.run(this.#scope, body, db);
-      this.#commit(value, await db.seal());
+      this.#endWatch = this.step.branch.run.watchCall(this.step);
+      const value = await scopes.run(this.#scope, body.call, db, ...body.parameters);
+      const deferredStatements = await db.seal();
+      this.#checkVariables();
+      this.#commit(value, deferredStatements);
     } catch (error) {
       await db.seal();
+      this.#checkVariables();
       this.#fail(error);
     }
   }
@@ -78,11 +81,23 @@ export class TransactionExecution implements Execution {
 
   abort(): void {
     this.#scope.run = undefined;
+    this.#checkVariables();
     this.#pendingRequest = undefined;
   }
 
   detach(): void {
     this.abort();
+  }
+
+  /** After a mistake, this call sends nothing more. */
+  #checkVariables(): void {
+    this.#endWatch?.();
+    this.#endWatch = undefined;
+    const run = this.#scope.run;
+    if (run?.variables?.mistake !== undefined) {
+      this.#scope.run = undefined;
+      run.pause(run.variables.mistake);
+    }
   }
 
   #sendStatements(statements: EncodedStatement[], deferredCount: number): Promise<Result[]> {

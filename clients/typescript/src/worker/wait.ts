@@ -1,6 +1,7 @@
 /** The promise of a signal or a timer. See journal/typescript-races.md. */
 
 import { type Droppable, findBranch } from "./scope.js";
+import { IS_OPAQUE } from "./variable-watch.js";
 
 /** A step, or another wait that a wait is derived from. */
 export interface WaitSource {
@@ -39,6 +40,10 @@ export class Wait<T> implements Promise<T>, WaitSource, Droppable {
     wait.#hasOwnClaim = true;
     findBranch()?.members?.add(wait);
     return wait;
+  }
+
+  get [IS_OPAQUE](): true {
+    return true;
   }
 
   claim(): void {

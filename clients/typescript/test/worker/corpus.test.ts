@@ -105,6 +105,7 @@ function createInterpreter(context: Context, release: number): (program: Program
       }),
     send_signal: ({ session, workflow_id, name, payload }) => context.sendSignal(session, workflow_id, name, payload),
     now: () => context.now().then(Number),
+    read_system_clock: async () => Date.now(),
     random_u64: () => context.randomU64().then(ignoreValue),
     random_uuid: () => context.randomUuid().then(ignoreValue),
     version: async ({ name, current_version, program }) => {

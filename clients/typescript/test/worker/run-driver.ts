@@ -25,7 +25,7 @@ export class RunDriver {
   }
 
   async activate(job: Job, fields: Partial<Activation> = {}): Promise<Command[]> {
-    this.run.beginTurn({ job, is_replay: false, ...fields });
+    this.run.beginTurn({ job, is_replay: false, time_ms: 0, ...fields });
     await setImmediate();
     return this.run.endTurn();
   }

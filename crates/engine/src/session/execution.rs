@@ -162,17 +162,26 @@ impl SessionExecutor {
 
 /// What the earlier runs of a transaction have shown.
 #[derive(Clone, Copy, Default)]
-pub(super) struct RunHistory {
-    pub is_blocking: bool,
+pub struct RunHistory {
+    pub(super) is_blocking: bool,
+    /// Whether another step has committed while a blocking run had released the lock.
+    pub(super) was_overtaken: bool,
     miss_count: u32,
     has_bulk_miss: bool,
     allows_long_patterns: bool,
 }
 
+impl RunHistory {
+    /// A blocking run waits for its pages and has no inline budget, so it rarely needs another.
+    pub fn request_blocking(self) -> Self {
+        Self { is_blocking: crate::task::can_block(), ..self }
+    }
+}
+
 /// The progress of one transaction across its runs.
 pub(super) struct TransactionRetryState<'a> {
     executor: &'a SessionExecutor,
-    history: RunHistory,
+    pub history: RunHistory,
     inline_budget: Duration,
     has_private_memory: bool,
     /// Whether a blocking run leaves it to the watchdog to replace its worker, as an inline run does.
@@ -218,7 +227,7 @@ impl<'a> TransactionRetryState<'a> {
     {
         let mut step = Step::new(transaction, self.executor, view.state().lsn.next(), summary);
         step.initial_size_bytes = view.state().size_bytes();
-        step.is_blocking = self.history.is_blocking;
+        step.run_history = self.history;
         step
     }
 

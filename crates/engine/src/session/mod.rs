@@ -25,7 +25,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use execution::TransactionRetryState;
-pub use execution::{SessionExecutor, TransactionResources};
+pub use execution::{RunHistory, SessionExecutor, TransactionResources};
 pub use gate::Gated;
 pub use interactive::{Ending, Execution, InteractiveTransaction, TransactionAccess, TransactionOptions};
 use journal_tasks::JournalTaskQueue;
@@ -152,8 +152,18 @@ impl Session {
     }
 
     /// As `write`, with a prefetch of the pages that `body` reads.
-    pub async fn write_with_prefetch<T: Send, E: BodyError>(
+    pub fn write_with_prefetch<T: Send, E: BodyError>(
         &self,
+        body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
+        start_prefetch: Option<StartPrefetch<'_>>,
+    ) -> impl Future<Output = Result<Gated<Result<T, E>>>> {
+        self.continue_write(RunHistory::default(), body, start_prefetch)
+    }
+
+    /// As `write_with_prefetch`, for a transaction whose earlier runs had another `body`.
+    pub async fn continue_write<T: Send, E: BodyError>(
+        &self,
+        history: RunHistory,
         mut body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
         start_prefetch: Option<StartPrefetch<'_>>,
     ) -> Result<Gated<Result<T, E>>> {
@@ -162,7 +172,7 @@ impl Session {
         let run_step = |execution: &TransactionRetryState<'_>, view: &View, lock: Option<&ReleasableLock>| {
             execution.write(view, self.summary(), &mut body, lock)
         };
-        let execution = TransactionRetryState::new(&self.executor, start_prefetch);
+        let execution = TransactionRetryState::new(&self.executor, start_prefetch).with_history(history);
         self.run_write(execution, None, &has_read_early_time, run_step).await
     }
 
@@ -178,7 +188,6 @@ impl Session {
         let mut timer = StageTimer::start_sampled();
         self.owned.wait_for_backlog_capacity().await?;
         let keeps_lock = held_lock.is_some();
-        let mut was_overtaken = false;
         loop {
             let mut lock = match held_lock.take() {
                 Some(lock) => {
@@ -191,7 +200,7 @@ impl Session {
             timer.end_stage(Stage::SessionLock);
             let attempt;
             let permit = execution.acquire_thread(&self.get_admission().step_threads).await;
-            if permit.is_some() && !was_overtaken && !keeps_lock {
+            if permit.is_some() && !execution.history.was_overtaken && !keeps_lock {
                 let releasable = ReleasableLock::new(lock);
                 attempt = run_step(&execution, &view, Some(&releasable))?;
                 drop(permit);
@@ -200,7 +209,7 @@ impl Session {
                     None => self.admit_and_lock().await?,
                 };
                 if self.get_view().await?.state().lsn != view.state().lsn {
-                    was_overtaken = true;
+                    execution.history.was_overtaken = true;
                     continue;
                 }
             } else {

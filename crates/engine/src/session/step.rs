@@ -7,7 +7,7 @@ use quirelog_format::{Epoch, Lsn, WorkflowSummary};
 use quirelog_sqlite::Transaction;
 use rusqlite::Connection;
 
-use super::SessionExecutor;
+use super::{RunHistory, SessionExecutor};
 use crate::clock::ClockReading;
 use crate::error::{Error, Result};
 use crate::journal::{IdempotencyRecord, KeyedStep, NewEntry, has_commit_times};
@@ -24,7 +24,7 @@ pub struct Step<'a> {
     pub(super) has_read_early_time: Cell<bool>,
     /// The database's size before a `write`.
     pub(super) initial_size_bytes: u64,
-    pub(super) is_blocking: bool,
+    pub(super) run_history: RunHistory,
     /// Only in `InteractiveTransaction::finish`, until the body takes it.
     pub(super) transaction_result: Option<Result<Vec<u8>>>,
     pub(super) has_transaction_written: bool,
@@ -45,7 +45,7 @@ impl<'a> Step<'a> {
             is_journaled: false,
             has_read_early_time: false.into(),
             initial_size_bytes: 0,
-            is_blocking: false,
+            run_history: RunHistory::default(),
             transaction_result: None,
             has_transaction_written: false,
         }
@@ -84,7 +84,12 @@ impl<'a> Step<'a> {
 
     /// Whether a `write` runs on a thread that may block, because its earlier runs were slow or missed many pages.
     pub fn is_blocking(&self) -> bool {
-        self.is_blocking
+        self.run_history.is_blocking
+    }
+
+    /// For `Session::continue_write`.
+    pub fn get_run_history(&self) -> RunHistory {
+        self.run_history
     }
 
     /// Completes the `message` of an error from `user` with the sandbox rule that caused it, if one did.

@@ -289,6 +289,7 @@ async fn undelivered_call_in_the_tables_of_the_first_release_completes() {
         "DROP TABLE _quirelog_workflow_calls; ALTER TABLE _quirelog_workflow_state DROP COLUMN last_version_1_key;
         ALTER TABLE _quirelog_workflows DROP COLUMN run_number;
         ALTER TABLE _quirelog_workflows DROP COLUMN start_key_hash;
+        ALTER TABLE _quirelog_workflows DROP COLUMN restarted_at_ms;
         ALTER TABLE _quirelog_workflow_journal DROP COLUMN branch;
         ALTER TABLE _quirelog_workflow_journal DROP COLUMN argument_hash;
         UPDATE _quirelog_workflow_state SET version = 1; \

@@ -71,6 +71,7 @@ enum Operation {
     Call { session: String, program: Value, deadline: Option<Timestamp> },
     SendSignal { session: String, workflow_id: String, name: String, payload: Value },
     Now,
+    ReadSystemClock,
     RandomU64,
     RandomUuid,
     Version { name: String, current_version: u32, program: Program },
@@ -152,6 +153,7 @@ impl Interpreter {
                 json!(context.send_signal(session, workflow_id, name, payload).await?)
             }
             Operation::Now => json!(context.now().await.as_millisecond()),
+            Operation::ReadSystemClock => json!(Timestamp::now().as_millisecond()),
             Operation::RandomU64 => context.random_u64().map(|_| Value::Null).await,
             Operation::RandomUuid => context.random_uuid().map(|_| Value::Null).await,
             Operation::Version { name, current_version, program } => {

@@ -4,6 +4,7 @@ mod absent_targets;
 mod branches;
 mod call_deadlines;
 mod cancellation;
+mod closures;
 mod concurrency;
 mod corpus;
 mod deployments;

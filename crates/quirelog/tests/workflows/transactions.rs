@@ -361,21 +361,3 @@ async fn test_engine_refuses_an_input_or_signal_that_would_become_null() -> Resu
     assert!(error.to_string().contains("would become null"), "{error}");
     Ok(())
 }
-
-/// A known issue: see journal/bug-typescript-closures-are-unchecked.md.
-#[tokio::test]
-#[should_panic(expected = "the transactions got different values")]
-async fn known_issue_closures_that_capture_the_system_time_get_one_value_or_pause() {
-    let post_twice = async |context: Context, (): ()| {
-        let time = format!("{:?}", std::time::SystemTime::now());
-        for name in ["debit", "credit"] {
-            context.transact(name, |db| insert_event(db, &time)).await?;
-        }
-        Ok(())
-    };
-    let mut engine = TestEngine::start(App::new().workflow("main", post_twice)).await.unwrap();
-    engine.set_eviction(true);
-    start_main(&mut engine).await.unwrap();
-    let events = read_events(&mut engine, SESSION).await.unwrap();
-    assert_eq!(events.first(), events.last(), "the transactions got different values");
-}

@@ -9,7 +9,7 @@ use std::task::Waker;
 
 use quirelog_workflow::version_1::TrialPoll;
 use quirelog_workflow::{AttemptStage, Continuation, Defect, Entry, Exit, OperationId, Operations, Work};
-use quirelog_workflow_protocol::{BranchPath, EntryKind, Error, Outcome, Request, StepId};
+use quirelog_workflow_protocol::{ArgumentHash, BranchPath, EntryKind, Error, Outcome, Request, StepId};
 use rustc_hash::FxHashMap;
 
 use super::markers::{MarkerMode, Markers, UNRECORDED_VERSION};
@@ -251,7 +251,7 @@ impl Steps {
 }
 
 impl StepTable for Steps {
-    fn start_step(&mut self, node: NodeId, step: &StepId, request: Request, _: Option<u32>) {
+    fn start_step(&mut self, node: NodeId, step: &StepId, request: Request, _: Option<ArgumentHash>) {
         self.register(node, step.name.clone(), Work::from_request(&step.name, request));
     }
 

@@ -3,6 +3,7 @@
 //! Only an attempt of a `run` step waits for durability. Infrastructure errors stop here and never reach workflow code.
 
 mod inbox;
+mod reruns;
 mod transact;
 mod worker_transact;
 
@@ -17,6 +18,7 @@ use tokio::sync::Notify;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use self::inbox::InboxReader;
+use self::reruns::Reruns;
 use self::transact::StepSql;
 use super::loader::{LoadedWorkflow, load_workflow};
 use super::recorder::Recorder;
@@ -58,20 +60,17 @@ struct Executor<'a> {
     /// The inbox name of the reply to the call that was recorded last. It cannot arrive without a notification.
     last_reply_name: Option<String>,
     unsent_retries: Vec<CalleeRetry>,
-    /// Whether a step has reached the database's size limit, so that later ones must be told from the engine's records.
-    is_near_size_limit: bool,
     /// Whether the tables describe the function's current wait.
     is_synchronized: bool,
     /// Delays a planned stop while attempts are in progress.
     attempt_token: Option<TaskTrackerToken>,
     /// See `Registry::evicts_at_every_step`.
     is_eviction_due: bool,
-    /// The last `transact` step whose function a worker has had to run again, and how often.
-    conflicts: Option<(OperationId, u32)>,
+    reruns: &'a mut Reruns,
     /// The builds of workers whose code would have paused the workflow.
     excluded_builds: &'a mut Vec<String>,
-    /// Whether the workflow continues in another worker once this executor has stopped.
-    needs_other_worker: bool,
+    /// Whether the workflow continues in another execution once this executor has stopped.
+    needs_replay: bool,
 }
 
 enum Action {
@@ -96,7 +95,7 @@ const CONTINUE: Progress = Progress::Continue(());
 const STOP: Progress = Progress::Break(());
 
 pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, key: i64, notify: &Notify) -> Result<()> {
-    let mut excluded_builds = Vec::new();
+    let (mut excluded_builds, mut reruns) = (Vec::new(), Reruns::default());
     loop {
         let Some(loaded) = load_workflow(runtime, session, key, &mut excluded_builds).await? else { return Ok(()) };
         let LoadedWorkflow { run, source, entry_count, is_cancel_requested, unsent_retries } = loaded;
@@ -114,13 +113,12 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
             has_unread_rows: false,
             last_reply_name: None,
             unsent_retries,
-            is_near_size_limit: false,
             is_synchronized: false,
             attempt_token: None,
             is_eviction_due: false,
-            conflicts: None,
+            reruns: &mut reruns,
             excluded_builds: &mut excluded_builds,
-            needs_other_worker: false,
+            needs_replay: false,
         };
         if let Err(error) = executor.perform_actions().await {
             Box::pin(executor.handle_error(error)).await?;
@@ -129,7 +127,7 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
         if executor.is_worker_draining() {
             Box::pin(session.read(|_| Ok::<_, Error>(()))).await?.wait().await??;
         }
-        if !executor.needs_other_worker {
+        if !executor.needs_replay {
             return Ok(());
         }
     }
@@ -161,7 +159,7 @@ impl Executor<'_> {
                     Box::pin(self.transact_in_worker(id)).await?
                 }
                 Action::Transact(id) => self.transact(id, StepSql::InProcess).await?,
-                Action::LeaveWorker => Box::pin(self.leave_worker()).await?,
+                Action::LeaveWorker => Box::pin(self.stop_for_replay()).await?,
                 Action::Wait => self.wait().await?,
                 Action::Exit(exit) => self.exit(&exit).await?,
             };
@@ -183,13 +181,13 @@ impl Executor<'_> {
         };
         let is_lost = !instance.is_worker_available();
         self.save_buffer().await?;
-        self.needs_other_worker = is_lost;
+        self.needs_replay = is_lost;
         if is_lost { Ok(()) } else { Err(error) }
     }
 
-    async fn leave_worker(&mut self) -> Result<Progress> {
+    async fn stop_for_replay(&mut self) -> Result<Progress> {
         self.save_buffer().await?;
-        self.needs_other_worker = true;
+        self.needs_replay = true;
         Ok(STOP)
     }
 
@@ -368,6 +366,8 @@ impl Executor<'_> {
         // Markers that were reached together must be written together.
         self.is_eviction_due =
             self.runtime.registry.evicts_at_every_step.load(Ordering::Relaxed) && entry.step.kind != EntryKind::Version;
+        self.reruns.expire(self.writer.count_entries());
+        self.run.set_entry_time(self.writer.last_time_ms);
         self.run.deliver(entry);
         CONTINUE
     }
@@ -528,7 +528,7 @@ impl Executor<'_> {
         let mut worker_release = None;
         if let (Exit::Paused(_), Some(instance)) = (exit, self.run.as_worker_instance()) {
             if instance.exclude_build(self.excluded_builds) {
-                return Box::pin(self.leave_worker()).await;
+                return Box::pin(self.stop_for_replay()).await;
             }
             worker_release =
                 Some(Release { application_version: None, build_id: Some(instance.get_build_id().into()) });

@@ -223,7 +223,9 @@ pub fn create_run(
     let input = take_run_input(session, source);
     match source.journal.version {
         JournalVersion::One => definition.create_version_1_run(input, hang_guard, registry, order),
-        JournalVersion::Two => Some(Box::new(SdkRun::new(definition.create_instance(input, hang_guard, registry)))),
+        JournalVersion::Two => {
+            Some(Box::new(SdkRun::new(definition.create_instance(input, hang_guard, registry), source.started_at_ms)))
+        }
     }
 }
 
@@ -242,7 +244,8 @@ pub fn create_worker_run(
     is_dry_run: bool,
 ) -> Box<dyn Run> {
     let input = take_run_input(session, source);
-    Box::new(SdkRun::new(Box::new(WorkerInstance::new(runtime, session, key, assignment, input, is_dry_run))))
+    let instance = WorkerInstance::new(runtime, session, key, assignment, input, source.started_at_ms, is_dry_run);
+    Box::new(SdkRun::new(Box::new(instance), source.started_at_ms))
 }
 
 fn take_run_input(session: &Session, source: &mut Source) -> RunInput {

@@ -198,7 +198,8 @@ impl ShortRun {
 
     /// Runs the code from its beginning, and returns its entries and its output.
     fn run_code(&self, step: &mut Step<'_>, time_ms: u64) -> Result<(Vec<Entry>, String), Rollback> {
-        let mut run = self.create_run(self.runtime.registry.get_definition(&self.request.name).ok_or(Rollback)?);
+        let mut run =
+            self.create_run(self.runtime.registry.get_definition(&self.request.name).ok_or(Rollback)?, time_ms);
         let (mut entries, mut has_transacted) = (Vec::new(), false);
         step.set_sql_time(time_ms);
         while entries.len() <= MAX_ENTRY_COUNT {
@@ -226,7 +227,7 @@ impl ShortRun {
         Err(Rollback)
     }
 
-    fn create_run(&self, definition: &dyn Definition) -> SdkRun {
+    fn create_run(&self, definition: &dyn Definition, time_ms: u64) -> SdkRun {
         let Self { runtime, session, request } = self;
         let input = RunInput {
             session_id: session.id().to_string(),
@@ -234,11 +235,8 @@ impl ShortRun {
             workflow_name: request.name.clone(),
             input: request.input.clone(),
         };
-        SdkRun::new(definition.create_instance(
-            input,
-            HangGuard::for_start(runtime, session, request),
-            &runtime.registry,
-        ))
+        let hang_guard = HangGuard::for_start(runtime, session, request);
+        SdkRun::new(definition.create_instance(input, hang_guard, &runtime.registry), time_ms)
     }
 
     /// Leaves the rows that the ordinary path would have left.

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use quirelog_engine::error::Result;
-use quirelog_engine::session::{BodyError, Ending, Gated, InteractiveTransaction, Session, Step};
+use quirelog_engine::session::{BodyError, Ending, Gated, InteractiveTransaction, RunHistory, Session, Step};
 use quirelog_faults::{Switch, has_switch};
 use rusqlite::Connection;
 
@@ -28,8 +28,11 @@ pub struct Writer<'a> {
     key: i64,
     journal: Journal,
     stored_entry_count: u32,
-    buffer: Vec<(Entry, Option<OutgoingMessage>)>,
+    /// Each entry with its time.
+    buffer: Vec<(Entry, u64, Option<OutgoingMessage>)>,
     buffered_bytes: usize,
+    /// The time of the last buffered entry or transaction.
+    pub last_time_ms: u64,
     /// A copy of `Operations::min_time_ms`.
     pub min_time_ms: u64,
     /// A copy of `version_1::Report::has_name_collision`.
@@ -49,6 +52,13 @@ pub struct Transaction<'a, 'step> {
     journal: Journal,
 }
 
+struct Written<T> {
+    value: T,
+    entry_count: u32,
+    time_ms: u64,
+    tasks: Vec<Task>,
+}
+
 impl<'a> Writer<'a> {
     pub fn new(
         runtime: &'a Arc<Runtime>,
@@ -65,6 +75,7 @@ impl<'a> Writer<'a> {
             stored_entry_count,
             buffer: Vec::new(),
             buffered_bytes: 0,
+            last_time_ms: 0,
             min_time_ms: 0,
             has_name_collision: false,
         }
@@ -77,7 +88,8 @@ impl<'a> Writer<'a> {
     pub fn buffer_entry(&mut self, entry: Entry, outgoing: Option<OutgoingMessage>) {
         self.buffered_bytes += entry.get_payload_size_bytes();
         self.buffered_bytes += outgoing.as_ref().map_or(0, |outgoing| outgoing.message.get_payload_size_bytes());
-        self.buffer.push((entry, outgoing));
+        self.last_time_ms = self.runtime.engine.clock.now_ms().max(self.min_time_ms);
+        self.buffer.push((entry, self.last_time_ms, outgoing));
     }
 
     pub fn is_buffer_full(&self) -> bool {
@@ -95,7 +107,7 @@ impl<'a> Writer<'a> {
         &mut self,
         body: impl FnMut(&mut Transaction<'_, '_>) -> Result<T> + Send,
     ) -> (Result<Option<T>>, Gated<()>) {
-        self.run_transaction(|step| step.remove_size_limit(), None, body).await
+        self.run_transaction(|step| step.remove_size_limit(), None, RunHistory::default(), body).await
     }
 
     /// Writes the buffer and `body`'s changes in one transaction, without waiting for durability. It retries
@@ -104,18 +116,20 @@ impl<'a> Writer<'a> {
     pub async fn write_step<T: Send, E: BodyError>(
         &mut self,
         interactive: Option<(&mut InteractiveTransaction, Ending<'_>)>,
+        history: RunHistory,
         body: impl FnMut(&mut Transaction<'_, '_>) -> Result<T, E> + Send,
     ) -> (Result<Option<T>, E>, Gated<()>) {
-        self.run_transaction(|_| {}, interactive, body).await
+        self.run_transaction(|_| {}, interactive, history, body).await
     }
 
     async fn run_transaction<T: Send, E: BodyError>(
         &mut self,
         prepare_step: fn(&mut Step<'_>),
         mut interactive: Option<(&mut InteractiveTransaction, Ending<'_>)>,
+        history: RunHistory,
         mut body: impl FnMut(&mut Transaction<'_, '_>) -> Result<T, E> + Send,
     ) -> (Result<Option<T>, E>, Gated<()>) {
-        let messages = self.buffer.iter_mut().filter_map(|(_, outgoing)| outgoing.as_mut());
+        let messages = self.buffer.iter_mut().filter_map(|(_, _, outgoing)| outgoing.as_mut());
         let mut unresolved_messages: Vec<_> = messages.filter(|outgoing| outgoing.message.is_unresolved()).collect();
         let mut backoff = RETRY_BACKOFF;
         while !unresolved_messages.is_empty()
@@ -132,7 +146,9 @@ impl<'a> Writer<'a> {
             let result = match &mut interactive {
                 // It may hold the lock for which the session's other tasks wait, so it must not queue behind them.
                 Some((transaction, ending)) => Box::pin(transaction.finish(*ending, run_step)).await,
-                None => self.session.run_workflow_transaction(self.session.write(run_step)).await,
+                None => {
+                    self.session.run_workflow_transaction(self.session.continue_write(history, run_step, None)).await
+                }
             };
             match result {
                 Ok(gated) => break gated.split(),
@@ -140,10 +156,10 @@ impl<'a> Writer<'a> {
             }
         };
         let value = result.map(|written| {
-            let (value, entry_count, tasks) = written?;
-            self.stored_entry_count = entry_count;
+            let Written { value, entry_count, time_ms, tasks } = written?;
+            (self.stored_entry_count, self.last_time_ms) = (entry_count, time_ms);
             self.buffered_bytes = 0;
-            let targets = self.buffer.drain(..).filter_map(|(_, outgoing)| Some(Task::Deliver(outgoing?.target)));
+            let targets = self.buffer.drain(..).filter_map(|(_, _, outgoing)| Some(Task::Deliver(outgoing?.target)));
             targets.chain(tasks).for_each(|task| wake_task(self.runtime, self.session, task));
             Some(value)
         });
@@ -154,7 +170,7 @@ impl<'a> Writer<'a> {
         &self,
         step: &mut Step<'_>,
         body: &mut impl FnMut(&mut Transaction<'_, '_>) -> Result<T, E>,
-    ) -> Result<Option<(T, u32, Vec<Task>)>, E> {
+    ) -> Result<Option<Written<T>>, E> {
         let row = lifecycle::find_by_key(step.get_engine_connection(), self.key)?;
         let Some(row) = row.filter(|row| row.status.is_active()) else { return Ok(None) };
         let (entry_count, time_ms) = (self.stored_entry_count, step.now_ms().max(self.min_time_ms));
@@ -174,8 +190,8 @@ impl<'a> Writer<'a> {
             entry_count,
             journal: self.journal,
         };
-        for (entry, outgoing) in &self.buffer {
-            transaction.append_entry(entry)?;
+        for (entry, time_ms, outgoing) in &self.buffer {
+            transaction.append_entry_at(entry, *time_ms)?;
             if let Some(outgoing) = outgoing {
                 outbox::enqueue_message(transaction.step, outgoing)?;
                 transaction.is_summary_stale = true;
@@ -189,7 +205,7 @@ impl<'a> Writer<'a> {
         if transaction.is_summary_stale {
             tables::update_summary(transaction.step)?;
         }
-        Ok(Some((value, transaction.entry_count, transaction.tasks)))
+        Ok(Some(Written { value, entry_count: transaction.entry_count, time_ms, tasks: transaction.tasks }))
     }
 }
 
@@ -204,7 +220,11 @@ impl Transaction<'_, '_> {
     }
 
     pub fn append_entry(&mut self, entry: &Entry) -> Result<()> {
-        journal::append_entry(self.get_connection(), self.journal, self.entry_count, entry, self.time_ms)?;
+        self.append_entry_at(entry, self.time_ms)
+    }
+
+    fn append_entry_at(&mut self, entry: &Entry, time_ms: u64) -> Result<()> {
+        journal::append_entry(self.get_connection(), self.journal, self.entry_count, entry, time_ms)?;
         self.entry_count += 1;
         Ok(())
     }

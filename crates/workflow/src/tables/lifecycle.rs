@@ -64,6 +64,8 @@ pub struct Source {
     pub identity: RunIdentity,
     pub message_seed: MessageSeed,
     pub has_import_mark: bool,
+    /// When the current run began.
+    pub started_at_ms: u64,
 }
 
 pub struct PausedWorkflow {
@@ -121,14 +123,15 @@ pub fn read_source(db: &Connection, key: i64) -> Result<Source> {
         db.prepare_cached(sql)?.query_row([key], |row| row.try_into())?;
     let (journal, origin) = (journal::find_journal(db, journal_key)?, outbox::find_key_origin(db, journal_key)?);
     let is_first_run = journal_key == key;
-    let number = match journal.version {
-        JournalVersion::One => RunNumber::Version1 { journal_key },
-        JournalVersion::Two if is_first_run => RunNumber::Version2(0),
-        JournalVersion::Two => RunNumber::Version2(query_value(
-            db,
-            "SELECT coalesce(run_number, 0) FROM _quirelog_workflows WHERE key = ?1",
-            [key],
-        )?),
+    let (number, started_at_ms) = match journal.version {
+        JournalVersion::One => (RunNumber::Version1 { journal_key }, created_at_ms),
+        JournalVersion::Two if is_first_run => (RunNumber::Version2(0), created_at_ms),
+        JournalVersion::Two => {
+            let sql = "SELECT coalesce(run_number, 0), coalesce(restarted_at_ms, created_at_ms) FROM _quirelog_workflows \
+                WHERE key = ?1";
+            let (run_number, Millis(started_at_ms)) = db.prepare_cached(sql)?.query_row([key], |row| row.try_into())?;
+            (RunNumber::Version2(run_number), started_at_ms)
+        }
     };
     let start = match start_hash == MESSAGE_START_HASH {
         true => None,
@@ -143,7 +146,8 @@ pub fn read_source(db: &Connection, key: i64) -> Result<Source> {
         _ => MessageSeed { origin, journal_key, created_at_ms },
     };
     let identity = RunIdentity { workflow_id: id.clone(), start, number };
-    Ok(Source { id, name, input, journal, identity, message_seed, has_import_mark: import_marks::has_mark(db, key)? })
+    let has_import_mark = import_marks::has_mark(db, key)?;
+    Ok(Source { id, name, input, journal, identity, message_seed, has_import_mark, started_at_ms })
 }
 
 pub fn find_caller(db: &Connection, key: i64) -> Result<Option<Caller>> {
@@ -437,9 +441,9 @@ impl WorkflowRow {
         let sql = "INSERT INTO _quirelog_workflows(key, status, wake_at_ms, cancellation, journal_key, start_hash) \
             VALUES (?1, 'completed', ?2, 0, ?3, 0)";
         execute(db, sql, (journal_key, Millis(start_ms), self.journal_key))?;
-        let sql =
-            "UPDATE _quirelog_workflows SET journal_key = ?2, run_number = coalesce(run_number, 0) + 1 WHERE key = ?1";
-        execute(db, sql, (self.key, journal_key))?;
+        let sql = "UPDATE _quirelog_workflows SET journal_key = ?2, run_number = coalesce(run_number, 0) + 1, \
+            restarted_at_ms = ?3 WHERE key = ?1";
+        execute(db, sql, (self.key, journal_key, Millis(start_ms)))?;
         execute(db, "UPDATE _quirelog_workflow_inputs SET input = ?2 WHERE key = ?1", (self.key, input))?;
         calls::delete_all(db, self.key)?;
         inbox::delete_replies(db, self.key)?;

@@ -150,7 +150,8 @@ fn check_columns(db: &Connection) -> Result<()> {
     if has_added_columns {
         check!("version, last_version_1_key FROM _quirelog_workflow_state", i64, i64);
         check!("start_key_hash, run_number FROM _quirelog_workflows", Option<i64>, Option<u32>);
-        check!("branch, argument_hash FROM _quirelog_workflow_journal", Option<String>, Option<u32>);
+        check!("key, restarted_at_ms FROM _quirelog_workflows", i64, Option<Millis>);
+        check!("branch, argument_hash FROM _quirelog_workflow_journal", Option<String>, Option<i64>);
     }
     if has_added_columns && has_calls {
         check!("key, deadline_ms FROM _quirelog_workflow_calls", i64, Option<Millis>);

@@ -78,10 +78,10 @@ const RELEASED_CALLS_TABLE: &str = format_calls_table!("");
 
 /// A run has journal version 1 unless its `journal_key` exceeds `last_version_1_key`. `run_number` counts the workflow's
 /// `continue_as_new` calls since the column exists. It is NULL for none, as is `branch` for the root. `start_key_hash`
-/// identifies the request that started the workflow.
+/// identifies the request that started the workflow. `restarted_at_ms` is the time of the last `continue_as_new`.
 const TABLES: &str = format_tables!(
     ", last_version_1_key INTEGER",
-    ", run_number INTEGER, start_key_hash INTEGER",
+    ", run_number INTEGER, start_key_hash INTEGER, restarted_at_ms INTEGER",
     ", branch TEXT, argument_hash INTEGER"
 );
 const CALLS_TABLE: &str = format_calls_table!(", deadline_ms INTEGER");
@@ -90,6 +90,7 @@ const ADD_COLUMNS: &str = "
     ALTER TABLE _quirelog_workflow_state ADD COLUMN last_version_1_key INTEGER;
     ALTER TABLE _quirelog_workflows ADD COLUMN run_number INTEGER;
     ALTER TABLE _quirelog_workflows ADD COLUMN start_key_hash INTEGER;
+    ALTER TABLE _quirelog_workflows ADD COLUMN restarted_at_ms INTEGER;
     ALTER TABLE _quirelog_workflow_journal ADD COLUMN branch TEXT;
     ALTER TABLE _quirelog_workflow_journal ADD COLUMN argument_hash INTEGER;
     UPDATE _quirelog_workflow_state SET last_version_1_key = last_key";

@@ -43,6 +43,8 @@ pub struct WorkerInstance {
     is_ended: bool,
     /// Whether the infrastructure has failed, so that another execution follows.
     has_failed: bool,
+    /// Whether another execution follows because a transaction must be repeated.
+    pub(crate) is_replaced: bool,
     has_reported_drain: bool,
     planner: ReplayPlanner,
     /// The jobs of the current page of the replay that the core has not asked for, with their answers.
@@ -74,6 +76,7 @@ impl WorkerInstance {
         key: i64,
         assignment: Assignment,
         input: RunInput,
+        started_at_ms: u64,
         is_dry_run: bool,
     ) -> Self {
         RUN_GAUGE.increment(1);
@@ -89,8 +92,9 @@ impl WorkerInstance {
             is_live: false,
             is_ended: false,
             has_failed: false,
+            is_replaced: false,
             has_reported_drain: false,
-            planner: ReplayPlanner::default(),
+            planner: ReplayPlanner::new(started_at_ms),
             prefetched_answers: VecDeque::new(),
             prefetched_bytes: 0,
             checker: CommandChecker::default(),
@@ -361,12 +365,12 @@ impl Drop for WorkerInstance {
             return;
         }
         if !self.is_ended {
-            let keeps_attempts = self.has_failed || self.session.is_closed();
+            let keeps_attempts = self.has_failed || self.is_replaced || self.session.is_closed();
             self.assignment
                 .worker
                 .send_message(&ServerMessage::Evict { run_id: self.assignment.run_id, keeps_attempts });
         }
-        if self.assignment.probation.is_some() && !self.has_failed {
+        if self.assignment.probation.is_some() && !self.has_failed && !self.is_replaced {
             self.runtime.workers.suspects.clear_workflow(self.session.id(), self.key);
         }
     }

@@ -11,32 +11,30 @@ use crate::schedule::ScheduledTimer;
 use crate::tables::journal::StoredEntry;
 
 pub struct ReplayPlanner {
-    /// The job of the last entry, which waits for the markers that follow that entry.
-    job: Option<Job>,
+    /// The job and the time of the last entry, which wait for the markers that follow that entry.
+    job: Option<(Job, u64)>,
     markers: Vec<Marker>,
     /// The values of the scheduled timers that have not expired.
     timer_outputs: FxHashMap<StepId, String>,
 }
 
-impl Default for ReplayPlanner {
-    fn default() -> Self {
-        Self { job: Some(Job::Start), markers: Vec::new(), timer_outputs: FxHashMap::default() }
-    }
-}
-
 impl ReplayPlanner {
+    pub fn new(started_at_ms: u64) -> Self {
+        Self { job: Some((Job::Start, started_at_ms)), markers: Vec::new(), timer_outputs: FxHashMap::default() }
+    }
+
     /// The job of the journal's last entry is in no page, since only the loader knows whether it is a replay.
     pub fn plan_page(&mut self, page: &[StoredEntry]) -> Vec<Activation> {
         let mut activations = Vec::new();
-        for StoredEntry { entry, .. } in page {
+        for StoredEntry { entry, committed_at_ms, .. } in page {
             if entry.step.kind == EntryKind::Version {
                 let version = entry.outcome.as_ref().ok().and_then(|json| json.parse().ok());
                 self.markers.extend(version.map(|version| Marker { step: entry.step.clone(), version }));
                 continue;
             }
             let (next_job, markers) = (self.derive_job(entry), std::mem::take(&mut self.markers));
-            let job = std::mem::replace(&mut self.job, next_job);
-            activations.extend(job.map(|job| Activation { job, is_replay: true, markers }));
+            let job = std::mem::replace(&mut self.job, next_job.map(|job| (job, *committed_at_ms)));
+            activations.extend(job.map(|(job, time_ms)| Activation { job, is_replay: true, time_ms, markers }));
         }
         activations
     }

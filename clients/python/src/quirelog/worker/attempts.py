@@ -93,15 +93,18 @@ class AttemptTable:
     async def _call_with_timeout(self, step: Step, attempt: Attempt) -> dict[str, Any]:
         body = step.body
         assert isinstance(body, StepBody)
+        body.variables.begin_call(step, body.function)
         call = asyncio.create_task(self._call_function(body, attempt))
         try:
             for _ in range(TIMEOUT_INTERVAL_COUNT):
                 await asyncio.wait([call], timeout=body.timeout_s / TIMEOUT_INTERVAL_COUNT)
                 if call.done():
                     break
-            else:
+            body.variables.end_call(step)
+            if not call.done():
                 return encode_error(WorkflowError(f"attempt timed out after {body.timeout_s:g} s"))
         finally:
+            body.variables.abandon_call(step)
             call.cancel()
         value, error = call.result()
         if error is None:

@@ -67,8 +67,6 @@ class Connection:
                 run.activate(message)
             case "statement_results":
                 run.handle_statement_results(message)
-            case "restart_transaction":
-                run.restart_transaction(message)
             case "start_attempt":
                 run.start_attempt(message)
             case "evict":

@@ -40,16 +40,11 @@ class Run:
             self._transaction.abandon()
             self._transaction = None
         if message.is_live and self._transaction is None and (next_step := instance.find_oldest_transact_step()):
-            self._start_transaction(next_step)
+            self._transaction = TransactionCall(self, next_step, self._connection.threads)
 
     def handle_statement_results(self, message: ServerMessage) -> None:
         if transaction := self._find_transaction(message):
             transaction.handle_reply(message)
-
-    def restart_transaction(self, message: ServerMessage) -> None:
-        if transaction := self._find_transaction(message):
-            transaction.abandon()
-            self._start_transaction(transaction.step)
 
     def start_attempt(self, message: ServerMessage) -> None:
         if step := self._instance.get_step(message.step):
@@ -100,9 +95,6 @@ class Run:
         """A reply can cross the answer that dropped its step."""
         transaction = self._transaction
         return transaction if transaction and transaction.step.key == get_step_key(message.step) else None
-
-    def _start_transaction(self, step: Step) -> None:
-        self._transaction = TransactionCall(self, step, self._connection.threads)
 
     def _end_attempt(self, step: Step, end: AttemptEnd) -> None:
         del self._attempts[step]

@@ -1,4 +1,4 @@
-"""One call of a `transact` step's function, and its requests to the server."""
+"""The one call of a `transact` step's function, and its requests to the server."""
 
 import asyncio
 import inspect
@@ -50,6 +50,7 @@ class TransactionCall:
         if not isinstance(body, StepBody):
             run.send_step_message(step, {"type": "commit_transaction"}, body)
             return
+        body.variables.begin_call(step, body.function)
         variables = copy_context()
         variables.run(enclosing_step.set, step)
         if is_async_function(body.function):
@@ -60,6 +61,8 @@ class TransactionCall:
 
     def abandon(self) -> None:
         self._run = None
+        if isinstance(self.step.body, StepBody):
+            self.step.body.variables.abandon_call(self.step)
         self.handle_reply(None)
         if self._future:
             self._future.cancel()
@@ -118,7 +121,9 @@ class TransactionCall:
         self._future = None
         if self._run is None:
             return
+        assert isinstance(self.step.body, StepBody)
         try:
+            self.step.body.variables.end_call(self.step)
             deferred_statements = self._seal_transaction(db)
             message = self._build_last_message(*completion)
         except Defect as defect:

@@ -1,39 +1,66 @@
-"""The hash of a step's arguments. Journals store it, and it is the same function in every SDK.
+"""The hash of the values that a step gets. Journals store it, so it must never change.
 
-It ignores the order of fields and of elements, because a set has another order in each process.
+It ignores only the order of a set's elements, which differs between processes.
 """
 
-import struct
 from typing import Any
 
-import msgspec
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64_hexdigest, xxh32_intdigest
 
-_MASK = (1 << 64) - 1
+from .members import SCALAR_TYPES, OuterValues, is_atomic_type, list_members
 
-
-def _hash_value(value: Any) -> int:
-    value_type = type(value)
-    if value_type is str:
-        return xxh3_64_intdigest(value.encode())
-    if value_type is int and -(1 << 63) <= value <= _MASK:
-        return xxh3_64_intdigest(b"0", value & _MASK)
-    if value_type is dict:
-        field_hashes = [xxh3_64_intdigest(name.encode(), _hash_value(field)) for name, field in value.items()]
-        return xxh3_64_intdigest(b"{", sum(field_hashes) & _MASK)
-    if value_type is list:
-        return xxh3_64_intdigest(b"[", sum(map(_hash_value, value)) & _MASK)
-    if value_type is bool:
-        return xxh3_64_intdigest(b"t", value)
-    if value is None:
-        return xxh3_64_intdigest(b"n")
-    # `float` of the text gives an infinity where that of the integer would raise an error.
-    return xxh3_64_intdigest(b"0", int.from_bytes(struct.pack(">d", float(str(value)))))
+# With it, the whole hash stays below 2**53.
+_MAX_NAMES_HASH = (1 << 21) - 1
 
 
-_decode_json = msgspec.json.Decoder(float_hook=float).decode
+def _hash_text(text: str) -> int:
+    return xxh32_intdigest(text.encode())
 
 
-def hash_arguments(arguments_json: bytes, session_id: str = "") -> int:
-    """`session_id` is the target of a message."""
-    return xxh3_64_intdigest(session_id.encode(), _hash_value(_decode_json(arguments_json))) & 0xFFFF_FFFF
+class ValueHasher:
+    """It reads each object once, so use it only while none changes."""
+
+    def __init__(self, outer_values: OuterValues | None = None, includes_instances: bool = True) -> None:
+        self._outer_values = outer_values
+        self._includes_instances = includes_instances
+        # It keeps the object, so that no other gets its id.
+        self._digests_by_id: dict[int, tuple[str, object]] = {}
+
+    def hash_function(self, function: object, argument_hash: int | None) -> int | None:
+        """Adds the variables that `function` captures to the hash of its arguments."""
+        members = list_members(function, self._outer_values, self._includes_instances)
+        if not members:
+            return argument_hash
+        names_hash = 1 + _hash_text(repr(sorted(str(name) for name, _ in members))) % _MAX_NAMES_HASH
+        return names_hash << 32 | _hash_text(f"{self.format_value(function)} {argument_hash}")
+
+    def format_value(self, value: Any) -> str:
+        if is_atomic_type(type(value)):  # type: ignore[arg-type]
+            return str(value)
+        if known := self._digests_by_id.get(id(value)):
+            return known[0]
+        # A cycle ends here.
+        self._digests_by_id[id(value)] = "cycle", value
+        members = list_members(value, self._outer_values, self._includes_instances)
+        texts = [
+            f"{name if type(name) in SCALAR_TYPES else self.format_value(name)!r}:"
+            f"{member if type(member) in SCALAR_TYPES else self.format_value(member)!r}"
+            for name, member in members
+        ]
+        if isinstance(value, set | frozenset):
+            texts.sort()
+        digest = "#" + xxh3_64_hexdigest(",".join(texts).encode())
+        self._digests_by_id[id(value)] = digest, value
+        return digest
+
+
+def hash_json(json: bytes) -> int:
+    """For text whose arrays have a fixed order."""
+    return xxh32_intdigest(json)
+
+
+def hash_arguments(arguments: tuple[Any, ...], arguments_json: bytes) -> int:
+    """`arguments_json` is the array of `arguments`. It is faster to hash, but does not tell a set from a list."""
+    if arguments_json.count(b"[") == 1:
+        return hash_json(arguments_json)
+    return _hash_text(ValueHasher().format_value(arguments))

@@ -10,7 +10,7 @@ from ..payloads import PayloadCodec, PayloadError, encode_payload, get_codec
 from ..transaction import AsyncTransaction, Transaction
 from ..values import Result, Statement, decode_results, encode_statement
 from .annotations import get_annotation_codec
-from .argument_hash import hash_arguments
+from .argument_hash import hash_arguments, hash_json
 from .await_check import check_awaited
 from .definition import WorkflowDefinition
 from .errors import Defect, NotRunError, WorkflowError, decode_error
@@ -73,13 +73,13 @@ class Context:
     async def transact(self, name: str, function: Any, /, *arguments: *Arguments, result_type: object = None) -> Any:
         """Runs `function(db, *arguments)`, or a list of statements, in one transaction that commits exactly once.
 
-        The function may be called more than once, so it must have no effect outside the database. If it raises a
-        `WorkflowError` or the error of a statement, its changes are rolled back and the step fails.
+        After a conflict the workflow is replayed and the function is called again, so it must have no effect outside the
+        database. If it raises a `WorkflowError` or the error of a statement, its changes are rolled back and the step fails.
         """
         if isinstance(function, list):
             statements = [encode_statement(statement) for statement in function]
             # Not the SQL, which a migration may force to change.
-            parameter_hash = hash_arguments(b"[%b]" % b",".join([parameters for _, parameters in statements]))
+            parameter_hash = hash_json(b",".join([parameters for _, parameters in statements]))
             step = self._steps.start_step("transact", name, _TRANSACT_REQUEST, parameter_hash, statements)
             return decode_results((await self._wait_for_json(step)).encode())
         argument_hash, body = self._hash_arguments(arguments), self._create_body(function, arguments, result_type)
@@ -333,13 +333,13 @@ class Context:
             self._steps.loop.raise_defect(f"{description} cannot be stored: {error}")
 
     def _hash_arguments(self, arguments: tuple[Any, ...]) -> int | None:
-        return hash_arguments(self._encode("an argument of a step", arguments)) if arguments else None
+        return hash_arguments(arguments, self._encode("an argument of a step", arguments)) if arguments else None
 
     def _create_body(self, function: Any, arguments: tuple[Any, ...], result_type: object) -> StepBody:
         if not callable(function):
             raise TypeError(f"a step needs a function, not {function!r}")
         codec = get_annotation_codec(function, "return") if result_type is None else get_codec(result_type)
-        return StepBody(function, copy_arguments(arguments), codec)
+        return StepBody(function, copy_arguments(arguments), codec, self._steps.variables)
 
     def _start_message(
         self,
@@ -360,7 +360,8 @@ class Context:
             "create_session": self._creates_sessions,
         }
         request = {"type": kind, "message": message, **request_fields}
-        return self._steps.start_step(kind, name, request, hash_arguments(input_json, session_id))
+        argument_hash = self._hash_arguments((session_id, request_fields.get("workflow_id"), value))
+        return self._steps.start_step(kind, name, request, argument_hash)
 
     async def _wait_for_json(self, step: Step) -> str:
         try:

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from ..payloads import PayloadCodec
 from .annotations import get_annotation_codec
+from .members import OuterValues
 
 if TYPE_CHECKING:
     from .context import Context
@@ -34,6 +35,10 @@ class WorkflowDefinition(Generic[InputT, OutputT]):
     def __call__(self, context: "Context", workflow_input: InputT) -> Coroutine[Any, Any, OutputT]:
         """Runs the function as part of the workflow that `context` belongs to."""
         return self._function(context, workflow_input) if self._input_name else self._function(context)
+
+    @cached_property
+    def outer_values(self) -> OuterValues:
+        return OuterValues(self._function)
 
     # An annotation may name a class that is defined after the function.
     @cached_property

@@ -65,6 +65,8 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
         self._future_count = 0
         self._is_evicted = False
         self.turn_count = 0
+        self.time_ms = 0
+        """The time of the last event."""
         self.thread_id = 0
         """Not 0 during `run_function`. It is cheaper to test than the running loop, for which Python 3.11 calls getpid."""
         self.exit_command: dict[str, Any] | None = None

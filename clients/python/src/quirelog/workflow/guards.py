@@ -8,6 +8,7 @@ from functools import cache, wraps
 from typing import Any
 
 from .event_loop import WorkflowLoop
+from .system_clock import wrap_system_clock
 
 _SOCKET_DESCRIPTION = "workflow code cannot use a socket; do that in `context.run`"
 _PROCESS_DESCRIPTION = "workflow code cannot start a process; do that in `context.run`"
@@ -38,6 +39,7 @@ def _check_event(event: str, arguments: tuple[Any, ...]) -> None:
 def install_guards() -> None:
     """They last for the rest of the process, and affect no other code."""
     sys.addaudithook(_check_event)
+    wrap_system_clock()
     if sys.version_info < (3, 13):
         original_sleep = time.sleep
 

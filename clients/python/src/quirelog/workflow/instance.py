@@ -22,7 +22,7 @@ class WorkflowInstance:
     ) -> None:
         self._definition = definition
         self._input_json = input_json
-        self._steps = StepTable()
+        self._steps = StepTable(definition.outer_values)
         self._context = Context(session_id, workflow_id, self._steps)
         self.has_exited = False
         """Whether an answer has ended the run."""
@@ -35,10 +35,15 @@ class WorkflowInstance:
         if self.has_exited:
             return []
         steps = self._steps
-        steps.is_replay = activation["is_replay"]
+        steps.is_replay, steps.loop.time_ms = activation["is_replay"], activation["time_ms"]
         if (markers := activation.get("markers", ())) or steps.recorded_versions:
             steps.recorded_versions = {get_step_key(marker["step"]): marker["version"] for marker in markers}
+        steps.variables.begin_turn()
         self._run_job(activation["job"])
+        steps.variables.end_turn()
+        if steps.variables.mistake:
+            # It replaces an output, which may depend on the change.
+            steps.loop.exit_command = {"type": "pause", "reason": steps.variables.mistake}
         commands, self._steps.commands = self._steps.commands, []
         if (exit_command := self._steps.loop.exit_command) is None:
             return commands
@@ -73,7 +78,10 @@ class WorkflowInstance:
         """Frees the coroutines. Their `finally` blocks run, but take no step."""
         self._steps.loop.pause("the workflow was evicted")
         self._steps.is_replay = True
+        # An attempt can outlast the run.
+        self._steps.variables.begin_turn()
         self._steps.loop.evict()
+        self._steps.variables.end_turn()
         self._steps.awaits.close_coroutines()
         self._steps.clear()
 

@@ -15,19 +15,20 @@ from ..payloads import PayloadCodec
 from .await_check import AwaitCheck
 from .errors import Defect
 from .event_loop import WorkflowLoop
+from .members import SCALAR_TYPES, OuterValues
+from .variable_watch import VariableWatch
 
 Command: TypeAlias = dict[str, Any]
 StepKey: TypeAlias = tuple[str, str, int]
 """The kind, name and occurrence."""
 
 _UNCANCELLABLE_KINDS = ("time", "random")
-_IMMUTABLE_TYPES = frozenset([type(None), bool, int, float, str, bytes])
 _CANCELLATION = {"Err": {"kind": "cancelled", "message": "the workflow was cancelled"}}
 
 
 def copy_arguments(arguments: tuple[Any, ...]) -> tuple[Any, ...]:
     """A step's function runs once, several times or not at all, so it must share no argument with other code."""
-    return arguments if _IMMUTABLE_TYPES.issuperset(map(type, arguments)) else deepcopy(arguments)
+    return arguments if SCALAR_TYPES.issuperset(map(type, arguments)) else deepcopy(arguments)
 
 
 @dataclass(slots=True)
@@ -37,6 +38,7 @@ class StepBody:
     function: Callable[..., Any]
     arguments: tuple[Any, ...]
     result_codec: PayloadCodec
+    variables: VariableWatch
     timeout_s: float = 0
 
     def call_function(self, first_argument: object) -> Any:
@@ -75,7 +77,8 @@ def get_step_key(step_id: dict[str, Any]) -> StepKey:
 
 
 class StepTable:
-    def __init__(self) -> None:
+    def __init__(self, outer_values: OuterValues) -> None:
+        self.variables = VariableWatch(outer_values)
         self.loop = WorkflowLoop()  # type: ignore[abstract]
         self.commands: list[Command] = []
         self.steps_by_key: dict[StepKey, Step] = {}
@@ -127,6 +130,8 @@ class StepTable:
         if argument_hash is not None:
             command["argument_hash"] = argument_hash
         self.commands.append(command)
+        if isinstance(body, StepBody):
+            self.variables.add_step(step, body.function, command)
         if kind == "transact":
             self.transact_steps.append(step)
         return step

@@ -25,24 +25,31 @@ async fn transaction_reads_and_commits_with_its_journal_entry_as_one_record() {
     assert_eq!(wait_for_end(&api, "x").await["output"], 9007199254740993u64);
 }
 
+/// Returns the id of the new run.
+async fn expect_replay(worker: &mut ScriptedWorker, step: &Value) -> Value {
+    assert_eq!(worker.expect("evict").await["keeps_attempts"], true);
+    worker.answer_start(json!([start_transact(step)])).await
+}
+
 #[tokio::test(flavor = "multi_thread")]
-async fn changed_read_restarts_the_function_before_its_commit_or_its_failure() {
+async fn changed_read_replays_the_workflow_before_its_commit_or_its_failure() {
     let (_cluster, api) = start_cluster(1).await;
     let (mut worker, step) = (ScriptedWorker::connect(&api, "w", "1").await, build_step("transact", "post"));
     start_workflow(&api, "x").await;
     let run_id = worker.answer_start(json!([start_transact(&step)])).await;
     let error = json!({"kind": "terminal", "message": "declined"});
-    let failure = json!({"type": "fail_transaction", "run_id": run_id, "step": step, "error": error});
+    let build_failure =
+        |run_id: &Value| json!({"type": "fail_transaction", "run_id": run_id, "step": step, "error": error});
 
     assert_eq!(worker.query_count(&run_id, &step).await, json!([[0]]));
     api.transact(SESSION, &[INSERT]).await.expect_ok();
     worker.commit_insert(&run_id, &step, "0");
-    assert_eq!(worker.expect("restart_transaction").await["step"], step);
+    let run_id = expect_replay(&mut worker, &step).await;
 
     assert_eq!(worker.query_count(&run_id, &step).await, json!([[1]]));
     api.transact(SESSION, &[INSERT]).await.expect_ok();
-    worker.send(failure.clone());
-    worker.expect("restart_transaction").await;
+    worker.send(build_failure(&run_id));
+    let run_id = expect_replay(&mut worker, &step).await;
 
     worker.send(json!({"type": "execute_statements", "run_id": run_id, "step": step, "statements": [{"sql": INSERT}, {"sql": "SELECT x"}]}));
     let reply = worker.expect("statement_results").await;
@@ -50,7 +57,7 @@ async fn changed_read_restarts_the_function_before_its_commit_or_its_failure() {
         (&reply["results"][0]["changes"], &reply["error"]["code"], &reply["is_open"]),
         (&json!(1), &json!("sql_error"), &json!(true))
     );
-    worker.send(failure);
+    worker.send(build_failure(&run_id));
     let delivery = json!({"type": "deliver", "step": step, "outcome": {"Err": error}});
     worker.answer_jobs(&[delivery], json!([build_finish("null")])).await;
     wait_for_end(&api, "x").await;
@@ -58,7 +65,7 @@ async fn changed_read_restarts_the_function_before_its_commit_or_its_failure() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn failure_after_a_released_view_restarts_the_function() {
+async fn failure_after_a_released_view_replays_the_workflow() {
     let cluster = Cluster::start_with(1, |config| config.limits.retained_view_memory_bytes = 1).await;
     cluster.create_ledger(SESSION, 0).await;
     let api = cluster.api(0);
@@ -82,7 +89,7 @@ async fn failure_after_a_released_view_restarts_the_function() {
     wait_until(async || worker.query_count(&run_id, &step).await.is_null()).await;
     let error = json!({"kind": "terminal", "message": "the statement failed"});
     worker.send(json!({"type": "fail_transaction", "run_id": run_id, "step": step, "error": error}));
-    worker.expect("restart_transaction").await;
+    expect_replay(&mut worker, &step).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,12 +1,13 @@
 //! Commits a `transact` step: the application's SQL and the journal entry, in one transaction.
 
 use quirelog_engine::error::{Error, ErrorCode, Result};
-use quirelog_engine::session::{Ending, InteractiveTransaction, Step, StepError};
+use quirelog_engine::session::{Ending, InteractiveTransaction, RunHistory, Step, StepError};
 
 use super::{CONTINUE, Executor, Progress, STOP, build_entry};
 use crate::Run;
 use crate::entry::{Defect, MAX_VALUE_BYTES, Outcome};
 use crate::operations::{Exit, OperationId};
+use crate::work::Queue;
 
 /// Where a step's SQL comes from.
 pub(super) enum StepSql<'a> {
@@ -29,6 +30,8 @@ enum Rollback {
     NotPolled,
     /// Another step has changed what the function has read.
     Conflict,
+    /// The engine has rolled back a call of the function, as after a page miss.
+    Rerun(RunHistory),
 }
 
 /// Whatever its code: an error of the engine's own SQL is not the step's.
@@ -58,15 +61,22 @@ impl Executor<'_> {
             StepSql::InProcess => (None, None),
             StepSql::Interactive { transaction, ending, outcome } => (Some((transaction, ending)), Some(outcome)),
         };
-        let (run, is_near_size_limit) = (&mut *self.run, self.is_near_size_limit);
+        let (run, is_near_size_limit) = (&mut *self.run, self.reruns.is_near_size_limit);
+        // A replay would drop the attempts in progress.
+        let has_attempts = run.get_operations().has_queued(Queue::Attempt);
+        let history = if has_attempts { self.reruns.history.request_blocking() } else { self.reruns.history };
+        let mut is_called = false;
         let size_limit_bytes = self.runtime.engine.config.limits.sqlite.max_database_size_bytes;
-        let write = self.writer.write_step(interactive, |transaction| {
+        let write = self.writer.write_step(interactive, history, |transaction| {
             if let Some(entry) = transaction.take_cancellation(run.get_operations().is_cancellable())? {
                 transaction.step.remove_size_limit();
                 return Ok(entry);
             }
             let initial_size_bytes = is_near_size_limit.then(|| transaction.read_database_size_bytes()).transpose()?;
             let output = match &outcome {
+                None if std::mem::replace(&mut is_called, true) => {
+                    return Err(Rollback::Rerun(transaction.step.get_run_history()));
+                }
                 None => run_function(transaction.step, run, id)?,
                 Some(outcome) => take_interactive_output(transaction.step, outcome)?,
             };
@@ -84,22 +94,39 @@ impl Executor<'_> {
         match write.await.0 {
             Ok(Some(entry)) => Ok(self.deliver(entry)),
             Ok(None) => Ok(STOP),
-            Err(Rollback::DatabaseFull(_)) if self.writer.has_buffered_entries() => self.flush_buffer().await,
+            Err(Rollback::DatabaseFull(_)) if self.writer.has_buffered_entries() => self.repeat_after_replay().await,
             Err(Rollback::DatabaseFull(_)) if !is_near_size_limit => {
-                self.is_near_size_limit = true;
-                Ok(CONTINUE)
+                self.reruns.is_near_size_limit = true;
+                self.repeat_after_replay().await
             }
             Err(Rollback::Application(error) | Rollback::DatabaseFull(error)) => {
                 self.buffer_and_deliver(id, Err(error), None).await
             }
             Err(Rollback::Defect(defect)) => self.exit(&Exit::Paused(defect)).await,
-            Err(Rollback::Conflict) => Ok(CONTINUE),
+            Err(Rollback::Conflict) => {
+                self.reruns.conflict_count += 1;
+                self.repeat_after_replay().await
+            }
+            Err(Rollback::Rerun(history)) => {
+                self.reruns.history = history;
+                self.repeat_after_replay().await
+            }
             Err(Rollback::Engine(error)) => Err(error),
             Err(Rollback::NotPolled) => {
                 self.run.get_operations().suspend(id);
                 Ok(CONTINUE)
             }
         }
+    }
+
+    /// Ends this execution, whose variables the rolled-back call may have changed.
+    async fn repeat_after_replay(&mut self) -> Result<Progress> {
+        self.reruns.record_replay(self.writer.count_entries());
+        if let Some(instance) = self.run.as_worker_instance() {
+            metrics::counter!("quirelog_worker_transaction_restarts_total").increment(1);
+            instance.is_replaced = true;
+        }
+        Box::pin(self.stop_for_replay()).await
     }
 }
 

@@ -6,7 +6,7 @@ use quirelog_workflow_protocol::worker::{MessageType, ServerMessage, Transaction
 use tokio::time::Instant;
 
 use super::transact::StepSql;
-use super::{CONTINUE, Executor, Progress};
+use super::{Executor, Progress};
 use crate::entry::{Defect, StepId};
 use crate::operations::{Exit, OperationId};
 use crate::runtime::{RETRY_BACKOFF, wait_for_retry};
@@ -27,10 +27,9 @@ impl Executor<'_> {
         }
     }
 
-    /// Serves one run of the function. If the step is still in progress afterwards, the worker runs the function again.
+    /// Serves the one call of the function in this execution.
     async fn serve_transaction_function(&mut self, id: OperationId) -> Result<Progress, Failure> {
         let step = self.run.get_operations().get(id).expect("the operation is pending").step.clone();
-        let conflict_count = self.conflicts.filter(|&(last_id, _)| last_id == id).map_or(0, |(_, count)| count);
         let deadline = Instant::now() + self.runtime.engine.config.limits.max_transaction_duration;
         let mut open_transaction = None;
         loop {
@@ -43,7 +42,7 @@ impl Executor<'_> {
             }
             let transaction = match &mut open_transaction {
                 Some(transaction) => transaction,
-                None => open_transaction.insert(self.begin_transaction(conflict_count).await),
+                None => open_transaction.insert(self.begin_transaction().await),
             };
             let (ending, outcome) = match (message.message_type, output, error) {
                 (MessageType::ExecuteStatements, None, None) if deferred_count <= statements.len() => {
@@ -70,23 +69,16 @@ impl Executor<'_> {
                 }
                 _ => return Err(Failure::Defect(format!("the worker sent a request with invalid fields for {step}"))),
             };
-            let progress = self.transact(id, StepSql::Interactive { transaction, ending, outcome }).await?;
-            if progress == CONTINUE && self.run.get_operations().get(id).is_some() {
-                metrics::counter!("quirelog_worker_transaction_restarts_total").increment(1);
-                self.conflicts = Some((id, conflict_count + 1));
-                self.get_worker_instance()
-                    .send_message(|run_id| ServerMessage::RestartTransaction { run_id, step: &step });
-            }
-            return Ok(progress);
+            return Ok(self.transact(id, StepSql::Interactive { transaction, ending, outcome }).await?);
         }
     }
 
     /// It retries a refusal, which would discard the buffered entries.
-    async fn begin_transaction(&mut self, conflict_count: u32) -> InteractiveTransaction {
+    async fn begin_transaction(&mut self) -> InteractiveTransaction {
         let mut backoff = RETRY_BACKOFF;
         loop {
             let time_ms = Some(self.runtime.engine.clock.now_ms().max(self.writer.min_time_ms));
-            let access = TransactionAccess::Rerunnable { conflict_count };
+            let access = TransactionAccess::Rerunnable { conflict_count: self.reruns.conflict_count };
             match self.session.begin_transaction(TransactionOptions { access, time_ms, is_gated: false }) {
                 Ok(transaction) => return transaction.remove_duration_limit(),
                 Err(error) => wait_for_retry(&mut backoff, self.session, &error).await,

@@ -1,0 +1,223 @@
+/**
+ * Reads the variables that a function captures, and the private fields of an object. Only V8's inspector exposes them. Its
+ * session is in this thread, so it is synchronous and opens no port.
+ */
+
+import { EventEmitter } from "node:events";
+import { type Runtime, Session } from "node:inspector";
+
+/** A name with its value. */
+export type Binding = [name: string, value: unknown];
+
+interface Scope {
+  /** Such as `Block (main)`, `Closure (main)` or `Module`. */
+  description: string;
+  object: Record<string, unknown>;
+}
+
+interface SourceSummary {
+  /** Every word that can be a variable, also in strings and comments. */
+  words: Set<string>;
+  /** Those that an assignment can have as its target. */
+  assignedWords: Set<string>;
+}
+
+interface Properties extends Runtime.GetPropertiesReturnType {
+  privateProperties?: { name: string; value?: Runtime.RemoteObject }[];
+}
+
+const OBJECT_GROUP = "quirelog";
+const WORD_PATTERN = /(?<!\p{ID_Continue}|\$|[^.]\.)[\p{ID_Start}_$][\p{ID_Continue}$]*/gu;
+/** What can follow a target: an assignment operator, `++`, `--`, the `of` or `in` of a loop, or a comment. */
+const ASSIGNMENT_PATTERN = /[\s)]*(?:(?:[-+*/%&|^?]{0,2}|<<|>>>?)=(?![=>])|\+\+|--|\/[/*]|(?:of|in)\b)/y;
+/** A prefix operator, or a destructuring pattern outside a declaration, can have any word as its target. */
+const INDIRECT_ASSIGNMENT_PATTERN = /(?:\+\+|--)[\s(]*[\p{ID_Start}_$/]|[\]}]\s*(?:=(?![=>])|(?:of|in)\b)/u;
+const DECLARED_PATTERN = /\b(?:const|let|var)\s*(?:\{[^{}=]*\}|\[[^[\]=]*\])/g;
+
+const summariesBySource = new Map<string, SourceSummary>();
+let inspector: Inspector | undefined;
+
+class Inspector {
+  readonly #session = new Session();
+  /** Values cross between the program and the inspector as its property. */
+  readonly #holder: { value?: unknown } = Object.create(null);
+  readonly #holderId: string;
+  #isReleaseDue = false;
+
+  constructor() {
+    this.#session.connect();
+    // `Runtime.evaluate` would not reach the global object of a test runner's sandbox, but Node's modules are shared.
+    const key = Symbol.for(OBJECT_GROUP);
+    const host = EventEmitter as unknown as Record<symbol, unknown>;
+    host[key] = this.#holder;
+    const expression = `require("node:events")[Symbol.for("${OBJECT_GROUP}")]`;
+    const reply = this.#post<Runtime.EvaluateReturnType>("Runtime.evaluate", {
+      expression,
+      includeCommandLineAPI: true,
+    });
+    this.#holderId = reply.result.objectId as string;
+    delete host[key];
+  }
+
+  /** Returns the private fields of `value`, and those of its internal properties that are in `internalNames`. */
+  readHiddenProperties(value: object, internalNames: readonly string[]): Binding[] {
+    this.#holder.value = value;
+    const { result } = this.#callOnHolder("function () { return this.value }", []);
+    const { internalProperties = [], privateProperties = [] } = this.#post<Properties>("Runtime.getProperties", {
+      objectId: result.objectId,
+      ownProperties: true,
+    });
+    const properties = [...internalProperties.filter(({ name }) => internalNames.includes(name)), ...privateProperties];
+    this.#callOnHolder(
+      "function (...values) { this.value = values }",
+      properties.map(({ value }) => ({
+        objectId: value?.objectId,
+        value: value?.value,
+        unserializableValue: value?.unserializableValue,
+      })),
+    );
+    const values = this.#holder.value as unknown[];
+    this.#holder.value = undefined;
+    if (!this.#isReleaseDue) {
+      this.#isReleaseDue = true;
+      setImmediate(() => this.#releaseObjects());
+    }
+    return properties.map(({ name }, index) => [name, values[index]]);
+  }
+
+  /** The inspector keeps each object that it has described. */
+  #releaseObjects(): void {
+    this.#isReleaseDue = false;
+    this.#post("Runtime.releaseObjectGroup", { objectGroup: OBJECT_GROUP });
+  }
+
+  #callOnHolder(functionDeclaration: string, values: Runtime.CallArgument[]): Runtime.CallFunctionOnReturnType {
+    const parameters = { objectId: this.#holderId, functionDeclaration, arguments: values, objectGroup: OBJECT_GROUP };
+    return this.#post("Runtime.callFunctionOn", parameters);
+  }
+
+  #post<Reply>(method: string, parameters: object): Reply {
+    let failure: Error | null = new Error(`the inspector did not answer ${method}`);
+    let reply: unknown;
+    this.#session.post(method, parameters, (error, result) => {
+      [failure, reply] = [error, result];
+    });
+    if (failure !== null) {
+      throw failure;
+    }
+    return reply as Reply;
+  }
+}
+
+function readHiddenProperties(value: object, internalNames: readonly string[]): Binding[] {
+  inspector ??= new Inspector();
+  return inspector.readHiddenProperties(value, internalNames);
+}
+
+export function readPrivateFields(instance: object): Binding[] {
+  return readHiddenProperties(instance, []);
+}
+
+export function getSource(call: object): string {
+  return Function.prototype.toString.call(call);
+}
+
+/** Innermost first, without the global one. */
+function readScopes(call: object): Scope[] {
+  const scopes = readHiddenProperties(call, ["[[Scopes]]"]).find(([name]) => name === "[[Scopes]]")?.[1];
+  return Array.from((scopes ?? []) as Scope[]).filter(({ description }) => !/^(Global|Script)$/.test(description));
+}
+
+function summarizeSource(source: string): SourceSummary {
+  let summary = summariesBySource.get(source);
+  if (summary === undefined) {
+    summary = { words: new Set(), assignedWords: new Set() };
+    const hasIndirectAssignment = INDIRECT_ASSIGNMENT_PATTERN.test(source.replace(DECLARED_PATTERN, "let _"));
+    for (const { 0: word, index } of source.matchAll(WORD_PATTERN)) {
+      summary.words.add(word);
+      ASSIGNMENT_PATTERN.lastIndex = index + word.length;
+      if (hasIndirectAssignment || ASSIGNMENT_PATTERN.test(source)) {
+        summary.assignedWords.add(word);
+      }
+    }
+    summariesBySource.set(source, summary);
+  }
+  return summary;
+}
+
+export interface Captures {
+  /** Sorted by name. */
+  bindings: Binding[];
+  /** False if the function's source proves that it assigns none of them. */
+  mayAssign: boolean;
+}
+
+/** Tells the variables of a workflow's run from those that exist outside it. */
+export class ClosureReader {
+  static readonly #readersByWorkflow = new WeakMap<object, ClosureReader>();
+
+  readonly #workflowSource: string;
+  /** The scopes around the workflow's function, outermost first. */
+  readonly #outerScopeKeys: string[];
+  /** The values in those scopes, and the functions that capture nothing else. */
+  readonly #outerValues = new WeakSet<object>();
+
+  private constructor(workflow: object) {
+    const scopes = readScopes(workflow).reverse();
+    this.#workflowSource = getSource(workflow);
+    this.#outerScopeKeys = scopes.map(identifyScope);
+    for (const value of scopes.flatMap(({ object }) => Object.values(object))) {
+      if (Object(value) === value) {
+        this.#outerValues.add(value as object);
+      }
+    }
+  }
+
+  static getReader(workflow: object): ClosureReader {
+    let reader = ClosureReader.#readersByWorkflow.get(workflow);
+    if (reader === undefined) {
+      reader = new ClosureReader(workflow);
+      ClosureReader.#readersByWorkflow.set(workflow, reader);
+    }
+    return reader;
+  }
+
+  isOuterValue(value: object): boolean {
+    return this.#outerValues.has(value);
+  }
+
+  readCaptures(call: object): Captures {
+    const source = getSource(call);
+    if (source.endsWith("{ [native code] }")) {
+      const bindings = readHiddenProperties(call, ["[[TargetFunction]]", "[[BoundThis]]", "[[BoundArgs]]"]);
+      return { bindings, mayAssign: false };
+    }
+    const { words, assignedWords } = summarizeSource(source);
+    // An inner scope's variable replaces an outer one's.
+    const entries = this.#listRunScopes(call, source).flatMap(({ object }) => Object.entries(object));
+    const bindings = [...new Map(entries.filter(([name]) => words.has(name)))];
+    if (bindings.length === 0) {
+      this.#outerValues.add(call);
+    }
+    bindings.sort(([name], [otherName]) => (name < otherName ? -1 : 1));
+    return { bindings, mayAssign: bindings.some(([name]) => assignedWords.has(name)) };
+  }
+
+  /** Outermost first. */
+  #listRunScopes(call: object, source: string): Scope[] {
+    const scopes = readScopes(call).reverse();
+    const firstIndex = scopes.findIndex((scope, index) => {
+      // A CommonJS module is an anonymous function.
+      const isModule =
+        scope.description === "Module" ||
+        (index === 0 && scope.description === "Closure" && !this.#workflowSource.includes(source));
+      return !isModule && identifyScope(scope) !== this.#outerScopeKeys[index];
+    });
+    return firstIndex < 0 ? [] : scopes.slice(firstIndex);
+  }
+}
+
+/** A block's description names the function that contains it, so this identifies a position in the source. */
+function identifyScope({ description, object }: Scope): string {
+  return `${description} ${Object.keys(object)}`;
+}

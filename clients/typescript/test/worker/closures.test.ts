@@ -1,0 +1,229 @@
+/** The variables that the functions of steps capture. */
+
+import assert from "node:assert/strict";
+import { EventEmitter, once } from "node:events";
+import { test } from "node:test";
+
+import type { Context, StatementRunner } from "../../src/index.js";
+import { createApp, runWorkflow, startEngine } from "./engine.js";
+import { assertPause, RunDriver } from "./run-driver.js";
+
+const INSERT_SQL = "INSERT INTO account (cents) VALUES (?)";
+const SELECT_SQL = "SELECT cents FROM account WHERE id > 1 ORDER BY id";
+
+function insertCents(db: StatementRunner, cents: number): void {
+  db.deferStatement(INSERT_SQL, [cents]);
+}
+
+class Cart {
+  readonly #lines = [5, 7];
+
+  takeLine(): number {
+    return this.#lines.pop() ?? 0;
+  }
+}
+
+/** Each returns a function that changes a variable of its own. */
+const CHANGES: Record<string, () => () => unknown> = {
+  "an array": () => {
+    const changed = [5, 7];
+    return () => changed.pop();
+  },
+  "a nested field": () => {
+    const changed = { lines: [{ id: 0 }] };
+    return () => changed.lines.map((line) => Object.assign(line, { id: 1 })).length;
+  },
+  "a map": () => {
+    const changed = new Map([["cents", 1]]);
+    return () => changed.set("cents", 2).size;
+  },
+  bytes: () => {
+    const changed = new Uint8Array(2);
+    return () => changed.fill(1).length;
+  },
+  "a binding": () => {
+    let changed = 0;
+    return () => (changed += 1);
+  },
+  "a binding by a prefix operator": () => {
+    let changed = 0;
+    return () => ++changed;
+  },
+  "a binding by destructuring": () => {
+    let changed = 0;
+    return () => {
+      ({ cents: changed } = { cents: 1 });
+      return changed;
+    };
+  },
+  "a spread array": () => {
+    const changed = [[1]];
+    return () => [...changed].map((row) => row.pop());
+  },
+};
+
+for (const [name, createChange] of Object.entries(CHANGES)) {
+  test(`a transaction that changes ${name} pauses before it commits`, async (test) => {
+    const { status, error, balances } = await runWorkflow(test, (context) => {
+      const change = createChange();
+      return context.transact("post", (db) => insertCents(db, Number(change() !== undefined)));
+    });
+    assert.deepEqual([status, balances], ["paused", [100]]);
+    assert.match(error ?? "", /changed changed, a variable of the workflow that transact "post" uses/);
+  });
+
+  test(`an attempt that changes ${name} pauses`, async () => {
+    const driver = new RunDriver((context) => context.run("charge", createChange()));
+    await driver.start();
+    assertPause(await driver.runAttempt("run charge"), /changed changed, a variable of the workflow that run "charge"/);
+  });
+}
+
+const OTHER_MISTAKES: [name: string, call: (context: Context) => Promise<unknown>, reason: RegExp][] = [
+  [
+    "changes a private field",
+    (context) => {
+      const cart = new Cart();
+      return context.transact("post", (db) => insertCents(db, cart.takeLine()));
+    },
+    /changed cart,/,
+  ],
+  [
+    "changes its argument",
+    (context) => context.transact("post", (db, lines) => insertCents(db, lines.pop() ?? 0), [5, 7]),
+    /changed an argument,/,
+  ],
+  [
+    "changes the argument of a bound function",
+    (context) => {
+      const postLine = (lines: number[], db: StatementRunner) => insertCents(db, lines.pop() ?? 0);
+      return context.transact("post", postLine.bind(null, [5, 7]));
+    },
+    /a step's function changed/,
+  ],
+  [
+    "uses an iterator",
+    (context) => {
+      const lines = [5, 7].values();
+      return context.transact("post", (db) => insertCents(db, lines.next().value ?? 0));
+    },
+    /uses an instance of Array Iterator/,
+  ],
+];
+
+for (const [name, call, reason] of OTHER_MISTAKES) {
+  test(`a transaction that ${name} pauses`, async (test) => {
+    const { status, error, balances } = await runWorkflow(test, call);
+    assert.deepEqual([status, balances], ["paused", [100]]);
+    assert.match(error ?? "", reason);
+  });
+}
+
+test("a function is called again on new variables after a conflict", async (test) => {
+  const events = new EventEmitter();
+  const [read, conflict] = [once(events, "read"), once(events, "conflict")];
+  const app = createApp((context) => {
+    // No check can see its entries.
+    const postedLines = new WeakSet<object>();
+    const lines = [{ cents: 5 }, { cents: 7 }];
+    return context.transact("post", async (db) => {
+      await db.queryValue("SELECT sum(cents) FROM account");
+      events.emit("read");
+      await conflict;
+      for (const line of lines.filter((line) => !postedLines.has(line))) {
+        postedLines.add(line);
+        insertCents(db, line.cents);
+      }
+    });
+  });
+  const engine = await startEngine(test, app);
+  const session = engine.client.getSession("ledger");
+  await session.startWorkflow("main", "main");
+  await read;
+  await session.transact("UPDATE account SET cents = 0");
+  events.emit("conflict");
+  assert.equal((await session.getWorkflow("main", { waitMs: 120_000 })).status, "completed");
+  assert.deepEqual(await engine.query("ledger", SELECT_SQL), [[5], [7]]);
+});
+
+test("a captured random value pauses a replay, until the code captures other variables", async (test) => {
+  const app = createApp(async (context) => {
+    const id = Math.random();
+    for (const name of ["debit", "credit"]) {
+      await context.transact(name, (db) => insertCents(db, id));
+    }
+  });
+  const engine = await startEngine(test, app, { allowsPauses: true });
+  await engine.setEviction(true);
+  const { status, error } = await engine.startWorkflow("ledger", "main", "main");
+  assert.deepEqual([status, (await engine.query("ledger", SELECT_SQL)).length], ["paused", 1]);
+  assert.match(error ?? "", /transact "debit", but the code gives that step other arguments or captured variables/);
+
+  const correctedApp = createApp(async (context) => {
+    await context.transact("debit", () => {});
+    await context.transact("credit", [`INSERT INTO account (cents) ${SELECT_SQL}`]);
+  }, "2");
+  await engine.deploy(correctedApp);
+  await engine.resumeWorkflow("ledger", "main");
+  const [debit, credit] = await engine.query("ledger", SELECT_SQL);
+  assert.deepEqual(credit, debit);
+});
+
+test("branches, services and outer variables may change while a function runs", async (test) => {
+  let callCount = 0;
+  class Mailer {
+    sentCount = 0;
+  }
+  const notify = (context: Context, mailer: Mailer, invoice: { lines: { id: number }[] }) =>
+    Promise.all(
+      invoice.lines.map(async (line) => {
+        line.id = await context.transact("post", async (db) => {
+          return (await db.queryValue<number>(`${INSERT_SQL} RETURNING id`, [invoice.lines.length])) ?? 0;
+        });
+        line.id += await context.run("mail", async () => {
+          await new Promise((resolve) => setTimeout(resolve, 10));
+          mailer.sentCount += 1;
+          callCount += 1;
+          return 10 * invoice.lines.length;
+        });
+        return line.id;
+      }),
+    );
+  for (const evicts of [false, true]) {
+    const app = createApp((context) => notify(context, new Mailer(), { lines: [{ id: 0 }, { id: 0 }, { id: 0 }] }));
+    const engine = await startEngine(test, app);
+    await engine.setEviction(evicts);
+    assert.deepEqual((await engine.startWorkflow("ledger", "main", "main")).output, [32, 33, 34]);
+  }
+  assert.equal(callCount, 6);
+});
+
+test("only workflow code reads the time of its last event", async () => {
+  const driver = new RunDriver(async (context) => {
+    const realTimeMs = await context.run("read", () => Date.now());
+    return [
+      Date.now(),
+      Date.parse(new Date().toISOString()),
+      Number(new Date(7)),
+      new Date().constructor === Date,
+      realTimeMs,
+    ];
+  });
+  await driver.start();
+  assert.ok(Number((await driver.runAttempt("run read"))[0]) > 1e12);
+  const job = { type: "deliver", step: { kind: "run", name: "read", occurrence: 0 }, outcome: { Ok: "0" } } as const;
+  const commands = await driver.activate(job, { time_ms: 1_234 });
+  assert.deepEqual(commands, [{ type: "finish", outcome: { Ok: "[1234,1234,7,true,0]" } }]);
+});
+
+/** It asserts the wrong result of an entry in docs/known-issues.md, so it fails once that is fixed. */
+test("known_issue_hidden_change: a replay lacks what an attempt changed in an instance", async (test) => {
+  const app = createApp(async (context) => {
+    const cart = new Cart();
+    await context.run("charge", () => cart.takeLine());
+    return cart.takeLine();
+  });
+  const engine = await startEngine(test, app);
+  await engine.setEviction(true);
+  assert.equal((await engine.startWorkflow("ledger", "main", "main")).output, 7);
+});

@@ -1,0 +1,83 @@
+# Closures and replay
+
+## Problem
+
+A step's function is a closure, and a replay does not call it. Workflows that broke the manual's rules completed with wrong rows and no error, in all three languages ([the report](bug-typescript-closures-are-unchecked.md)):
+
+| | Mistake | Rust | Python and TypeScript |
+| --- | --- | --- | --- |
+| 1 | A transaction changes a variable, is rolled back, and is called again | Right | Pauses, or is right if the change is hidden |
+| 2 | A function changes a variable, and a replay lacks the change | Does not compile. **Open** with interior mutability | Pauses. **Open** for hidden state |
+| 3 | Workflow code reads the system clock | Right | Right |
+| 4 | It captures any other outside value, such as a random one | **Open** | Pauses |
+| 5 | A list of arguments has another order in a replay | **Open**, as a case of 4 | Pauses |
+
+## 1. No execution calls a transaction twice
+
+After a conflict, a page miss, an exceeded inline budget, a refused commit or a full database, the executor writes its buffer, drops the execution and replays the journal (`executor/reruns.rs`). That needs no knowledge of the closure,
+so it is one mechanism for all languages, and the message `restart_transaction` is gone. What the rolled-back runs have shown, `RunHistory` and the count of conflicts, outlasts the execution. Without that, a slow closure would exceed the inline budget in each.
+
+A replay at every step would be quadratic. So after a replay of n entries the next n avoid its cause: a worker's transaction takes the lock, and from 64 entries on a compiled one runs on a thread that waits for its pages.
+A test scans a cold table in 1,200 steps and allows 4,800 replayed ones. On a current-thread runtime nothing may block, so tests there replay at each miss.
+
+A replay drops the compiled attempts in progress, which then repeat under their keys. To make that rare, a transaction beside an attempt blocks from the start. A worker keeps its attempts.
+
+Rebuilding the function inside the SDK, from its activations, would need no change of the engine. But it keeps every result in memory, and replays under the session's lock.
+
+## 3. A recorded clock
+
+Each activation has the time of its entry, which the journal already stored. A buffered entry now keeps the time of its delivery instead of that of its commit, and `continue_as_new` stores the time of the new run.
+
+| Language | How |
+| --- | --- |
+| Rust | The SDK defines `clock_gettime`. It returns a thread-local time during a poll of workflow code, and otherwise calls the next definition. `Instant` stays real, since locks and timers need it |
+| TypeScript | `Date.now` and a proxy for `Date` |
+| Python | `time.time`, and the dictionaries of the built-in classes `datetime` and `date` |
+
+Refusing the clock would refuse loggers. They now print the event's time. A hash alone would not do either: after `t = now(); sleep; transact(t)` no earlier step has seen `t`, and the row would have the time of the replay.
+
+A seeded generator was rejected. A logger that draws only outside a replay shifts the sequence, so the result would be wrong again without an error. In Rust, `rand::rng()` is thread-local state that is seeded once.
+To seed `getrandom` would give two threads the same stream after a replay, and to refuse it would pause whichever workflow first logs a trace id on a thread.
+
+## 2, 4 and 5. Workers inspect closures
+
+Python has a closure's cells. In JavaScript only V8's inspector shows them, as `[[Scopes]]`. A scope has the variables of all its closures, so the SDK keeps those whose names occur in the function's source.
+Modules' variables, and those around the workflow's function, are left out.
+
+- **Changes.** Workflow code runs only in turns. So the SDK records the members of all reachable objects after each turn, and a difference before the next turn, or at the function's end, is a function's change. Comparing only at a function's start and end
+  would blame it for what another branch did. The pause precedes the commit or the attempt's result.
+- **Values.** Their hash is the step's `argument_hash`. Its upper bits hash the captured names, and hashes with different names are not compared. Otherwise each edit of a closure would pause all workflows that had passed it, and a workflow with a lost random value could never continue.
+- **Order.** Python hashed JSON, in which a set is an array. It now hashes the values, and sorts only sets. Rust's hash of a message still ignores order: serde does not tell a `HashSet` from a `Vec`, and released programs may send one.
+
+## Cost
+
+The machine's load average was 45 to 95. Old and new ran at the same time, three times.
+
+| CPU time for a one-step workflow | Old | New |
+| --- | --- | --- |
+| Rust, the serving process, 2,000 a second | 486, 491, 566 us | 512, 516, 584 us |
+| The same two builds with batches, which do not use this code | 183, 196, 211 us | 191, 203, 215 us |
+| Python worker with arguments, 500 a second | 645, 675, 688 us | 646, 651, 684 us |
+| TypeScript worker, 500 a second. Old: a closure. New: a module's function with arguments | 363, 378, 407 us | 415, 416, 472 us |
+| The same with a closure | | 810, 853, 900 us |
+| TypeScript SDK alone, in a loop: arguments; a closure | 10 to 14; 6 to 12 us | 18 to 20; 247 to 313 us |
+| Python SDK alone, in a loop: arguments; a closure | 89 to 94; 31 to 40 us | 65 to 95; 141 to 192 us |
+
+So the rise in Rust is that of the control. A TypeScript closure is expensive: three calls of the inspector take about 40, 80 and 35 us. A replay pays them too, so 10,000 closures take seconds instead of 0.2 s.
+`transact` therefore got arguments, and the benchmark's worker uses them. A run that commits all or nothing needs no inspection, since no replay follows its function.
+
+With workers that 2,000 a second saturated, the serving process took 4 to 11% more (TypeScript) and 13 to 17% more (Python). Conflicts were not counted, but each now costs a load of the workflow.
+
+## Options that were not taken
+
+| Option | Why not |
+| --- | --- |
+| Record each statement's results, run the function again in a replay, and compare what it sends | The journal would hold every read. No recorded step's SQL could change after a migration. It cannot cover a `run` step, nor Rust's raw connection |
+| Replay after every function, so that no change is ever visible | Quadratic, and a program that relies on the change is then always wrong instead of paused |
+| Rust's auto traits | `RefUnwindSafe` is the only stable one that refuses `UnsafeCell`, and `Mutex` and the atomics implement it. `run` now takes `Fn`, which refuses plain assignments |
+| Refuse every capture, and pass serializable arguments | It would close what is open. But every closure of every released Rust program would have to be rewritten, and JavaScript programmers write closures |
+
+## What no design removes
+
+State that steps share through the process is [an assumption](../docs/guarantees.md#workflow-code-shares-no-state-with-its-process). The argument needs only that a `run` function may use such state for its own purposes.
+It does not cover the open cases above, which are about the workflow's own variables: the last option would end them, so they are a known issue.
