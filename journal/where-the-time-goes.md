@@ -51,7 +51,27 @@ Of the serving processes' 11 cores at 60,000, 2.5 ran on threads that exited dur
 
 On young ledgers, interactive transactions at 20,000 a second have a p90 of 7.7 ms and a p99 of 1,211 with 6 of 15 cores busy, and all of the slowest 1% are on the ten busiest ledgers. There the cores wait for one row.
 
-## Questions for many machines
+## Fifteen and sixty machines at `f00a4736`
 
-1. Why do 60 serving machines do only 2.4 times the work of 15? On one machine the processes share cores and a loopback device, which hides the cost of packets and the spread between machines.
-2. Does the fleet, on 60 machines, have a few slow machines or a common tail?
+**Question.** Why do 60 serving machines do only 2.4 times the work of 15, and is their tail a few slow machines? One machine cannot tell: its processes share cores and a loopback device.
+
+Serving processes had a virtual machine of 2 cores each, and store nodes one of 4, with TLS: 15 and 3, or 60 and 12, with a shard for each store node. Each of 3 or 12 generators posted invoices to 4,167 young ledgers for 10 s at each rate.
+The build had no link-time optimization. The network is a tunnel that runs on the machines' own cores, and their processors differ by up to a factor of 2. One run each; no request failed, and every ledger matched.
+The limit for latency is the probe's three round trips and an fsync in the same run. Cells of three are the median machine, the 90th percentile and the last.
+
+| | 60 machines, 24,000 a second | 60, 108,000 | 60, 180,000 | 15, 63,000 |
+| --- | --- | --- | --- | --- |
+| A step's p50; the worst generator's p99, ms | 5.7; 40 | 18; 100 | 42; 229 | 27; 87 |
+| The probe's p50; p99 | 5.9; 29 | 14; 45 | 15; 129 | 8.5; 27 |
+| Steps a second on a serving machine | 393, 509, 589 | 1,816, 2,251, 2,589 | 3,046, 3,726, 4,254 | 4,205, 5,399, 5,821 |
+| Batches a second from it | 429, 553, 661 | 1,632, 2,035, 2,248 | 2,003, 2,340, 2,711 | 1,223, 1,261, 1,354 |
+| Its packets a second, median | 3,400 | 9,800 | 9,600 | 5,300 |
+| Its quorum round trip's p50, ms | 2.9, 3.6, 8.9 | 12, 16, 27 | 25, 33, 60 | 17, 19, 25 |
+| Its cores, medians: computing; in system calls; the tunnel and interrupts; stolen; idle | 12; 5; 20; 1; 61% | 25; 11; 36; 6; 23% | 31; 12; 34; 10; 12% | 38; 10; 26; 1; 26% |
+| A store machine's, likewise | 9; 7; 33; 2; 49% | 17; 9; 42; 1; 31% | 21; 10; 41; 1; 27% | 23; 12; 34; 0; 31% |
+| Its disk is busy | 64% | 48% | 39% | 36% |
+
+At a p99 of 100 ms, 60 machines did about 108,000 steps a second and 15 did 63,000: **1.7 times**, and 2.3 times at 230 ms.
+
+**The machines are busy sending.** With twelve shards a batch holds 1.1 to 1.5 records, against 3.4 with three, so a step costs 3.1 to 5.4 packets instead of 1.3, and the tunnel takes more of a serving machine than Quirelog's own code.
+**The last machines are slower ones.** The three slowest had 25 to 52% of their time stolen by their host, and less than the median's load. Slots do not move away from a machine that is only two or three times slower.
