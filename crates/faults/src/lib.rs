@@ -100,6 +100,8 @@ pub enum Defect {
     /// A commit buffer on an old disk counts as intact.
     KeepBufferId,
     CollectFromLeaderOnly,
+    /// A follower takes any batch that starts with the same record for the one that an append has omitted.
+    IdentifyBatchByFirstRecord,
     /// The leader pins, edits and reports a session without its buffered records.
     SkipCollection,
     /// A shard answers although it lacks a batch that it acknowledged.

@@ -99,6 +99,7 @@ pub const METRIC_DESCRIPTIONS: &[(&str, &str)] = &[
     ("quirelog_staged_commits_total", "Large transactions committed as packs"),
     ("quirelog_store_applied_commands_total", "Commands applied by this node's replicas"),
     ("quirelog_store_applied_written_bytes_total", "Bytes written to value files"),
+    ("quirelog_store_batch_requests_total", "Requests of a follower for commit records that their owner had not sent it"),
     ("quirelog_store_buffer_written_bytes_total", "Bytes of entries written to commit buffers"),
     ("quirelog_store_client_batches_total", "Batches sent to store nodes"),
     ("quirelog_store_client_calls_total", "Calls sent to store nodes"),

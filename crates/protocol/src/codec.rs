@@ -1,11 +1,10 @@
 //! The serialization of every message.
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed message: {0}")]
-pub struct DecodeError(pub(crate) String);
+pub struct DecodeError(pub String);
 
 pub fn encode_message(message: &impl Serialize) -> Vec<u8> {
     let size_bytes = postcard::serialized_size(message).expect("messages have no fallible serializer");
@@ -15,7 +14,7 @@ pub fn encode_message(message: &impl Serialize) -> Vec<u8> {
 }
 
 /// Decodes `bytes`, which must hold exactly one message.
-pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+pub fn decode_message<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     postcard::from_bytes_exact(bytes).map_err(|error| DecodeError(error.to_string()))
 }
 

@@ -44,6 +44,20 @@ impl CommandBatch {
         }
     }
 
+    /// As `decode`, for a batch that must hold nothing but `Command::Commit`.
+    pub fn decode_commits(&self) -> Result<Vec<CommitRecord>, DecodeError> {
+        let (mut records, mut bytes) = (Vec::new(), &self.0[..]);
+        while let Some((&index, fields)) = bytes.split_first() {
+            if index != COMMIT_INDEX {
+                return Err(DecodeError(format!("command has the index {index}, expected {COMMIT_INDEX}")));
+            }
+            let (record, remainder) = self.take_record(fields)?;
+            records.push(record);
+            bytes = remainder;
+        }
+        Ok(records)
+    }
+
     /// `bytes` are a suffix of the batch.
     fn take_command<'a>(&self, bytes: &'a [u8]) -> Result<(Command, &'a [u8]), DecodeError> {
         let (create_command, fields): (fn(CommitRecord) -> Command, _) = match bytes {
@@ -51,10 +65,14 @@ impl CommandBatch {
             [COMMIT_BUFFERED_INDEX, fields @ ..] => (Command::CommitBuffered, fields),
             _ => return take_message(bytes),
         };
+        self.take_record(fields).map(|(record, remainder)| (create_command(record), remainder))
+    }
+
+    fn take_record<'a>(&self, fields: &'a [u8]) -> Result<(CommitRecord, &'a [u8]), DecodeError> {
         let ((uid, epoch, previous_checksum, state, summary, deltas), remainder) =
             take_message::<(_, _, _, _, _, &[u8])>(fields)?;
         let record = CommitRecord { uid, epoch, previous_checksum, state, summary, deltas: self.0.slice_ref(deltas) };
-        Ok((create_command(record), remainder))
+        Ok((record, remainder))
     }
 }
 

@@ -49,7 +49,7 @@ pub struct HistoryStatus {
     pub recorded_generation: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RecordId {
     pub ownership: Ownership,
     pub lsn: Lsn,

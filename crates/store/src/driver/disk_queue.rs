@@ -100,6 +100,9 @@ impl DiskQueues {
     }
 
     pub fn write_log(self: &Arc<Self>, partition: usize, writes: Vec<LogWrite>, sequence: u64) {
+        if writes.is_empty() {
+            return;
+        }
         let mut batches = self.queued_batches.lock();
         let open_batch = batches.pop_back_if(|batch| batch.size_bytes < FULL_BATCH_BYTES);
         let is_scheduled = open_batch.is_some();

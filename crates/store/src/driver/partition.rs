@@ -51,14 +51,18 @@ pub async fn run_partition(
         for input in std::iter::from_fn(|| inputs.try_recv().ok()).take(MAX_BATCH_INPUT_COUNT) {
             node.handle_input(input)?;
         }
+        // Neither the fsync of a vote nor its reply waits for the entries that `take_outputs` applies.
+        let (log_writes, log_sequence) = node.take_log_writes();
+        driver.disk_queues.write_log(partition, log_writes, log_sequence);
+        if node.has_released_votes() {
+            tokio::task::yield_now().await;
+        }
     }
 }
 
 fn dispatch_outputs(driver: &Driver, partition: usize, outputs: Outputs) {
-    let Outputs { messages, log_writes, log_sequence, jobs, map, addresses } = outputs;
-    if !log_writes.is_empty() {
-        driver.disk_queues.write_log(partition, log_writes, log_sequence);
-    }
+    let Outputs { messages, log_writes, log_sequence, jobs, map, addresses, .. } = outputs;
+    driver.disk_queues.write_log(partition, log_writes, log_sequence);
     for (peer, messages) in messages {
         driver.links.send_messages(peer, &messages);
     }

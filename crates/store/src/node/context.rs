@@ -24,6 +24,7 @@ pub struct Outputs {
     /// [`Input::Persisted`](super::Input::Persisted) with `log_sequence`.
     pub log_writes: Vec<LogWrite>,
     pub log_sequence: u64,
+    pub(super) has_released_votes: bool,
     pub jobs: Vec<Job>,
     /// A newer cluster map, for the other partitions.
     pub map: Option<Arc<ClusterMap>>,
@@ -159,6 +160,7 @@ impl Context {
             self.held_responses.pop_front_if(|(sequence, ..)| *sequence <= self.persisted_sequence)
         {
             responder(response);
+            self.outputs.has_released_votes = true;
         }
         let still_held = self.held_messages.split_off(&(self.persisted_sequence + 1));
         for (to, message) in std::mem::replace(&mut self.held_messages, still_held).into_values().flatten() {

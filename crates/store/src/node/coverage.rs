@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 
 use quirelog_protocol::control::NodeId;
-use quirelog_protocol::shard::{BufferId, Ensemble, RecordId};
+use quirelog_protocol::shard::{BufferId, Ensemble};
 use serde::{Deserialize, Serialize};
 
 /// How much of its buffer a replica has reported.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReportProgress {
     pub buffer: BufferId,
-    /// The last reported record, if more follow it.
-    pub cursor: Option<RecordId>,
+    /// The index of the last reported batch in the buffer's log, if more follow it.
+    pub cursor: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -80,6 +80,10 @@ impl GroupLog {
         self.record.last_index + 1 - self.cache.len() as u64
     }
 
+    pub fn find_cached_entry(&self, index: u64) -> Option<&Entry> {
+        self.cache.get(index.checked_sub(self.get_first_cached_index())? as usize)
+    }
+
     /// The entries after `index`, which is at least the applied index.
     pub fn list_entries_after(&self, index: u64) -> impl Iterator<Item = &Entry> {
         self.cache.range((index + 1 - self.get_first_cached_index()) as usize..)

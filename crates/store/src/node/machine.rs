@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use quirelog_format::ShardId;
-use quirelog_protocol::codec::decode_message;
+use quirelog_protocol::codec::{DecodeError, decode_message};
 use quirelog_protocol::control::{ClusterSettings, ControlReply, NodeId, StoreInfo};
 use quirelog_protocol::envelope::CommandBatch;
 use quirelog_protocol::shard::{Command, Ownership, RecordId, Rejection};
 use quirelog_state::{Answer, ControlMachine, ShardMachine, StateChanges, StorageError};
 
 use super::record::{APPLIED_RECORD_KEY, AppliedRecord, LogPosition, LogRecord, Membership, decode_record};
+use super::record_entry::RecordEntry;
 use super::state_view::{StateView, create_flush_batch};
 use super::writer::FORMATTED_STAMP;
 use crate::storage::{AppliedView, DiskError, DiskResult, Disks, Entry, GroupId};
@@ -30,7 +32,11 @@ pub enum EntryResult {
     Control(Result<ControlReply, Rejection>),
 }
 
-pub fn list_record_ownerships(commands: &[Command]) -> Vec<Ownership> {
+fn decode_commands(data: &Bytes) -> Result<Vec<Command>, DecodeError> {
+    RecordEntry::decode(data).map_or_else(|| CommandBatch(data.clone()).decode(), |entry| entry?.into_commands())
+}
+
+fn list_record_ownerships(commands: &[Command]) -> Vec<Ownership> {
     let find_ownership = |command: &Command| match command {
         Command::Commit(record) | Command::CommitBuffered(record) => Some(RecordId::from(record).ownership),
         _ => None,
@@ -42,7 +48,7 @@ impl Machine {
     /// An entry that does not decode stops the node: another replica may have applied it, so skipping it could diverge.
     pub fn apply_entry(&mut self, group: GroupId, entry: &Entry) -> DiskResult<EntryResult> {
         let result = match self {
-            Self::Shard(machine) => CommandBatch(entry.data.clone()).decode().map(|commands| {
+            Self::Shard(machine) => decode_commands(&entry.data).map(|commands| {
                 let ownerships = list_record_ownerships(&commands);
                 machine.prefetch_tails(&ownerships);
                 let answers = commands.into_iter().map(|command| machine.apply(command)).collect();

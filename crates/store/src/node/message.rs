@@ -4,15 +4,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use protobuf::ProtobufEnum;
-use quirelog_format::CommitRecord;
 use quirelog_protocol::control::{ClusterMap, NodeId, StoreInfo};
 use quirelog_protocol::disk_usage::DiskReport;
+use quirelog_protocol::envelope::CommandBatch;
 use quirelog_protocol::shard::BufferId;
 use quirelog_state::MissingValue;
 use raft::eraftpb::{EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
-use super::commit_buffer::BufferSummary;
+use super::commit_buffer::{BatchId, BufferSummary};
 use super::coverage::ReportProgress;
 use super::incarnation::Incarnation;
 use super::replica::{LatencyProbe, StateHash};
@@ -70,6 +70,28 @@ pub enum GroupMessage {
         values: Vec<MissingValue>,
     },
     Copies(Copies),
+    /// Asks for batches that an append has omitted from the entry at `index`.
+    BatchRequest {
+        index: u64,
+        ids: Vec<BatchId>,
+    },
+    Batches(Vec<(BatchId, Bytes)>),
+}
+
+impl GroupMessage {
+    pub(super) fn is_append(&self) -> bool {
+        matches!(self, Self::Member { message: MemberMessage::Raft(message), .. }
+            if message.get_type() == Some(MessageType::MsgAppend))
+    }
+
+    /// The index and data of each entry of an append.
+    pub(super) fn list_appended_entries(&mut self) -> impl Iterator<Item = (u64, &mut Bytes)> {
+        let (index, entries) = match self {
+            Self::Member { message: MemberMessage::Raft(message), .. } => (message.index, &mut message.entries[..]),
+            _ => (0, Default::default()),
+        };
+        (index + 1..).zip(entries.iter_mut().map(|(_, _, data)| data))
+    }
 }
 
 /// A message on which a quorum depends, so that only one process per node may send it.
@@ -119,7 +141,7 @@ pub struct BufferReport {
     pub progress: ReportProgress,
     /// Whether the sender keeps up with the log well enough to join an ensemble.
     pub is_current: bool,
-    pub records: Vec<CommitRecord>,
+    pub batches: Vec<CommandBatch>,
 }
 
 /// Sent by a verified replica to the other members at every heartbeat. Followers do not hear each other through Raft.

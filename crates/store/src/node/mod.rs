@@ -7,12 +7,14 @@ mod context;
 mod coverage;
 mod deferred_votes;
 mod discovery;
+mod held_appends;
 mod incarnation;
 mod job;
 mod log;
 mod machine;
 mod message;
 mod record;
+mod record_entry;
 pub mod recovery;
 mod replica;
 mod restriction;
@@ -44,7 +46,7 @@ pub use self::recovery::{RecoveryInput, RecoveryOutcome, force_recovery};
 use self::replica::{HeldRequest, Replica};
 pub use self::replica::{ReplicaStatus, RestrictionStatus};
 pub use self::writer::LogWriter;
-use crate::storage::{DiskError, DiskResult, Disks, GroupId};
+use crate::storage::{DiskError, DiskResult, Disks, GroupId, LogWrite};
 
 /// Answers one request. Dropping it must tell the client to resend.
 pub type Responder = Box<dyn FnOnce(ResponseBody) + Send>;
@@ -178,6 +180,17 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    /// The log writes that the inputs so far have queued, and their last sequence number. They are the records of votes,
+    /// so a driver that takes them before `take_outputs` lets their fsync run while that applies entries.
+    pub fn take_log_writes(&mut self) -> (Vec<LogWrite>, u64) {
+        (std::mem::take(&mut self.context.outputs.log_writes), self.context.outputs.log_sequence)
+    }
+
+    /// Whether [`Input::Persisted`] has released a vote since the last `take_outputs`.
+    pub fn has_released_votes(&self) -> bool {
+        self.context.outputs.has_released_votes
     }
 
     /// Call it after each batch of inputs. After an error the node must stop.

@@ -155,13 +155,14 @@ pub fn read_buffered_records(disks: &Disks, group: GroupId, cursor: Option<Recor
         Ok(None) | Err(DiskError::Corrupt(_)) => return Ok(Vec::new()),
         Err(error) => return Err(error),
     };
-    let (summary, mut size_bytes) = (Vec::new(), 0);
+    let mut size_bytes = 0;
     let has_capacity = |record: &&CommitRecord| {
         let has_capacity = size_bytes < MAX_PAGE_BYTES;
         size_bytes += record.deltas.len();
         has_capacity
     };
-    Ok(buffer.list_records_beyond(cursor, &summary, None).take_while(has_capacity).cloned().collect())
+    let records = buffer.contents.list_records().into_iter().filter(|record| Some(RecordId::from(*record)) > cursor);
+    Ok(records.take_while(has_capacity).cloned().collect())
 }
 
 /// `other_records` are those of the other holders' commit buffers. Repeating the call changes nothing.
@@ -186,7 +187,7 @@ pub fn recover_group(
     match &mut machine {
         Machine::Shard(machine) => {
             let buffer = CommitBuffer::load(disks, group, record.last_index)?.map(|(buffer, _)| buffer);
-            for record in CommitBuffer::merge_proposals(buffer, group, other_records, machine) {
+            for record in CommitBuffer::merge_proposals(buffer, other_records, machine) {
                 // The buffer has checked that each record follows the one before.
                 let _ = machine.apply(Command::CommitBuffered(record));
             }

@@ -29,7 +29,7 @@ impl Ledger {
         Self { shard, ownership: Ownership { uid: image.uid, epoch }, acknowledged_count: 0 }
     }
 
-    fn create_record(&self, lsn: u64) -> CommitRecord {
+    pub fn create_record(&self, lsn: u64) -> CommitRecord {
         CommitRecord {
             uid: self.ownership.uid,
             epoch: self.ownership.epoch,

@@ -3,18 +3,12 @@
 use std::collections::VecDeque;
 
 use quirelog_format::{CommitRecord, DatabaseState, Lsn};
-use quirelog_protocol::shard::get_record_charge;
 use quirelog_state::{EpochStatus, validate_record};
-
-use super::references::RecordLocation;
 
 pub struct BufferedRecord {
     pub record: CommitRecord,
-    pub location: RecordLocation,
-    /// The sequence number of its write. Until it is durable the record counts toward the buffer's size, which
-    /// bounds the queue of a stalled disk.
-    pub write_sequence: u64,
-    pub received_tick: u64,
+    /// Of its batch, in the buffer's log.
+    pub log_index: u64,
 }
 
 #[derive(Default)]
@@ -23,7 +17,7 @@ pub struct Chain {
     records: VecDeque<BufferedRecord>,
     /// The last state that the applied state and the records lead to without a gap.
     pub complete_state: DatabaseState,
-    /// The last LSN that this replica has proposed in its current term as the leader.
+    /// The last LSN that this replica has applied, or proposed in its current term as the leader.
     pub proposed_lsn: Lsn,
 }
 
@@ -32,20 +26,12 @@ impl Chain {
         self.records.is_empty()
     }
 
-    pub fn has_unproposed_record(&self) -> bool {
-        self.records.back().is_some_and(|buffered| buffered.record.state.lsn > self.proposed_lsn)
-    }
-
     fn search_lsn(&self, lsn: Lsn) -> Result<usize, usize> {
         self.records.binary_search_by_key(&lsn, |buffered| buffered.record.state.lsn)
     }
 
     pub fn find_record(&self, lsn: Lsn) -> Option<&BufferedRecord> {
         self.search_lsn(lsn).ok().map(|index| &self.records[index])
-    }
-
-    pub fn find_first_log_index(&self) -> Option<u64> {
-        self.records.iter().map(|buffered| buffered.location.log_index).min()
     }
 
     pub fn list_records_after(&self, lsn: Lsn) -> impl Iterator<Item = &CommitRecord> {
@@ -62,6 +48,7 @@ impl Chain {
         if applied_state.lsn > self.complete_state.lsn {
             self.complete_state = applied_state;
         }
+        self.proposed_lsn = self.proposed_lsn.max(applied_state.lsn);
         while let Some(BufferedRecord { record, .. }) = self.find_record(self.complete_state.lsn.next())
             && validate_record(&self.complete_state, record).is_ok()
         {
@@ -69,8 +56,24 @@ impl Chain {
         }
     }
 
-    /// Drops all records if the epoch has ended. Returns the charge of the dropped ones.
-    pub fn drop_applied_records(&mut self, status: EpochStatus) -> u64 {
+    /// Marks the record at `lsn` as proposed if it is the next one. Call it after `advance`.
+    pub fn propose_next_record(&mut self, lsn: Lsn) -> bool {
+        let is_next = lsn == self.proposed_lsn.next() && lsn <= self.complete_state.lsn;
+        if is_next {
+            self.proposed_lsn = lsn;
+        }
+        is_next
+    }
+
+    /// Marks the records up to `lsn` or the first gap as proposed, and returns the newly marked. Call it after `advance`.
+    pub fn propose_records_up_to(&mut self, lsn: Lsn) -> impl Iterator<Item = &CommitRecord> {
+        let last_lsn = self.proposed_lsn.max(lsn.min(self.complete_state.lsn));
+        let previous_lsn = std::mem::replace(&mut self.proposed_lsn, last_lsn);
+        self.list_records_after(previous_lsn).take_while(move |record| record.state.lsn <= last_lsn)
+    }
+
+    /// Removes all records if the epoch has ended.
+    pub fn remove_applied_records(&mut self, status: EpochStatus) -> impl Iterator<Item = BufferedRecord> {
         let applied_lsn = match status {
             EpochStatus::Current { state, .. } => {
                 self.advance(state);
@@ -79,19 +82,14 @@ impl Chain {
             EpochStatus::Unknown => Lsn(0),
             EpochStatus::Ended => Lsn(u64::MAX),
         };
-        let dropped =
-            std::iter::from_fn(|| self.records.pop_front_if(|buffered| buffered.record.state.lsn <= applied_lsn));
-        dropped.map(|buffered| get_record_charge(&buffered.record)).sum()
+        std::iter::from_fn(move || self.records.pop_front_if(|buffered| buffered.record.state.lsn <= applied_lsn))
     }
 
-    /// Drops the records after `complete_state` that have expired, and returns their charge.
-    pub fn drop_records_after_gap(&mut self, has_expired: impl Fn(&BufferedRecord) -> bool) -> u64 {
-        let mut charge_bytes = 0;
-        self.records.retain(|buffered| {
-            let is_dropped = buffered.record.state.lsn > self.complete_state.lsn && has_expired(buffered);
-            charge_bytes += if is_dropped { get_record_charge(&buffered.record) } else { 0 };
-            !is_dropped
-        });
-        charge_bytes
+    /// Removes the records after `complete_state` that have expired.
+    pub fn remove_records_after_gap(&mut self, has_expired: impl Fn(&BufferedRecord) -> bool) -> Vec<BufferedRecord> {
+        let index = self.records.partition_point(|buffered| buffered.record.state.lsn <= self.complete_state.lsn);
+        let (expired_records, other_records): (Vec<_>, Vec<_>) = self.records.drain(index..).partition(has_expired);
+        self.records.extend(other_records);
+        expired_records
     }
 }

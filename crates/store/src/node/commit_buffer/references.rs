@@ -1,64 +1,35 @@
-//! Stores a Raft entry with references to the commit records that the replica has already written to its commit buffer.
+//! Stores a Raft entry with references to the batches that the replica has already written to its commit buffer.
 //!
-//! This is local to one disk: Raft, the entry cache and the peers see only whole entries. A reference is written after
-//! its record in the same log, so no crash keeps the one without the other. [`ReferencePins`] keeps the buffer's
-//! entries on disk until the Raft entries that refer to them are truncated.
+//! This is local to one disk: Raft and the entry cache see only whole entries. A reference is written after its batch
+//! in the same log, so no crash keeps the one without the other. [`ReferencePins`] keeps the buffer's entries on disk
+//! until the Raft entries that refer to them are truncated.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 
+use bytes::Bytes;
 use quirelog_format::CommitRecord;
-use quirelog_protocol::codec::{decode_message, encode_message};
+use quirelog_protocol::codec::decode_message;
 use quirelog_protocol::envelope::CommandBatch;
-use quirelog_protocol::shard::Command;
-use raft::eraftpb::EntryType;
-use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
+use super::batch::{BatchId, RecordBatch};
+use super::released_formats::restore_records;
+use crate::node::record_entry::{BatchSource, RecordEntry};
 use crate::storage::{DiskError, DiskResult, Entry, GroupId, LogStorage};
 
 /// A stored entry can be a hundredth of its whole size, so a limit on bytes does not bound a read of them.
 const MAX_ENTRIES_PER_READ: u64 = 64;
+/// The `context` of a stored entry that is a batch, or that refers to batches. That of a whole Raft entry is empty.
+const BATCH_FORMAT: Bytes = Bytes::from_static(&[1]);
 
-/// Where a commit buffer has stored a record.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct RecordLocation {
-    pub log_index: u64,
-    /// Among the records of that entry.
-    pub record_index: usize,
+pub fn create_buffer_entry(index: u64, batch: &RecordBatch) -> Entry {
+    Entry { index, data: batch.commands.0.clone(), context: BATCH_FORMAT, ..Default::default() }
 }
 
-#[derive(Serialize, Deserialize)]
-enum StoredCommand {
-    Inline(Command),
-    /// Stands for `Command::CommitBuffered`.
-    Reference(RecordLocation),
-}
-
-/// Replaces each record of `entry` that `find_location` finds, and returns whether there was one. The entry's
-/// `context`, which is otherwise empty, then holds a checksum of its whole data.
-pub fn replace_records(entry: &mut Entry, find_location: impl Fn(&CommitRecord) -> Option<RecordLocation>) -> bool {
-    if entry.entry_type != EntryType::EntryNormal {
-        return false;
-    }
-    let store_command = |command| match &command {
-        Command::CommitBuffered(record) if let Some(location) = find_location(record) => {
-            StoredCommand::Reference(location)
-        }
-        _ => StoredCommand::Inline(command),
-    };
-    let commands = CommandBatch(entry.data.clone()).decode().unwrap_or_default();
-    let stored_commands: Vec<_> = commands.into_iter().map(store_command).collect();
-    let has_reference = stored_commands.iter().any(|command| matches!(command, StoredCommand::Reference(_)));
-    if has_reference {
-        entry.context = compute_checksum(&entry.data).to_vec().into();
-        entry.data = encode_message(&stored_commands).into();
-    }
-    has_reference
-}
-
-fn compute_checksum(data: &[u8]) -> [u8; 8] {
-    xxh3_64(data).to_le_bytes()
+/// Replaces each batch of `entry` that `find_log_index` finds, and returns whether there was one.
+pub fn replace_stored_batches(entry: &mut Entry, find_log_index: impl Fn(BatchId) -> Option<u64>) -> bool {
+    let data = RecordEntry::replace_batches(&entry.data, |id| find_log_index(id).map(BatchSource::Stored));
+    data.map(|data| (entry.data, entry.context) = (data, BATCH_FORMAT)).is_some()
 }
 
 /// As [`LogStorage::read_entries`] for a Raft log, with every reference resolved. An entry is also `Corrupt` if one of
@@ -75,7 +46,8 @@ pub fn read_whole_entries(
         let end = indexes.end.min(start + MAX_ENTRIES_PER_READ);
         for mut entry in log.read_entries(group, start..end, max_bytes - size_bytes)? {
             if !entry.context.is_empty() {
-                restore_records(log, group, &mut entry)?;
+                entry.data = read_whole_data(log, group, &entry)?;
+                entry.context.clear();
             }
             size_bytes += entry.data.len();
             let is_last = size_bytes >= max_bytes || entry.index + 1 >= indexes.end;
@@ -87,41 +59,46 @@ pub fn read_whole_entries(
     }
 }
 
-fn restore_records(log: &dyn LogStorage, group: GroupId, entry: &mut Entry) -> DiskResult<()> {
-    let entry_index = entry.index;
-    let describe_damage = |reason: &str| DiskError::Corrupt(format!("entry {entry_index} of {group}: {reason}"));
-    let stored_commands: Vec<StoredCommand> =
-        decode_message(&entry.data).map_err(|error| DiskError::Incompatible(format!("{group}: {error}")))?;
+fn read_whole_data(log: &dyn LogStorage, group: GroupId, entry: &Entry) -> DiskResult<Bytes> {
+    if entry.context != BATCH_FORMAT {
+        return restore_records(entry, |index| Ok(read_buffer_entry(log, group, index)?.1));
+    }
+    let Some(Ok(mut record_entry)) = RecordEntry::decode(&entry.data) else {
+        return Err(DiskError::Incompatible(format!("entry {} of {group} is not a list of batches", entry.index)));
+    };
+    let mut references: Vec<_> = (record_entry.batches.iter_mut())
+        .filter_map(|(id, source)| if let BatchSource::Stored(index) = *source { Some((index, *id, source)) } else { None })
+        .collect();
     // The log reads the whole write that holds an entry, and caches only the last one. So the indexes must ascend.
-    let log_indexes = BTreeSet::from_iter(stored_commands.iter().filter_map(|command| match command {
-        StoredCommand::Inline(_) => None,
-        StoredCommand::Reference(location) => Some(location.log_index),
-    }));
-    let read_records = |index| Ok((index, read_buffer_entry(log, group, index)?));
-    let records_by_index: BTreeMap<_, _> = log_indexes.into_iter().map(read_records).collect::<DiskResult<_>>()?;
-    let mut commands = Vec::with_capacity(stored_commands.len());
-    for stored_command in stored_commands {
-        commands.push(match stored_command {
-            StoredCommand::Inline(command) => command,
-            StoredCommand::Reference(RecordLocation { log_index, record_index }) => {
-                let record = records_by_index[&log_index].get(record_index);
-                Command::CommitBuffered(record.ok_or_else(|| describe_damage("its record is missing"))?.clone())
-            }
-        });
+    references.sort_unstable_by_key(|(log_index, ..)| *log_index);
+    for (log_index, id, source) in references {
+        let (batch, _) = read_buffer_entry(log, group, log_index)?;
+        // After damage has cut the log, the buffer can use an index again.
+        if batch.id != id {
+            let index = entry.index;
+            return Err(DiskError::Corrupt(format!("entry {index} of {group} refers to {id:?}, not {:?}", batch.id)));
+        }
+        *source = BatchSource::Inline(batch.commands.0);
     }
-    entry.data = CommandBatch::encode(&commands).0;
-    // After damage has cut the log, the buffer can use an index again.
-    if std::mem::take(&mut entry.context) != compute_checksum(&entry.data)[..] {
-        return Err(describe_damage("the commit buffer holds other records than it refers to"));
-    }
-    Ok(())
+    Ok(record_entry.encode())
 }
 
-/// The records of one entry of the commit buffer of `group`.
-pub fn read_buffer_entry(log: &dyn LogStorage, group: GroupId, index: u64) -> DiskResult<Vec<CommitRecord>> {
-    let entries = log.read_entries(group.get_buffer_log(), index..index + 1, 1)?;
-    decode_message(&entries[0].data)
-        .map_err(|error| DiskError::Incompatible(format!("entry {index} of the commit buffer of {group}: {error}")))
+/// One entry of the commit buffer of `group`, and its records.
+pub fn read_buffer_entry(
+    log: &dyn LogStorage,
+    group: GroupId,
+    index: u64,
+) -> DiskResult<(RecordBatch, Vec<CommitRecord>)> {
+    let Entry { data, context, .. } = log.read_entries(group.get_buffer_log(), index..index + 1, 1)?.swap_remove(0);
+    let commands = CommandBatch(data);
+    // Up to release 0.3.0, an entry is a list of records.
+    let records = if context == BATCH_FORMAT { commands.decode_commits() } else { decode_message(&commands.0) };
+    let describe_error =
+        |reason: &str| DiskError::Incompatible(format!("entry {index} of the commit buffer of {group}: {reason}"));
+    let records: Vec<CommitRecord> = records.map_err(|error| describe_error(&error.to_string()))?;
+    let first_record = records.first().ok_or_else(|| describe_error("it has no record"))?;
+    let batch = if context == BATCH_FORMAT { RecordBatch::new(first_record, commands) } else { RecordBatch::encode(&records) };
+    Ok((batch, records))
 }
 
 /// The entries of a commit buffer that a stored Raft entry may refer to.
@@ -153,6 +130,7 @@ impl ReferencePins {
 #[cfg(test)]
 mod tests {
     use quirelog_format::{Epoch, SessionUid};
+    use quirelog_protocol::shard::WriterId;
 
     use super::*;
     use crate::disk::open_disks;
@@ -163,7 +141,7 @@ mod tests {
         counters.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
     }
 
-    /// Each write holds records and a pack. A leader proposes the records in the order of their sessions.
+    /// Each write holds batches and a pack. The leader has received the batches in another order.
     #[test]
     #[cfg(target_os = "linux")]
     fn entry_with_references_reads_each_log_write_once() {
@@ -184,22 +162,20 @@ mod tests {
         let create_write =
             |group, entries| LogWrite { group, clear: false, entries, truncate_before: None, record: vec![0].into() };
         let list_indexes = |write: u64| (1..=RECORDS_PER_WRITE).map(move |offset| write * RECORDS_PER_WRITE + offset);
+        let create_batch = |index| RecordBatch::encode(&[create_record(index)]);
         for write in 0..WRITE_COUNT {
-            let records =
-                list_indexes(write).map(|index| create_entry(index, encode_message(&vec![create_record(index)])));
+            let records = list_indexes(write).map(|index| create_buffer_entry(index, &create_batch(index)));
             let pack = create_entry(write + 1, vec![2; PACK_BYTES]);
             let writes = [create_write(group.get_buffer_log(), records.collect()), create_write(group, vec![pack])];
             log.write(WriteStamp { lineage: 1, sequence: write }, &writes).unwrap();
         }
         let mut indexes: Vec<_> = (0..WRITE_COUNT).flat_map(list_indexes).collect();
         indexes.sort_by_key(|index| index % RECORDS_PER_WRITE);
-        let commands: Vec<_> = indexes.into_iter().map(|index| Command::CommitBuffered(create_record(index))).collect();
-        let expected = create_entry(WRITE_COUNT + 1, CommandBatch::encode(&commands).0.into());
+        let batches: Vec<_> = indexes.iter().copied().map(create_batch).collect();
+        let expected = create_entry(WRITE_COUNT + 1, RecordEntry::new(WriterId::default(), &batches).encode().into());
         let mut entry = expected.clone();
-        assert!(replace_records(&mut entry, |record| Some(RecordLocation {
-            log_index: record.uid.0,
-            record_index: 0
-        })));
+        let find_log_index = |id| Some(indexes[batches.iter().position(|batch| batch.id == id)?]);
+        assert!(replace_stored_batches(&mut entry, find_log_index));
         log.write(WriteStamp { lineage: 1, sequence: WRITE_COUNT }, &[create_write(group, vec![entry])]).unwrap();
 
         let initial_bytes = count_bytes_read_by_thread();

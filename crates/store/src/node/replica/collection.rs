@@ -12,22 +12,23 @@ use quirelog_format::CommitRecord;
 use quirelog_protocol::control::{ClusterMap, NodeId};
 use quirelog_protocol::envelope::CommandBatch;
 use quirelog_protocol::shard::{
-    Command, EnsembleCommand, KnownHistory, LeaderCommand, Members, Query, RecordId, WriterId, get_record_charge,
+    Command, EditKind, EnsembleCommand, KnownHistory, LeaderCommand, Members, Query, RecordId, WriterId,
 };
-use quirelog_state::DirectCommits;
+use quirelog_state::{DirectCommits, EpochStatus};
 
 use super::Replica;
 use super::ensemble::ReportedBuffers;
 use crate::node::Responder;
+use crate::node::commit_buffer::{RecordBatch, split_by_size};
 use crate::node::context::Context;
 use crate::node::coverage::{Coverage, ReportProgress};
 use crate::node::machine::Machine;
 use crate::node::message::{BufferReport, CollectionId, CollectionRequest, MemberMessage};
+use crate::node::record_entry::RecordEntry;
 
-/// Buffered records are proposed with every collection, and sooner once there are this many bytes of them. Larger
-/// entries delay the votes that share their thread and their fsync.
-const PROPOSAL_BYTES: u64 = 32 << 10;
-const MAX_RECORD_BYTES_PER_ENTRY: usize = 1 << 20;
+/// Buffered records are proposed with every collection, and sooner once there are this many bytes of them. Applying a
+/// larger entry would delay the votes of all replicas at once.
+const PROPOSAL_BYTES: usize = 64 << 10;
 
 /// A request whose answer may depend on acknowledged records.
 pub enum HeldRequest {
@@ -50,7 +51,7 @@ struct Collection {
 
 #[derive(Default)]
 pub struct Collector {
-    /// Numbers the entries of buffered records, so that a rollback behind them shows as one behind a client's batch does.
+    /// Of its entries of buffered records.
     writer: WriterId,
     running: Option<Collection>,
     /// They arrived after the running collection began.
@@ -123,19 +124,30 @@ impl Replica {
         machine.get_direct_commits().ensemble.is_some() || self.has_unapplied_decisions()
     }
 
-    /// Returns whether `commands` must wait for a collection. If not, the record that they name is proposed first.
+    /// Returns whether `commands` must wait for a collection. If not, the records that they name are proposed first.
     pub(super) fn prepare_commands(&mut self, commands: &[Command]) -> bool {
-        let known = commands.first().and_then(|command| match command {
-            Command::ExtendHistory { known, .. } => Some(*known),
-            _ => None,
-        });
         let is_credit_settled =
             self.leadership.as_ref().is_some_and(|leadership| leadership.collector.is_credit_settled);
-        // Every other command that takes room in the budget always waits.
-        let must_wait = |command: &Command| {
-            command.depends_on_commits() || (!is_credit_settled && matches!(command, Command::Stage { .. }))
-        };
-        self.prepare_request(commands.iter().any(must_wait), known).is_none()
+        let (mut depends_on_commits, mut named_records) = (false, Vec::new());
+        for command in commands {
+            // Every other command that takes room in the budget always waits.
+            depends_on_commits |= match command {
+                Command::Stage { .. } => !is_credit_settled,
+                // These replace nothing after the record that they name, and are far too frequent for a collection each.
+                Command::Edit(edit) if matches!(edit.kind, EditKind::Checkpoint(_) | EditKind::Merge) => {
+                    !is_credit_settled
+                }
+                command => command.depends_on_commits(),
+            };
+            named_records.extend(match command {
+                Command::ExtendHistory { known, .. } => known.buffered,
+                Command::Edit(edit) if let EditKind::Checkpoint(state) = edit.kind => {
+                    Some(RecordId { ownership: edit.ownership, lsn: state.lsn })
+                }
+                _ => None,
+            });
+        }
+        self.prepare_request(depends_on_commits, named_records).is_none()
     }
 
     /// Removes the expiries of credit from `commands` if they must wait for a collection.
@@ -162,29 +174,29 @@ impl Replica {
 
     /// Returns the index that `queries` must see, or `None` if they must wait for a collection.
     pub(super) fn prepare_queries(&mut self, queries: &[Query]) -> Option<u64> {
-        let min_index = self.prepare_request(queries.iter().any(Query::depends_on_commits), None)?;
-        let mut known_histories = queries.iter().filter_map(Query::get_known_history);
-        known_histories.try_fold(min_index, |index, known| Some(index.max(self.prepare_request(false, Some(known))?)))
+        let named_records = queries.iter().filter_map(|query| query.get_known_history()?.buffered);
+        self.prepare_request(queries.iter().any(Query::depends_on_commits), named_records.collect())
     }
 
-    /// The shard takes the absence of the sender's last acknowledged record for a rollback, so that must be applied first.
-    fn prepare_request(&mut self, depends_on_commits: bool, known: Option<KnownHistory>) -> Option<u64> {
+    /// `named_records` are acknowledged and must be applied first. The shard takes the absence of the sender's last one
+    /// for a rollback.
+    fn prepare_request(&mut self, depends_on_commits: bool, mut named_records: Vec<RecordId>) -> Option<u64> {
         if !self.may_lack_records() {
             return Some(0);
         }
         if depends_on_commits && !has_defect(Defect::SkipCollection) {
             return None;
         }
-        let is_unapplied =
-            |record: &RecordId| self.get_shard_machine().is_some_and(|machine| machine.lacks_record(*record));
-        match known.and_then(|known| known.buffered).filter(is_unapplied) {
-            None => Some(0),
-            Some(record) if self.holds_record(record) => {
-                self.propose_buffered_records();
-                Some(self.predict_last_index())
-            }
-            Some(_) => None,
+        named_records.retain(|record| self.get_shard_machine().is_some_and(|machine| machine.lacks_record(*record)));
+        let mut max_sequence = None;
+        for record in named_records {
+            let arrival = self.holds_record(record).then(|| self.buffer.contents.find_arrival(record))??;
+            max_sequence = max_sequence.max(Some(arrival.write_sequence));
         }
+        Some(max_sequence.map_or(0, |max_sequence| {
+            self.propose_buffered_records(max_sequence);
+            self.predict_last_index()
+        }))
     }
 
     pub(super) fn tick_collector(&mut self, context: &mut Context) {
@@ -195,7 +207,7 @@ impl Replica {
             leadership.collector.is_due = true;
             self.request_buffer_reports(context, None);
             self.reconcile_ensemble(context);
-            self.propose_buffered_records();
+            self.propose_buffered_records(u64::MAX);
         }
     }
 
@@ -225,8 +237,9 @@ impl Replica {
         if self.leadership.is_none() || self.group.to_shard().is_none() {
             return;
         }
-        if self.buffer.get_unproposed_bytes() >= PROPOSAL_BYTES {
-            self.propose_buffered_records();
+        // A batch that has been here for a whole fsync has most likely reached the followers too.
+        if self.buffer.contents.count_unvisited_bytes(context.persisted_sequence) >= PROPOSAL_BYTES {
+            self.propose_buffered_records(context.persisted_sequence);
         }
         self.finish_collection_if_covered(context);
         self.start_collection_if_due(context);
@@ -256,21 +269,15 @@ impl Replica {
         }
     }
 
-    fn propose_buffered_records(&mut self) {
+    /// Proposes the records of the buffer's writes up to `max_sequence`.
+    fn propose_buffered_records(&mut self, max_sequence: u64) {
         let mut index = self.predict_last_index();
         let (Some(leadership), Some((Machine::Shard(machine), _))) = (&mut self.leadership, &self.state) else {
             return;
         };
-        let mut records = self.buffer.take_proposals(machine).into_iter().peekable();
-        while records.peek().is_some() {
-            let mut size_bytes = 0;
-            let mut commands =
-                vec![Command::ExtendHistory { writer: leadership.collector.writer, known: KnownHistory::default() }];
-            while let Some(record) = records.next_if(|_| size_bytes < MAX_RECORD_BYTES_PER_ENTRY) {
-                size_bytes += record.deltas.len();
-                commands.push(Command::CommitBuffered(record));
-            }
-            leadership.queue_entry(CommandBatch::encode(&commands).0, None);
+        let batches = self.buffer.contents.take_proposals(machine, max_sequence);
+        for batches in split_by_size(&batches, RecordBatch::get_size_bytes) {
+            leadership.queue_entry(RecordEntry::new(leadership.collector.writer, batches).encode(), None);
             index += 1;
             leadership.collector.record_indexes.push_back(index);
         }
@@ -305,7 +312,7 @@ impl Replica {
         metrics::counter!("quirelog_store_collections_total").increment(1);
         // A member answers only once it has applied as much as the leader.
         self.announce_commit_index();
-        self.propose_buffered_records();
+        self.propose_buffered_records(u64::MAX);
         self.request_buffer_reports(context, None);
     }
 
@@ -313,7 +320,7 @@ impl Replica {
     fn request_buffer_reports(&mut self, context: &mut Context, only_node: Option<NodeId>) {
         let Some(leadership) = &self.leadership else { return };
         let Some(collection) = &leadership.collector.running else { return };
-        let summary = self.buffer.create_summary();
+        let summary = self.buffer.contents.create_summary();
         let voters = self.raft.store().membership.voters.iter().copied();
         let recipients = voters.filter(|&node| node != self.get_node() && only_node.is_none_or(|only| only == node));
         for node in recipients.filter(|&node| collection.coverage.needs_report(node)) {
@@ -335,37 +342,49 @@ impl Replica {
             self.applied.index >= request.start_index || request.member_buffer != Some(self.buffer.get_id())
         };
         let Some((leader, request)) = self.collection_request.take_if(is_ready) else { return };
-        let (records, cursor) = self.list_requested_records(&request, context.config.max_message_bytes);
+        let (batches, cursor) = self.list_requested_batches(&request, context.config.max_message_bytes);
         let report = BufferReport {
             id: request.id,
             progress: ReportProgress { buffer: self.buffer.get_id(), cursor },
             is_current: self.applied.index >= request.start_index && self.is_caught_up(),
-            records,
+            batches,
         };
         self.send_to_member(context, 0, leader, MemberMessage::BufferReport(report));
     }
 
-    /// Returns about `max_bytes` of records, and the last of them if more follow. A node outside the ensemble reports
+    /// Returns about `max_bytes` of batches, and a cursor if more follow. A node outside the ensemble reports
     /// none: the log holds all that it acknowledged, and while it lags its buffer is full of what the leader has applied.
-    fn list_requested_records(
+    fn list_requested_batches(
         &self,
         request: &CollectionRequest,
         max_bytes: usize,
-    ) -> (Vec<CommitRecord>, Option<RecordId>) {
+    ) -> (Vec<CommandBatch>, Option<u64>) {
         if request.member_buffer.is_none() {
             return (Vec::new(), None);
         }
         let progress = request.progress.filter(|progress| progress.buffer == self.buffer.get_id());
-        let cursor = progress.and_then(|progress| progress.cursor);
-        let mut remaining =
-            self.buffer.list_records_beyond(cursor, &request.summary, self.get_shard_machine()).peekable();
-        let (mut records, mut size_bytes) = (Vec::new(), 0);
-        while let Some(record) = remaining.next_if(|_| size_bytes < max_bytes as u64) {
-            size_bytes += get_record_charge(record);
-            records.push(record.clone());
+        let mut cursor = progress.and_then(|progress| progress.cursor);
+        let mut remaining = self.buffer.contents.list_batches_beyond(cursor, &request.summary).peekable();
+        let (mut batches, mut size_bytes) = (Vec::new(), 0);
+        while let Some((log_index, batch)) = remaining.next_if(|_| size_bytes < max_bytes) {
+            size_bytes += batch.get_size_bytes();
+            cursor = Some(log_index);
+            batches.push(batch.commands);
         }
-        let cursor = remaining.peek().and(records.last()).map(RecordId::from);
-        (records, cursor)
+        (batches, remaining.peek().and(cursor))
+    }
+
+    /// Keeps the batch as it is where it can, since the followers know it by its bytes.
+    fn insert_reported_batch(&mut self, context: &mut Context, batch: &CommandBatch, mut records: Vec<CommitRecord>) {
+        let record_count = records.len();
+        records.retain(|record| {
+            match self.get_shard_machine().map(|machine| machine.get_epoch_status(RecordId::from(record).ownership)) {
+                Some(EpochStatus::Current { state, .. }) => record.state.lsn > state.lsn,
+                Some(EpochStatus::Ended) => false,
+                Some(EpochStatus::Unknown) | None => true,
+            }
+        });
+        self.buffer.insert_records(context, records, batch, record_count);
     }
 
     /// A late report no longer counts, but its records are as good as any.
@@ -373,11 +392,16 @@ impl Replica {
         let Some(leadership) = self.leadership.as_mut().filter(|leadership| leadership.term == report.id.term) else {
             return;
         };
+        let Ok(batch_records) = report.batches.iter().map(CommandBatch::decode_commits).collect::<Result<Vec<_>, _>>() else {
+            return tracing::warn!(group = %self.group, peer = from.0, "ignored a buffer report that cannot be decoded");
+        };
         let (collector, buffer) = (&mut leadership.collector, report.progress.buffer);
         collector.buffers.record_buffer(from, buffer, report.is_current, context.tick);
         let collection = collector.running.as_mut().filter(|running| running.sequence == report.id.sequence);
         let has_more = collection.is_some_and(|collection| collection.coverage.record_progress(from, report.progress));
-        self.buffer.insert_records(context, report.records);
+        for (batch, records) in report.batches.iter().zip(batch_records) {
+            self.insert_reported_batch(context, batch, records);
+        }
         if has_more {
             self.request_buffer_reports(context, Some(from));
         }
@@ -398,7 +422,7 @@ impl Replica {
         else {
             return;
         };
-        self.propose_buffered_records();
+        self.propose_buffered_records(u64::MAX);
         let mut decisions: Vec<_> = direct_commits.seals.into_keys().map(EnsembleCommand::EndSealedEpoch).collect();
         if direct_commits.is_closing {
             // A pending change may remove a voter, which no collection would then ask.

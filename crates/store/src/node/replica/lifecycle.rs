@@ -165,6 +165,7 @@ impl Replica {
             transfers: Default::default(),
             buffer,
             deferred_votes: Default::default(),
+            held_appends: Default::default(),
             collection_request: None,
             state_hash: None,
         };

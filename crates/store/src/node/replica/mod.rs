@@ -14,6 +14,7 @@ mod flush;
 mod garbage;
 mod lifecycle;
 mod map_history;
+mod omitted_batches;
 mod peer_heartbeat;
 mod peer_latency;
 mod placement;
@@ -48,6 +49,7 @@ use self::transfer::TransferHistory;
 use super::commit_buffer::CommitBuffer;
 use super::context::Context;
 use super::deferred_votes::DeferredVotes;
+use super::held_appends::HeldAppends;
 use super::job::{Completion, Job, JobKind, Outcome};
 use super::log::GroupLog;
 use super::machine::Machine;
@@ -98,6 +100,7 @@ pub struct Replica {
     transfers: TransferHistory,
     buffer: CommitBuffer,
     deferred_votes: DeferredVotes,
+    held_appends: HeldAppends,
     /// The last request from a leader that this replica has not answered yet.
     collection_request: Option<(NodeId, CollectionRequest)>,
     /// The last one since the replica was loaded.
@@ -158,7 +161,7 @@ impl Replica {
             repair: self.get_repair_status(),
             membership: log.membership.clone(),
             ensemble: self.get_ensemble().iter().flat_map(|ensemble| ensemble.members.keys()).copied().collect(),
-            buffered_bytes: self.buffer.get_size_bytes(),
+            buffered_bytes: self.buffer.contents.get_size_bytes(),
             is_caught_up: self.is_caught_up(),
             first_index: log.record.get_base().index + 1,
             last_index: log.record.last_index,
@@ -191,6 +194,15 @@ impl Replica {
     }
 
     pub fn handle_message(&mut self, context: &mut Context, from: NodeId, message: GroupMessage) {
+        if message.is_append() {
+            self.held_appends.push_append(context.tick, from, message);
+            self.deliver_held_appends(context);
+        } else {
+            self.deliver_message(context, from, message);
+        }
+    }
+
+    fn deliver_message(&mut self, context: &mut Context, from: NodeId, message: GroupMessage) {
         match message {
             GroupMessage::Member { sender, recipient, message } => {
                 if self.admit_message(context, from, sender, recipient, &message) {
@@ -205,6 +217,8 @@ impl Replica {
             GroupMessage::Chunk { snapshot, after, pairs } => self.stage_chunk(context, snapshot, after, pairs),
             GroupMessage::CopyRequest { min_index, values } => self.read_copies(context, from, min_index, values),
             GroupMessage::Copies(copies) => self.restore_values(from, copies),
+            GroupMessage::BatchRequest { index, ids } => self.send_omitted_batches(context, from, index, &ids),
+            GroupMessage::Batches(batches) => self.handle_omitted_batches(&batches),
         }
     }
 
@@ -301,6 +315,7 @@ impl Replica {
 
     /// Turns everything that the inputs since the last call have caused into outputs. An error is fatal to the node.
     pub fn advance(&mut self, context: &mut Context) -> DiskResult<()> {
+        self.request_omitted_batches(context);
         self.process_readies(context).or_else(|error| self.handle_disk_error(context, error))
     }
 

@@ -129,7 +129,7 @@ impl Replica {
             (log.record.term, log.record.vote) = (hard_state.term, hard_state.vote);
             log.record.commit_index = hard_state.commit;
             let mut write = log.append(ready.take_entries());
-            self.buffer.replace_buffered_records(&mut write.entries);
+            self.buffer.replace_buffered_batches(&mut write.entries);
             self.write_sequence = context.write_log(write);
             if has_new_vote {
                 self.term_write_sequence = self.write_sequence;
@@ -176,6 +176,7 @@ impl Replica {
         if message.msg_type == MessageType::MsgAppendResponse && !message.reject {
             self.acknowledged = self.acknowledged.max(LogPosition { term: message.term, index: message.index });
         }
+        self.omit_buffered_batches(&mut message);
         self.send_to_member(context, sequence, to, MemberMessage::Raft(message.into()));
     }
 

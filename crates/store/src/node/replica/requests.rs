@@ -101,7 +101,7 @@ impl Replica {
         if self.leadership.as_ref().map(|leadership| leadership.term) == term {
             return;
         }
-        self.buffer.reset_proposals();
+        self.buffer.contents.reset_proposals();
         if let Some(leadership) = self.leadership.take().filter(|leadership| !leadership.uploads.is_empty()) {
             self.drop_in_job(context, leadership.uploads);
         }
@@ -250,7 +250,7 @@ impl Replica {
         match machine.apply_entry(self.group, entry)? {
             EntryResult::Shard { answers, ownerships } => {
                 if let Machine::Shard(machine) = machine {
-                    self.buffer.drop_applied_records(machine, &ownerships);
+                    self.buffer.contents.drop_applied_records(machine, &ownerships);
                 }
                 context.applied_command_count += answers.len() as u64;
                 if let [Ok(Answer::Ready(Reply::StateHash(hash)))] = answers[..] {

@@ -7,13 +7,13 @@ use quirelog_faults::{Defect, has_defect};
 use quirelog_format::DatabaseState;
 use quirelog_protocol::control::ServerId;
 use quirelog_protocol::envelope::{CommandBatch, ResponseBody};
-use quirelog_protocol::shard::{Command, Ensemble, KnownHistory, Ownership, Quorum, RecordId, Votes};
+use quirelog_protocol::shard::{Ensemble, KnownHistory, Ownership, Quorum, RecordId, Votes};
 use quirelog_state::{EpochStatus, ShardMachine};
 
 use super::Replica;
 use crate::node::context::Context;
 use crate::node::deferred_votes::{VoteRequest, VoteSubject};
-use crate::node::machine::{Machine, list_record_ownerships};
+use crate::node::machine::Machine;
 
 impl Replica {
     pub(super) fn get_shard_machine(&self) -> Option<&ShardMachine> {
@@ -40,7 +40,7 @@ impl Replica {
     pub(super) fn holds_record(&mut self, record: RecordId) -> bool {
         let Some((Machine::Shard(machine), _)) = &self.state else { return false };
         match machine.get_epoch_status(record.ownership) {
-            EpochStatus::Current { state, .. } => record.lsn <= self.buffer.find_complete_lsn(record.ownership, state),
+            EpochStatus::Current { state, .. } => record.lsn <= self.buffer.contents.find_complete_lsn(record.ownership, state),
             EpochStatus::Unknown | EpochStatus::Ended => !machine.lacks_record(record),
         }
     }
@@ -106,32 +106,32 @@ impl Replica {
         batch: &CommandBatch,
     ) -> Votes {
         let quorum = self.find_quorum(known);
-        let (Some((Machine::Shard(machine), _)), Ok(commands)) = (&self.state, batch.decode()) else {
+        let (Some((Machine::Shard(machine), _)), Ok(requested_records)) = (&self.state, batch.decode_commits()) else {
             return Votes::Abstained;
         };
-        machine.prefetch_sessions(&list_record_ownerships(&commands));
-        let has_capacity = self.buffer.get_size_bytes() < context.config.max_proposal_bytes as u64;
-        let (mut candidates, mut records) = (Vec::with_capacity(commands.len()), Vec::with_capacity(commands.len()));
-        for command in commands {
-            let Command::Commit(record) = command else { return Votes::Abstained };
-            let RecordId { ownership, lsn } = RecordId::from(&record);
+        let ownerships: Vec<_> = requested_records.iter().map(|record| RecordId::from(record).ownership).collect();
+        machine.prefetch_sessions(&ownerships);
+        let has_capacity = self.buffer.contents.get_size_bytes() < context.config.max_proposal_bytes as u64;
+        let (mut candidates, mut records) = (Vec::with_capacity(ownerships.len()), requested_records);
+        records.retain(|record| {
+            let RecordId { ownership, lsn } = RecordId::from(record);
             let is_from_owner = match quorum {
                 Ok(_) => true,
                 Err(Votes::NoEnsemble) => false,
                 Err(_) => machine.find_owner(ownership) == server,
             };
-            let is_admitted = has_capacity && is_from_owner && machine.has_credit_for(&record);
+            let is_admitted = has_capacity && is_from_owner && machine.has_credit_for(record);
             let applied_state = find_unsealed_state(machine, ownership).filter(|_| is_admitted);
-            records.extend(applied_state.filter(|state| lsn > state.lsn).map(|_| record));
             candidates.push(applied_state.map(|state| (ownership, state, lsn)));
-        }
-        self.buffer.insert_records(context, records);
+            applied_state.is_some_and(|state| lsn > state.lsn)
+        });
+        self.buffer.insert_records(context, records, batch, ownerships.len());
         let quorum = match quorum {
             Ok(quorum) => quorum,
             Err(votes) => return votes,
         };
         let is_acknowledged = candidates.into_iter().map(|candidate| {
-            candidate.is_some_and(|(ownership, state, lsn)| lsn <= self.buffer.find_complete_lsn(ownership, state))
+            candidate.is_some_and(|(ownership, state, lsn)| lsn <= self.buffer.contents.find_complete_lsn(ownership, state))
         });
         Votes::Cast { quorum, is_acknowledged: is_acknowledged.collect() }
     }

@@ -75,6 +75,9 @@ pub struct Cluster {
     pub snapshot_bytes_per_second: Option<u64>,
     pub fatal_errors: BTreeMap<u64, DiskError>,
     pub frame_count: usize,
+    pub frame_bytes: usize,
+    pub batch_request_count: usize,
+    pub collection_request_count: usize,
     pub snapshot_chunk_count: usize,
     /// The number of records in each delivered buffer report that had any.
     pub reported_record_counts: Vec<usize>,
@@ -261,7 +264,9 @@ impl Cluster {
         for (_, from, to, messages) in due_frames {
             self.frame_count += 1;
             is_active = true;
-            self.message_hash.write(&encode_message(&(from, to, &messages)));
+            let frame = encode_message(&(from, to, &messages));
+            self.frame_bytes += frame.len();
+            self.message_hash.write(&frame);
             let is_partitioned = [[from, to], [to, from]].iter().any(|pair| self.partitioned_pairs.contains(pair));
             if !is_partitioned && !self.isolated_nodes.contains(&from) && !self.isolated_nodes.contains(&to) {
                 messages.iter().for_each(|message| self.count_message(message));
@@ -274,10 +279,15 @@ impl Cluster {
     fn count_message(&mut self, message: &PeerMessage) {
         match message {
             PeerMessage::Group(SHARD, GroupMessage::Chunk { .. }) => self.snapshot_chunk_count += 1,
+            PeerMessage::Group(SHARD, GroupMessage::BatchRequest { .. }) => self.batch_request_count += 1,
+            PeerMessage::Group(SHARD, GroupMessage::Member { message: MemberMessage::CollectionRequest(_), .. }) => {
+                self.collection_request_count += 1;
+            }
             PeerMessage::Group(SHARD, GroupMessage::Member { message: MemberMessage::BufferReport(report), .. })
-                if !report.records.is_empty() =>
+                if !report.batches.is_empty() =>
             {
-                self.reported_record_counts.push(report.records.len());
+                let count_records = |batch: &CommandBatch| batch.decode_commits().unwrap().len();
+                self.reported_record_counts.push(report.batches.iter().map(count_records).sum());
             }
             _ => {}
         }

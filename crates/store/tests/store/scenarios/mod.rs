@@ -15,6 +15,7 @@ mod garbage;
 mod lost_disks;
 mod membership;
 mod old_disks;
+mod omitted_batches;
 mod random_faults;
 mod record_references;
 mod replication;
