@@ -64,7 +64,9 @@ fn measure_commits(session_count: u64) {
         assert!(measure_call(&mut apply_time, || commands.into_iter().all(|command| machine.apply(command).is_ok())));
         if machine.get_unflushed_bytes() >= FLUSH_BYTES {
             let changes = measure_call(&mut flush_time, || machine.flush());
-            let writes: Vec<_> = measure_call(&mut encode_time, || changes.collect());
+            let encoded_changes =
+                changes.map(|(key, value)| (key.clone(), value.map(|value| value.encode(&key).into())));
+            let writes: Vec<_> = measure_call(&mut encode_time, || encoded_changes.collect());
             write_count += writes.len();
             storage.write_changes(Box::new(writes.into_iter()));
         }

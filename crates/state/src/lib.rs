@@ -16,5 +16,6 @@ pub use shard::{
     validate_record,
 };
 pub use storage::{
-    MAX_KEY_BYTES, MemoryStorage, ScanVisitor, StateChanges, StateStorage, StateWrite, StorageError, is_value_intact,
+    MAX_KEY_BYTES, MemoryStorage, ScanVisitor, StateChanges, StateStorage, StateValue, StateWrite, StorageError,
+    is_value_intact,
 };

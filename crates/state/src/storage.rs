@@ -5,6 +5,7 @@
 //! and a checksum that also covers its key.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -38,9 +39,78 @@ pub type ScanVisitor<'a> = dyn FnMut(&[u8], Bytes) -> Result<(), StorageError> +
 /// A key and its new value, or `None` to delete it.
 pub type StateWrite = (Vec<u8>, Option<Bytes>);
 
-/// The output of one flush, with each key at most once. Write it atomically, apart from `is_short_lived` values, and in flush order. Iterating does the
-/// copying and checksumming, so do that off the thread that applies commands.
-pub type StateChanges = Box<dyn Iterator<Item = StateWrite> + Send>;
+/// The output of one flush, with each key at most once. Write it atomically, apart from `is_short_lived` values, and in
+/// flush order. Iterating takes a pass over the values, so do that off the thread that applies commands.
+pub type StateChanges = Box<dyn Iterator<Item = (Vec<u8>, Option<StateValue>)> + Send>;
+
+/// A value of a flush. Records and blobs are copied and checksummed only when the value is written or read, so a flush
+/// takes no second copy of them in memory.
+#[derive(Clone)]
+pub struct StateValue(ValueContents);
+
+#[derive(Clone)]
+enum ValueContents {
+    Encoded(Bytes),
+    Deferred(Arc<dyn Payload>),
+}
+
+/// What a value holds between its format version and its checksum.
+pub(crate) trait Payload: Send + Sync {
+    fn count_bytes(&self) -> usize;
+
+    fn append_to(&self, key: &[u8], buffer: &mut Vec<u8>);
+}
+
+impl Payload for Bytes {
+    fn count_bytes(&self) -> usize {
+        self.len()
+    }
+
+    fn append_to(&self, _key: &[u8], buffer: &mut Vec<u8>) {
+        buffer.extend_from_slice(self);
+    }
+}
+
+impl<T: Into<Bytes>> From<T> for StateValue {
+    fn from(encoded_value: T) -> Self {
+        Self(ValueContents::Encoded(encoded_value.into()))
+    }
+}
+
+impl StateValue {
+    pub(crate) fn defer_encoding(payload: impl Payload + 'static) -> Self {
+        Self(ValueContents::Deferred(Arc::new(payload)))
+    }
+
+    /// The size of its encoding.
+    pub fn count_bytes(&self) -> usize {
+        match &self.0 {
+            ValueContents::Encoded(value) => value.len(),
+            ValueContents::Deferred(payload) => 1 + payload.count_bytes() + CHECKSUM_BYTES,
+        }
+    }
+
+    /// Appends its encoding, which depends on its `key`.
+    pub fn append_to(&self, key: &[u8], buffer: &mut Vec<u8>) {
+        match &self.0 {
+            ValueContents::Encoded(value) => buffer.extend_from_slice(value),
+            ValueContents::Deferred(payload) => append_value(key, buffer, |buffer| payload.append_to(key, buffer)),
+        }
+    }
+
+    pub fn encode(&self, key: &[u8]) -> Bytes {
+        if let ValueContents::Encoded(value) = &self.0 {
+            return value.clone();
+        }
+        let mut buffer = Vec::with_capacity(self.count_bytes());
+        self.append_to(key, &mut buffer);
+        buffer.into()
+    }
+}
+
+pub(crate) fn convert_write((key, value): StateWrite) -> (Vec<u8>, Option<StateValue>) {
+    (key, value.map(StateValue::from))
+}
 
 /// Storage in memory. A clone is a snapshot.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -50,7 +120,7 @@ impl MemoryStorage {
     pub fn write_changes(&mut self, changes: StateChanges) {
         for (key, value) in changes {
             assert!(key.len() <= MAX_KEY_BYTES, "key {key:02x?} has more than {MAX_KEY_BYTES} bytes");
-            match value {
+            match value.map(|value| value.encode(&key)) {
                 Some(value) => self.0.insert(key, value),
                 None => self.0.remove(&key),
             };
@@ -73,11 +143,16 @@ impl StateStorage for MemoryStorage {
 pub(crate) fn encode_parts(key: Vec<u8>, parts: &[&[u8]]) -> StateWrite {
     let payload_bytes: usize = parts.iter().map(|part| part.len()).sum();
     let mut value = Vec::with_capacity(1 + payload_bytes + CHECKSUM_BYTES);
-    value.push(FORMAT_VERSION);
-    parts.iter().for_each(|part| value.extend_from_slice(part));
-    let checksum = xxh3_64_with_seed(&value, xxh3_64(&key));
-    value.extend_from_slice(&checksum.to_le_bytes());
+    append_value(&key, &mut value, |value| parts.iter().for_each(|part| value.extend_from_slice(part)));
     (key, Some(value.into()))
+}
+
+fn append_value(key: &[u8], buffer: &mut Vec<u8>, append_payload: impl FnOnce(&mut Vec<u8>)) {
+    let start = buffer.len();
+    buffer.push(FORMAT_VERSION);
+    append_payload(buffer);
+    let checksum = xxh3_64_with_seed(&buffer[start..], xxh3_64(key));
+    buffer.extend_from_slice(&checksum.to_le_bytes());
 }
 
 pub(crate) fn encode_value(key: Vec<u8>, value: &impl Serialize) -> StateWrite {

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::storage::{
-    AppliedStorage, AppliedView, DiskError, DiskResult, Disks, Entry, GroupId, LogStorage, LogWrite, ValueCheck,
-    Witness, WriteStamp,
+    AppliedStorage, AppliedView, DiskError, DiskResult, Disks, Entry, GroupId, LogStorage, LogWrite, StateValue,
+    ValueCheck, Witness, WriteStamp,
 };
 
 /// The contents of a data directory. A clone is a backup, and the default is an empty directory.
@@ -157,13 +157,13 @@ impl AppliedStorage for MemoryDisk {
         self.image.lock().maps.get(&group).cloned().unwrap_or_default()
     }
 
-    fn write(&self, group: GroupId, changes: &[(Bytes, Option<Bytes>)]) -> DiskResult<()> {
+    fn write(&self, group: GroupId, changes: &[(Bytes, Option<StateValue>)]) -> DiskResult<()> {
         self.change_image(|image| {
             let MemoryMap { values, flipped_keys } = Arc::make_mut(image.maps.entry(group).or_default());
             for (key, value) in changes {
                 flipped_keys.remove(key);
                 match value {
-                    Some(_) => values.insert(key.clone(), value.clone()),
+                    Some(value) => values.insert(key.clone(), Some(value.encode(key))),
                     None => values.remove(key),
                 };
             }

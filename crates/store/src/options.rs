@@ -46,9 +46,10 @@ pub struct StoreOptions {
     #[arg(long, env = "QUIRELOG_RAFT_THREADS", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=64))]
     pub raft_threads: u32,
     /// Per shard: log bytes after which the applied state is written to disk. Memory use is a small multiple of it.
-    #[arg(long = "flush-size", env = "QUIRELOG_FLUSH_SIZE", default_value = "16MiB", value_parser = parse_size_bytes)]
-    pub flush_bytes: u64,
-    /// Per shard: log bytes kept after a flush, so that a restarted node can catch up without a snapshot.
+    /// By default the shards share 1/32 of the memory or 512MiB, whichever is less, and each gets at least 16MiB.
+    #[arg(long = "flush-size", env = "QUIRELOG_FLUSH_SIZE", value_parser = parse_size_bytes)]
+    pub flush_bytes: Option<u64>,
+    /// Per shard: log bytes kept even if they are flushed, so that a restarted node can catch up without a snapshot.
     #[arg(long = "log-retention", env = "QUIRELOG_LOG_RETENTION", default_value = "128MiB", value_parser = parse_size_bytes)]
     pub log_retention_bytes: u64,
     /// Bytes per second at which this node copies replicas from its peers, after a failure or a change of the cluster.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quirelog_format::ShardId;
+pub use quirelog_state::StateValue;
 pub use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
 
@@ -128,7 +129,7 @@ pub trait AppliedStorage: Send + Sync {
 
     /// Applies `changes` atomically and durably. Keys are distinct and ascending; `None` deletes. After `Corrupt` the
     /// changes are durable too, but a damaged value prevents freeing space until it is overwritten or deleted.
-    fn write(&self, group: GroupId, changes: &[(Bytes, Option<Bytes>)]) -> DiskResult<()>;
+    fn write(&self, group: GroupId, changes: &[(Bytes, Option<StateValue>)]) -> DiskResult<()>;
 
     /// Starts an empty staged map for the group, and discards any earlier one. A restart discards it too.
     fn begin_staging(&self, group: GroupId) -> DiskResult<()>;

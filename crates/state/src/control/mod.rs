@@ -36,7 +36,7 @@ use self::slots::{assign_slot, is_accepting_slots, plan_count_moves, reassign_or
 pub use self::supervisor::{ControlSupervisor, SupervisorConfig};
 pub use self::versions::{Member, MemberVersions};
 use crate::shard::ensure_valid;
-use crate::storage::{StateChanges, StateStorage, StorageError, decode_value, encode_value};
+use crate::storage::{StateChanges, StateStorage, StorageError, convert_write, decode_value, encode_value};
 
 const STATE_KEY: &[u8] = b"c";
 const IDENTITY_KEY: &[u8] = b"i";
@@ -158,7 +158,7 @@ impl ControlMachine {
     pub fn flush(&mut self) -> StateChanges {
         let snapshot = std::mem::take(&mut self.is_dirty).then(|| self.clone());
         self.stored_migration_revision = self.map.migrations.revision;
-        Box::new(snapshot.into_iter().flat_map(|machine| {
+        let writes = snapshot.into_iter().flat_map(|machine| {
             let identity = machine.identity.map(|identity| encode_value(IDENTITY_KEY.to_vec(), &identity));
             let location = machine.location.as_ref().map(|location| encode_value(LOCATION_KEY.to_vec(), location));
             let cluster_version = Some(machine.map.cluster_version).filter(|&version| version > BASE_VERSION);
@@ -183,7 +183,8 @@ impl ControlMachine {
                 .chain(worker_workflows)
                 .chain([encode_value(DISK_USAGE_KEY.to_vec(), &machine.disk_usage)])
                 .chain([encode_value(CRASH_TABLE_KEY.to_vec(), &machine.crash_table)])
-        }))
+        });
+        Box::new(writes.map(convert_write))
     }
 
     pub fn get_map(&self) -> &Arc<ClusterMap> {

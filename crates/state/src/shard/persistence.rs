@@ -21,7 +21,7 @@ use super::session::SessionRecord;
 use super::tail::{UnflushedSegments, decode_segment, decode_segment_headers};
 use super::{ShardMachine, keys};
 use crate::storage::{
-    StateChanges, StateStorage, StorageError, decode_value, encode_parts, encode_value, report_corruption,
+    StateChanges, StateStorage, StateValue, StorageError, convert_write, decode_value, encode_value, report_corruption,
 };
 
 /// Stored with the header, so that a load notices a missing value: hot bytes, and the number of values of each kind.
@@ -131,17 +131,12 @@ impl ShardMachine {
 
         let deletions = unflushed.deleted_keys.into_iter().map(|key| (key, None));
         let chunks = unflushed.blobs.into_iter().flat_map(|(pack, blob)| {
-            let encode_chunk = |(index, chunk)| encode_parts(keys::get_chunk_key(pack, index), &[chunk]);
-            blob.chunks(keys::BLOB_CHUNK_BYTES).enumerate().map(encode_chunk).collect::<Vec<_>>()
+            let create_value = |chunk| Some(StateValue::defer_encoding(blob.slice_ref(chunk)));
+            let chunks = blob.chunks(keys::BLOB_CHUNK_BYTES).enumerate();
+            chunks.map(|(index, chunk)| (keys::get_chunk_key(pack, index), create_value(chunk))).collect::<Vec<_>>()
         });
-        Box::new(
-            writes
-                .into_iter()
-                .chain(self.archive.flush())
-                .chain(deletions)
-                .chain(chunks)
-                .chain(unflushed.segments.into_writes()),
-        )
+        let encoded_writes = writes.into_iter().chain(self.archive.flush()).chain(deletions).map(convert_write);
+        Box::new(encoded_writes.chain(chunks).chain(unflushed.segments.into_writes()))
     }
 
     /// Returns `None` if `storage` holds no flush.

@@ -9,7 +9,7 @@ use quirelog_format::{CommitRecord, PackId, SessionId, SessionUid};
 use serde::{Deserialize, Serialize};
 
 use super::keys::{self, BLOB_CHUNK_BYTES, Key};
-use super::tail::{SegmentIndex, decode_segment, encode_segment};
+use super::tail::{SegmentIndex, create_segment_value, decode_segment};
 use super::{Answer, ShardMachine};
 use crate::storage::{StateStorage, StateWrite, StorageError, decode_payload, decode_value, encode_value};
 
@@ -46,7 +46,11 @@ impl MissingValue {
             }
             Ok(())
         })?;
-        if index.is_complete(&records) { Ok(encode_segment(self.get_key(), records).1) } else { damage }
+        if index.is_complete(&records) {
+            Ok(Some(create_segment_value(records).encode(&self.get_key())))
+        } else {
+            damage
+        }
     }
 }
 

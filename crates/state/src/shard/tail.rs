@@ -11,14 +11,12 @@ use bytes::Bytes;
 use quirelog_format::{Checksum, CommitRecord, DatabaseState, Lsn, SessionUid};
 use quirelog_protocol::shard::get_record_charge;
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::hashed_map::hash_words;
 use super::keys::get_segment_key;
-use crate::storage::{
-    StateWrite, StorageError, decode_payload, encode_parts, get_unverified_payload, report_corruption, serialize_value,
-};
+use crate::storage::{Payload, StateValue, StorageError, decode_payload, get_unverified_payload, report_corruption};
 
 /// A segment is deleted only with its last needed record, so this bounds the dead bytes that it can keep on disk.
 const SEGMENT_TARGET_BYTES: u64 = 256 << 10;
@@ -82,10 +80,9 @@ impl UnflushedSegments {
         self.segments.remove(&(uid, first_lsn)).inspect(|segment| self.size_bytes -= segment.size_bytes).is_some()
     }
 
-    pub fn into_writes(self) -> impl Iterator<Item = StateWrite> {
-        self.segments
-            .into_iter()
-            .map(|((uid, lsn), segment)| encode_segment(get_segment_key(uid, lsn), segment.records))
+    pub fn into_writes(self) -> impl Iterator<Item = (Vec<u8>, Option<StateValue>)> {
+        let segments = self.segments.into_iter();
+        segments.map(|((uid, lsn), segment)| (get_segment_key(uid, lsn), Some(create_segment_value(segment.records))))
     }
 }
 
@@ -240,14 +237,41 @@ fn is_overlapping(left: &LsnRange, right: &LsnRange) -> bool {
 
 /// The payload is the records without their deltas, each with its deltas' size, a checksum of those headers, and then
 /// all the deltas. That lets decoding share the deltas with the stored value, and a load survive damaged deltas.
-pub fn encode_segment(key: Vec<u8>, mut records: Vec<CommitRecord>) -> StateWrite {
-    let deltas: Vec<Bytes> = records.iter_mut().map(|record| std::mem::take(&mut record.deltas)).collect();
-    let headers: Vec<(&CommitRecord, usize)> = records.iter().zip(deltas.iter().map(Bytes::len)).collect();
-    let encoded_headers = serialize_value(&headers);
-    let checksum = compute_header_checksum(&key, &encoded_headers);
-    let parts: Vec<&[u8]> =
-        [&encoded_headers[..], &checksum].into_iter().chain(deltas.iter().map(|bytes| &bytes[..])).collect();
-    encode_parts(key, &parts)
+struct SegmentPayload {
+    records: Vec<CommitRecord>,
+    size_bytes: usize,
+}
+
+struct SegmentHeaders<'a>(&'a [CommitRecord]);
+
+impl Serialize for SegmentHeaders<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(
+            self.0.iter().map(|record| (CommitRecord { deltas: Bytes::new(), ..*record }, record.deltas.len())),
+        )
+    }
+}
+
+impl Payload for SegmentPayload {
+    fn count_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    fn append_to(&self, key: &[u8], buffer: &mut Vec<u8>) {
+        // Starts all cache misses at once: the records are scattered over everything that the shard applied since its last flush.
+        self.records.iter().for_each(|record| _ = black_box(record.deltas.first().copied()));
+        let start = buffer.len();
+        postcard::to_extend(&SegmentHeaders(&self.records), &mut *buffer).expect("records always serialize");
+        let checksum = compute_header_checksum(key, &buffer[start..]);
+        buffer.extend_from_slice(&checksum);
+        self.records.iter().for_each(|record| buffer.extend_from_slice(&record.deltas));
+    }
+}
+
+pub fn create_segment_value(records: Vec<CommitRecord>) -> StateValue {
+    let header_bytes = postcard::serialized_size(&SegmentHeaders(&records)).expect("records always serialize");
+    let delta_bytes: usize = records.iter().map(|record| record.deltas.len()).sum();
+    StateValue::defer_encoding(SegmentPayload { size_bytes: header_bytes + size_of::<u64>() + delta_bytes, records })
 }
 
 fn compute_header_checksum(key: &[u8], headers: &[u8]) -> [u8; 8] {

@@ -17,7 +17,8 @@ fn flush_writes_one_value_per_committing_session_and_no_checkpointed_record() {
 
     shard.commit_record(&mut owner, 100_000).unwrap();
     shard.checkpoint_session(&mut owner, 10).unwrap();
-    let written_bytes: usize = shard.machine.flush().filter_map(|(_, value)| value).map(|value| value.len()).sum();
+    let written_bytes: usize =
+        shard.machine.flush().filter_map(|(_, value)| value).map(|value| value.count_bytes()).sum();
     assert!(written_bytes < 1_000, "wrote {written_bytes} bytes");
 }
 

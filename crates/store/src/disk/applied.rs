@@ -20,7 +20,7 @@ use super::scrub::ScrubCursor;
 use super::unreadable::has_unreadable_file;
 use super::value_file::{SharedPath, WritePacer};
 use super::value_map::ValueMap;
-use crate::storage::{AppliedStorage, AppliedView, DiskError, DiskResult, GroupId, ValueCheck};
+use crate::storage::{AppliedStorage, AppliedView, DiskError, DiskResult, GroupId, StateValue, ValueCheck};
 
 const INSTALLED_FILE_NAME: &str = "installed";
 
@@ -125,8 +125,8 @@ impl AppliedStorage for FileStorage {
         self.current.lock().get(&group).map_or_else(|| Arc::new(EmptyView) as _, |map| map.open_view())
     }
 
-    fn write(&self, group: GroupId, changes: &[(Bytes, Option<Bytes>)]) -> DiskResult<()> {
-        self.get_or_create_current(group)?.write_changes(changes.iter().map(|(key, value)| (key, value.as_ref())))
+    fn write(&self, group: GroupId, changes: &[(Bytes, Option<StateValue>)]) -> DiskResult<()> {
+        self.get_or_create_current(group)?.write_changes(changes.iter().map(|(key, value)| (key, value.clone())))
     }
 
     fn begin_staging(&self, group: GroupId) -> DiskResult<()> {
@@ -141,7 +141,7 @@ impl AppliedStorage for FileStorage {
 
     fn stage(&self, group: GroupId, pairs: &[(Bytes, Bytes)]) -> DiskResult<()> {
         let map = self.staged.lock().get(&group).cloned().ok_or_else(|| describe_missing_stage(group))?;
-        map.write_changes(pairs.iter().map(|(key, value)| (key, Some(value))))
+        map.write_changes(pairs.iter().map(|(key, value)| (key, Some(value.clone().into()))))
     }
 
     fn install_staged(&self, group: GroupId) -> DiskResult<()> {
@@ -151,6 +151,7 @@ impl AppliedStorage for FileStorage {
 
     fn erase_dead_values(&self) -> DiskResult<()> {
         let maps = self.current.lock().clone();
+        maps.values().try_for_each(|map| map.release_retired_files())?;
         if self.erasure_timer.take_turn() {
             maps.values().for_each(|map| map.start_erasure());
         }

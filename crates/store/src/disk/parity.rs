@@ -26,7 +26,10 @@ pub fn count_payload_bytes(file_bytes: usize) -> usize {
 }
 
 /// The sectors of `parts`, which hold `payload_bytes`, and then the parity sectors.
-pub fn encode_file<'a>(parts: impl Iterator<Item = &'a [u8]>, payload_bytes: usize) -> impl Iterator<Item = Sector> {
+pub fn encode_file(
+    parts: impl Iterator<Item = impl AsRef<[u8]>>,
+    payload_bytes: usize,
+) -> impl Iterator<Item = Sector> {
     let data_sector_count = payload_bytes.div_ceil(PAYLOAD_BYTES);
     let group_count = MIN_GROUP_COUNT.max(data_sector_count / (GROUP_SECTOR_COUNT - 1));
     let (mut encode_sector, mut parities) = (create_encoder(parts), vec![[0; SECTOR_BYTES]; group_count]);

@@ -103,18 +103,19 @@ pub fn correct_bit(sector: &mut Sector) -> bool {
 
 /// Returns a function that fills a sector with the next bytes of `parts`, padded with zeros. After the last byte it
 /// clears the whole sector, with its CRC.
-pub fn create_encoder<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> impl FnMut(&mut Sector) {
-    let (mut parts, mut part) = (parts.into_iter().fuse(), &[][..]);
+pub fn create_encoder(parts: impl IntoIterator<Item = impl AsRef<[u8]>>) -> impl FnMut(&mut Sector) {
+    let (mut parts, mut part_offset) = (parts.into_iter().peekable(), 0);
     move |sector| {
         let mut end = CRC_BYTES;
-        while end < SECTOR_BYTES {
-            if part.is_empty() {
-                let Some(next_part) = parts.next() else { break };
-                part = next_part;
+        while let Some(part) = parts.peek().filter(|_| end < SECTOR_BYTES) {
+            let remainder = &part.as_ref()[part_offset..];
+            let size_bytes = remainder.len().min(SECTOR_BYTES - end);
+            sector[end..][..size_bytes].copy_from_slice(&remainder[..size_bytes]);
+            (part_offset, end) = (part_offset + size_bytes, end + size_bytes);
+            if size_bytes == remainder.len() {
+                part_offset = 0;
+                parts.next();
             }
-            let (fitting_part, remainder) = part.split_at(part.len().min(SECTOR_BYTES - end));
-            sector[end..][..fitting_part.len()].copy_from_slice(fitting_part);
-            (part, end) = (remainder, end + fitting_part.len());
         }
         if end == CRC_BYTES {
             return sector.fill(0);

@@ -25,7 +25,7 @@ use super::full_disk::wait_for_space;
 use super::parity::{count_payload_bytes, encode_file};
 use super::sector::{PAYLOAD_BYTES, SECTOR_BYTES, Sector, SectorFile, read_payload};
 use super::unreadable::{ZeroFillingFile, mark_if_unreadable};
-use crate::storage::{DiskError, DiskResult};
+use crate::storage::{DiskError, DiskResult, StateValue};
 
 pub const FILE_EXTENSION: &str = "values";
 /// Beside the directories of the maps.
@@ -221,16 +221,24 @@ impl ValueFile {
         }
     }
 
-    /// `values` are those of `footer`. Returns the size of the file.
-    pub fn write(&self, values: &[(Key, Bytes)], footer: &Footer, pacer: &WritePacer) -> DiskResult<u64> {
-        let checksums: Vec<_> = values.iter().map(|(key, value)| key.compute_checksum(value)).collect();
+    /// `values` are those of `footer`. Each is encoded just before its sectors, while it is in the CPU's caches. Returns
+    /// the size of the file.
+    pub fn write(&self, values: &[(Key, StateValue)], footer: &Footer, pacer: &WritePacer) -> DiskResult<u64> {
+        let parts = values.iter().zip(footer.list_locations(self.id)).map(|((key, value), (_, location))| {
+            let mut part = Vec::with_capacity(location.get_stored_bytes() as usize);
+            value.append_to(&key.to_bytes(), &mut part);
+            assert_eq!(part.len(), location.value_bytes as usize, "the footer has the size of each value");
+            let checksum = key.compute_checksum(&part);
+            part.extend(checksum);
+            part
+        });
+        let value_bytes: u64 = footer.list_locations(self.id).map(|(_, location)| location.get_stored_bytes()).sum();
         let footer = encode_message(footer);
         let trailer: Trailer = [footer.len() as u64, xxh3_64_with_seed(&footer, self.id)].map(u64::to_le_bytes);
-        let parts = values.iter().zip(&checksums).flat_map(|((_, value), checksum)| [&value[..], checksum]);
-        let content_bytes = parts.clone().map(<[u8]>::len).sum::<usize>() + footer.len() + size_of::<Trailer>();
+        let content_bytes = value_bytes as usize + footer.len() + size_of::<Trailer>();
         // The trailer ends the last data sector, so the size of the file locates it.
-        let padding = &[0; PAYLOAD_BYTES][..content_bytes.next_multiple_of(PAYLOAD_BYTES) - content_bytes];
-        let sectors = encode_file(parts.chain([padding, &footer, trailer.as_flattened()]), content_bytes);
+        let padding = vec![0; content_bytes.next_multiple_of(PAYLOAD_BYTES) - content_bytes];
+        let sectors = encode_file(parts.chain([padding, footer, trailer.as_flattened().to_vec()]), content_bytes);
         let (path, temporary_path) = (&self.location.path, self.location.path.with_extension("tmp"));
         let size_bytes = (pacer.write_file(&temporary_path, sectors))
             .and_then(|size_bytes| {

@@ -20,7 +20,7 @@ use super::directory::describe_io_error;
 use super::value_file::{
     Checksums, FILE_EXTENSION, Footer, Key, Location, RELEASE_STEP_BYTES, SharedPath, ValueFile, WritePacer,
 };
-use crate::storage::{AppliedView, DiskError, DiskResult, ValueCheck};
+use crate::storage::{AppliedView, DiskError, DiskResult, StateValue, ValueCheck};
 
 /// Each file counts as this much garbage on top of its size, so that small files are merged too.
 const FILE_OVERHEAD_BYTES: i64 = 256 << 10;
@@ -28,9 +28,10 @@ const FILE_OVERHEAD_BYTES: i64 = 256 << 10;
 const MAX_EXCESS_BYTES: i64 = 4 << 20;
 /// A compaction takes no further file once it holds this many live bytes in memory.
 const COMPACTION_BYTES: u64 = 16 << 20;
-const MAX_COMPACTIONS_PER_WRITE: usize = 4;
-/// Bounds the disk space of `retired_files`, and the time that the next write spends on them.
-const MAX_RETIRED_BYTES: u64 = 64 << 20;
+/// For each `COMPACTION_BYTES` that it adds.
+const MAX_COMPACTIONS_PER_WRITE: u64 = 4;
+/// Bounds the disk space of `retired_files`, and the time that the next write may spend on them.
+const MAX_RETIRED_BYTES: u64 = 512 << 20;
 /// How many values a scrub reads at once.
 const SCRUBBED_VALUE_COUNT: usize = 64;
 
@@ -40,8 +41,8 @@ pub(super) struct ValueMap {
     descriptors: Arc<Semaphore>,
     /// The lock is never held during I/O.
     current: Mutex<Arc<Version>>,
-    /// Inputs of the last write's compactions. A view from before that write usually ends before the next one starts,
-    /// which can then free them gradually. Any other obsolete file is removed at once with its last reference.
+    /// Inputs of the last write's compactions. They are freed gradually once the views from before that write have ended,
+    /// or else dropped by the next write. Any other obsolete file is removed at once with its last reference.
     retired_files: Mutex<Vec<FileUsage>>,
     /// Held while files are added. While an erasure runs, it holds the id of the newest file that it covers.
     erased_file_id: Mutex<Option<u64>>,
@@ -154,7 +155,7 @@ impl ValueMap {
     pub fn continue_erasure(&self) -> DiskResult<bool> {
         let Some(mut erased_file_id) = self.erased_file_id.try_lock() else { return Ok(false) };
         let Some(last_id) = *erased_file_id else { return Ok(false) };
-        self.release_retired_files()?;
+        self.drop_retired_files()?;
         let (version, mut live_bytes) = (self.get_version(), 0);
         let files = version.files.range(..=last_id).map(|(_, usage)| usage);
         let has_capacity = |usage: &&FileUsage| {
@@ -171,28 +172,36 @@ impl ValueMap {
         self.compact_files(Version::clone(&version), &inputs).map(|()| true)
     }
 
-    fn release_retired_files(&self) -> DiskResult<()> {
-        let retired_files = std::mem::take(&mut *self.retired_files.lock());
+    /// Frees those that no view can read.
+    pub fn release_retired_files(&self) -> DiskResult<()> {
+        let is_unreferenced = |usage: &mut FileUsage| Arc::strong_count(&usage.file) == 1;
+        let retired_files: Vec<_> = self.retired_files.lock().extract_if(.., is_unreferenced).collect();
         let mut unreferenced_files = retired_files.into_iter().filter_map(|usage| Arc::into_inner(usage.file));
         unreferenced_files.try_for_each(ValueFile::release_gradually)
     }
 
-    /// Keys are distinct, and `None` deletes. Calls must not overlap.
-    pub fn write_changes<'a>(&self, changes: impl Iterator<Item = (&'a Bytes, Option<&'a Bytes>)>) -> DiskResult<()> {
-        let _write_guard = self.erased_file_id.lock();
+    fn drop_retired_files(&self) -> DiskResult<()> {
         self.release_retired_files()?;
+        let _referenced_files = std::mem::take(&mut *self.retired_files.lock());
+        Ok(())
+    }
+
+    /// Keys are distinct, and `None` deletes. Calls must not overlap.
+    pub fn write_changes<'a>(&self, changes: impl Iterator<Item = (&'a Bytes, Option<StateValue>)>) -> DiskResult<()> {
+        let _write_guard = self.erased_file_id.lock();
+        self.drop_retired_files()?;
         let mut version = Version::clone(&self.get_version());
         let (mut values, mut dead_locations) = (Vec::new(), Vec::new());
         for (key, value) in changes {
             let key = Key::new(key)?;
             match value {
-                Some(value) => values.push((key, value.clone())),
+                Some(value) => values.push((key, value)),
                 None => dead_locations.extend(version.index.remove(&key)),
             }
         }
         let dead_values = dead_locations.into_iter().filter_map(|location| version.release_value(location)).collect();
-        self.add_file(version, &values, dead_values)?;
-        for _ in 0..MAX_COMPACTIONS_PER_WRITE {
+        let added_bytes = self.add_file(version, values, dead_values)?;
+        for _ in 0..MAX_COMPACTIONS_PER_WRITE * added_bytes.div_ceil(COMPACTION_BYTES).max(1) {
             let version = self.get_version();
             let inputs = version.select_compaction_inputs();
             if inputs.is_empty() {
@@ -212,8 +221,8 @@ impl ValueMap {
         }
         dead_values.retain(|(file_id, _)| version.files.contains_key(file_id));
         values.sort_by_key(|(key, _)| *key);
-        self.add_file(version, &values, dead_values)?;
         let copied_bytes = values.iter().map(|(_, value)| value.len() as u64).sum();
+        self.add_file(version, values.into_iter().map(|(key, value)| (key, value.into())).collect(), dead_values)?;
         metrics::counter!("quirelog_store_compacted_bytes_total").increment(copied_bytes);
         let mut retired_files = self.retired_files.lock();
         let mut retired_bytes: u64 = retired_files.iter().map(|usage| usage.size_bytes).sum();
@@ -227,11 +236,16 @@ impl ValueMap {
         Ok(())
     }
 
-    /// Makes `version`, with one more file, the current one.
-    fn add_file(&self, mut version: Version, values: &[(Key, Bytes)], dead_values: Vec<(u64, u64)>) -> DiskResult<()> {
+    /// Makes `version`, with one more file, the current one. Returns the bytes of `values`.
+    fn add_file(
+        &self,
+        mut version: Version,
+        values: Vec<(Key, StateValue)>,
+        dead_values: Vec<(u64, u64)>,
+    ) -> DiskResult<u64> {
         let id = self.get_version().files.last_key_value().map_or(0, |(id, _)| id + 1);
         let mut footer = Footer {
-            values: values.iter().map(|(key, value)| (*key, value.len() as u32)).collect(),
+            values: values.iter().map(|(key, value)| (*key, value.count_bytes() as u32)).collect(),
             dead_values: Vec::new(),
             older_file_ids: version.files.keys().copied().collect(),
         };
@@ -243,14 +257,14 @@ impl ValueMap {
         }
         footer.dead_values = dead_values;
         let file = Arc::new(ValueFile::new(&self.directory, id, &self.descriptors));
-        let size_bytes = file.write(values, &footer, &self.pacer)?;
+        let size_bytes = file.write(&values, &footer, &self.pacer)?;
         version.files.insert(
             id,
             FileUsage { file, size_bytes, live_bytes, value_bytes: live_bytes, dead_values: footer.dead_values.into() },
         );
         // Dropped after the lock is released.
         let _previous_version = std::mem::replace(&mut *self.current.lock(), Arc::new(version));
-        Ok(())
+        Ok(live_bytes)
     }
 }
 

@@ -163,11 +163,17 @@ impl DiskQueues {
         receiver.await.ok()
     }
 
-    pub async fn reclaim_log_space(self: &Arc<Self>, config: &NodeConfig) -> Infallible {
+    pub async fn reclaim_applied_space(self: &Arc<Self>) -> Infallible {
         loop {
             tokio::time::sleep(RECLAIM_INTERVAL).await;
             self.run_read_task(|disks| disks.applied.check_unreadable_maps().and(disks.applied.erase_dead_values()))
                 .await;
+        }
+    }
+
+    pub async fn reclaim_log_space(self: &Arc<Self>, config: &NodeConfig) -> Infallible {
+        loop {
+            tokio::time::sleep(RECLAIM_INTERVAL).await;
             let groups = self.run_read_task(|disks| match disks.log.reclaim_space() {
                 // An entry that cannot be moved to a newer file stops mattering once it is truncated.
                 Err(DiskError::Corrupt(error)) => {

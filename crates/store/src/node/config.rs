@@ -52,8 +52,11 @@ pub struct NodeConfig {
     pub entry_cache_bytes: usize,
     /// Per group: the applied state is flushed after this many bytes of entries, or after `flush_ticks`.
     pub flush_bytes: usize,
+    /// Divided among the node's shards, where that gives each more than `flush_bytes`. A record or pack that dies before
+    /// the flush is written only to the log, and a session's records of one flush are one value.
+    pub flush_budget_bytes: usize,
     pub flush_ticks: u64,
-    /// Per group: flushed entries stay in the log, so that a restarted node needs no snapshot, until there are this
+    /// Per group: entries stay in the log, so that a restarted node needs no snapshot, until there are this
     /// many bytes of newer ones or `retention_ticks` have passed.
     pub retention_bytes: usize,
     pub retention_ticks: u64,
@@ -84,6 +87,7 @@ impl NodeConfig {
             snapshot_bytes_per_second: 128 << 20,
             entry_cache_bytes: 4 << 20,
             flush_bytes: 16 << 20,
+            flush_budget_bytes: 0,
             flush_ticks: to_ticks(10_000),
             retention_bytes: 128 << 20,
             retention_ticks: to_ticks(300_000),

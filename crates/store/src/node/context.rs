@@ -40,6 +40,8 @@ pub struct Context {
     /// The tick at which the process was asked to stop.
     pub stop_tick: Option<u64>,
     pub map: Option<Arc<ClusterMap>>,
+    /// Per group: the bytes of entries after which the applied state is flushed.
+    pub flush_bytes: usize,
     /// The node at each seed address that has answered.
     pub seed_nodes: Vec<NodeId>,
     /// From the last [`Input::PacketLoss`](super::Input::PacketLoss).
@@ -63,6 +65,7 @@ impl Context {
         let mut random = ChaCha8Rng::seed_from_u64(config.seed);
         random.set_stream(partition as u64);
         Self {
+            flush_bytes: config.flush_bytes,
             config,
             applied,
             tick: 0,
@@ -107,6 +110,8 @@ impl Context {
     /// Adopts `map` if it is newer.
     pub fn update_map(&mut self, map: Arc<ClusterMap>) {
         if self.map.as_ref().is_none_or(|known_map| known_map.version < map.version) {
+            let shard_count = map.shard_replicas.iter().filter(|replicas| replicas.contains(&self.config.node)).count();
+            self.flush_bytes = self.config.flush_bytes.max(self.config.flush_budget_bytes / shard_count.max(1));
             self.outputs.map = Some(map.clone());
             self.map = Some(map);
         }

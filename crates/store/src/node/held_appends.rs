@@ -53,7 +53,8 @@ impl HeldAppends {
                     *source = find_batch(*id).map_or(BatchSource::Omitted, BatchSource::Inline);
                 }
                 let is_complete = list_omitted_ids(entry).next().is_none();
-                if is_complete && let Some((_, data)) = message.list_appended_entries().find(|found| found.0 == *index) {
+                if is_complete && let Some((_, data)) = message.list_appended_entries().find(|found| found.0 == *index)
+                {
                     *data = entry.encode();
                 }
                 !is_complete
@@ -63,7 +64,8 @@ impl HeldAppends {
 
     /// Removes the first append if it is whole, after dropping those that have timed out at `tick`.
     pub fn pop_whole_append(&mut self, tick: u64) -> Option<(NodeId, GroupMessage)> {
-        let has_timed_out = |append: &mut HeldAppend| !append.incomplete_entries.is_empty() && tick >= append.deadline_tick;
+        let has_timed_out =
+            |append: &mut HeldAppend| !append.incomplete_entries.is_empty() && tick >= append.deadline_tick;
         while self.0.pop_front_if(has_timed_out).is_some() {}
         let append = self.0.pop_front_if(|append| append.incomplete_entries.is_empty())?;
         Some((append.from, append.message))

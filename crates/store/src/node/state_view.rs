@@ -6,18 +6,18 @@ use bytes::Bytes;
 use quirelog_state::{ScanVisitor, StateChanges, StateStorage, StorageError, is_short_lived};
 
 use super::record::{APPLIED_RECORD_KEY, AppliedRecord, encode_record};
-use crate::storage::{AppliedStorage, AppliedView, DiskError, DiskResult, GroupId};
+use crate::storage::{AppliedStorage, AppliedView, DiskError, DiskResult, GroupId, StateValue};
 
 /// Neighboring keys are spread over many files, and a large scan reads each of those in long runs.
 const SCAN_BYTES: usize = 16 << 20;
 
-type Changes = Vec<(Bytes, Option<Bytes>)>;
+type Changes = Vec<(Bytes, Option<StateValue>)>;
 
-/// The changes of one flush in key order, encoded by the first job that needs them.
+/// The changes of one flush in key order, sorted by the first job that needs them.
 pub type FlushBatch = Arc<LazyLock<Changes, Box<dyn FnOnce() -> Changes + Send>>>;
 
 pub fn create_flush_batch(changes: StateChanges, applied: &AppliedRecord) -> FlushBatch {
-    let record = (APPLIED_RECORD_KEY, Some(encode_record(applied)));
+    let record = (APPLIED_RECORD_KEY, Some(encode_record(applied).into()));
     Arc::new(LazyLock::new(Box::new(move || {
         let mut changes: Changes = changes.map(|(key, value)| (key.into(), value)).chain([record]).collect();
         changes.sort_unstable_by(|left, right| left.0.cmp(&right.0));
@@ -53,7 +53,7 @@ impl StateView {
         Self { flushed, running_flush: None }
     }
 
-    fn list_changes_from(&self, key: &[u8]) -> &[(Bytes, Option<Bytes>)] {
+    fn list_changes_from(&self, key: &[u8]) -> &[(Bytes, Option<StateValue>)] {
         let changes = self.running_flush.as_ref().map_or(&[][..], |changes| changes);
         &changes[changes.partition_point(|(changed_key, _)| changed_key < key)..]
     }
@@ -62,7 +62,7 @@ impl StateView {
 impl StateStorage for StateView {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
         match self.list_changes_from(key).first() {
-            Some((changed_key, value)) if changed_key == key => Ok(value.clone()),
+            Some((changed_key, value)) if changed_key == key => Ok(value.as_ref().map(|value| value.encode(key))),
             _ => Ok(self.flushed.get(key)?),
         }
     }
@@ -70,7 +70,8 @@ impl StateStorage for StateView {
     fn scan_prefix(&self, prefix: &[u8], visit: &mut ScanVisitor<'_>) -> Result<(), StorageError> {
         let mut changes =
             self.list_changes_from(prefix).iter().take_while(|(key, _)| key.starts_with(prefix)).peekable();
-        let mut visit_change = |key: &Bytes, value: Option<Bytes>| value.map_or(Ok(()), |value| visit(key, value));
+        let mut visit_change =
+            |key: &Bytes, value: Option<StateValue>| value.map_or(Ok(()), |value| visit(key, value.encode(key)));
         let mut last_key: Option<Bytes> = None;
         loop {
             let pairs = self.flushed.scan(prefix, last_key.as_deref(), SCAN_BYTES)?;
@@ -81,7 +82,7 @@ impl StateStorage for StateView {
                     visit_change(added_key, added_value.clone())?;
                 }
                 let change = changes.next_if(|change| change.0 == key);
-                visit_change(&key, change.map_or(Some(value), |change| change.1.clone()))?;
+                visit_change(&key, change.map_or(Some(value.into()), |change| change.1.clone()))?;
             }
         }
         changes.try_for_each(|(key, value)| visit_change(key, value.clone()))
@@ -124,6 +125,7 @@ mod tests {
             |storage: &dyn AppliedStorage| keys.clone().map(|key| storage.open_view(group).get(&key).unwrap());
         let storage = open_storage();
         for values in [old_values.clone(), new_values.clone()] {
+            let values = values.map(|value| value.map(StateValue::from));
             write_flush_batch(&*storage, group, &keys.clone().into_iter().zip(values).collect()).unwrap();
         }
         assert_eq!(read_values(&*storage), new_values);

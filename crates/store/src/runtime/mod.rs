@@ -32,6 +32,15 @@ use crate::options::{InitOptions, StoreOptions};
 /// Long, because the memory that a flush frees is needed again for the next one.
 const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(60);
 
+/// The unflushed entries may take this fraction of the memory. A running flush and a slow disk hold a few times as much.
+const MEMORY_BYTES_PER_FLUSH_BYTE: u64 = 32;
+
+/// At most half of the log, which would otherwise ask for earlier flushes.
+fn choose_flush_budget_bytes() -> usize {
+    let memory_bytes = quirelog_process::read_memory_limit_bytes().unwrap_or(0);
+    (memory_bytes / MEMORY_BYTES_PER_FLUSH_BYTE).min(DiskConfig::default().log_purge_threshold_bytes / 2) as usize
+}
+
 fn get_default_name(node: NodeId) -> String {
     format!("store-{}", node.0)
 }
@@ -130,7 +139,10 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
     config.has_direct_commits = options.commit_path == crate::options::CommitPath::Direct;
     config.supervisor.shards_per_server = options.shards_per_server;
     config.snapshot_bytes_per_second = options.snapshot_bytes_per_second;
-    config.flush_bytes = options.flush_bytes as usize;
+    match options.flush_bytes {
+        Some(flush_bytes) => config.flush_bytes = flush_bytes as usize,
+        None => config.flush_budget_bytes = choose_flush_budget_bytes(),
+    }
     config.limit_log_age(options.erasure_interval);
 
     let (data_directory, threads) = (options.data_dir.clone(), Arc::new(DiskThreads::start()?));

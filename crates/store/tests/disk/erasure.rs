@@ -78,7 +78,8 @@ fn deleted_value_leaves_a_file_that_is_mostly_live() {
     let disks = open_erasing_node(root.path());
     let [secret_key, live_key] = [&b"secret"[..], b"live"].map(Bytes::from_static);
     let live_value = Bytes::from(vec![7; 1 << 20]);
-    let values = [(live_key.clone(), Some(live_value.clone())), (secret_key.clone(), Some(SECRET.repeat(50).into()))];
+    let values =
+        [(live_key.clone(), Some(live_value.clone().into())), (secret_key.clone(), Some(SECRET.repeat(50).into()))];
     disks.applied.write(GROUP, &values).unwrap();
     disks.applied.write(GROUP, &[(secret_key, None)]).unwrap();
     assert_eq!(count_files_with_secret(&root), 1);
@@ -119,8 +120,8 @@ fn node_that_restarts_more_often_than_the_interval_erases() {
         .log
         .write(create_stamp(2), &[LogWrite { truncate_before: Some(2), ..create_append(GROUP, Vec::new()) }])
         .unwrap();
-    let live_pair = (Bytes::from_static(b"live"), Some(Bytes::from(vec![7; 1 << 20])));
-    disks.applied.write(GROUP, &[live_pair, (secret_key.clone(), Some(secret))]).unwrap();
+    let live_pair = (Bytes::from_static(b"live"), Some(vec![7; 1 << 20].into()));
+    disks.applied.write(GROUP, &[live_pair, (secret_key.clone(), Some(secret.into()))]).unwrap();
     disks.applied.write(GROUP, &[(secret_key, None)]).unwrap();
     assert_eq!(count_files_with_secret(&root), 2);
     drop(disks);

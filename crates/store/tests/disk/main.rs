@@ -130,7 +130,8 @@ fn write_random_changes(disks: &Disks, model: &mut Model, random: &mut ChaCha8Rn
         random.fill_bytes(&mut value);
         changes.insert(key, random.random_bool(0.8).then(|| Bytes::from(value)));
     }
-    disks.applied.write(GROUP, &Vec::from_iter(changes.clone())).unwrap();
+    let values = changes.clone().into_iter().map(|(key, value)| (key, value.map(Into::into)));
+    disks.applied.write(GROUP, &Vec::from_iter(values)).unwrap();
     for (key, value) in changes {
         match value {
             Some(value) => model.insert(key, value),
@@ -297,7 +298,7 @@ fn compaction_bounds_garbage_and_never_revives_a_deleted_value() {
     let disks = open_node(root.path()).unwrap();
     // This file stays nearly full, so it outlives the files that record the deletion of its first value.
     let mut model = Model::from([("x", 10), ("y", 2 << 20)].map(|(key, size)| (key.into(), vec![7; size].into())));
-    let changes: Vec<_> = model.iter().map(|(key, value)| (key.clone(), Some(value.clone()))).collect();
+    let changes: Vec<_> = model.iter().map(|(key, value)| (key.clone(), Some(value.clone().into()))).collect();
     disks.applied.write(GROUP, &changes).unwrap();
     let old_view = disks.applied.open_view(GROUP);
     disks.applied.write(GROUP, &[(model.pop_first().unwrap().0, None)]).unwrap();
@@ -321,7 +322,7 @@ fn replaced_large_files_are_freed_unless_a_view_reads_them() {
     let root = tempdir().unwrap();
     let disks = open_node(root.path()).unwrap();
     let create_value = |byte: u8| Bytes::from(vec![byte; 2 << 20]);
-    let write_value = |byte| disks.applied.write(GROUP, &[("key".into(), Some(create_value(byte)))]).unwrap();
+    let write_value = |byte| disks.applied.write(GROUP, &[("key".into(), Some(create_value(byte).into()))]).unwrap();
     write_value(0);
     let old_view = disks.applied.open_view(GROUP);
     (1..=20).for_each(write_value);
@@ -346,7 +347,7 @@ fn a_bounded_number_of_value_files_stay_open_until_they_are_replaced() {
     let write_and_read_files = || {
         let keys = (0..2 * CONFIG.max_open_file_count).map(|index| Bytes::from(format!("key-{index}")));
         for key in keys {
-            disks.applied.write(GROUP, &[(key.clone(), Some(key.clone()))]).unwrap();
+            disks.applied.write(GROUP, &[(key.clone(), Some(key.clone().into()))]).unwrap();
             assert_eq!(disks.applied.open_view(GROUP).get(&key).unwrap(), Some(key));
         }
     };

@@ -20,7 +20,7 @@ fn create_maps() -> (TempDir, PathBuf) {
     let root = tempdir().unwrap();
     let disks = open_node(root.path()).unwrap();
     for group in [GROUP, OTHER_GROUP] {
-        disks.applied.write(group, &[(KEY, Some(VALUE))]).unwrap();
+        disks.applied.write(group, &[(KEY, Some(VALUE.into()))]).unwrap();
     }
     let path = list_value_files(&root).remove(0);
     (root, path)

@@ -145,7 +145,7 @@ mod tests {
     fn flush_queue(queue: &mut EventQueue, storage: &mut MemoryStorage) {
         let writes: Vec<_> = queue.flush().collect();
         assert_eq!(BTreeMap::from_iter(writes.clone()).len(), writes.len(), "a flush names a key twice");
-        storage.write_changes(Box::new(writes.into_iter()));
+        storage.write_changes(Box::new(writes.into_iter().map(crate::storage::convert_write)));
     }
 
     fn read_events(queue: &EventQueue, position: u64) -> Option<Bytes> {

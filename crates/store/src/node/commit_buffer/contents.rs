@@ -164,7 +164,8 @@ impl BufferContents {
                 proposals.push(buffered.batch.clone());
             } else {
                 let records;
-                (records, buffered.is_proposed) = propose_complete_records(&mut self.chains, machine, &buffered.record_ids);
+                (records, buffered.is_proposed) =
+                    propose_complete_records(&mut self.chains, machine, &buffered.record_ids);
                 proposals.extend(split_records(&records).map(RecordBatch::encode));
             }
         }
@@ -192,15 +193,20 @@ impl BufferContents {
         summary: &BufferSummary,
     ) -> impl Iterator<Item = (u64, RecordBatch)> {
         let batches = self.batches.by_log_index.range(cursor.map_or(0, |log_index| log_index + 1)..);
-        batches.filter(|(_, buffered)| summary.binary_search(&buffered.batch.id).is_err()).map(|(&log_index, buffered)| {
-            if buffered.is_whole() {
-                return (log_index, buffered.batch.clone());
-            }
-            let records = buffered.record_ids.iter().filter_map(|id| self.chains.get(&id.ownership)?.find_record(id.lsn));
-            let live_records: Vec<_> =
-                records.filter(|record| record.log_index == log_index).map(|buffered| buffered.record.clone()).collect();
-            (log_index, RecordBatch::encode(&live_records))
-        })
+        batches.filter(|(_, buffered)| summary.binary_search(&buffered.batch.id).is_err()).map(
+            |(&log_index, buffered)| {
+                if buffered.is_whole() {
+                    return (log_index, buffered.batch.clone());
+                }
+                let records =
+                    buffered.record_ids.iter().filter_map(|id| self.chains.get(&id.ownership)?.find_record(id.lsn));
+                let live_records: Vec<_> = records
+                    .filter(|record| record.log_index == log_index)
+                    .map(|buffered| buffered.record.clone())
+                    .collect();
+                (log_index, RecordBatch::encode(&live_records))
+            },
+        )
     }
 
     /// The live records, in ascending order of their ids.

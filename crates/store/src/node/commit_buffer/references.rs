@@ -67,7 +67,9 @@ fn read_whole_data(log: &dyn LogStorage, group: GroupId, entry: &Entry) -> DiskR
         return Err(DiskError::Incompatible(format!("entry {} of {group} is not a list of batches", entry.index)));
     };
     let mut references: Vec<_> = (record_entry.batches.iter_mut())
-        .filter_map(|(id, source)| if let BatchSource::Stored(index) = *source { Some((index, *id, source)) } else { None })
+        .filter_map(
+            |(id, source)| if let BatchSource::Stored(index) = *source { Some((index, *id, source)) } else { None },
+        )
         .collect();
     // The log reads the whole write that holds an entry, and caches only the last one. So the indexes must ascend.
     references.sort_unstable_by_key(|(log_index, ..)| *log_index);
@@ -97,7 +99,8 @@ pub fn read_buffer_entry(
         |reason: &str| DiskError::Incompatible(format!("entry {index} of the commit buffer of {group}: {reason}"));
     let records: Vec<CommitRecord> = records.map_err(|error| describe_error(&error.to_string()))?;
     let first_record = records.first().ok_or_else(|| describe_error("it has no record"))?;
-    let batch = if context == BATCH_FORMAT { RecordBatch::new(first_record, commands) } else { RecordBatch::encode(&records) };
+    let batch =
+        if context == BATCH_FORMAT { RecordBatch::new(first_record, commands) } else { RecordBatch::encode(&records) };
     Ok((batch, records))
 }
 

@@ -16,11 +16,17 @@ use crate::storage::{DiskError, DiskResult, Entry};
 enum StoredCommand {
     Inline(Command),
     /// Stands for `Command::CommitBuffered`.
-    Reference { log_index: u64, record_index: usize },
+    Reference {
+        log_index: u64,
+        record_index: usize,
+    },
 }
 
 /// The whole data of a Raft `entry`, whose `context` holds its checksum. `read_records` takes an index of the buffer's log.
-pub fn restore_records(entry: &Entry, read_records: impl Fn(u64) -> DiskResult<Vec<CommitRecord>>) -> DiskResult<Bytes> {
+pub fn restore_records(
+    entry: &Entry,
+    read_records: impl Fn(u64) -> DiskResult<Vec<CommitRecord>>,
+) -> DiskResult<Bytes> {
     let describe_damage = |reason: &str| DiskError::Corrupt(format!("entry {}: {reason}", entry.index));
     let stored_commands: Vec<StoredCommand> = decode_message(&entry.data)
         .map_err(|error| DiskError::Incompatible(format!("entry {}: {error}", entry.index)))?;

@@ -11,9 +11,7 @@ use quirelog_faults::{Defect, has_defect};
 use quirelog_format::CommitRecord;
 use quirelog_protocol::control::{ClusterMap, NodeId};
 use quirelog_protocol::envelope::CommandBatch;
-use quirelog_protocol::shard::{
-    Command, EditKind, EnsembleCommand, KnownHistory, LeaderCommand, Members, Query, RecordId, WriterId,
-};
+use quirelog_protocol::shard::{Command, EditKind, EnsembleCommand, LeaderCommand, Members, Query, RecordId, WriterId};
 use quirelog_state::{DirectCommits, EpochStatus};
 
 use super::Replica;
@@ -392,7 +390,8 @@ impl Replica {
         let Some(leadership) = self.leadership.as_mut().filter(|leadership| leadership.term == report.id.term) else {
             return;
         };
-        let Ok(batch_records) = report.batches.iter().map(CommandBatch::decode_commits).collect::<Result<Vec<_>, _>>() else {
+        let Ok(batch_records) = report.batches.iter().map(CommandBatch::decode_commits).collect::<Result<Vec<_>, _>>()
+        else {
             return tracing::warn!(group = %self.group, peer = from.0, "ignored a buffer report that cannot be decoded");
         };
         let (collector, buffer) = (&mut leadership.collector, report.progress.buffer);

@@ -29,12 +29,15 @@ pub struct FlushState {
     threshold_percent: u64,
     /// The tick at which the unflushed entries began to accumulate.
     clean_tick: u64,
-    is_running: bool,
+    /// The applied index and the tick at the start of the running flush.
+    running: Option<(u64, u64)>,
     /// Whether the next flush is due at once, even without new entries.
     is_requested: bool,
     pub completed_count: u64,
-    /// The entries of each flush, oldest first. The last one is incomplete while `is_running`.
+    /// The applied entries, oldest first, in the units in which the log is truncated. Each flush ends one.
     segments: VecDeque<Segment>,
+    /// The entries after the last segment.
+    open_segment_bytes: usize,
     /// The log is to be truncated up to this index regardless of retention.
     reclaimed_index: u64,
     /// Likewise, and even if a follower needs the entries.
@@ -55,10 +58,11 @@ impl FlushState {
             unflushed_bytes: 0,
             threshold_percent,
             clean_tick: tick,
-            is_running: false,
+            running: None,
             is_requested: false,
             completed_count: 0,
             segments,
+            open_segment_bytes: 0,
             reclaimed_index: 0,
             damaged_index: 0,
         }
@@ -70,41 +74,50 @@ impl FlushState {
 
     /// `completed_count` after the next flush that has yet to start.
     pub fn predict_next_flush_count(&self) -> u64 {
-        self.completed_count + u64::from(self.is_running) + 1
+        self.completed_count + u64::from(self.running.is_some()) + 1
     }
 
     pub fn get_running_index(&self) -> Option<u64> {
-        self.segments.back().filter(|_| self.is_running).map(|segment| segment.last_index)
+        self.running.map(|(index, _)| index)
     }
 
     pub fn is_running_or_requested(&self) -> bool {
-        self.is_running || self.is_requested
+        self.running.is_some() || self.is_requested
     }
 
-    /// The size of the flushed entries after `index` that the log retains, rounded up to whole flushes.
+    /// The size of the entries after `index` that the log retains, in whole segments.
     pub fn count_bytes_after(&self, index: u64) -> usize {
         let segments = self.segments.iter().rev().take_while(|segment| segment.last_index > index);
         segments.map(|segment| segment.size_bytes).sum()
     }
 
-    pub fn count_entry(&mut self, entry: &Entry) {
+    pub fn count_entry(&mut self, context: &Context, entry: &Entry) {
         self.unflushed_bytes += get_entry_bytes(entry);
+        self.open_segment_bytes += get_entry_bytes(entry);
+        if self.open_segment_bytes >= context.config.flush_bytes {
+            self.end_segment(context, entry.index);
+        }
+    }
+
+    fn end_segment(&mut self, context: &Context, last_index: u64) {
+        let size_bytes = std::mem::take(&mut self.open_segment_bytes);
+        self.segments.push_back(Segment { last_index, size_bytes, tick: context.tick });
     }
 }
 
 fn pick_threshold_percent(context: &mut Context) -> u64 {
-    50 + context.generate_random() % 51
+    70 + context.generate_random() % 31
 }
 
 impl Replica {
     pub(super) fn is_flush_overdue(&self, context: &Context) -> bool {
-        self.flush.is_running && self.flush.unflushed_bytes > FLUSH_BACKLOG_FACTOR * context.config.flush_bytes
+        self.flush.running.is_some() && self.flush.unflushed_bytes > FLUSH_BACKLOG_FACTOR * context.flush_bytes
     }
 
     /// Whether the replica accepts no entries because of a flush that takes far too long.
     pub fn is_flush_stalled(&self, context: &Context) -> bool {
-        let has_timed_out = |segment: &Segment| context.tick - segment.tick >= DISK_STALL_TICKS;
-        self.is_flush_overdue(context) && self.flush.segments.back().is_some_and(has_timed_out)
+        let has_timed_out = |(_, start_tick)| context.tick - start_tick >= DISK_STALL_TICKS;
+        self.is_flush_overdue(context) && self.flush.running.is_some_and(has_timed_out)
     }
 
     /// Flushes and truncates soon, because this group's oldest entries keep a shared log file alive.
@@ -128,12 +141,12 @@ impl Replica {
             self.flush.clean_tick = context.tick;
         }
         let is_clean = self.flush.unflushed_bytes == 0 && !self.flush.is_requested;
-        if is_clean || self.flush.is_running || self.is_installing() {
+        if is_clean || self.flush.running.is_some() || self.is_installing() {
             return;
         }
         let log = self.raft.store();
         let scale_threshold = |threshold: u64| threshold.saturating_mul(self.flush.threshold_percent) / 100;
-        let is_due = self.flush.unflushed_bytes as u64 >= scale_threshold(context.config.flush_bytes as u64)
+        let is_due = self.flush.unflushed_bytes as u64 >= scale_threshold(context.flush_bytes as u64)
             || context.tick - self.flush.clean_tick >= scale_threshold(context.config.flush_ticks)
             || self.flush.reclaimed_index > log.flushed.position.index
             || log.is_flush_requested.take()
@@ -142,9 +155,9 @@ impl Replica {
         let applied = AppliedRecord { position: self.applied, membership: log.membership.clone() };
         let changes = create_flush_batch(machine.flush(), &applied);
         view.running_flush = Some(changes.clone());
-        let size_bytes = std::mem::take(&mut self.flush.unflushed_bytes);
-        self.flush.segments.push_back(Segment { last_index: self.applied.index, size_bytes, tick: context.tick });
-        (self.flush.is_running, self.flush.is_requested) = (true, false);
+        self.flush.end_segment(context, self.applied.index);
+        self.flush.running = Some((self.applied.index, context.tick));
+        (self.flush.unflushed_bytes, self.flush.is_requested) = (0, false);
         self.flush.threshold_percent = pick_threshold_percent(context);
         self.flush.clean_tick = context.tick;
         let group = self.group;
@@ -163,12 +176,12 @@ impl Replica {
         let previous_view = std::mem::replace(view, StateView::new(context.applied.open_view(self.group)));
         self.drop_in_job(context, previous_view);
         self.raft.mut_store().flushed = applied;
-        self.flush.is_running = false;
+        self.flush.running = None;
         self.flush.completed_count += 1;
     }
 
     pub(super) fn maintain_storage(&mut self, context: &mut Context) {
-        if let Some((_, view)) = self.state.as_mut().filter(|_| !self.flush.is_running) {
+        if let Some((_, view)) = self.state.as_mut().filter(|_| self.flush.running.is_none()) {
             // A storage may keep whatever an old view can read.
             view.flushed = context.applied.open_view(self.group);
         }

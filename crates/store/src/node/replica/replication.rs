@@ -207,7 +207,7 @@ impl Replica {
             self.apply_commands(context, entry)?;
         }
         self.applied = LogPosition { term: entry.term, index: entry.index };
-        self.flush.count_entry(entry);
+        self.flush.count_entry(context, entry);
         Ok(())
     }
 

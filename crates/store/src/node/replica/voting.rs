@@ -40,7 +40,9 @@ impl Replica {
     pub(super) fn holds_record(&mut self, record: RecordId) -> bool {
         let Some((Machine::Shard(machine), _)) = &self.state else { return false };
         match machine.get_epoch_status(record.ownership) {
-            EpochStatus::Current { state, .. } => record.lsn <= self.buffer.contents.find_complete_lsn(record.ownership, state),
+            EpochStatus::Current { state, .. } => {
+                record.lsn <= self.buffer.contents.find_complete_lsn(record.ownership, state)
+            }
             EpochStatus::Unknown | EpochStatus::Ended => !machine.lacks_record(record),
         }
     }
@@ -131,7 +133,8 @@ impl Replica {
             Err(votes) => return votes,
         };
         let is_acknowledged = candidates.into_iter().map(|candidate| {
-            candidate.is_some_and(|(ownership, state, lsn)| lsn <= self.buffer.contents.find_complete_lsn(ownership, state))
+            candidate
+                .is_some_and(|(ownership, state, lsn)| lsn <= self.buffer.contents.find_complete_lsn(ownership, state))
         });
         Votes::Cast { quorum, is_acknowledged: is_acknowledged.collect() }
     }

@@ -353,7 +353,7 @@ impl AppliedStorage for StorageWithDamagedValue {
         self.0.open_view(group)
     }
 
-    fn write(&self, group: GroupId, changes: &[(Bytes, Option<Bytes>)]) -> DiskResult<()> {
+    fn write(&self, group: GroupId, changes: &[(Bytes, Option<quirelog_state::StateValue>)]) -> DiskResult<()> {
         self.0.write(group, changes).and(Err(DiskError::Corrupt("a value fails its checksum".to_owned())))
     }
 

@@ -139,7 +139,9 @@ fn checkpoint_needs_a_collection_only_if_the_leader_lacks_its_record() {
         while cluster.run_round() {}
         assert!(matches!(unwrap_reply(response.poll_response().unwrap()), Reply::Edited(_)));
         assert_eq!(cluster.collection_request_count == 0, has_record);
-        let Reply::Status(status) = unwrap_reply(cluster.call_leader(create_status_request())) else { panic!("no status") };
+        let Reply::Status(status) = unwrap_reply(cluster.call_leader(create_status_request())) else {
+            panic!("no status")
+        };
         assert_eq!(status.state.lsn.0, ledger.acknowledged_count + 1);
     }
 }
