@@ -5,6 +5,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -34,8 +35,13 @@ const CHECKSUM_BYTES: u64 = 8;
 /// The footer's size and checksum.
 type Trailer = [[u8; 8]; 2];
 /// A log fsync waits for one piece of a background write. Pieces are as small as this rate allows, given how long the
-/// last one took, so a disk with a slow fsync gets large ones. See journal/store-tail-latency.md.
+/// fastest recent one took, so a disk with a slow fsync gets large ones. See journal/store-write-path.md.
 const PACED_BYTES_PER_US: usize = 256;
+/// Once pieces have followed each other for this long, the last one's duration counts instead, with its wait for the
+/// device. That keeps the rate on a busy device, and makes the log wait longer.
+const BACKLOG_DURATION: Duration = Duration::from_secs(4);
+/// A longer pause between two pieces ends a backlog.
+const IDLE_DURATION: Duration = Duration::from_millis(200);
 const MIN_PIECE_BYTES: usize = 128 << 10;
 const MAX_PIECE_BYTES: usize = 2 << 20;
 /// A piece that takes longer shows a disk at its bandwidth limit, where large pieces only stall the log. It halves the
@@ -124,18 +130,32 @@ pub struct WritePacer {
 struct PieceSizes {
     next_bytes: usize,
     max_bytes: usize,
+    /// Rises by a sixteenth with each slower piece.
+    shortest_duration: Duration,
+    /// From the first piece after the last pause to the end of the last piece.
+    busy_period: Option<Range<Instant>>,
 }
 
 impl Default for PieceSizes {
     fn default() -> Self {
-        Self { next_bytes: MIN_PIECE_BYTES, max_bytes: MAX_PIECE_BYTES }
+        Self {
+            next_bytes: MIN_PIECE_BYTES,
+            max_bytes: MAX_PIECE_BYTES,
+            shortest_duration: SLOW_PIECE_DURATION,
+            busy_period: None,
+        }
     }
 }
 
 impl PieceSizes {
-    fn record_duration(&mut self, duration: Duration) {
+    fn record_piece(&mut self, Range { start, end }: Range<Instant>) {
+        let duration = end - start;
         let max_bytes = if duration > SLOW_PIECE_DURATION { self.max_bytes / 2 } else { self.max_bytes * 9 / 8 };
         self.max_bytes = max_bytes.clamp(SLOW_DISK_PIECE_BYTES, MAX_PIECE_BYTES);
+        self.shortest_duration = duration.min(self.shortest_duration * 17 / 16);
+        let busy_period = self.busy_period.take().filter(|period| start - period.end < IDLE_DURATION);
+        let busy_period = self.busy_period.insert(busy_period.map_or(start, |period| period.start)..end);
+        let duration = if end - busy_period.start >= BACKLOG_DURATION { duration } else { self.shortest_duration };
         self.next_bytes = (duration.as_micros() as usize * PACED_BYTES_PER_US).clamp(MIN_PIECE_BYTES, self.max_bytes);
     }
 }
@@ -159,7 +179,7 @@ impl WritePacer {
         let (start, offset) = (Instant::now(), file.get_size_bytes()?);
         wait_for_space(|| file.write_all_at(piece, offset))?;
         file.sync_data()?;
-        sizes.record_duration(start.elapsed());
+        sizes.record_piece(start..Instant::now());
         Ok(sizes.next_bytes)
     }
 }
