@@ -63,10 +63,10 @@ The machine's load average was 45 to 95. Old and new ran at the same time, three
 | TypeScript SDK alone, in a loop: arguments; a closure | 10 to 14; 6 to 12 us | 18 to 20; 247 to 313 us |
 | Python SDK alone, in a loop: arguments; a closure | 89 to 94; 31 to 40 us | 65 to 95; 141 to 192 us |
 
-So the rise in Rust is that of the control. A TypeScript closure is expensive: three calls of the inspector take about 40, 80 and 35 us. A replay pays them too, so 10,000 closures take seconds instead of 0.2 s.
+So the rise in Rust is that of the control. A TypeScript closure is expensive: three calls of the inspector take about 40, 80 and 35 us. A replay pays them too, so 10,000 closures should take about 3 s instead of 0.2 s, which was not measured.
 `transact` therefore got arguments, and the benchmark's worker uses them. A run that commits all or nothing needs no inspection, since no replay follows its function.
 
-With workers that 2,000 a second saturated, the serving process took 4 to 11% more (TypeScript) and 13 to 17% more (Python). Conflicts were not counted, but each now costs a load of the workflow.
+With workers that 2,000 a second saturated, the serving process took 1 to 11% more (TypeScript) and 13 to 17% more (Python). Conflicts were not counted, but each now costs a load of the workflow.
 
 ## Options that were not taken
 
