@@ -57,6 +57,9 @@ pub enum Node {
 pub struct ServerNode {
     pub name: String,
     pub url: String,
+    /// Empty if the process has none.
+    #[serde(default)]
+    pub zone: String,
     pub is_draining: bool,
     pub slot_count: usize,
     /// Only in the cluster's status.

@@ -54,6 +54,7 @@ pub const METRIC_DESCRIPTIONS: &[(&str, &str)] = &[
     ("quirelog_disk_cache_slow_reads_total", "Disk cache reads that exceeded their timeout"),
     ("quirelog_disk_cache_write_failures_total", "Failed writes to the disk cache"),
     ("quirelog_disk_cache_written_bytes_total", "Bytes written to the disk cache"),
+    ("quirelog_due_listings_total", "Queries to a shard for the sessions that are due"),
     ("quirelog_epochs_ended_total", "Session epochs that this process ended or lost"),
     ("quirelog_fenced_commits_total", "Commit records rejected because a newer epoch had started"),
     ("quirelog_fenced_edits_total", "Manifest edits rejected because a newer epoch had started"),

@@ -8,13 +8,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::crash::{CodeId, CrashCommand, CrashState};
 use crate::disk_usage::DiskUsage;
+use crate::heartbeat::{Heartbeat, HeartbeatReply};
 pub use crate::map_update::MapUpdate;
 use crate::migration_catalog::MigrationCatalog;
 use crate::shard::Receipt;
 use crate::worker_workflows::{WorkerWorkflow, WorkerWorkflows};
-
-/// The load of a serving process whose workers are never idle.
-pub const FULL_LOAD: u32 = 100_000;
 
 /// A store node. It is also the node's Raft id in every group, and is never 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -31,15 +29,7 @@ pub enum ControlRequest {
     WatchMap { known_version: u64 },
     /// Shows that the process is alive, and registers it if the map lacks it. Replies `Heartbeat`. Only a
     /// registration is logged. The leader treats the end of the connection that carried the last heartbeat as the process's death.
-    /// `load` is sent once a second. It divides the process's busy time, out of `FULL_LOAD`, among its slots.
-    /// `protocol_version` is the newest that the process supports. One below the cluster version is refused.
-    Heartbeat {
-        server: ServerId,
-        info: ServerInfo,
-        load: Vec<(SlotId, u32)>,
-        health: ServerHealth,
-        protocol_version: u32,
-    },
+    Heartbeat(Heartbeat),
     /// Replies `Map` with the result.
     Change(ControlCommand),
     /// Replies `Location`, from the leader's applied state.
@@ -58,21 +48,10 @@ pub struct BucketAccess {
     pub last_check_age_ms: u64,
 }
 
-/// What the control group's leader needs to find a process that is alive but should get no slots.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ServerHealth {
-    /// Of the previous heartbeat, or the age of an earlier one that is still unanswered.
-    pub round_trip_ms: u32,
-    /// How long the process's workers have made no progress.
-    pub stall_ms: u32,
-    /// The workers' busy time in the last second, out of `FULL_LOAD`.
-    pub load: u32,
-}
-
 /// Also the stored format of a control log entry: only append variants.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ControlCommand {
-    /// Replaces any earlier run with the same name.
+    /// `ChangeServers` for one process without a profile, as releases up to 0.3.0 logged it.
     AddServer {
         server: ServerId,
         info: ServerInfo,
@@ -146,6 +125,11 @@ pub enum ControlCommand {
     },
     /// From the leader. Replaces the stored entries that it has, and places the replicas again.
     RecordDiskUsage(DiskUsage),
+    /// From the leader. An added process replaces any earlier run with the same name.
+    ChangeServers {
+        removed: Vec<ServerId>,
+        added: Vec<NewServer>,
+    },
 }
 
 /// The one copy of the cluster's objects that serving processes may use.
@@ -186,10 +170,7 @@ pub enum ControlReply {
     /// Consecutive, starting at the watcher's `known_version`.
     MapUpdates(Vec<Arc<MapUpdate>>),
     Identity(Option<ClusterIdentity>),
-    /// With `is_suspected`, the process may be slow, and should send heartbeats more often so that the leader can tell.
-    Heartbeat {
-        is_suspected: bool,
-    },
+    Heartbeat(HeartbeatReply),
     /// The location as of `map_version`.
     Location {
         location: Option<RecordedLocation>,
@@ -218,6 +199,15 @@ pub struct ClusterMap {
     pub cluster_version: u32,
     pub migrations: Arc<MigrationCatalog>,
     pub worker_workflows: Arc<WorkerWorkflows>,
+    /// Of the processes in `servers`, except those that a release up to 0.3.0 registered.
+    pub server_profiles: BTreeMap<ServerId, ServerProfile>,
+}
+
+impl ClusterMap {
+    /// Empty if the process has none.
+    pub fn get_server_zone(&self, server: ServerId) -> &str {
+        self.server_profiles.get(&server).map_or("", |profile| &profile.zone)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -244,6 +234,22 @@ pub struct ServerInfo {
     /// Base URL of the HTTP API.
     pub url: String,
     pub is_draining: bool,
+}
+
+/// What never changes in one run of a serving process.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerProfile {
+    /// The failure domain, or empty.
+    pub zone: String,
+    /// Equal for processes with the same release, workflows and migrations.
+    pub code_hash: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewServer {
+    pub server: ServerId,
+    pub info: ServerInfo,
+    pub profile: ServerProfile,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ pub mod control;
 pub mod crash;
 pub mod disk_usage;
 pub mod envelope;
+pub mod heartbeat;
 mod map_update;
 pub mod migration_catalog;
 pub mod net;

@@ -6,7 +6,7 @@
 use quirelog_format::SlotId;
 use serde::{Deserialize, Serialize};
 
-use crate::control::{ClusterMap, ServerId, ServerInfo, SlotAssignment};
+use crate::control::{ClusterMap, ServerId, ServerInfo, ServerProfile, SlotAssignment};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MapUpdate {
@@ -14,6 +14,8 @@ pub struct MapUpdate {
     pub version: u64,
     /// `None` removes the process.
     servers: Vec<(ServerId, Option<ServerInfo>)>,
+    /// Of the added processes.
+    profiles: Vec<(ServerId, ServerProfile)>,
     slots: Vec<(SlotId, SlotAssignment)>,
 }
 
@@ -22,11 +24,13 @@ impl MapUpdate {
     pub fn compute(base: &ClusterMap, map: &ClusterMap) -> Option<Self> {
         let removed_servers = base.servers.keys().filter(|id| !map.servers.contains_key(id)).map(|&id| (id, None));
         let changed_servers = map.servers.iter().filter(|&(id, info)| base.servers.get(id) != Some(info));
+        let new_profiles = map.server_profiles.iter().filter(|(id, _)| !base.server_profiles.contains_key(id));
         let slots = (0..).map(SlotId).zip(base.slots.iter().zip(&map.slots));
         let update = Self {
             base_version: base.version,
             version: map.version,
             servers: removed_servers.chain(changed_servers.map(|(&id, info)| (id, Some(info.clone())))).collect(),
+            profiles: new_profiles.map(|(&id, profile)| (id, profile.clone())).collect(),
             slots: slots.filter(|(_, (old, new))| old != new).map(|(slot, (_, &new))| (slot, new)).collect(),
         };
         (update.apply(base.clone()).as_ref() == Some(map)).then_some(update)
@@ -44,6 +48,8 @@ impl MapUpdate {
                 None => map.servers.remove(id),
             };
         }
+        map.server_profiles.retain(|id, _| map.servers.contains_key(id));
+        map.server_profiles.extend(self.profiles.iter().cloned());
         for &(slot, assignment) in &self.slots {
             *map.slots.get_mut(usize::from(slot.0))? = assignment;
         }

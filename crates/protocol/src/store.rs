@@ -52,6 +52,11 @@ pub trait Store: Send + Sync + 'static {
         Duration::ZERO
     }
 
+    /// As `Transport::read_tcp_statistics`. The default is for a store without a network.
+    fn read_tcp_statistics(&self) -> Option<String> {
+        None
+    }
+
     /// Requires the receipts that an earlier process left in the file at `path`, and from now on writes each new one there
     /// before its call completes. While that or the sync fails or is slow, `publish` gets them too. Returns the last receipt from a
     /// marker that the file holds for each shard. Call it once. The default is for a store that cannot be rolled back.

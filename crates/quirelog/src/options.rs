@@ -30,6 +30,9 @@ pub struct ServeOptions {
     /// Name of this process, unique in the cluster [default: the host and port of its URL]
     #[arg(long, env = "QUIRELOG_NAME")]
     pub name: Option<String>,
+    /// Failure domain. The processes of a zone that falls silent lose their slots together
+    #[arg(long, env = "QUIRELOG_ZONE", default_value = "")]
+    pub zone: String,
     /// Address of the HTTP API
     #[arg(long, env = "QUIRELOG_LISTEN", value_name = "ADDRESS", default_value = "127.0.0.1:7400")]
     pub listen: SocketAddr,
@@ -182,6 +185,7 @@ impl ServeOptions {
             url: format!("{scheme}://{authority}"),
             peer_tls,
             name: self.name.clone().unwrap_or(authority),
+            zone: self.zone.clone(),
             max_open_sessions: self.max_open_sessions.get(),
             sweep_interval: self.sweep_interval,
             backup_interval: self.backup_interval,

@@ -49,10 +49,11 @@ impl Server {
         store: Arc<dyn Store>,
         bulk: Arc<dyn BulkStore>,
         clock: Arc<dyn Clock>,
-        config: EngineConfig,
+        mut config: EngineConfig,
     ) -> anyhow::Result<ServerId> {
         anyhow::ensure!(self.handler.get_service().is_none(), "this server has already joined a cluster");
         let transport = self.transport.clone().unwrap_or_else(|| create_tcp_transport(config.peer_tls.clone()));
+        config.code_hash = app.registry.compute_code_hash();
         let engine = Engine::connect(store, bulk, clock, config).await?;
         let (server, link) = (engine.membership.server, HttpLink::new(engine.clone(), transport));
         self.handler.set_service(SessionService::start(engine, Arc::new(app.registry), link).await);

@@ -116,6 +116,7 @@ fn describe_server(map: &ClusterMap, id: ServerId, probe: Option<ServerProbe>) -
     Node::Server(ServerNode {
         name: info.name.clone(),
         url: info.url.clone(),
+        zone: map.get_server_zone(id).to_owned(),
         is_draining: info.is_draining,
         slot_count: map.slots.iter().filter(|slot| slot.server == Some(id)).count(),
         probe,

@@ -87,6 +87,7 @@ pub struct ProcessDescription {
     /// Of Quirelog.
     pub(crate) version: String,
     pub(crate) release: Release,
+    pub(crate) code_hash: u64,
     /// Its last migration.
     pub(crate) schema_version: usize,
     /// Of the registered migrations in its map.

@@ -17,6 +17,8 @@ use quirelog_workflow::{Registry, Runtime};
 use crate::link::{PeerLink, ProcessDescription};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Of those with the same code. One may be down, or have started too recently to know the names of earlier releases.
+const ASKED_PROCESS_COUNT: usize = 3;
 /// How long starts of a workflow are accepted after the last process that had it has left.
 const NAME_RETENTION_MS: u64 = 86_400_000;
 
@@ -30,8 +32,8 @@ pub struct Peers {
 
 #[derive(Default)]
 struct State {
-    /// With each one's URL. An id stands for one run of a process, so its code never changes.
-    members: BTreeMap<ServerId, (String, Arc<ProcessDescription>)>,
+    /// By `ServerProfile::code_hash`, for the code of the other members. One process describes it for all that run it.
+    descriptions: BTreeMap<u64, ProcessDescription>,
     name_expiries_ms: BTreeMap<String, u64>,
 }
 
@@ -41,14 +43,14 @@ impl State {
         *stored_ms = expiry_ms.max(*stored_ms);
     }
 
-    /// Counts the members' workflows as seen at `now_ms`, and then drops the members that `map` lacks.
+    /// Counts the members' workflows as seen at `now_ms`, and then drops the code that no member of `map` runs.
     fn update_names(&mut self, map: &ClusterMap, now_ms: u64) {
-        let names: BTreeSet<_> = self.members.values().flat_map(|(_, member)| &member.workflow_names).collect();
+        let names: BTreeSet<_> = self.descriptions.values().flat_map(|code| &code.workflow_names).collect();
         for name in names {
             Self::extend_expiry(&mut self.name_expiries_ms, name, now_ms + NAME_RETENTION_MS);
         }
         self.name_expiries_ms.retain(|_, expiry_ms| *expiry_ms > now_ms);
-        self.members.retain(|id, _| map.servers.contains_key(id));
+        self.descriptions.retain(|hash, _| map.server_profiles.values().any(|profile| profile.code_hash == *hash));
     }
 }
 
@@ -62,12 +64,12 @@ impl Peers {
         Arc::new(Self { engine, registry, workflows, link, state: Mutex::default() })
     }
 
-    /// Asks each process for its description when it joins, since it may be gone by the time that it is needed.
+    /// Fetches the description of new code when its first process joins, since that may be gone by the time that it is needed.
     pub async fn watch_members(self: Arc<Self>) {
         let membership = &self.engine.membership;
         loop {
             let map = membership.get_routes().map.clone();
-            match self.fetch_new_members().await {
+            match self.fetch_new_descriptions().await {
                 Ok(()) => membership.wait_for_routes(|routes| routes.map.servers != map.servers).await,
                 Err(_) => tokio::time::sleep(RETRY_DELAY).await,
             }
@@ -80,6 +82,7 @@ impl Peers {
         ProcessDescription {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             release: self.registry.release.clone(),
+            code_hash: self.engine.config.code_hash,
             schema_version: self.registry.migrations.len(),
             migration_revision: self.engine.membership.get_routes().map.migrations.revision,
             workflow_names: self.registry.list_names().into_iter().map(str::to_owned).collect(),
@@ -96,8 +99,8 @@ impl Peers {
     }
 
     pub async fn has_compiled_migrations(&self) -> Result<bool> {
-        self.fetch_new_members().await?;
-        let has_peer_migrations = self.state.lock().members.values().any(|(_, member)| member.schema_version > 0);
+        self.fetch_new_descriptions().await?;
+        let has_peer_migrations = self.state.lock().descriptions.values().any(|code| code.schema_version > 0);
         Ok(has_peer_migrations || !self.registry.migrations.is_empty())
     }
 
@@ -129,11 +132,14 @@ impl Peers {
 
     async fn validate_on_peers(&self, workflow: &NewWorkflow<'_>, mut rejection: Error) -> Result<()> {
         let name = workflow.name.as_str();
-        let mut completeness = self.fetch_new_members().await;
+        let mut completeness = self.fetch_new_descriptions().await;
         let (urls_by_release, is_known) = {
             let state = self.state.lock();
-            let members = state.members.values().filter(|(_, member)| member.workflow_names.contains(name));
-            let urls: BTreeMap<_, _> = members.map(|(url, member)| (member.release.clone(), url.clone())).collect();
+            let mut urls_by_code = self.group_urls_by_code();
+            let descriptions = state.descriptions.iter().filter(|(_, code)| code.workflow_names.contains(name));
+            let urls =
+                descriptions.filter_map(|(hash, code)| Some((code.release.clone(), urls_by_code.remove(hash)?.pop()?)));
+            let urls = BTreeMap::from_iter(urls);
             (urls, state.name_expiries_ms.contains_key(name))
         };
         let is_registered = self.registry.list_names().contains(&name);
@@ -155,23 +161,45 @@ impl Peers {
         Err(rejection)
     }
 
-    /// Continues after the error of a process, and returns the last one.
-    async fn fetch_new_members(&self) -> Result<()> {
-        let map = self.engine.membership.get_routes().map.clone();
-        // An earlier run of this process has its URL.
-        let is_new = |id, url| url != &self.engine.config.url && !self.state.lock().members.contains_key(id);
-        let new_members = map.servers.iter().filter(|(id, info)| is_new(*id, &info.url));
-        let fetches = new_members.map(|(&id, info)| async move {
-            let description = self.fetch_description(id, &info.url).await?;
-            let mut state = self.state.lock();
-            for (name, &expiry_ms) in &description.name_expiries_ms {
-                State::extend_expiry(&mut state.name_expiries_ms, name, expiry_ms);
-            }
-            state.members.insert(id, (info.url.clone(), Arc::new(description)));
-            Ok(())
-        });
+    /// Returns the URLs of the other members. Each process has its own order, so that their requests spread evenly.
+    fn group_urls_by_code(&self) -> BTreeMap<u64, Vec<String>> {
+        let (map, server) = (&self.engine.membership.get_routes().map, self.engine.membership.server);
+        let mut urls_by_code = BTreeMap::<u64, Vec<String>>::new();
+        for (id, profile) in map.server_profiles.range(server..).chain(map.server_profiles.range(..server)) {
+            // An earlier run of this process has its URL.
+            let url = Some(&map.servers[id].url).filter(|url| **url != self.engine.config.url);
+            url.inspect(|&url| urls_by_code.entry(profile.code_hash).or_default().push(url.clone()));
+        }
+        urls_by_code
+    }
+
+    /// Continues after the error for one code, and returns the last one.
+    async fn fetch_new_descriptions(&self) -> Result<()> {
+        let mut urls_by_code = self.group_urls_by_code();
+        urls_by_code.retain(|hash, _| !self.state.lock().descriptions.contains_key(hash));
+        let fetches = urls_by_code.into_iter().map(|(hash, urls)| self.fetch_code_description(hash, urls));
         let result = join_all(fetches).await.into_iter().collect();
         self.state.lock().update_names(&self.engine.membership.get_routes().map, self.engine.clock.now_ms());
         result
+    }
+
+    /// Succeeds if one of the processes answers.
+    async fn fetch_code_description(&self, code_hash: u64, urls: Vec<String>) -> Result<()> {
+        let requests = urls.iter().take(ASKED_PROCESS_COUNT).map(|url| self.link.describe_process(url));
+        let mut last_error = None;
+        for result in join_all(requests).await {
+            match result {
+                Ok(description) if description.code_hash == code_hash => {
+                    let mut state = self.state.lock();
+                    for (name, &expiry_ms) in &description.name_expiries_ms {
+                        State::extend_expiry(&mut state.name_expiries_ms, name, expiry_ms);
+                    }
+                    state.descriptions.insert(code_hash, description);
+                }
+                Ok(_) => last_error = Some(Error::unavailable("a serving process has restarted with other code")),
+                Err(error) => last_error = Some(error),
+            }
+        }
+        last_error.filter(|_| !self.state.lock().descriptions.contains_key(&code_hash)).map_or(Ok(()), Err)
     }
 }

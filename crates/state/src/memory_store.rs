@@ -164,8 +164,8 @@ impl Store for MemoryStore {
     fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {
         let mut control = self.control.lock();
         let result = match request {
-            ControlRequest::Heartbeat { server, info, load, health, .. } => {
-                let reply = control.supervisor.record_heartbeat(self.get_now_ms(), server, info, &load, health);
+            ControlRequest::Heartbeat(heartbeat) => {
+                let reply = control.supervisor.record_heartbeat(self.get_now_ms(), heartbeat);
                 self.tick_control(&mut control);
                 Ok(reply)
             }

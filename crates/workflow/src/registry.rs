@@ -31,6 +31,12 @@ pub struct Release {
 }
 
 impl Registry {
+    /// Equal for processes with the same release, workflows and number of migrations.
+    pub fn compute_code_hash(&self) -> u64 {
+        let code = (&self.release, self.list_names(), self.migrations.len());
+        xxhash_rust::xxh3::xxh3_64(&quirelog_protocol::codec::encode_message(&code))
+    }
+
     /// # Panics
     ///
     /// If `name` is already registered.

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use object_store::path::Path;
 use quirelog_pages::bulk::BulkLocation;
 use quirelog_protocol::control::{ClusterMap, ControlRequest, RecordedLocation, ServerId, ServerInfo};
-use quirelog_protocol::version::VersionRange;
+use quirelog_protocol::heartbeat::Heartbeat;
 use tokio::time::sleep;
 
 use super::BucketVerifier;
@@ -103,8 +103,7 @@ impl BucketVerifier {
         let server = ServerId(quirelog_random::draw_value());
         for _ in 0..EXPIRY_HEARTBEAT_COUNT {
             let info = ServerInfo { name: String::new(), url: String::new(), is_draining: true };
-            let (load, health, protocol_version) = (Vec::new(), Default::default(), VersionRange::get_supported().max);
-            drop(self.store.call_control(ControlRequest::Heartbeat { server, info, load, health, protocol_version }));
+            drop(self.store.call_control(ControlRequest::Heartbeat(Heartbeat::new(server, info))));
             sleep(HEARTBEAT_INTERVAL).await;
         }
     }

@@ -455,6 +455,7 @@ mod tests {
             servers: Default::default(),
             slots: Vec::new(),
             migrations: Default::default(),
+            server_profiles: Default::default(),
             worker_workflows: Default::default(),
             cluster_version: 4,
         };

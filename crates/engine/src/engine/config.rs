@@ -14,6 +14,10 @@ pub struct EngineConfig {
     pub name: String,
     /// Where other processes reach this one's HTTP API.
     pub url: String,
+    /// The failure domain, or empty.
+    pub zone: String,
+    /// See `ServerProfile`.
+    pub code_hash: u64,
     /// Authenticates this process to the others when it forwards a request.
     pub peer_tls: Option<rustls::ClientConfig>,
     pub limits: Limits,
@@ -45,6 +49,8 @@ impl Default for EngineConfig {
         Self {
             name: "local".to_owned(),
             url: "http://127.0.0.1:0".to_owned(),
+            zone: String::new(),
+            code_hash: 0,
             peer_tls: None,
             limits: Limits::default(),
             pages: PagesConfig::default(),

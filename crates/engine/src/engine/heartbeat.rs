@@ -5,15 +5,17 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
-use quirelog_protocol::control::{ControlReply, ControlRequest, ServerHealth};
-use quirelog_protocol::version::VersionRange;
-use quirelog_protocol::{Store, StoreError};
+use quirelog_protocol::Store;
+use quirelog_protocol::control::{ControlReply, ControlRequest};
+use quirelog_protocol::heartbeat::{HEARTBEAT_INTERVAL_MS, HealthState, Heartbeat, NOTICE_INTERVAL_MS, ServerHealth};
+use quirelog_protocol::net::LossMeter;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::load_meter::LoadMeter;
 use super::membership::Membership;
 
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS);
+const NOTICE_INTERVAL: Duration = Duration::from_millis(NOTICE_INTERVAL_MS);
 /// The workers cannot log their own stall.
 const STALL_WARNING_MS: u32 = 1_000;
 const LOAD_REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -48,17 +50,9 @@ pub async fn send_heartbeats(
     mut load_meter: LoadMeter<'_>,
     stall_meter: &StallMeter,
 ) {
-    let record_result = |result: Result<ControlReply, StoreError>, interval: &mut Duration| match result {
-        Ok(reply) => {
-            membership.record_store_reply();
-            let is_suspected = reply == ControlReply::Heartbeat { is_suspected: true };
-            *interval = if is_suspected { SAMPLING_INTERVAL } else { HEARTBEAT_INTERVAL };
-        }
-        Err(error) => tracing::debug!(%error, "heartbeat failed"),
-    };
     let mut sent_at = Instant::now();
-    let (mut next_load_report_at, mut interval) = (sent_at, HEARTBEAT_INTERVAL);
-    let (mut health, mut slow_heartbeat) = (ServerHealth::default(), None);
+    let (mut next_load_report_at, mut next_notice_request_at) = (sent_at, sent_at);
+    let (mut health, mut loss_meter, mut slow_heartbeat) = (ServerHealth::default(), LossMeter::default(), None);
     loop {
         let stall_ms = stall_meter.add_time(std::mem::replace(&mut sent_at, Instant::now()).elapsed());
         if std::mem::replace(&mut health.stall_ms, stall_ms) < STALL_WARNING_MS && stall_ms >= STALL_WARNING_MS {
@@ -69,26 +63,47 @@ pub async fn send_heartbeats(
             next_load_report_at = sent_at.max(next_load_report_at + LOAD_REPORT_INTERVAL);
             load = load_meter.take_load();
             health.load = load.iter().map(|(_, load)| load).sum();
+            health.loss_permille = loss_meter.add_sample(&store.read_tcp_statistics().unwrap_or_default()) as u32;
         }
-        let request = ControlRequest::Heartbeat {
-            server: membership.server,
-            info: membership.get_info(),
+        let requests_notices = sent_at >= next_notice_request_at;
+        let request = ControlRequest::Heartbeat(Heartbeat {
+            profile: membership.profile.clone(),
             load,
             health,
-            protocol_version: VersionRange::get_supported().max,
-        };
+            requests_notices,
+            ..Heartbeat::new(membership.server, membership.get_info())
+        });
         let mut heartbeat = store.call_control(request);
         // A slow reply must not delay the next heartbeat. One is still awaited, so that a slow network is no outage.
-        match timeout(HEARTBEAT_INTERVAL, &mut heartbeat).await {
-            Ok(result) => record_result(result, &mut interval),
-            Err(_) => _ = slow_heartbeat.get_or_insert((heartbeat, sent_at)),
+        let result = match timeout(HEARTBEAT_INTERVAL, &mut heartbeat).await {
+            Ok(result) => Some((result, (sent_at, requests_notices))),
+            Err(_) => {
+                let (heartbeat, request) = slow_heartbeat.get_or_insert((heartbeat, (sent_at, requests_notices)));
+                heartbeat.now_or_never().map(|result| (result, *request))
+            }
+        };
+        slow_heartbeat.take_if(|_| result.is_some());
+        match result {
+            Some((Ok(ControlReply::Heartbeat(reply)), (requested_at, has_requested_notices))) => {
+                record_state(membership, &mut health, reply.state);
+                if has_requested_notices {
+                    membership.notices.replace_notices(reply.notices, requested_at);
+                    next_notice_request_at = requested_at + NOTICE_INTERVAL;
+                }
+            }
+            Some((Err(error), _)) => tracing::debug!(%error, "heartbeat failed"),
+            _ => {}
         }
-        if let Some(result) = slow_heartbeat.as_mut().and_then(|(heartbeat, _)| heartbeat.now_or_never()) {
-            slow_heartbeat = None;
-            record_result(result, &mut interval);
-        }
-        let round_trip = slow_heartbeat.as_ref().map_or(sent_at, |(_, sent_at)| *sent_at).elapsed();
+        let round_trip = slow_heartbeat.as_ref().map_or(sent_at, |(_, (sent_at, _))| *sent_at).elapsed();
         health.round_trip_ms = round_trip.as_millis() as u32;
-        sleep_until(sent_at + interval).await;
+        let is_healthy = health.state == HealthState::Healthy;
+        sleep_until(sent_at + if is_healthy { HEARTBEAT_INTERVAL } else { SAMPLING_INTERVAL }).await;
+    }
+}
+
+fn record_state(membership: &Membership, health: &mut ServerHealth, state: HealthState) {
+    membership.record_store_reply();
+    if std::mem::replace(&mut health.state, state) != state && state == HealthState::Excluded {
+        tracing::warn!(?health, "the control group has excluded this process as stalled, slow or without the bucket");
     }
 }

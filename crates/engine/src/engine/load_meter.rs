@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use quirelog_format::SlotId;
-use quirelog_protocol::control::FULL_LOAD;
+use quirelog_protocol::heartbeat::FULL_LOAD;
 use quirelog_watchdog::get_suspended_time;
 use tokio::runtime::RuntimeMetrics;
 

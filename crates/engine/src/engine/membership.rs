@@ -10,17 +10,19 @@ use std::time::Duration;
 use arc_swap::{ArcSwap, Guard};
 use http::HeaderValue;
 use parking_lot::Mutex;
-use quirelog_format::{SessionId, ShardId};
+use quirelog_format::{SessionId, ShardId, SlotId};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::{
-    ClusterMap, ControlCommand, ControlReply, ControlRequest, ServerId, ServerInfo, SlotAssignment,
+    ClusterMap, ControlCommand, ControlReply, ControlRequest, ServerId, ServerInfo, ServerProfile, SlotAssignment,
 };
 use quirelog_protocol::shard::ShardSequence;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::notices::Notices;
+
 const REGISTRATION_WARNING_INTERVAL: Duration = Duration::from_secs(5);
-/// A group elects a new leader within about two seconds, and every shard is polled each second.
+/// A group elects a new leader within about two seconds, and without the control group every shard is polled each second.
 const STORE_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAP_RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -28,12 +30,29 @@ const MAP_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub struct Routes {
     pub map: Arc<ClusterMap>,
     url_headers: BTreeMap<ServerId, HeaderValue>,
+    /// By `ShardId`, of this process's slots.
+    newest_assignment_versions: Vec<u64>,
 }
 
 impl Routes {
-    fn new(map: Arc<ClusterMap>) -> Self {
+    fn new(map: Arc<ClusterMap>, server: ServerId) -> Self {
         let url_headers = map.servers.iter().filter_map(|(id, info)| Some((*id, info.url.parse().ok()?))).collect();
-        Self { map, url_headers }
+        let mut newest_assignment_versions = vec![0; usize::from(map.settings.shard_count)];
+        for (slot, assignment) in (0..).map(SlotId).zip(&map.slots).filter(|(_, slot)| slot.server == Some(server)) {
+            let version = &mut newest_assignment_versions[usize::from(slot.shard(map.settings.shard_count).0)];
+            *version = assignment.version.max(*version);
+        }
+        Self { map, url_headers, newest_assignment_versions }
+    }
+
+    /// Rises whenever this process gets a slot of `shard`. It is 0 while the process has none.
+    pub fn get_newest_assignment_version(&self, shard: ShardId) -> u64 {
+        self.newest_assignment_versions[usize::from(shard.0)]
+    }
+
+    /// Whether this process has got a slot since `earlier`.
+    pub fn has_gained_slots(&self, earlier: &Self) -> bool {
+        self.newest_assignment_versions.iter().any(|&version| version > earlier.map.version)
     }
 
     pub fn get_assignment(&self, session: &SessionId) -> SlotAssignment {
@@ -52,6 +71,8 @@ impl Routes {
 pub struct Membership {
     pub server: ServerId,
     info: ServerInfo,
+    pub(super) profile: ServerProfile,
+    pub notices: Notices,
     is_draining: AtomicBool,
     pub(super) routes: Arc<ArcSwap<Routes>>,
     routes_changed: Notify,
@@ -63,14 +84,16 @@ pub struct Membership {
 
 impl Membership {
     /// Waits for the first cluster map.
-    pub async fn connect(store: &dyn Store, info: ServerInfo) -> Self {
-        let map = fetch_newer_map(store, 0).await;
+    pub async fn connect(store: &dyn Store, info: ServerInfo, profile: ServerProfile) -> Self {
+        let (map, server) = (fetch_newer_map(store, 0).await, ServerId(quirelog_random::draw_value()));
         Self {
             known_sequences: (0..map.settings.shard_count).map(|_| AtomicU64::new(0)).collect(),
-            server: ServerId(quirelog_random::draw_value()),
+            server,
             info,
+            profile,
+            notices: Notices::default(),
             is_draining: AtomicBool::new(false),
-            routes: Arc::new(ArcSwap::from_pointee(Routes::new(map))),
+            routes: Arc::new(ArcSwap::from_pointee(Routes::new(map, server))),
             routes_changed: Notify::new(),
             last_store_reply_at: Mutex::new(Instant::now()),
         }
@@ -154,7 +177,7 @@ impl Membership {
         if map.servers.get(&self.server).is_some_and(|info| info.is_draining) {
             self.start_draining();
         }
-        let routes = Arc::new(Routes::new(map));
+        let routes = Arc::new(Routes::new(map, self.server));
         let previous =
             self.routes.rcu(|current| if current.map.version < routes.map.version { &routes } else { current }.clone());
         let is_member = |routes: &Routes| routes.map.servers.contains_key(&self.server);

@@ -3,10 +3,12 @@
 mod background;
 mod config;
 mod delete_times;
+mod due_sessions;
 mod heartbeat;
 mod incarnation;
 mod load_meter;
 mod membership;
+mod notices;
 mod refusals;
 mod session_table;
 mod snapshot_claims;
@@ -26,7 +28,7 @@ use quirelog_format::{SLOT_COUNT, SessionId, ShardId};
 use quirelog_pages::Pages;
 use quirelog_pages::bulk::{BulkGate, BulkStore};
 use quirelog_protocol::Store;
-use quirelog_protocol::control::ServerInfo;
+use quirelog_protocol::control::{ServerInfo, ServerProfile};
 use quirelog_sqlite::ConnectionPool;
 use session_table::SessionTable;
 use tokio::runtime::Handle;
@@ -68,7 +70,7 @@ pub struct Engine {
     pub(crate) backup: Backup,
     waker: OnceLock<Weak<dyn SessionWaker>>,
     pub(crate) sessions: SessionTable,
-    pacing: background::Pacing,
+    pacing: due_sessions::Pacing,
     pub(crate) stopped: CancellationToken,
 }
 
@@ -81,7 +83,12 @@ impl Engine {
         mut config: EngineConfig,
     ) -> anyhow::Result<Arc<Self>> {
         let info = ServerInfo { name: config.name.clone(), url: config.url.clone(), is_draining: false };
-        let membership = Membership::connect(&*store, info).await;
+        let membership = Membership::connect(
+            &*store,
+            info,
+            ServerProfile { zone: config.zone.clone(), code_hash: config.code_hash },
+        )
+        .await;
         let settings = membership.get_routes().map.settings;
         let gate = BulkGate::default();
         let bucket_verifier = Arc::new(BucketVerifier::new(
@@ -116,7 +123,7 @@ impl Engine {
             backup,
             waker: OnceLock::new(),
             sessions: SessionTable::new(),
-            pacing: background::Pacing::new(),
+            pacing: due_sessions::Pacing::new(),
             stopped: CancellationToken::new(),
         });
         Ok(engine)
@@ -270,7 +277,10 @@ impl Engine {
         self.spawn_task(&runtime, |engine| async move {
             engine.rollback_detector.report_marker_progress(&engine.membership).await
         });
-        self.spawn_task(&runtime, |engine| async move { engine.rollback_detector.exchange_tokens().await });
+        self.spawn_task(
+            &runtime,
+            |engine| async move { engine.rollback_detector.publish_tokens_of_silent_shards().await },
+        );
         self.spawn_task(&runtime, |engine| async move { engine.rollback_detector.watch_startup_verifications().await });
         self.spawn_task(
             &runtime,
@@ -281,10 +291,12 @@ impl Engine {
         quirelog_allocator::start_release_thread(background::MEMORY_RELEASE_INTERVAL);
         let started_at = Instant::now();
         for shard in self.list_shards() {
-            self.spawn_task(&runtime, |engine| background::poll_due_sessions(engine, shard, started_at));
+            self.spawn_task(&runtime, |engine| due_sessions::watch_due_sessions(engine, shard, started_at));
             self.spawn_task(&runtime, |engine| delete_times::date_upgraded_tombstones(engine, shard));
             self.spawn_task(&runtime, |engine| background::collect_garbage(engine, shard));
-            self.spawn_task(&runtime, |engine| async move { engine.rollback_detector.watch_shard(shard).await });
+            self.spawn_task(&runtime, |engine| async move {
+                engine.rollback_detector.watch_shard(shard, || engine.membership.notices.find_notice(shard)).await
+            });
         }
     }
 

@@ -6,6 +6,7 @@
 
 mod generation;
 mod monitor;
+mod poll_schedule;
 mod startup_verification;
 mod token_exchange;
 mod token_objects;
@@ -21,7 +22,7 @@ use quirelog_pages::bulk::{BulkGate, BulkLocation, BulkStore};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::{ClusterSettings, ServerId};
 use quirelog_protocol::shard::{Receipt, Rejection};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::bucket_verification::BucketVerifier;
@@ -43,10 +44,10 @@ pub struct RollbackDetector {
     status: watch::Sender<Status>,
     /// The shards whose poll is overdue.
     silent_shards: watch::Sender<BTreeSet<ShardId>>,
-    /// As of the last listing.
-    token_sets: watch::Sender<TokenSets>,
-    /// As of the last listing for a startup verification. Unlike `token_sets`, they are read before the marker is verified.
-    startup_token_sets: tokio::sync::Mutex<TokenSets>,
+    /// Notified when a silent shard answers again.
+    shard_returned: Notify,
+    /// As of the last listing. They are read before the marker is verified, so they may be another cluster's.
+    token_sets: tokio::sync::Mutex<TokenSets>,
 }
 
 struct Status {
@@ -85,11 +86,15 @@ pub async fn claim_bucket(
     Ok(())
 }
 
-/// For a process that uses the shards while no serving process may run. Checks the bucket once for each shard that awaits
-/// that after a reboot.
+/// For a process that uses the shards while no serving process may run. Checks the bucket for the shards that await that
+/// after a reboot, until each has answered a poll or failed it.
 pub async fn complete_startup_verification(store: Arc<dyn Store>, bulk: Arc<dyn BulkStore>, settings: ClusterSettings) {
     let detector = RollbackDetector::create_for_tool(store, bulk, settings);
-    detector.report_bucket_check(detector.list_shards().collect()).await;
+    tokio::select! {
+        biased;
+        _ = join_all(detector.list_shards().map(|shard| detector.poll_shard(shard))) => {}
+        never = detector.report_bucket_checks(|| async { detector.list_shards().collect() }) => match never {},
+    }
 }
 
 impl RollbackDetector {
@@ -108,7 +113,7 @@ impl RollbackDetector {
             }),
             silent_shards: Default::default(),
             token_sets: Default::default(),
-            startup_token_sets: Default::default(),
+            shard_returned: Notify::new(),
         }
     }
 
@@ -150,11 +155,11 @@ impl RollbackDetector {
     /// Fails only for an incomplete copy. A shard or a bucket that is down must not prevent the start.
     async fn check_for_copy_at_start(&self) -> Result<(), BucketError> {
         // A shard in its startup verification needs the published tokens meanwhile.
-        let watch_shards = join_all(self.list_shards().map(|shard| self.watch_shard(shard)));
+        let watch_shards = join_all(self.list_shards().map(|shard| self.watch_shard(shard, || None)));
         let result = tokio::select! {
             biased;
             result = timeout(COPY_CHECK_TIMEOUT, self.verifier.check_for_copy()) => result,
-            _ = async { futures::join!(watch_shards, self.exchange_tokens(), self.watch_startup_verifications()) } => Ok(Ok(())),
+            _ = async { futures::join!(watch_shards, self.publish_tokens_of_silent_shards(), self.watch_startup_verifications()) } => Ok(Ok(())),
         };
         self.silent_shards.send_modify(|shards| shards.clear());
         match result {

@@ -1,20 +1,22 @@
 //! The background tasks: one polls each shard, one reads the marker and keeps it current, and one removes the
 //! published tokens that the marker implies.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::join_all;
-use quirelog_format::ShardId;
+use quirelog_format::{ShardId, get_generation};
 use quirelog_protocol::StoreError;
 use quirelog_protocol::control::{ClusterMap, NodeId};
+use quirelog_protocol::heartbeat::ShardNotice;
 use quirelog_protocol::shard::{Command, KnownHistory, Query, Receipt, Rejection, Reply, WriterId};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{RollbackDetector, Status};
+use super::poll_schedule::{Observation, POLL_INTERVAL, PollSchedule};
+use super::{RollbackDetector, ShardStatus, Status};
 use crate::cluster_metadata::{BucketError, Marker, ShardRecord};
 use crate::engine::Membership;
 
-const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const POLL_RETRY_DELAY: Duration = Duration::from_millis(100);
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(10);
 /// Large sessions wait for the first successful check of the bucket, and all sessions for a new generation.
@@ -46,14 +48,33 @@ impl MarkerWriter {
 }
 
 impl RollbackDetector {
-    pub async fn watch_shard(&self, shard: ShardId) {
+    pub async fn watch_shard(&self, shard: ShardId, find_notice: impl Fn() -> Option<ShardNotice>) {
+        let mut schedule = PollSchedule::new(Instant::now());
         loop {
-            if timeout(SHARD_TIMEOUT, self.poll_shard(shard)).await != Ok(true) {
+            let known = self.store.get_known_history(shard);
+            let mut poll = pin!(self.wait_for_shard(shard));
+            if timeout(SHARD_TIMEOUT, &mut poll).await.is_err() {
                 self.silent_shards.send_modify(|shards| _ = shards.insert(shard));
-                self.wait_for_shard(shard).await;
+                poll.await;
                 self.silent_shards.send_modify(|shards| _ = shards.remove(&shard));
+                self.shard_returned.notify_one();
             }
-            sleep(POLL_INTERVAL).await;
+            schedule.record_poll(Instant::now(), known, self.status.borrow().shards[usize::from(shard.0)].receipt);
+            while !schedule.is_poll_due(Instant::now(), self.observe_shard(shard, find_notice())) {
+                sleep(POLL_INTERVAL / 2).await;
+            }
+        }
+    }
+
+    fn observe_shard(&self, shard: ShardId, notice: Option<ShardNotice>) -> Observation {
+        let (known, index) = (self.store.get_known_history(shard), usize::from(shard.0));
+        let status = self.status.borrow();
+        let ShardStatus { generation, recorded_generation, is_rolled_back, .. } = status.shards[index];
+        let is_expected = |notice: ShardNotice| get_generation(notice.sequence.0) == generation;
+        Observation {
+            known,
+            marker_receipt: status.marker.as_ref().ok().map(|marker| marker.shards[index].receipt),
+            has_notice: notice.is_some_and(is_expected) && generation >= recorded_generation && !is_rolled_back,
         }
     }
 
@@ -62,24 +83,16 @@ impl RollbackDetector {
         self.fetch_receipt(shard, Receipt::default(), false).await.is_some() || self.check_shard(shard).is_err()
     }
 
-    /// The published tokens are sent again with each poll, so that they stay queued for as long as a poll does.
     async fn wait_for_shard(&self, shard: ShardId) {
-        loop {
-            let has_answered = tokio::select! {
-                biased;
-                has_answered = self.poll_shard(shard) => has_answered,
-                () = self.present_tokens(shard) => false,
-            };
-            if has_answered {
-                return;
-            }
+        while !self.poll_shard(shard).await {
             sleep(POLL_RETRY_DELAY).await;
         }
     }
 
+    /// That presents them too, so it also follows the return of a silent shard, which may have been restored without a hold.
     pub async fn remove_tokens(&self, membership: &Membership) {
         loop {
-            sleep(CLEANUP_INTERVAL).await;
+            let _ = timeout(CLEANUP_INTERVAL, self.shard_returned.notified()).await;
             if self.is_designated_writer(&membership.get_routes().map)
                 && let Err(error) = self.remove_implied_tokens().await
             {

@@ -30,23 +30,29 @@ impl RollbackDetector {
     {
         loop {
             self.report_bucket_check(list_shards().await).await;
-            sleep(EXCHANGE_INTERVAL).await;
+            // Without the jitter, the offers of a process that cannot read the bucket could win every selection.
+            sleep(EXCHANGE_INTERVAL.mul_f64(0.5 + quirelog_random::draw_value::<f64>())).await;
         }
     }
 
     /// The bucket is read after the verifications have begun, so it has every receipt that was written before the restore.
-    pub(super) async fn report_bucket_check(&self, shards: Vec<ShardId>) {
-        let find_verification = async |shard| Some((shard, self.fetch_history_status(shard).await?.hold_id?));
-        let verifications: Vec<_> =
-            join_all(shards.into_iter().map(find_verification)).await.into_iter().flatten().collect();
-        if verifications.is_empty() || self.verifier.check_mismatch().is_err() {
+    async fn report_bucket_check(&self, shards: Vec<ShardId>) {
+        if self.verifier.check_mismatch().is_err() {
             return;
         }
+        let statuses =
+            join_all(shards.iter().map(|&shard| self.query_history_status(shard, Query::OfferBucketCheck))).await;
+        if !statuses.iter().flatten().any(|status| status.is_selected) {
+            return;
+        }
+        // One read serves the shards that have selected other processes too.
+        let verifications =
+            shards.into_iter().zip(statuses).filter_map(|(shard, status)| Some((shard, status?.hold_id?)));
         let receipts = match self.read_all_receipts().await {
             Ok(receipts) => receipts,
             Err(error) => return tracing::warn!(%error, "shards that may have been restored await the bucket"),
         };
-        let reports = verifications.into_iter().map(|(shard, hold_id)| {
+        let reports = verifications.map(|(shard, hold_id)| {
             let histories = receipts.iter().filter(|(named, _)| *named == shard).map(|(_, known)| *known).collect();
             timeout(SHARD_TIMEOUT, self.store.query(shard, Query::ReportBucketCheck { hold_id, histories }))
         });
@@ -56,14 +62,27 @@ impl RollbackDetector {
 
     /// Returns `None` if the leader does not answer in time.
     pub(super) async fn fetch_history_status(&self, shard: ShardId) -> Option<HistoryStatus> {
-        match timeout(SHARD_TIMEOUT, self.store.query(shard, Query::GetHistoryStatus)).await {
+        self.query_history_status(shard, Query::GetHistoryStatus).await
+    }
+
+    async fn query_history_status(&self, shard: ShardId, query: Query) -> Option<HistoryStatus> {
+        match timeout(SHARD_TIMEOUT, self.store.query(shard, query)).await {
             Ok(Ok(Reply::HistoryStatus(status))) => Some(status),
             _ => None,
         }
     }
 
+    /// An object that cannot be read is tried again in the next call.
+    pub(super) async fn read_available_tokens(&self) -> TokenSets {
+        let mut objects = self.token_sets.lock().await;
+        if let Err(error) = read_listed_tokens(&self.metadata, &mut objects).await {
+            tracing::debug!(%error, "cannot read the receipts of the other processes");
+        }
+        objects.clone()
+    }
+
     async fn read_all_tokens(&self) -> Result<Vec<TokenSet>, BucketError> {
-        let mut objects = self.startup_token_sets.lock().await;
+        let mut objects = self.token_sets.lock().await;
         read_current_tokens(&self.metadata, &mut objects).await?;
         Ok(objects.values().cloned().collect())
     }

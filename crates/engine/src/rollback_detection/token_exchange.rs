@@ -1,8 +1,9 @@
 //! Carries a process's consistency tokens through the bucket when it cannot present them to a shard itself.
 //!
 //! A shard that may have been restored holds all requests for a few seconds, so to every process it is *silent*, as is one
-//! that the process cannot reach. While a shard is silent, a process publishes what it knows of that shard, and presents
-//! to it what the others have published. A process that stops publishes what it knows of every shard.
+//! that the process cannot reach. While a shard is silent, a process publishes what it knows of that shard. A process
+//! that stops publishes what it knows of every shard. Only two kinds of process read those objects: the owner of slot 0, and
+//! one that a shard has selected for its `startup_verification`.
 
 use std::time::Duration;
 
@@ -23,29 +24,17 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl RollbackDetector {
     /// Uses the bucket only while a shard is silent.
-    pub async fn exchange_tokens(&self) {
-        let publish_tokens = async {
-            let mut published_shards = Vec::new();
-            loop {
-                let mut shards = self.collect_tokens(self.wait_for_silent_shards().await);
-                shards.retain(|entry| !published_shards.contains(entry));
-                if self.publish_tokens(shards.clone()).await.is_ok() {
-                    published_shards.retain(|(published, _)| shards.iter().all(|(shard, _)| shard != published));
-                    published_shards.extend(shards);
-                }
-                sleep(EXCHANGE_INTERVAL).await;
+    pub async fn publish_tokens_of_silent_shards(&self) {
+        let mut published_shards = Vec::new();
+        loop {
+            let mut shards = self.collect_tokens(self.wait_for_silent_shards().await);
+            shards.retain(|entry| !published_shards.contains(entry));
+            if self.publish_tokens(shards.clone()).await.is_ok() {
+                published_shards.retain(|(published, _)| shards.iter().all(|(shard, _)| shard != published));
+                published_shards.extend(shards);
             }
-        };
-        let read_tokens = async {
-            loop {
-                self.wait_for_silent_shards().await;
-                if let Err(error) = self.refresh_tokens().await {
-                    tracing::debug!(%error, "cannot read the receipts of the other processes");
-                }
-                sleep(EXCHANGE_INTERVAL).await;
-            }
-        };
-        futures::join!(publish_tokens, read_tokens);
+            sleep(EXCHANGE_INTERVAL).await;
+        }
     }
 
     /// Call it after the process's last acknowledgement.
@@ -69,26 +58,11 @@ impl RollbackDetector {
         })
     }
 
-    /// Sends each published receipt of `shard` to it once. It never returns.
-    pub(super) async fn present_tokens(&self, shard: ShardId) {
-        let (mut receiver, mut presented_histories) = (self.token_sets.subscribe(), Vec::new());
-        loop {
-            for &(named_shard, known) in receiver.borrow_and_update().values().flat_map(|tokens| &tokens.shards) {
-                if named_shard == shard && !presented_histories.contains(&known) {
-                    presented_histories.push(known);
-                    // The shard acts on the query, and the next poll reports the result.
-                    drop(self.store.query(shard, Query::CheckHistory(known)));
-                }
-            }
-            receiver.changed().await.expect("self holds the sender");
-        }
-    }
-
     /// Returns the objects whose receipts the shards include. The shards' next receipts imply those.
     pub(super) async fn find_included_tokens(&self) -> Result<Vec<Path>, BucketError> {
-        self.refresh_tokens().await?;
-        let objects = self.token_sets.borrow().clone();
-        let checks = objects.into_iter().map(async |(path, tokens)| {
+        let identity = self.get_verified_identity()?;
+        let objects = self.read_available_tokens().await.into_iter().filter(|(_, tokens)| tokens.identity == identity);
+        let checks = objects.map(async |(path, tokens)| {
             let check_shard = |(shard, known)| self.store.query(shard, Query::CheckHistory(known));
             try_join_all(tokens.shards.into_iter().map(check_shard)).await.ok().map(|_| path)
         });
@@ -112,23 +86,6 @@ impl RollbackDetector {
         }
         let tokens = TokenSet { identity: self.get_verified_identity()?, shards };
         self.metadata.write_token_set(&tokens).await
-    }
-
-    /// Reads the objects that are new since the last call. One that cannot be read is tried again in the next.
-    async fn refresh_tokens(&self) -> Result<(), BucketError> {
-        let identity = self.get_verified_identity()?;
-        let paths = self.metadata.list_token_sets().await?;
-        self.token_sets.send_modify(|objects| objects.retain(|path, _| paths.contains(path)));
-        let new_paths: Vec<_> = paths.into_iter().filter(|path| !self.token_sets.borrow().contains_key(path)).collect();
-        let reads = new_paths.into_iter().map(async |path| match self.metadata.read_token_set(&path).await {
-            Ok(Some(tokens)) if tokens.identity == identity => {
-                self.token_sets.send_modify(|objects| drop(objects.insert(path, tokens)));
-            }
-            Ok(_) => {}
-            Err(error) => tracing::debug!(%error, "cannot read the receipts of another process"),
-        });
-        join_all(reads).await;
-        Ok(())
     }
 
     /// Fails unless the bucket is known to be the cluster's.

@@ -23,7 +23,7 @@ const MAX_EXTRA_BATCH_COUNT: usize = 6;
 const READ_WINDOW: usize = 8;
 /// An open may preload more than a batch holds, so this is also the number of opens in flight after a failover.
 const OPEN_WINDOW: usize = 16;
-/// A shard holds the checks too, and each published receipt of another process can arrive in a batch of its own.
+/// A shard holds the checks too, and a check with new evidence must not wait behind them.
 const HISTORY_CHECK_WINDOW: usize = 1_024;
 const STAGE_WINDOW: usize = 2;
 const CONTROL_WINDOW: usize = 64;

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -31,6 +32,9 @@ use crate::shard::{MIN_MEMBER_COUNT, Rejection, Votes};
 const MAX_EVENTS_PER_TURN: usize = 4096;
 /// Stale hints can form a cycle, so after this many redirects in a row the driver waits for a probe.
 const MAX_REDIRECT_COUNT: u32 = 2;
+/// A group is probed at every tick for this long. One that has no leader by then lacks a quorum, and every process probes it.
+const ELECTION_DURATION: Duration = Duration::from_secs(2);
+const SLOW_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The channel of events needs no bound of its own: the driver never waits, queues refuse excess calls, and windows
 /// limit responses.
@@ -47,6 +51,19 @@ struct Route {
     /// The leader that another node named last. It may be missing from the map's intended replicas.
     hint: Option<NodeId>,
     redirect_count: u32,
+    /// Since when the group has had calls and no responsive leader.
+    probed_since: Option<Instant>,
+    next_probe_at: Option<Instant>,
+}
+
+impl Route {
+    fn is_probe_due(&mut self, needs_probe: bool, now: Instant) -> bool {
+        self.probed_since = needs_probe.then(|| self.probed_since.unwrap_or(now));
+        self.next_probe_at.take_if(|next_probe_at| now >= *next_probe_at || !needs_probe);
+        let Some(probed_since) = self.probed_since.filter(|_| self.next_probe_at.is_none()) else { return false };
+        self.next_probe_at = (now - probed_since >= ELECTION_DURATION).then_some(now + SLOW_PROBE_INTERVAL);
+        true
+    }
 }
 
 pub(super) struct Driver {
@@ -349,7 +366,10 @@ impl Driver {
             }
             self.ready_queues.insert(key);
         }
-        for group in self.probed_groups.clone() {
+        let is_probe_due = |(&group, route): (&GroupId, &mut Route)| {
+            route.is_probe_due(self.probed_groups.contains(&group), now).then_some(group)
+        };
+        for group in self.routes.iter_mut().filter_map(is_probe_due).collect::<Vec<_>>() {
             self.probe_replicas(group);
         }
     }

@@ -198,6 +198,10 @@ impl Store for StoreClient {
         self.histories.get_receipt_delay()
     }
 
+    fn read_tcp_statistics(&self) -> Option<String> {
+        self.transport.read_tcp_statistics()
+    }
+
     fn attach_receipt_file(&self, path: &Path, publish: ReceiptPublisher) -> io::Result<Vec<Receipt>> {
         self.histories.attach_file(path, publish)
     }

@@ -4,6 +4,7 @@ mod certificates;
 mod connection;
 mod frame;
 mod listener;
+mod loss_meter;
 mod node_certificate;
 mod node_time;
 mod relay;
@@ -18,6 +19,7 @@ pub use frame::{FrameReader, MAX_FRAME_BYTES, encode_frame_header};
 pub use listener::{
     ConnectionHandler, ConnectionId, Listener, Responder, get_cached_descriptor_limit, serve_connection,
 };
+pub use loss_meter::LossMeter;
 pub use node_time::fetch_node_time_ms;
 pub(crate) use response_parts::ResponseDecoder;
 pub use sender::{FrameSender, SendError};

@@ -43,6 +43,8 @@ pub struct KnownHistory {
 pub struct HistoryStatus {
     /// Set while the leader holds all requests and awaits a `Query::ReportBucketCheck` with this id.
     pub hold_id: Option<u64>,
+    /// Whether the sender of `Query::OfferBucketCheck` should make that check. Few are selected, however many offer it.
+    pub is_selected: bool,
     /// A voter that does not answer may be the survivor of a forced recovery, which has replaced this group.
     pub has_absent_voter: bool,
     /// The highest generation in a marker that a process has read and presented to this leader.

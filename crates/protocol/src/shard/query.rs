@@ -80,6 +80,8 @@ pub enum Query {
     ListRefusals {
         session_hash: u64,
     },
+    /// As `GetHistoryStatus`, from a process that can check the bucket. The leader may select it for that.
+    OfferBucketCheck,
 }
 
 impl Query {
@@ -88,7 +90,7 @@ impl Query {
     }
 
     pub fn is_history_status_query(&self) -> bool {
-        matches!(self, Self::GetHistoryStatus | Self::ReportBucketCheck { .. })
+        matches!(self, Self::GetHistoryStatus | Self::OfferBucketCheck | Self::ReportBucketCheck { .. })
     }
 
     /// Whether the log must hold every acknowledged record first. A wake time is polled, so it may be listed late.
@@ -111,6 +113,7 @@ impl Query {
             | Self::ListRefusals { .. }
             | Self::Archive(_)
             | Self::GetHistoryStatus
+            | Self::OfferBucketCheck
             | Self::ReportBucketCheck { .. }
             | Self::ListBulkObjects { .. }
             | Self::CheckHistory(_) => false,

@@ -89,6 +89,7 @@ pub fn create_map(version: u64) -> Arc<ClusterMap> {
         slots: Vec::new(),
         cluster_version: PROTOCOL_VERSION,
         migrations: Arc::default(),
+        server_profiles: Default::default(),
         worker_workflows: Arc::default(),
     })
 }

@@ -66,9 +66,11 @@ impl CrashTable {
 
     /// Call it for each change of the map.
     pub fn record_removals(&mut self, old_map: &ClusterMap, new_map: &ClusterMap) {
-        for (server, info) in old_map.servers.iter().filter(|(server, _)| !new_map.servers.contains_key(server)) {
+        let removed_servers = old_map.servers.iter().filter(|(server, _)| !new_map.servers.contains_key(server));
+        for (index, (server, info)) in removed_servers.enumerate() {
             let ServerRecord { tracked_code, report } = self.servers.remove(server).unwrap_or_default();
-            self.has_unattributed_crash = matches!(report, Some(Report::Unattributed { .. }));
+            self.has_unattributed_crash =
+                matches!(report, Some(Report::Unattributed { .. })) || (index > 0 && self.has_unattributed_crash);
             match report {
                 Some(Report::Attributed) => {}
                 Some(Report::Unattributed { cause }) => self.count_loss(tracked_code, cause),

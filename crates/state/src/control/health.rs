@@ -7,18 +7,27 @@
 
 use std::collections::BTreeMap;
 
-use quirelog_protocol::control::{BucketAccess, ClusterMap, FULL_LOAD, ServerHealth, ServerId};
+use quirelog_protocol::control::{BucketAccess, ClusterMap, ServerId};
+use quirelog_protocol::heartbeat::{FULL_LOAD, HealthState, ServerHealth};
 
 const ROUND_DURATION_MS: u64 = 1_000;
 /// A process's round is slow if its longest round trip exceeds this percentage of the peers' median, plus the margin.
 const SLOW_PERCENT: u64 = 150;
 const SLOW_MARGIN_MS: u64 = 30;
+/// A machine is lossy if it retransmits this multiple of the peers' median share, and at least the minimum. TCP repairs
+/// most losses within the margin above, so any round trip that exceeds the median by the smaller margin then counts.
+const LOSS_MULTIPLE: u64 = 3;
+const MIN_LOSS_PERMILLE: u64 = 3;
+const LOSSY_MARGIN_MS: u64 = 10;
 /// A process is slow after `SLOW_ROUND_COUNT` slow rounds among the last `WINDOW_ROUND_COUNT`.
 const SLOW_ROUND_COUNT: u32 = 4;
 const WINDOW_ROUND_COUNT: u32 = 6;
 /// The consecutive healthy rounds that end an exclusion. The number doubles with each further exclusion.
 const RECOVERY_ROUND_COUNT: u64 = 20;
 const MAX_RECOVERY_DOUBLING_COUNT: u32 = 4;
+/// The consecutive rounds without a slow round trip after which a process that was removed as silent rejoins. A slow or lossy
+/// network causes such silences too, often before it has caused an exclusion.
+const PROBATION_ROUND_COUNT: u32 = 2;
 /// Earlier exclusions, and a process that has stopped reporting, are forgotten after this many rounds.
 const MEMORY_ROUND_COUNT: u64 = 600;
 /// At most one in this many processes is excluded for being slow, but always one of two.
@@ -27,8 +36,8 @@ const SATURATED_LOAD: u64 = FULL_LOAD as u64 * 4 / 5;
 /// A process's access to the bucket, or its lack of it, counts once it has lasted this long.
 const STEADY_ACCESS_MS: u64 = 10_000;
 
+#[derive(Default)]
 pub struct HealthMonitor {
-    stall_timeout_ms: u64,
     round: u64,
     round_ends_at_ms: u64,
     servers: BTreeMap<ServerId, ServerRecord>,
@@ -38,33 +47,53 @@ pub struct HealthMonitor {
 struct ServerRecord {
     /// From the last heartbeat, except that `round_trip_ms` is the maximum of this round.
     health: ServerHealth,
+    is_stalled: bool,
+    has_reported: bool,
     last_report_round: u64,
     /// A bit for each round of the window. The lowest is the last.
     slow_rounds: u32,
+    /// In the last round.
+    is_lossy: bool,
     healthy_round_count: u64,
     exclusion_count: u32,
     is_excluded: bool,
+    /// The rounds that remain.
+    probation_round_count: u32,
     bucket_access: Option<BucketAccess>,
 }
 
 impl HealthMonitor {
-    pub fn new(stall_timeout_ms: u64) -> Self {
-        Self { stall_timeout_ms, round: 0, round_ends_at_ms: 0, servers: BTreeMap::new() }
-    }
-
-    pub fn record_health(&mut self, server: ServerId, health: ServerHealth) {
+    pub fn record_health(&mut self, server: ServerId, health: ServerHealth, is_stalled: bool) {
         let record = self.servers.entry(server).or_default();
+        match Some(health.state).filter(|_| !std::mem::replace(&mut record.has_reported, true)) {
+            Some(HealthState::Excluded) => (record.is_excluded, record.exclusion_count) = (true, 1),
+            Some(HealthState::OnProbation) => record.probation_round_count = PROBATION_ROUND_COUNT,
+            _ => {}
+        }
         record.health = ServerHealth { round_trip_ms: health.round_trip_ms.max(record.health.round_trip_ms), ..health };
-        record.last_report_round = self.round;
+        (record.is_stalled, record.last_report_round) = (is_stalled, self.round);
     }
 
     pub fn record_bucket_access(&mut self, server: ServerId, access: BucketAccess) {
         self.servers.entry(server).and_modify(|record| record.bucket_access = Some(access));
     }
 
-    /// Whether a round of the window was slow. That is relative to the median, so it is rare for many processes at once.
-    pub fn is_suspected(&self, server: ServerId) -> bool {
-        self.servers.get(&server).is_some_and(|record| record.slow_rounds != 0)
+    /// A suspicion is relative to the median, so it is rare for many processes at once.
+    pub fn get_state(&self, server: ServerId) -> HealthState {
+        match self.servers.get(&server) {
+            Some(record) if record.is_excluded => HealthState::Excluded,
+            Some(record) if record.probation_round_count > 0 => HealthState::OnProbation,
+            Some(record) if record.slow_rounds != 0 || record.is_lossy => HealthState::Suspected,
+            _ => HealthState::Healthy,
+        }
+    }
+
+    pub fn start_probation(&mut self, server: ServerId) {
+        self.servers.entry(server).and_modify(|record| record.probation_round_count = PROBATION_ROUND_COUNT);
+    }
+
+    pub fn is_on_probation(&self, server: ServerId) -> bool {
+        self.servers.get(&server).is_some_and(|record| record.probation_round_count > 0)
     }
 
     pub fn is_excluded(&self, server: ServerId) -> bool {
@@ -75,8 +104,11 @@ impl HealthMonitor {
     pub fn update_exclusions(&mut self, now_ms: u64, map: &ClusterMap, live_servers: impl Iterator<Item = ServerId>) {
         // A removal would end an operator's drain.
         let is_draining = |server: &ServerId| map.servers.get(server).is_some_and(|info| info.is_draining);
-        let candidates: Vec<_> =
-            live_servers.filter(|server| self.servers.contains_key(server) && !is_draining(server)).collect();
+        let candidates: Vec<_> = live_servers.filter(|server| !is_draining(server)).collect();
+        // A member that a new leader has yet to hear counts as serving, or an excluded process would return in its stead.
+        for &server in &candidates {
+            self.servers.entry(server).or_insert(ServerRecord { last_report_round: self.round, ..Default::default() });
+        }
         if now_ms >= self.round_ends_at_ms {
             self.round_ends_at_ms = now_ms + ROUND_DURATION_MS;
             self.finish_round(&candidates);
@@ -90,6 +122,12 @@ impl HealthMonitor {
                 record.is_excluded = is_excluded;
             });
         }
+        // A process of unknown health is better than none.
+        if !candidates.iter().any(|server| map.servers.contains_key(server) && !self.is_excluded(*server)) {
+            for server in &candidates {
+                self.servers.entry(*server).and_modify(|record| record.probation_round_count = 0);
+            }
+        }
     }
 
     fn should_exclude(&self, server: ServerId, candidates: &[ServerId]) -> bool {
@@ -98,14 +136,18 @@ impl HealthMonitor {
         let doubling_count = record.exclusion_count.saturating_sub(1).min(MAX_RECOVERY_DOUBLING_COUNT);
         let is_recovering = record.is_excluded && record.healthy_round_count < RECOVERY_ROUND_COUNT << doubling_count;
         let lacks_bucket = self.lacks_bucket_of_peers(server, candidates);
-        if !self.is_stalled(record) && !is_slow && !is_recovering && !lacks_bucket {
+        if !record.is_stalled && !is_slow && !is_recovering && !lacks_bucket {
             return false;
         }
         let peers = candidates.iter().filter(|&&peer| peer != server).map(|peer| &self.servers[peer]);
-        let (serving, unavailable): (Vec<_>, Vec<_>) =
-            peers.partition(|peer| !peer.is_excluded && !self.is_stalled(peer));
-        if serving.is_empty() || self.is_stalled(record) {
-            return !serving.is_empty();
+        let (serving, unavailable): (Vec<_>, Vec<_>) = peers.partition(|peer| !peer.is_excluded && !peer.is_stalled);
+        if serving.is_empty() {
+            return false;
+        }
+        if record.is_stalled {
+            // If most processes stall, the cause is a common one, and the rest could not take their load.
+            let excluded_count = unavailable.iter().filter(|peer| peer.is_excluded && peer.is_stalled).count();
+            return excluded_count < candidates.len().div_ceil(2);
         }
         // Slow steps are better than an overload of the other processes.
         let total_load: u64 = serving.iter().chain([&record]).map(|record| u64::from(record.health.load)).sum();
@@ -121,7 +163,7 @@ impl HealthMonitor {
         let is_failing = |access: &BucketAccess| !access.has_access && access.first_check_age_ms >= STEADY_ACCESS_MS;
         let Some(own) = self.servers[&server].bucket_access.filter(is_failing) else { return false };
         let records = candidates.iter().map(|peer| &self.servers[peer]);
-        let serving = records.filter(|peer| !peer.is_excluded && !self.is_stalled(peer));
+        let serving = records.filter(|peer| !peer.is_excluded && !peer.is_stalled);
         let peers = serving.filter_map(|peer| peer.bucket_access).filter(|access| !is_failing(access));
         let min_age_ms = own.last_check_age_ms.saturating_add(STEADY_ACCESS_MS);
         let (steady, unsteady): (Vec<_>, Vec<_>) = peers.partition(|access| access.first_check_age_ms >= min_age_ms);
@@ -129,28 +171,39 @@ impl HealthMonitor {
         steady.len() > unsteady.len() || (self.servers[&server].is_excluded && !steady.is_empty())
     }
 
-    fn is_stalled(&self, record: &ServerRecord) -> bool {
-        u64::from(record.health.stall_ms) >= self.stall_timeout_ms
+    /// For a process above it, this is the median of the others, or the higher of the two middle values.
+    fn compute_median(&self, candidates: &[ServerId], get_value: fn(&ServerHealth) -> u32) -> u64 {
+        let mut values: Vec<_> = candidates.iter().map(|server| get_value(&self.servers[server].health)).collect();
+        values.sort_unstable();
+        values.get(candidates.len().saturating_sub(1) / 2).copied().unwrap_or(0).into()
     }
 
     fn finish_round(&mut self, candidates: &[ServerId]) {
-        let mut round_trips_ms: Vec<_> =
-            candidates.iter().map(|server| u64::from(self.servers[server].health.round_trip_ms)).collect();
-        round_trips_ms.sort_unstable();
-        // For a process above it, this is the median of the others, or the higher of the two middle values.
-        let median_ms = round_trips_ms.get(candidates.len().saturating_sub(1) / 2).copied().unwrap_or(0);
-        let (round, stall_timeout_ms) = (self.round, self.stall_timeout_ms);
+        let median_ms = self.compute_median(candidates, |health| health.round_trip_ms);
+        let median_loss_permille = self.compute_median(candidates, |health| health.loss_permille);
+        let round = self.round;
         self.round += 1;
         self.servers.retain(|_, record| {
             let round_trip_ms = u64::from(std::mem::take(&mut record.health.round_trip_ms));
-            let is_slow = round_trip_ms > median_ms * SLOW_PERCENT / 100 + SLOW_MARGIN_MS
-                && u64::from(record.health.load) < SATURATED_LOAD;
-            let is_responsive =
-                record.last_report_round == round && u64::from(record.health.stall_ms) < stall_timeout_ms;
+            record.is_lossy =
+                u64::from(record.health.loss_permille) >= MIN_LOSS_PERMILLE.max(LOSS_MULTIPLE * median_loss_permille);
+            let max_round_trip_ms = match record.is_lossy {
+                true => median_ms + LOSSY_MARGIN_MS,
+                false => median_ms * SLOW_PERCENT / 100 + SLOW_MARGIN_MS,
+            };
+            let is_slow = round_trip_ms > max_round_trip_ms && u64::from(record.health.load) < SATURATED_LOAD;
+            let is_responsive = record.last_report_round == round && !record.is_stalled;
             // One slow round alone is noise, which must not keep a process excluded.
             let is_healthy = is_responsive && !(is_slow && record.slow_rounds != 0);
             record.slow_rounds = (record.slow_rounds << 1 | u32::from(is_slow)) % (1 << WINDOW_ROUND_COUNT);
             record.healthy_round_count = if is_healthy { record.healthy_round_count + 1 } else { 0 };
+            if record.probation_round_count > 0 {
+                // A process that is slow this often and not excluded is needed by its peers.
+                let is_needed = record.slow_rounds.count_ones() > SLOW_ROUND_COUNT && !record.is_excluded;
+                let has_passed = is_responsive && (!is_slow || is_needed);
+                record.probation_round_count =
+                    if has_passed { record.probation_round_count - 1 } else { PROBATION_ROUND_COUNT };
+            }
             if record.healthy_round_count >= MEMORY_ROUND_COUNT {
                 record.exclusion_count = 0;
             }

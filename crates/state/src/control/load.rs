@@ -8,7 +8,8 @@
 use std::collections::BTreeMap;
 
 use quirelog_format::{SLOT_COUNT, SlotId};
-use quirelog_protocol::control::{FULL_LOAD, ServerId, SlotMove};
+use quirelog_protocol::control::{ServerId, SlotMove};
+use quirelog_protocol::heartbeat::FULL_LOAD;
 
 use super::ControlMachine;
 use super::slots::group_slots_by_server;

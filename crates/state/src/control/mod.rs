@@ -6,12 +6,15 @@
 
 mod alignment;
 mod crash_table;
+mod delays;
 mod disk_monitor;
 mod health;
 mod load;
+mod membership;
 mod placement;
 mod returning;
 mod sequenced;
+mod shard_reports;
 mod slots;
 mod supervisor;
 mod versions;
@@ -21,8 +24,8 @@ use std::sync::Arc;
 
 use quirelog_format::{ClusterIdentity, SLOT_COUNT, SlotId, skip_to_next_generation};
 use quirelog_protocol::control::{
-    ClusterMap, ClusterSettings, ControlCommand, ControlReply, NodeId, RecordedLocation, ServerId, ServerInfo,
-    SlotAssignment, SlotMove, StoreInfo,
+    ClusterMap, ClusterSettings, ControlCommand, ControlReply, NewServer, NodeId, RecordedLocation, ServerId,
+    ServerInfo, SlotAssignment, SlotMove, StoreInfo,
 };
 use quirelog_protocol::disk_usage::DiskUsage;
 use quirelog_protocol::shard::Rejection;
@@ -32,7 +35,9 @@ use serde::{Deserialize, Serialize};
 use self::crash_table::CrashTable;
 use self::placement::{REPLICA_COUNT, list_healthy_nodes, place_replicas};
 use self::sequenced::{LastChanges, Refusals};
-use self::slots::{assign_slot, is_accepting_slots, plan_count_moves, reassign_orphaned_slots};
+use self::slots::{
+    assign_slot, is_accepting_slots, list_servers_of_failing_zones, plan_count_moves, reassign_orphaned_slots,
+};
 pub use self::supervisor::{ControlSupervisor, SupervisorConfig};
 pub use self::versions::{Member, MemberVersions};
 use crate::shard::ensure_valid;
@@ -49,6 +54,7 @@ const CRASH_TABLE_KEY: &[u8] = b"x";
 const MIGRATIONS_KEY: &[u8] = b"m";
 const WORKER_WORKFLOWS_KEY: &[u8] = b"u";
 const DISK_USAGE_KEY: &[u8] = b"d";
+const SERVER_PROFILES_KEY: &[u8] = b"z";
 const MIN_SHARD_BUDGET_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,6 +106,7 @@ impl ControlMachine {
             cluster_version: VersionRange::get_supported().max,
             migrations: Arc::default(),
             worker_workflows: Arc::default(),
+            server_profiles: BTreeMap::new(),
         };
         let lost_stores = BTreeSet::new();
         place_replicas(&mut map, &lost_stores, &DiskUsage::default());
@@ -146,6 +153,9 @@ impl ControlMachine {
         if let Some(value) = storage.get(WORKER_WORKFLOWS_KEY)? {
             Arc::make_mut(&mut machine.map).worker_workflows = decode_value(WORKER_WORKFLOWS_KEY, value)?;
         }
+        if let Some(value) = storage.get(SERVER_PROFILES_KEY)? {
+            Arc::make_mut(&mut machine.map).server_profiles = decode_value(SERVER_PROFILES_KEY, value)?;
+        }
         Ok(Some(machine))
     }
 
@@ -181,6 +191,7 @@ impl ControlMachine {
                 .chain(location)
                 .chain(migrations)
                 .chain(worker_workflows)
+                .chain([encode_value(SERVER_PROFILES_KEY.to_vec(), &machine.map.server_profiles)])
                 .chain([encode_value(DISK_USAGE_KEY.to_vec(), &machine.disk_usage)])
                 .chain([encode_value(CRASH_TABLE_KEY.to_vec(), &machine.crash_table)])
         });
@@ -260,6 +271,7 @@ impl ControlMachine {
         map.version = skip_to_next_generation(map.version);
         map.slots.fill(SlotAssignment { server: None, version: map.version });
         map.servers.clear();
+        map.server_profiles.clear();
         self.pinned_slots.clear();
         self.crash_table = CrashTable::default();
         self.is_starting = true;
@@ -273,15 +285,18 @@ impl ControlMachine {
 
     fn change_map(&mut self, map: &mut ClusterMap, command: ControlCommand) -> Result<(), Rejection> {
         match command {
-            ControlCommand::AddServer { server, info } => self.add_server(map, server, info),
+            ControlCommand::AddServer { server, info } => self.change_servers(map, &[], vec![(server, info)]),
+            ControlCommand::ChangeServers { removed, added } => {
+                let profiles = added.iter().map(|new| (new.server, new.profile.clone()));
+                map.server_profiles.extend(profiles);
+                let added = added.into_iter().map(|NewServer { server, info, .. }| (server, info));
+                self.change_servers(map, &removed, added.collect());
+            }
             ControlCommand::DrainServer(server) => {
                 map.servers.entry(server).and_modify(|info| info.is_draining = true);
-                self.reassign_slots(map);
+                self.reassign_slots(map, &BTreeSet::new());
             }
-            ControlCommand::RemoveServer(server) => {
-                map.servers.remove(&server);
-                self.reassign_slots(map);
-            }
+            ControlCommand::RemoveServer(server) => self.change_servers(map, &[server], Vec::new()),
             ControlCommand::MoveSlot { slot, server_name } => {
                 ensure_valid!(slot.0 < SLOT_COUNT, "slot {slot} is not below {SLOT_COUNT}");
                 let target = map.servers.iter().find(|(_, info)| info.name == server_name && !info.is_draining);
@@ -363,21 +378,29 @@ impl ControlMachine {
         Ok(())
     }
 
-    fn add_server(&mut self, map: &mut ClusterMap, server: ServerId, info: ServerInfo) {
-        if map.servers.contains_key(&server) {
-            return;
+    fn change_servers(&mut self, map: &mut ClusterMap, removed: &[ServerId], added: Vec<(ServerId, ServerInfo)>) {
+        let avoided_servers = list_servers_of_failing_zones(map, removed);
+        map.servers.retain(|server, _| !removed.contains(server));
+        let mut has_new_server = false;
+        for (server, info) in added {
+            if !map.servers.contains_key(&server) {
+                map.servers.retain(|_, known| known.name != info.name);
+                map.servers.insert(server, info);
+                has_new_server = true;
+            }
         }
-        map.servers.retain(|_, known| known.name != info.name);
-        map.servers.insert(server, info);
-        self.reassign_slots(map);
-        if self.is_starting {
+        map.server_profiles.retain(|server, _| map.servers.contains_key(server));
+        if has_new_server || !removed.is_empty() {
+            self.reassign_slots(map, &avoided_servers);
+        }
+        if has_new_server && self.is_starting {
             let moves = plan_count_moves(map, |slot| !self.pinned_slots.contains_key(&slot), usize::MAX);
             self.apply_moves(map, &moves);
         }
     }
 
-    fn reassign_slots(&mut self, map: &mut ClusterMap) {
-        reassign_orphaned_slots(map);
+    fn reassign_slots(&mut self, map: &mut ClusterMap, avoided_servers: &BTreeSet<ServerId>) {
+        reassign_orphaned_slots(map, avoided_servers);
         self.pinned_slots.retain(|slot, _| map.slots[usize::from(slot.0)].version != map.version);
         self.is_starting |= map.servers.values().all(|info| info.is_draining);
     }

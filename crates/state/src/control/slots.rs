@@ -1,7 +1,7 @@
 //! Assigning slots to servers by count. Every server gets slots of every shard, so that its failure, or a shard's,
 //! touches the others evenly.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quirelog_format::{SLOT_COUNT, SlotId};
 use quirelog_protocol::control::{ClusterMap, ServerId, SlotAssignment, SlotMove};
@@ -34,11 +34,25 @@ pub fn group_slots_by_server(map: &ClusterMap) -> BTreeMap<ServerId, Vec<SlotId>
     groups
 }
 
+/// Returns the processes of each zone that loses several and at least half of its processes with `removed`. The rest may
+/// be about to fail too.
+pub fn list_servers_of_failing_zones(map: &ClusterMap, removed: &[ServerId]) -> BTreeSet<ServerId> {
+    let mut zones = BTreeMap::<&str, Vec<ServerId>>::new();
+    map.servers.keys().for_each(|&server| zones.entry(map.get_server_zone(server)).or_default().push(server));
+    let is_failing = |servers: &Vec<ServerId>| {
+        servers.iter().filter(|server| removed.contains(server)).count() >= servers.len().div_ceil(2).max(2)
+    };
+    zones.into_values().filter(is_failing).flatten().collect()
+}
+
 /// Distributes the slots of absent and draining servers round-robin. Filling the emptiest server first would send all
-/// the cold opens to one that has just joined.
-pub fn reassign_orphaned_slots(map: &mut ClusterMap) {
+/// the cold opens to one that has just joined. `avoided_servers` get slots only if no other server can.
+pub fn reassign_orphaned_slots(map: &mut ClusterMap, avoided_servers: &BTreeSet<ServerId>) {
     let groups = group_slots_by_server(map);
     let mut targets: Vec<ServerId> = groups.keys().copied().collect();
+    if targets.iter().any(|server| !avoided_servers.contains(server)) {
+        targets.retain(|server| !avoided_servers.contains(server));
+    }
     targets.sort_by_key(|server| groups[server].len());
     // With no other server, a draining one keeps serving until it is removed.
     let is_kept =

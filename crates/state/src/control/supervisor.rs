@@ -1,29 +1,25 @@
 //! The timing decisions of the control group's leader: failure detection and gradual rebalancing.
-//!
-//! Silence is measured only over time in which this leader was running. A new leader, or one that was paused, has
-//! heard nothing for reasons of its own, so it gives everyone a full timeout. So does one that hears no server at all:
-//! it may be the one that is cut off, and there would be no server to give the slots to.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU16;
 
 use quirelog_format::{SLOT_COUNT, SlotId};
-use quirelog_protocol::control::{
-    BucketAccess, ControlCommand, ControlReply, NodeId, ServerHealth, ServerId, ServerInfo,
-};
+use quirelog_protocol::control::{BucketAccess, ControlCommand, ControlReply, NodeId, ServerId};
+use quirelog_protocol::heartbeat::{Heartbeat, HeartbeatReply};
 
 use super::ControlMachine;
 use super::alignment::plan_alignment_moves;
 use super::disk_monitor::DiskMonitor;
-use super::health::HealthMonitor;
 use super::load::LoadBalancer;
+use super::membership::MembershipMonitor;
 use super::returning::FormerOwners;
+use super::shard_reports::ShardReports;
 use super::slots::plan_count_moves;
 
 /// A longer gap between ticks means that the leader was paused.
-const MAX_TICK_GAP_MS: u64 = 300;
+pub(super) const MAX_TICK_GAP_MS: u64 = 300;
 /// The delay before a command that has not taken effect is proposed again.
-const RETRY_DELAY_MS: u64 = 500;
+pub(super) const RETRY_DELAY_MS: u64 = 500;
 /// Startup ends when the number of servers has not changed for this long.
 const STARTUP_TIMEOUT_MS: u64 = 5_000;
 const REBALANCE_INTERVAL_MS: u64 = 1_000;
@@ -33,7 +29,7 @@ const SLOT_PIN_TIMEOUT_MS: u64 = 600_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct SupervisorConfig {
-    /// Silence after which a serving process is removed. A stall of its workers may last twice as long.
+    /// Silence after which a serving process is removed, unless live processes have lately had long delays.
     pub server_timeout_ms: u64,
     /// Silence after which a store node's replicas are placed elsewhere.
     pub store_timeout_ms: u64,
@@ -45,25 +41,15 @@ pub struct SupervisorConfig {
 
 impl Default for SupervisorConfig {
     fn default() -> Self {
-        Self { server_timeout_ms: 800, store_timeout_ms: 300_000, shards_per_server: None }
+        Self { server_timeout_ms: 600, store_timeout_ms: 300_000, shards_per_server: None }
     }
-}
-
-struct ServerContact {
-    heard_at_ms: u64,
-    /// From the last heartbeat.
-    info: Option<ServerInfo>,
-    is_disconnected: bool,
 }
 
 /// Create one each time the replica becomes the leader. Times are from a monotonic clock.
 pub struct ControlSupervisor {
     config: SupervisorConfig,
     last_tick_ms: Option<u64>,
-    last_heartbeat_ms: u64,
-    servers: BTreeMap<ServerId, ServerContact>,
-    /// The last drained process of each name. One that was silent meanwhile does not know of its drain.
-    drained_servers: BTreeMap<String, ServerId>,
+    servers: MembershipMonitor,
     /// When each store node's silence began, and whether a message began it.
     stores: BTreeMap<NodeId, (u64, bool)>,
     /// When each slot pin, by its map version, was first seen.
@@ -73,7 +59,7 @@ pub struct ControlSupervisor {
     next_rebalance_ms: u64,
     former_owners: FormerOwners,
     load_balancer: LoadBalancer,
-    health_monitor: HealthMonitor,
+    pub shard_reports: ShardReports,
     pub disk_monitor: DiskMonitor,
     recent_proposals: Vec<(u64, ControlCommand)>,
 }
@@ -83,43 +69,33 @@ impl ControlSupervisor {
         Self {
             config,
             last_tick_ms: None,
-            last_heartbeat_ms: 0,
-            servers: BTreeMap::new(),
-            drained_servers: BTreeMap::new(),
+            servers: MembershipMonitor::new(config.server_timeout_ms),
             stores: BTreeMap::new(),
             pin_start_times_ms: BTreeMap::new(),
             membership: (0, 0),
             next_rebalance_ms: 0,
             former_owners: FormerOwners::default(),
             load_balancer: LoadBalancer::new(),
-            health_monitor: HealthMonitor::new(config.server_timeout_ms.saturating_mul(2)),
+            shard_reports: ShardReports::default(),
             disk_monitor: DiskMonitor::default(),
             recent_proposals: Vec::new(),
         }
     }
 
-    pub fn record_heartbeat(
-        &mut self,
-        now_ms: u64,
-        server: ServerId,
-        info: ServerInfo,
-        load: &[(SlotId, u32)],
-        health: ServerHealth,
-    ) -> ControlReply {
-        self.last_heartbeat_ms = now_ms;
-        self.servers.insert(server, ServerContact { heard_at_ms: now_ms, info: Some(info), is_disconnected: false });
-        self.load_balancer.record_load(load);
-        self.health_monitor.record_health(server, health);
-        ControlReply::Heartbeat { is_suspected: self.health_monitor.is_suspected(server) }
+    pub fn record_heartbeat(&mut self, now_ms: u64, heartbeat: Heartbeat) -> ControlReply {
+        self.load_balancer.record_load(&heartbeat.load);
+        let notices = heartbeat.requests_notices.then(|| self.shard_reports.list_notices(now_ms, heartbeat.server));
+        let state = self.servers.record_heartbeat(now_ms, heartbeat);
+        ControlReply::Heartbeat(HeartbeatReply { state, notices: notices.unwrap_or_default() })
     }
 
     pub fn record_bucket_access(&mut self, server: ServerId, access: BucketAccess) {
-        self.health_monitor.record_bucket_access(server, access);
+        self.servers.health_monitor.record_bucket_access(server, access);
     }
 
     /// The connection that carried the last heartbeat of `server` has closed.
     pub fn record_disconnect(&mut self, server: ServerId) {
-        self.servers.entry(server).or_insert(ServerContact::new(0)).is_disconnected = true;
+        self.servers.record_disconnect(server);
     }
 
     /// Call for any message from store node `node`, and for the leader's own node.
@@ -131,17 +107,13 @@ impl ControlSupervisor {
     /// commands to propose.
     pub fn tick(&mut self, now_ms: u64, machine: &ControlMachine) -> Vec<ControlCommand> {
         let gap_ms = self.last_tick_ms.replace(now_ms).map_or(0, |last_tick_ms| now_ms.saturating_sub(last_tick_ms));
-        if gap_ms.max(now_ms.saturating_sub(self.last_heartbeat_ms)) > MAX_TICK_GAP_MS {
-            self.servers.values_mut().for_each(|contact| contact.heard_at_ms = now_ms);
-        }
         if gap_ms > MAX_TICK_GAP_MS {
             self.stores
                 .values_mut()
                 .for_each(|(silent_since_ms, _)| *silent_since_ms = now_ms.min(*silent_since_ms + gap_ms));
         }
 
-        let mut commands = Vec::new();
-        self.check_servers(now_ms, machine, &mut commands);
+        let mut commands = self.servers.plan_changes(now_ms, gap_ms, &machine.map);
         commands.extend(self.disk_monitor.plan_update(now_ms, machine));
         self.check_stores(now_ms, machine, &mut commands);
         self.check_slot_pins(now_ms, machine, &mut commands);
@@ -153,53 +125,6 @@ impl ControlSupervisor {
         commands.retain(|command| self.recent_proposals.iter().all(|(_, proposed)| proposed != command));
         self.recent_proposals.extend(commands.iter().map(|command| (now_ms, command.clone())));
         commands
-    }
-
-    fn check_servers(&mut self, now_ms: u64, machine: &ControlMachine, commands: &mut Vec<ControlCommand>) {
-        let members = &machine.map.servers;
-        for (&server, info) in members {
-            if info.is_draining {
-                self.drained_servers.insert(info.name.clone(), server);
-            }
-            self.servers.entry(server).or_insert(ServerContact::new(now_ms));
-        }
-        let timeout_ms = self.config.server_timeout_ms;
-        let is_alive = |contact: &ServerContact| {
-            !contact.is_disconnected && now_ms.saturating_sub(contact.heard_at_ms) < timeout_ms
-        };
-        // A drained process takes no slots, even if the map lacks it or it has missed its drain, so it is nobody's peer.
-        let is_peer = |server: &ServerId, contact: &ServerContact| {
-            let is_drained =
-                |info: &ServerInfo| info.is_draining || self.drained_servers.get(&info.name) == Some(server);
-            is_alive(contact) && !contact.info.as_ref().is_some_and(is_drained)
-        };
-        let live_servers =
-            self.servers.iter().filter(|(server, contact)| is_peer(server, contact)).map(|(&server, _)| server);
-        self.health_monitor.update_exclusions(now_ms, &machine.map, live_servers);
-        self.servers.retain(|&server, contact| {
-            let is_alive = is_alive(contact);
-            let may_serve = is_alive && !self.health_monitor.is_excluded(server);
-            let member = members.get(&server);
-            match (member, &contact.info) {
-                (Some(_), _) if !may_serve => commands.push(ControlCommand::RemoveServer(server)),
-                (Some(member), Some(info)) if info.is_draining && !member.is_draining => {
-                    commands.push(ControlCommand::DrainServer(server));
-                }
-                (None, Some(info)) if self.drained_servers.get(&info.name) == Some(&server) => {}
-                // Waiting for a namesake to go keeps two live processes from replacing each other in turn.
-                (None, Some(info))
-                    if may_serve && !info.is_draining && members.values().all(|member| member.name != info.name) =>
-                {
-                    commands.push(ControlCommand::AddServer { server, info: info.clone() });
-                }
-                _ => {}
-            }
-            // Only a later heartbeat may register a member again after its removal.
-            if member.is_some() {
-                contact.info.take_if(|info| !info.is_draining);
-            }
-            is_alive || member.is_some()
-        });
     }
 
     fn check_stores(&mut self, now_ms: u64, machine: &ControlMachine, commands: &mut Vec<ControlCommand>) {
@@ -260,11 +185,5 @@ impl ControlSupervisor {
         if !moves.is_empty() {
             commands.push(ControlCommand::RebalanceSlots(moves));
         }
-    }
-}
-
-impl ServerContact {
-    fn new(heard_at_ms: u64) -> Self {
-        Self { heard_at_ms, info: None, is_disconnected: false }
     }
 }

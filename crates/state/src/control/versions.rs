@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quirelog_protocol::control::{
-    ClusterMap, ClusterSettings, ControlCommand, NodeId, ServerId, ServerInfo, SlotAssignment, StoreInfo,
+    ClusterMap, ClusterSettings, ControlCommand, NodeId, ServerId, ServerInfo, ServerProfile, SlotAssignment, StoreInfo,
 };
 use quirelog_protocol::migration_catalog::MigrationCatalog;
 use quirelog_protocol::worker_workflows::WorkerWorkflows;
@@ -33,6 +33,8 @@ struct StoredMap {
     migrations: Arc<MigrationCatalog>,
     #[serde(skip)]
     worker_workflows: Arc<WorkerWorkflows>,
+    #[serde(skip)]
+    server_profiles: BTreeMap<ServerId, ServerProfile>,
 }
 
 pub(super) fn serialize_map<S: Serializer>(map: &Arc<ClusterMap>, serializer: S) -> Result<S::Ok, S::Error> {

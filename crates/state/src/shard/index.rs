@@ -152,6 +152,11 @@ impl SessionIndex {
         is_any_due.then(|| self.search_wake_times(slot, until_ms)).into_iter().flatten()
     }
 
+    /// Returns the first wake time of each slot that has one, in no order.
+    pub fn iterate_earliest_wake_times(&self) -> impl Iterator<Item = (SlotId, u64)> {
+        self.earliest_wake_times_ms.iter().map(|(&slot, &wake_at_ms)| (slot, wake_at_ms))
+    }
+
     fn search_wake_times(&self, slot: SlotId, until_ms: u64) -> impl Iterator<Item = (u64, SessionUid)> {
         self.by_wake_time
             .range((slot, 0, SessionUid(0))..=(slot, until_ms, SessionUid(u64::MAX)))

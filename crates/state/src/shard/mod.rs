@@ -29,6 +29,7 @@ mod read;
 mod refusals;
 mod repair;
 mod replay;
+mod report;
 mod session;
 mod snapshots;
 mod state_hash;

@@ -50,7 +50,9 @@ impl ShardMachine {
             Query::ListPins(id) => Reply::Pins(self.list_pins(id)),
             Query::Archive(query) => return self.query_archive(query),
             // A store node answers these before they reach the machine.
-            Query::GetHistoryStatus | Query::ReportBucketCheck { .. } => Reply::HistoryStatus(Default::default()),
+            Query::GetHistoryStatus | Query::OfferBucketCheck | Query::ReportBucketCheck { .. } => {
+                Reply::HistoryStatus(Default::default())
+            }
             Query::ListBulkObjects { after, limit } => {
                 Reply::BulkObjects(self.list_bulk_objects(*after, *limit as usize))
             }

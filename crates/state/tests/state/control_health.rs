@@ -1,12 +1,13 @@
 //! Which serving processes lose their slots for being stalled, slow or without the bucket.
 
-use quirelog_protocol::control::{
-    BucketAccess, ControlCommand, ControlReply, FULL_LOAD, ServerHealth, ServerId, ServerInfo,
-};
+use quirelog_protocol::control::{BucketAccess, ControlCommand, ControlReply, ServerId, ServerInfo};
+use quirelog_protocol::heartbeat::{FULL_LOAD, HealthState, Heartbeat, HeartbeatReply, ServerHealth};
+use quirelog_state::{ControlSupervisor, SupervisorConfig};
 
 use crate::control_slots::{Cluster, create_server_info};
 
-const HEALTHY: ServerHealth = ServerHealth { round_trip_ms: 1, stall_ms: 0, load: 0 };
+const HEALTHY: ServerHealth =
+    ServerHealth { round_trip_ms: 1, stall_ms: 0, load: 0, loss_permille: 0, state: HealthState::Healthy };
 const SLOW: ServerHealth = ServerHealth { round_trip_ms: 51, ..HEALTHY };
 const STALLED: ServerHealth = ServerHealth { stall_ms: 1_600, ..HEALTHY };
 
@@ -61,11 +62,12 @@ fn nothing_moves_when_most_servers_are_slow_or_all_are_stalled() {
 
 #[test]
 fn only_a_server_that_is_slower_than_its_peers_is_asked_for_more_heartbeats() {
-    for (health, is_suspected) in [([SLOW, HEALTHY, HEALTHY], true), ([SLOW; 3], false)] {
+    for (health, state) in [([SLOW, HEALTHY, HEALTHY], HealthState::Suspected), ([SLOW; 3], HealthState::Healthy)] {
         let mut cluster = Cluster::start(3);
         cluster.run_with_health(1_000, &health);
-        let reply = cluster.supervisor.record_heartbeat(cluster.now_ms, ServerId(0), create_server_info(0), &[], SLOW);
-        assert_eq!(reply, ControlReply::Heartbeat { is_suspected });
+        let heartbeat = Heartbeat { health: SLOW, ..Heartbeat::new(ServerId(0), create_server_info(0)) };
+        let reply = cluster.supervisor.record_heartbeat(cluster.now_ms, heartbeat);
+        assert_eq!(reply, ControlReply::Heartbeat(HeartbeatReply { state, notices: Vec::new() }));
     }
 }
 
@@ -123,6 +125,74 @@ fn silence_does_not_end_an_exclusion() {
     cluster.run_for(30_000);
     cluster.live_servers.insert(0, info);
     cluster.assert_stable(&[SLOW]);
+}
+
+#[test]
+fn new_leader_continues_an_exclusion_that_the_server_reports() {
+    for server_count in [2, 3] {
+        let mut cluster = Cluster::start(server_count);
+        assert_eq!(cluster.run_with_health(5_000, &[SLOW]), [0]);
+        cluster.supervisor = ControlSupervisor::new(SupervisorConfig::default());
+        // The excluded server sends heartbeats more often, so it finds the new leader first.
+        let (excluded, members) =
+            (ServerHealth { state: HealthState::Excluded, ..SLOW }, cluster.live_servers.split_off(&1));
+        assert_eq!(cluster.run_with_health(100, &[excluded]), [0]);
+        cluster.live_servers.extend(members);
+        cluster.assert_stable(&[excluded]);
+        assert!(cluster.run_with_health(25_000, &[]).is_empty());
+    }
+}
+
+#[test]
+fn slow_server_that_is_removed_as_silent_before_its_exclusion_does_not_rejoin() {
+    let mut cluster = Cluster::start(3);
+    let info = cluster.live_servers.remove(&0).unwrap();
+    cluster.run_for(7_000);
+    cluster.live_servers.insert(0, info);
+    cluster.assert_stable(&[SLOW]);
+}
+
+#[test]
+fn probation_ends_if_the_server_is_needed() {
+    let set_load = |health| ServerHealth { load: FULL_LOAD / 100 * 60, ..health };
+    let mut cluster = Cluster::start(3);
+    let info = cluster.live_servers.remove(&0).unwrap();
+    cluster.run_for(1_000);
+    cluster.live_servers.insert(0, info.clone());
+    assert!(cluster.run_with_health(8_000, &[SLOW, HEALTHY, HEALTHY].map(set_load)).is_empty());
+
+    let mut cluster = Cluster::start(2);
+    cluster.live_servers.remove(&0);
+    cluster.run_for(1_000);
+    cluster.live_servers = [(0, info)].into();
+    assert!(cluster.run_with_health(700, &[]).is_empty());
+}
+
+#[test]
+fn retransmissions_exclude_a_server_only_if_its_round_trips_show_them_and_its_peers_have_few() {
+    // TCP repairs these losses within the margin for a slow network.
+    let lossy = ServerHealth { round_trip_ms: 20, loss_permille: 8, ..HEALTHY };
+    assert_eq!(Cluster::start(3).run_with_health(5_000, &[lossy]), [0]);
+    Cluster::start(3).assert_stable(&[ServerHealth { loss_permille: 0, ..lossy }]);
+    Cluster::start(3).assert_stable(&[ServerHealth { round_trip_ms: 2, ..lossy }]);
+    let peer = ServerHealth { loss_permille: 4, ..HEALTHY };
+    Cluster::start(3).assert_stable(&[lossy, peer, peer]);
+}
+
+#[test]
+fn at_most_half_of_the_servers_are_excluded_for_stalls() {
+    let mut cluster = Cluster::start(60);
+    assert_eq!(cluster.run_with_health(100, &[STALLED; 50]).len(), 30);
+    cluster.assert_stable(&[STALLED; 50]);
+}
+
+#[test]
+fn stalls_that_ended_lengthen_the_stall_timeout_of_all_servers() {
+    let mut cluster = Cluster::start(10);
+    cluster.run_with_health(100, &[ServerHealth { stall_ms: 1_200, ..HEALTHY }; 2]);
+    cluster.run_with_health(100, &[]);
+    assert!(cluster.run_with_health(500, &[HEALTHY, HEALTHY, STALLED]).is_empty());
+    assert_eq!(cluster.run_with_health(100, &[HEALTHY, HEALTHY, ServerHealth { stall_ms: 2_400, ..HEALTHY }]), [2]);
 }
 
 #[test]

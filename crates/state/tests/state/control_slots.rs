@@ -3,6 +3,7 @@ use std::sync::Arc;
 
 use quirelog_format::{SLOT_COUNT, SlotId};
 use quirelog_protocol::control::*;
+use quirelog_protocol::heartbeat::{Heartbeat, ServerHealth};
 use quirelog_state::{ControlMachine, ControlSupervisor, MemoryStorage, SupervisorConfig};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -25,6 +26,8 @@ pub struct Cluster {
     pub live_servers: BTreeMap<u64, ServerInfo>,
     /// By server. The others report the default.
     pub health: BTreeMap<u64, ServerHealth>,
+    /// Of the servers, which take them in turn.
+    pub zones: &'static [&'static str],
     /// Per heartbeat.
     load: Vec<(SlotId, u32)>,
     /// It reports twice the load for the same slots.
@@ -33,12 +36,17 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start(server_count: u64) -> Self {
+        Self::start_in_zones(server_count, &[""])
+    }
+
+    pub fn start_in_zones(server_count: u64, zones: &'static [&'static str]) -> Self {
         let mut cluster = Self {
             machine: ControlMachine::create(ClusterSettings { shard_count: SHARD_COUNT, ..SETTINGS }, BTreeMap::new()),
             supervisor: ControlSupervisor::new(SupervisorConfig::default()),
             now_ms: 0,
             live_servers: (0..server_count).map(|server| (server, create_server_info(server))).collect(),
             health: BTreeMap::new(),
+            zones,
             load: Vec::new(),
             slow_server: None,
         };
@@ -56,13 +64,16 @@ impl Cluster {
                 let cost = if self.slow_server == Some(server) { 2 } else { 1 };
                 let load: Vec<_> = self.load.iter().map(|&(slot, load)| (slot, cost * load)).filter(is_owned).collect();
                 let health = self.health.get(&server).copied().unwrap_or_default();
-                self.supervisor.record_heartbeat(self.now_ms, ServerId(server), info.clone(), &load, health);
+                let profile =
+                    ServerProfile { zone: self.zones[server as usize % self.zones.len()].into(), code_hash: 0 };
+                let heartbeat = Heartbeat { profile, load, health, ..Heartbeat::new(ServerId(server), info.clone()) };
+                self.supervisor.record_heartbeat(self.now_ms, heartbeat);
             }
             self.tick_supervisor();
         }
     }
 
-    fn tick_supervisor(&mut self) {
+    pub fn tick_supervisor(&mut self) {
         for command in self.supervisor.tick(self.now_ms, &self.machine) {
             self.machine.apply(command).unwrap();
         }
@@ -125,13 +136,15 @@ fn silent_server_is_removed_and_rejoins_gradually() {
     let mut cluster = Cluster::start(4);
     cluster.run_for(6_000);
     let info = cluster.live_servers.remove(&0).unwrap();
-    cluster.run_for(700);
+    cluster.run_for(500);
     assert_eq!(cluster.get_map().servers.len(), 4);
     cluster.run_for(100);
     assert_eq!(cluster.get_map().servers.len(), 3);
 
     cluster.live_servers.insert(0, info);
-    cluster.run_for(2_500);
+    cluster.run_for(1_000);
+    assert_eq!(cluster.get_map().servers.len(), 3, "it is on probation");
+    cluster.run_for(3_000);
     assert!((1..=1_024).contains(&cluster.get_slots(0).len()));
     cluster.run_for(10_000);
     cluster.assert_balanced();
@@ -143,7 +156,7 @@ fn new_leader_grants_everyone_a_full_timeout() {
     cluster.supervisor = ControlSupervisor::new(SupervisorConfig::default());
     cluster.now_ms += 60_000;
     cluster.live_servers.retain(|&server, _| server == 0);
-    cluster.run_for(800);
+    cluster.run_for(600);
     assert_eq!(cluster.get_map().servers.len(), 3);
     cluster.run_for(100);
     assert_eq!(cluster.get_slots(0).len(), usize::from(SLOT_COUNT));
@@ -156,7 +169,7 @@ fn leader_that_hears_no_server_expires_nobody_until_one_returns() {
     cluster.live_servers.clear();
     cluster.run_for(5_000);
     cluster.live_servers.insert(0, create_server_info(0));
-    cluster.run_for(700);
+    cluster.run_for(500);
     assert_eq!(cluster.get_map(), map);
     cluster.run_for(100);
     assert_eq!(cluster.get_slots(0).len(), usize::from(SLOT_COUNT));
@@ -278,13 +291,8 @@ fn run_skewed_load(exponent: f64, minute_count: usize) -> Vec<(usize, f64)> {
         for _ in 0..60 {
             let counts = step_counts.iter().map(|count| LOAD_PER_STEP * count.sample(&mut random) as u32);
             let load: Vec<_> = (0..).map(SlotId).zip(counts).collect();
-            cluster.supervisor.record_heartbeat(
-                cluster.now_ms,
-                ServerId(0),
-                create_server_info(0),
-                &load,
-                ServerHealth::default(),
-            );
+            let heartbeat = Heartbeat { load, ..Heartbeat::new(ServerId(0), create_server_info(0)) };
+            cluster.supervisor.record_heartbeat(cluster.now_ms, heartbeat);
             let version = cluster.get_map().version;
             cluster.run_for(1_000);
             move_count += cluster.get_map().slots.iter().filter(|slot| slot.version > version).count();

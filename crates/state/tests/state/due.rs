@@ -1,7 +1,7 @@
 use quirelog_format::*;
-use quirelog_protocol::control::ClusterSettings;
+use quirelog_protocol::control::{ClusterMap, ClusterSettings, ServerId};
 use quirelog_protocol::shard::*;
-use quirelog_state::ShardMachine;
+use quirelog_state::{ControlMachine, ShardMachine};
 
 use crate::expect_reply;
 use crate::fixture::*;
@@ -41,6 +41,23 @@ fn earliest_wake_times_of_the_requested_slots_are_listed_without_an_owner() {
     let owner = shard.open_session("c", 1);
     shard.apply(Command::Delete(owner.ownership)).unwrap();
     assert_eq!(list_due(&shard, &ids, 30, 9), ["a"]);
+}
+
+#[test]
+fn report_has_the_earliest_due_time_of_each_owner() {
+    let mut shard = Shard::with_settings(ClusterSettings { promotion_threshold_bytes: 50_000, ..SETTINGS });
+    for (id, wake_at_ms) in [("a", Some(30)), ("b", Some(10)), ("c", Some(20)), ("idle", None), ("orphan", Some(1))] {
+        set_wake_time(&mut shard, id, wake_at_ms);
+    }
+    let mut owner = shard.create_session("large", LARGE_PAGE_COUNT);
+    shard.commit_record(&mut owner, 60_000).unwrap();
+    let mut map = ClusterMap::clone(ControlMachine::create(SETTINGS, Default::default()).get_map());
+    for (id, server) in [("a", 1), ("b", 1), ("c", 2), ("idle", 3), ("large", 4)] {
+        map.slots[usize::from(parse_id(id).slot().0)].server = Some(ServerId(server));
+    }
+    let report = shard.machine.create_report(1, &map).unwrap();
+    let due_times_ms = [1, 2, 3, 4].map(|server| report.create_notice(ServerId(server)).due_at_ms);
+    assert_eq!(due_times_ms, [Some(10), Some(20), None, Some(0)]);
 }
 
 #[test]

@@ -2,6 +2,7 @@ mod budget;
 mod control_crashes;
 mod control_disk_usage;
 mod control_health;
+mod control_membership;
 mod control_placement;
 mod control_slots;
 mod control_versions;

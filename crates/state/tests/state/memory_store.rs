@@ -1,8 +1,8 @@
 use std::time::Duration;
 
 use quirelog_protocol::control::*;
+use quirelog_protocol::heartbeat::Heartbeat;
 use quirelog_protocol::shard::*;
-use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_protocol::{Store, StoreError};
 use quirelog_state::MemoryStore;
 
@@ -32,16 +32,7 @@ async fn watcher_sees_registration_and_disconnection() {
     let server = ServerId(1);
     assert_eq!(store.call_control(ControlRequest::WatchMap { known_version: 1 }).await, Ok(ControlReply::Done));
     let watch = store.call_control(ControlRequest::WatchMap { known_version: 1 });
-    store
-        .call_control(ControlRequest::Heartbeat {
-            server,
-            info: create_server_info(1),
-            load: Vec::new(),
-            health: Default::default(),
-            protocol_version: PROTOCOL_VERSION,
-        })
-        .await
-        .unwrap();
+    store.call_control(ControlRequest::Heartbeat(Heartbeat::new(server, create_server_info(1)))).await.unwrap();
     let map = expect_reply!(watch.await, ControlReply::Map(map) => map);
     assert_eq!(map.slots[0].server, Some(server));
 

@@ -64,7 +64,12 @@ fn dispatch_outputs(driver: &Driver, partition: usize, outputs: Outputs) {
     let Outputs { messages, log_writes, log_sequence, jobs, map, addresses, .. } = outputs;
     driver.disk_queues.write_log(partition, log_writes, log_sequence);
     for (peer, messages) in messages {
-        driver.links.send_messages(peer, &messages);
+        if peer == driver.config.node {
+            // Only the control group, which is in partition 0, gets messages from its own node.
+            driver.disk_queues.send_event(0, Ok(Input::Messages { from: peer, messages }));
+        } else {
+            driver.links.send_messages(peer, &messages);
+        }
     }
     for job in jobs {
         driver.disk_queues.execute_job(partition, job);

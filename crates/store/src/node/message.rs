@@ -7,6 +7,7 @@ use protobuf::ProtobufEnum;
 use quirelog_protocol::control::{ClusterMap, NodeId, StoreInfo};
 use quirelog_protocol::disk_usage::DiskReport;
 use quirelog_protocol::envelope::CommandBatch;
+use quirelog_protocol::heartbeat::ShardReport;
 use quirelog_protocol::shard::BufferId;
 use quirelog_state::MissingValue;
 use raft::eraftpb::{EntryType, Message, MessageType};
@@ -34,6 +35,8 @@ pub enum PeerMessage {
     /// Sent to the replicas of the control group.
     DiskReport(DiskReport),
     Group(GroupId, GroupMessage),
+    /// Sent to the replicas of the control group, also to one on the same node.
+    ShardReport(ShardReport),
 }
 
 impl PeerMessage {
@@ -41,7 +44,7 @@ impl PeerMessage {
     pub fn get_group(&self) -> GroupId {
         match self {
             Self::Group(group, _) => *group,
-            Self::Announcement { .. } | Self::Map(_) | Self::DiskReport(_) => GroupId::CONTROL,
+            Self::Announcement { .. } | Self::Map(_) | Self::DiskReport(_) | Self::ShardReport(_) => GroupId::CONTROL,
         }
     }
 }

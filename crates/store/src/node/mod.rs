@@ -320,6 +320,9 @@ impl Node {
             PeerMessage::DiskReport(report) => {
                 self.update_replica(GroupId::CONTROL, |replica, _| replica.handle_disk_report(from, &report));
             }
+            PeerMessage::ShardReport(report) => {
+                self.update_replica(GroupId::CONTROL, |replica, context| replica.handle_shard_report(context, report));
+            }
             PeerMessage::Group(group, message) => {
                 self.replicas.entry(group).or_insert_with(|| Replica::create_empty(context, group));
                 self.update_replica(group, |replica, context| replica.handle_message(context, from, message));

@@ -68,7 +68,7 @@ async fn repeat_scans(runtime: &Arc<Runtime>, filter: SessionFilter) {
         if std::mem::take(&mut has_new_code) {
             checked_sessions.clear();
         }
-        let map_version = membership.get_routes().map.version;
+        let routes = membership.get_routes().clone();
         let mut is_complete = true;
         for shard in runtime.engine.list_shards() {
             if let Err(error) = scan_shard(runtime, shard, filter, &mut checked_sessions).await {
@@ -81,7 +81,7 @@ async fn repeat_scans(runtime: &Arc<Runtime>, filter: SessionFilter) {
             tokio::select! {
                 biased;
                 _ = code_generation.changed() => has_new_code = true,
-                _ = timeout(RESCAN_INTERVAL, membership.wait_for_routes(|routes| routes.map.version != map_version)) => {}
+                _ = timeout(RESCAN_INTERVAL, membership.wait_for_routes(|newer| newer.has_gained_slots(&routes))) => {}
             }
         }
     }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use quirelog_format::{ObjectKey, PackInfo, ShardId, Tier};
-use quirelog_protocol::control::{ControlReply, ControlRequest, FULL_LOAD, NodeId};
+use quirelog_protocol::control::{ControlReply, ControlRequest, NodeId};
+use quirelog_protocol::heartbeat::{FULL_LOAD, Heartbeat};
 use quirelog_protocol::shard::{
     Command, CreditGrant, Edit, EditKind, KnownHistory, NewPack, Query, Receipt, Rejection, Reply,
 };
@@ -104,7 +105,7 @@ impl Store for ObservedStore {
 
     fn call_control(&self, mut request: ControlRequest) -> StoreFuture<ControlReply> {
         // The engine measures its load in real CPU time.
-        if let ControlRequest::Heartbeat { load, health, .. } = &mut request {
+        if let ControlRequest::Heartbeat(Heartbeat { load, health, .. }) = &mut request {
             load.iter_mut().for_each(|(_, load)| *load = self.scenario.world.draw_number(0..FULL_LOAD.into()) as u32);
             health.load = 0;
         }

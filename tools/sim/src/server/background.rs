@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use quirelog_protocol::Store;
 use quirelog_protocol::control::{ControlRequest, ServerInfo};
+use quirelog_protocol::heartbeat::Heartbeat;
 use quirelog_protocol::shard::{Query, Reply};
-use quirelog_protocol::version::PROTOCOL_VERSION;
 
 use super::Server;
 
@@ -13,13 +13,7 @@ impl Server {
     pub(super) async fn send_heartbeats(self: Arc<Self>) {
         let info = ServerInfo { name: format!("{:?}", self.host), url: String::new(), is_draining: false };
         loop {
-            let heartbeat = ControlRequest::Heartbeat {
-                server: self.id,
-                info: info.clone(),
-                load: Vec::new(),
-                health: Default::default(),
-                protocol_version: PROTOCOL_VERSION,
-            };
+            let heartbeat = ControlRequest::Heartbeat(Heartbeat::new(self.id, info.clone()));
             drop(self.store.call_control(heartbeat).await);
             self.world.sleep_randomly(100..200).await;
         }

@@ -1,11 +1,15 @@
-//! What the control group's leader does beyond replication: it feeds the supervisor and answers map watches.
+//! What the control group's leader does beyond replication: it feeds the supervisor and answers map watches. The
+//! shards' leaders send it their reports.
 
 use std::collections::BTreeMap;
 
 use quirelog_protocol::codec::encode_message;
-use quirelog_protocol::control::{ControlCommand, ControlReply, ControlRequest, NodeId, ServerId, StoreInfo};
+use quirelog_protocol::control::{
+    ClusterMap, ControlCommand, ControlReply, ControlRequest, NodeId, ServerId, StoreInfo,
+};
 use quirelog_protocol::disk_usage::DiskReport;
 use quirelog_protocol::envelope::ResponseBody;
+use quirelog_protocol::heartbeat::{Heartbeat, NOTICE_INTERVAL_MS, ShardReport};
 use quirelog_protocol::net::ConnectionId;
 use quirelog_protocol::shard::Rejection;
 use quirelog_state::{ControlMachine, ControlSupervisor, Member, MemberVersions, SupervisorConfig};
@@ -16,6 +20,8 @@ use crate::node::Responder;
 use crate::node::config::to_ticks;
 use crate::node::context::Context;
 use crate::node::machine::Machine;
+use crate::node::message::PeerMessage;
+use crate::storage::GroupId;
 
 const WATCH_TIMEOUT_TICKS: u64 = to_ticks(1_000);
 
@@ -72,15 +78,15 @@ impl Replica {
             ControlRequest::WatchMap { .. } => {}
             ControlRequest::ListCrashStates => responder(ResponseBody::Control(Ok(machine.list_crash_states()))),
             ControlRequest::GetLocation => responder(ResponseBody::Control(Ok(machine.get_location()))),
-            ControlRequest::Heartbeat { protocol_version, .. }
+            ControlRequest::Heartbeat(Heartbeat { protocol_version, .. })
                 if protocol_version < machine.get_map().cluster_version =>
             {
                 let detail = format!("protocol version {protocol_version} is below the cluster version");
                 responder(ResponseBody::Control(Err(Rejection::Invalid(detail))));
             }
-            ControlRequest::Heartbeat { server, info, load, health, protocol_version } => {
+            ControlRequest::Heartbeat(heartbeat @ Heartbeat { server, protocol_version, .. }) => {
                 control.member_versions.record_report(context.get_now_ms(), Member::Server(server), protocol_version);
-                let reply = control.supervisor.record_heartbeat(context.get_now_ms(), server, info, &load, health);
+                let reply = control.supervisor.record_heartbeat(context.get_now_ms(), heartbeat);
                 control.connections.insert(server, connection);
                 responder(ResponseBody::Control(Ok(reply)));
             }
@@ -141,6 +147,25 @@ impl Replica {
         }
     }
 
+    /// Called on every tick. Without a report, the serving processes poll the shard, as a hold or a rollback requires.
+    pub(super) fn send_shard_report(&self, context: &mut Context) {
+        let is_due = context.tick.is_multiple_of(to_ticks(NOTICE_INTERVAL_MS)) && self.leadership.is_some();
+        if !is_due || !self.raft.raft.apply_to_current_term() || self.is_history_in_doubt() || self.is_stopped() {
+            return;
+        }
+        let (Some(machine), Some(map)) = (self.get_shard_machine(), &context.map) else { return };
+        let Some(report) = machine.create_report(self.raft.raft.term, map) else { return };
+        for node in context.get_placement(GroupId::CONTROL).to_vec() {
+            context.send_to_node(node, PeerMessage::ShardReport(report.clone()));
+        }
+    }
+
+    pub fn handle_shard_report(&mut self, context: &Context, report: ShardReport) {
+        if let Some((control, _)) = self.get_control() {
+            control.supervisor.shard_reports.record_report(context.get_now_ms(), report);
+        }
+    }
+
     pub(super) fn supervise_cluster(&mut self, context: &Context) {
         self.answer_watches(context);
         if self.raft.raft.apply_to_current_term()
@@ -148,6 +173,7 @@ impl Replica {
             && let Some((control, machine)) = self.get_control()
         {
             let commands = control.supervisor.tick(context.get_now_ms(), machine);
+            commands.iter().for_each(|command| log_removals(machine.get_map(), command));
             self.queue_control_commands(commands);
         }
     }
@@ -175,5 +201,14 @@ impl Replica {
         for watch in control.watches.extract_if(.., is_due) {
             (watch.responder)(ResponseBody::Control(Ok(control.map_history.build_reply(map, watch.known_version))));
         }
+    }
+}
+
+fn log_removals(map: &ClusterMap, command: &ControlCommand) {
+    if let ControlCommand::ChangeServers { removed, .. } = command
+        && !removed.is_empty()
+    {
+        let names: Vec<_> = removed.iter().map(|server| &map.servers[server].name).collect();
+        tracing::info!(?names, "removing serving processes");
     }
 }

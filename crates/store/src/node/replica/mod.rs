@@ -3,6 +3,7 @@
 //! A message that promises something about the log is sent only after that log write is durable. A leader's appends
 //! promise nothing, so they travel in parallel with its own fsync.
 
+mod bucket_checks;
 mod collection;
 mod comparison;
 mod control;
@@ -266,6 +267,7 @@ impl Replica {
             self.request_missing_values(context);
             self.maintain_storage(context);
         }
+        self.send_shard_report(context);
         self.prune_buffer(context);
         self.close_epochs_of_removed_servers(context);
         self.tick_collector(context);

@@ -16,6 +16,7 @@ use quirelog_protocol::shard::{Command, HistoryStatus, KnownHistory, Query, Repl
 use raft::StateRole;
 
 use super::Replica;
+use super::bucket_checks::BucketChecks;
 use super::collection::HeldRequest;
 use crate::node::Responder;
 use crate::node::context::Context;
@@ -34,9 +35,7 @@ pub struct Confirmation {
     /// In arrival order.
     held_requests: Vec<HeldRequest>,
     held_command_bytes: usize,
-    /// Drawn when a process first asks for it.
-    hold_id: Option<u64>,
-    is_bucket_checked: bool,
+    bucket_checks: BucketChecks,
     /// The log index of the control group's `SkipVersions`.
     skip_index: Option<u64>,
 }
@@ -134,16 +133,20 @@ impl Replica {
             let Some(confirmation) = self.leadership.as_mut().map(|leadership| &mut leadership.confirmation) else {
                 return;
             };
-            if confirmation.hold_id == Some(*hold_id) && !std::mem::replace(&mut confirmation.is_bucket_checked, true) {
+            if confirmation.bucket_checks.record_report(*hold_id) {
                 // If the bucket was down, a process that cannot reach this shard has yet to publish its receipts.
                 confirmation.tick_count = confirmation.tick_count.min(context.config.restart_hold_ticks / 2);
             }
         }
         let Some(leadership) = &mut self.leadership else { return };
-        let confirmation = &mut leadership.confirmation;
-        let hold_id = (is_in_doubt && !confirmation.is_bucket_checked)
-            .then(|| *confirmation.hold_id.get_or_insert_with(|| context.generate_random()));
-        let status = HistoryStatus { hold_id, has_absent_voter, recorded_generation: leadership.recorded_generation };
+        let Confirmation { tick_count, bucket_checks, .. } = &mut leadership.confirmation;
+        // The last check overlaps the last tenth of the hold.
+        let is_hold_ending = *tick_count >= context.config.restart_hold_ticks * 9 / 10;
+        let hold_id =
+            is_in_doubt.then(|| bucket_checks.find_hold_id(is_hold_ending, || context.generate_random())).flatten();
+        let is_selected = queries.contains(&Query::OfferBucketCheck) && bucket_checks.select_process(context.tick);
+        let recorded_generation = leadership.recorded_generation;
+        let status = HistoryStatus { hold_id, is_selected, has_absent_voter, recorded_generation };
         responder(ResponseBody::Replies(vec![Ok(Reply::HistoryStatus(status)); queries.len()]));
     }
 
@@ -197,10 +200,12 @@ impl Replica {
                 }
                 let is_rolled_back = machine.check_history(KnownHistory::default()).is_err();
                 let has_waited = confirmation.tick_count >= context.config.restart_hold_ticks;
-                if has_waited
+                let awaits_bucket = context.config.requires_bucket_check && !confirmation.bucket_checks.are_complete();
+                // The last check may take as long as the hold before the held requests fail.
+                let hold_count = 1 + u64::from(confirmation.bucket_checks.has_reached_bucket());
+                if awaits_bucket
                     && !is_rolled_back
-                    && context.config.requires_bucket_check
-                    && !confirmation.is_bucket_checked
+                    && confirmation.tick_count >= hold_count * context.config.restart_hold_ticks
                 {
                     confirmation.held_command_bytes = 0;
                     for request in confirmation.held_requests.drain(..) {
@@ -210,7 +215,7 @@ impl Replica {
                     return;
                 }
                 // A leader that is not idle may still be checking a receipt.
-                is_rolled_back || (has_waited && is_idle)
+                is_rolled_back || (has_waited && is_idle && !awaits_bucket)
             }
             Machine::Control(machine) => {
                 confirmation.tick_count += 1;

@@ -4,7 +4,7 @@ use quirelog_format::{SLOT_COUNT, SlotId};
 use quirelog_protocol::codec::encode_message;
 use quirelog_protocol::control::{ClusterMap, ControlCommand, ControlReply, ControlRequest, ServerId, ServerInfo};
 use quirelog_protocol::envelope::{RequestBody, ResponseBody};
-use quirelog_protocol::version::PROTOCOL_VERSION;
+use quirelog_protocol::heartbeat::Heartbeat;
 use quirelog_store::node::Input;
 use quirelog_store::storage::GroupId;
 
@@ -12,13 +12,7 @@ use super::cluster::{CONNECTION, Cluster};
 
 fn create_heartbeat(server: u64) -> RequestBody {
     let info = ServerInfo { name: format!("server-{server}"), url: "http://server".to_owned(), is_draining: false };
-    RequestBody::Control(ControlRequest::Heartbeat {
-        server: ServerId(server),
-        info,
-        load: Vec::new(),
-        health: Default::default(),
-        protocol_version: PROTOCOL_VERSION,
-    })
+    RequestBody::Control(ControlRequest::Heartbeat(Heartbeat::new(ServerId(server), info)))
 }
 
 /// Returns the control group's leader.

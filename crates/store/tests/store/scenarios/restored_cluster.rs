@@ -1,9 +1,10 @@
 //! Every disk returns to a backup, and no witness shows it.
 
 use quirelog_format::{Checksum, ShardId, SlotId};
-use quirelog_protocol::control::{ClusterMap, ControlCommand, ControlRequest, ServerId, ServerInfo};
+use quirelog_protocol::control::{ClusterMap, ControlCommand, ControlReply, ControlRequest, ServerId, ServerInfo};
 use quirelog_protocol::envelope::{CommandBatch, RequestBody, ResponseBody};
-use quirelog_protocol::shard::{Command, KnownHistory, Query, Rejection, Reply, Votes, WriterId};
+use quirelog_protocol::heartbeat::Heartbeat;
+use quirelog_protocol::shard::{Command, HistoryStatus, KnownHistory, Query, Rejection, Reply, Votes, WriterId};
 use quirelog_store::memory::DiskImage;
 use quirelog_store::storage::GroupId;
 
@@ -126,29 +127,88 @@ fn two_restored_disks_beside_a_lagging_one_serve_nothing_before_the_evidence_arr
     }
 }
 
-fn fetch_hold_id(cluster: &mut Cluster, query: Query) -> Option<u64> {
+fn fetch_history_status(cluster: &mut Cluster, query: Query) -> HistoryStatus {
     match unwrap_reply(cluster.call_leader(RequestBody::Queries { shard: ShardId(0), queries: vec![query] })) {
-        Reply::HistoryStatus(status) => status.hold_id,
+        Reply::HistoryStatus(status) => status,
         reply => panic!("expected HistoryStatus, got {reply:?}"),
     }
 }
 
+fn fetch_hold_id(cluster: &mut Cluster, query: Query) -> Option<u64> {
+    fetch_history_status(cluster, query).hold_id
+}
+
+fn assert_hold_awaits_bucket(cluster: &mut Cluster) {
+    let response = cluster.call_leader(create_status_request());
+    assert!(matches!(&response, ResponseBody::Failed(message) if message.contains("marker")), "{response:?}");
+}
+
 #[test]
-fn hold_ends_only_after_a_check_of_the_bucket_that_followed_its_start() {
-    for has_lost_batch in [false, true] {
+fn hold_ends_only_after_a_check_of_the_bucket_that_followed_its_start_and_one_at_its_end() {
+    // The second check finds the receipts of a process that has published them during the hold.
+    for finding_check in [None, Some(0), Some(1)] {
         let (mut cluster, ..) = create_cluster();
         cluster.requires_bucket_check = true;
         let backups = back_up_disks(&mut cluster);
-        let histories = Vec::from_iter(has_lost_batch.then(|| extend_history(&mut cluster)));
+        let known = extend_history(&mut cluster);
         restore_disks(&mut cluster, &backups);
-        let hold_id = fetch_hold_id(&mut cluster, Query::GetHistoryStatus).unwrap();
-        fetch_hold_id(&mut cluster, Query::ReportBucketCheck { hold_id: !hold_id, histories: Vec::new() });
-        let response = cluster.call_leader(create_status_request());
-        assert!(matches!(&response, ResponseBody::Failed(message) if message.contains("marker")), "{response:?}");
-
-        assert_eq!(fetch_hold_id(&mut cluster, Query::ReportBucketCheck { hold_id, histories }), None);
+        let mut earlier_id = 0;
+        for check in 0..=finding_check.unwrap_or(1) {
+            assert_hold_awaits_bucket(&mut cluster);
+            let hold_id = fetch_hold_id(&mut cluster, Query::GetHistoryStatus).unwrap();
+            fetch_hold_id(&mut cluster, Query::ReportBucketCheck { hold_id: earlier_id, histories: Vec::new() });
+            assert_hold_awaits_bucket(&mut cluster);
+            let histories = Vec::from_iter((finding_check == Some(check)).then_some(known));
+            assert_eq!(fetch_hold_id(&mut cluster, Query::ReportBucketCheck { hold_id, histories }), None);
+            earlier_id = hold_id;
+        }
         let ResponseBody::Replies(replies) = cluster.call_leader(create_status_request()) else { panic!("no reply") };
-        assert_eq!(replies[0].as_ref().err(), has_lost_batch.then_some(&Rejection::RolledBack));
+        assert_eq!(replies[0].as_ref().err(), finding_check.map(|_| &Rejection::RolledBack));
+    }
+}
+
+#[test]
+fn held_shard_selects_one_process_at_a_time_to_check_the_bucket() {
+    let (mut cluster, ..) = create_cluster();
+    assert!(!fetch_history_status(&mut cluster, Query::OfferBucketCheck).is_selected);
+    let backups = back_up_disks(&mut cluster);
+    restore_disks(&mut cluster, &backups);
+    for _ in 0..2 {
+        assert!(!fetch_history_status(&mut cluster, Query::GetHistoryStatus).is_selected);
+        let leader = cluster.find_leader(SHARD).unwrap();
+        let offer = RequestBody::Queries { shard: ShardId(0), queries: vec![Query::OfferBucketCheck] };
+        let offers: Vec<_> = (0..240).map(|_| cluster.send_request(leader, offer.clone())).collect();
+        let replies = offers.iter().map(|offer| unwrap_reply(offer.poll_response().unwrap()));
+        assert_eq!(
+            replies.filter(|reply| matches!(reply, Reply::HistoryStatus(status) if status.is_selected)).count(),
+            1
+        );
+        cluster.run_ticks(REQUEST_TICKS);
+    }
+}
+
+#[test]
+fn shard_has_a_notice_only_while_it_serves_requests() {
+    for has_lost_batch in [false, true] {
+        let (mut cluster, ..) = create_cluster();
+        assert!(has_notice(&mut cluster));
+        let backups = back_up_disks(&mut cluster);
+        let known = extend_history(&mut cluster);
+        restore_disks(&mut cluster, &backups);
+        assert!(!has_notice(&mut cluster));
+        let queries = vec![Query::CheckHistory(if has_lost_batch { known } else { KnownHistory::default() })];
+        cluster.call_leader(RequestBody::Queries { shard: ShardId(0), queries });
+        assert_eq!(has_notice(&mut cluster), !has_lost_batch);
+    }
+}
+
+fn has_notice(cluster: &mut Cluster) -> bool {
+    cluster.run_ticks(REQUEST_TICKS);
+    let info = ServerInfo { name: String::new(), url: String::new(), is_draining: true };
+    let heartbeat = Heartbeat { requests_notices: true, ..Heartbeat::new(ServerId(1), info) };
+    match cluster.call_leader(RequestBody::Control(ControlRequest::Heartbeat(heartbeat))) {
+        ResponseBody::Control(Ok(ControlReply::Heartbeat(reply))) => !reply.notices.is_empty(),
+        response => panic!("expected Heartbeat, got {response:?}"),
     }
 }
 

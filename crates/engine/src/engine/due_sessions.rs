@@ -1,0 +1,169 @@
+//! Opens the sessions of this process's slots whose wake time has passed, or that need maintenance.
+//!
+//! A shard's notice says when the first of them is due, and only then is the shard asked for its list. Without a notice, as
+//! while the control group is down, the shard is polled.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use quirelog_format::{SLOT_COUNT, SessionId, ShardId, SlotId, get_generation};
+use quirelog_protocol::heartbeat::ShardNotice;
+use quirelog_protocol::shard::{DueSession, Query, Reply, ShardSequence};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
+
+use super::Engine;
+use crate::error::{Error, Result};
+
+/// Below the time for which an executor awaits a deadline in memory, so a poll sees every other deadline in advance.
+const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_DUE_LIMIT: u32 = 1_024;
+const MAX_DUE_LIMIT: u32 = 65_536;
+/// Sessions of all shards that are being opened for a wake-up.
+const WAKE_CONCURRENCY: usize = 128;
+/// Sessions of one shard that are being opened for maintenance.
+const MAINTENANCE_OPEN_CONCURRENCY: usize = 4;
+/// After this, the rest of a shard's list of sessions that need maintenance is replaced with a newer list.
+const MAINTENANCE_LIST_VALIDITY: Duration = Duration::from_secs(1);
+
+pub struct Pacing {
+    wake_permits: Semaphore,
+}
+
+impl Pacing {
+    pub fn new() -> Self {
+        Self { wake_permits: Semaphore::new(WAKE_CONCURRENCY) }
+    }
+}
+
+impl Engine {
+    /// Opens and wakes the sessions that are due now. A background task does the same periodically.
+    pub async fn wake_due_sessions(self: &Arc<Self>) -> Result<()> {
+        for shard in self.list_shards() {
+            wake_sessions(self, &list_due_sessions(self, shard, self.clock.now_ms()).await?.0).await;
+        }
+        Ok(())
+    }
+}
+
+/// The result of the last listing.
+struct Listing {
+    /// Nothing is due before this time, within the idle period and for the slots of the listing.
+    next_due_ms: u64,
+    idle_period: u64,
+    assignment_version: u64,
+    sequence: ShardSequence,
+}
+
+impl Listing {
+    /// A notice of another generation may come from nodes that a forced recovery has replaced.
+    fn is_continued_by(&self, notice: &ShardNotice) -> bool {
+        get_generation(notice.sequence.0) == get_generation(self.sequence.0)
+    }
+}
+
+/// The shards share `started_at`, so that queries to one store node share their packets.
+pub async fn watch_due_sessions(engine: Arc<Engine>, shard: ShardId, started_at: Instant) {
+    // Maintenance waits for its turn, so it has a task of its own and never delays a wake-up.
+    let mut maintenance = JoinSet::new();
+    let idle_interval_ms = IDLE_POLL_INTERVAL.as_millis() as u64;
+    let mut ticks = interval_at(started_at + engine.config.due_poll_interval, engine.config.due_poll_interval);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let mut last_listing: Option<Listing> = None;
+    loop {
+        let idle_period = (ticks.tick().await - started_at).as_millis() as u64 / idle_interval_ms;
+        let (now_ms, assignment_version) =
+            (engine.clock.now_ms(), engine.membership.get_routes().get_newest_assignment_version(shard));
+        let is_listing_due = last_listing.as_ref().is_none_or(|listing| {
+            let notice = engine.membership.notices.find_notice(shard).filter(|notice| listing.is_continued_by(notice));
+            notice.inspect(|notice| engine.membership.observe_sequence(shard, notice.sequence));
+            match notice.filter(|notice| notice.map_version >= assignment_version) {
+                Some(notice) => notice.due_at_ms.is_some_and(|due_at_ms| due_at_ms <= now_ms),
+                None => {
+                    now_ms >= listing.next_due_ms
+                        || (listing.idle_period, listing.assignment_version) != (idle_period, assignment_version)
+                }
+            }
+        });
+        if !is_listing_due {
+            continue;
+        }
+        let until_ms = now_ms + 2 * idle_interval_ms;
+        let (due_sessions, sequence) = match list_due_sessions(&engine, shard, until_ms).await {
+            Ok(reply) => reply,
+            Err(error) => {
+                tracing::debug!(%shard, %error, "cannot list due sessions");
+                continue;
+            }
+        };
+        let get_due_time_ms = |due: &DueSession| if due.needs_maintenance { Some(now_ms) } else { due.wake_at_ms };
+        let next_due_ms = due_sessions.iter().filter_map(get_due_time_ms).min().unwrap_or(until_ms);
+        last_listing = Some(Listing { next_due_ms, idle_period, assignment_version, sequence });
+        maintenance.try_join_next();
+        let maintained_ids: Vec<_> =
+            due_sessions.iter().filter(|due| due.needs_maintenance).map(|due| due.session.clone()).collect();
+        if maintenance.is_empty() && !maintained_ids.is_empty() {
+            maintenance.spawn(request_maintenance(engine.clone(), shard, maintained_ids));
+        }
+        wake_sessions(&engine, &due_sessions).await;
+    }
+}
+
+/// A process without slots asks too, because it needs the shard's sequence for the requests that it forwards.
+async fn list_due_sessions(engine: &Engine, shard: ShardId, until_ms: u64) -> Result<(Vec<DueSession>, ShardSequence)> {
+    let map = engine.membership.get_routes().map.clone();
+    let shard_slots = (shard.0..SLOT_COUNT).step_by(map.settings.shard_count.into());
+    let is_owned = |slot: &u16| map.slots[usize::from(*slot)].server == Some(engine.membership.server);
+    let slots: Vec<_> = shard_slots.filter(is_owned).map(SlotId).collect();
+    // A session with a running workflow stays due, so a full page may hide the sessions that need a wake-up.
+    let mut limit = MIN_DUE_LIMIT;
+    loop {
+        metrics::counter!("quirelog_due_listings_total").increment(1);
+        let query = Query::ListDue { slots: slots.clone(), until_ms, limit };
+        let Reply::Due { sessions: due_sessions, sequence } = engine.store.query(shard, query).await? else {
+            return Err(Error::from_unexpected_reply("ListDue"));
+        };
+        engine.membership.observe_sequence(shard, sequence);
+        if due_sessions.len() < limit as usize || limit >= MAX_DUE_LIMIT {
+            return Ok((due_sessions, sequence));
+        }
+        limit *= 4;
+    }
+}
+
+async fn wake_sessions(engine: &Arc<Engine>, due_sessions: &[DueSession]) {
+    let now_ms = engine.clock.now_ms();
+    let wake_ups = stream::iter(due_sessions).for_each_concurrent(WAKE_CONCURRENCY, |due| async move {
+        if due.wake_at_ms.is_none_or(|wake_at_ms| wake_at_ms > now_ms) {
+            return;
+        }
+        let _permit = engine.pacing.wake_permits.acquire().await;
+        match engine.open_session(&due.session, false).await {
+            Ok(session) => engine.wake_if_due(&session),
+            Err(error) => tracing::debug!(session = %due.session, %error, "cannot open a due session"),
+        }
+    });
+    wake_ups.await;
+}
+
+/// Passes the shard's list to the page layer's scheduler, no faster than that starts the jobs.
+async fn request_maintenance(engine: Arc<Engine>, shard: ShardId, ids: Vec<SessionId>) {
+    let engine = &engine;
+    let ids = stream::iter(ids).take_until(sleep(MAINTENANCE_LIST_VALIDITY));
+    let requests = ids.for_each_concurrent(MAINTENANCE_OPEN_CONCURRENCY, |id| async move {
+        let request = async {
+            let session = engine.open_session(&id, false).await?;
+            if !session.pages().is_maintenance_requested() {
+                session.pages().request_maintenance().await?;
+                engine.pages.wait_for_maintenance_queue(shard).await;
+            }
+            Ok::<_, Error>(())
+        };
+        if let Err(error) = request.await {
+            tracing::debug!(session = %id, %error, "cannot request maintenance; the shard lists the session again");
+        }
+    });
+    requests.await;
+}
