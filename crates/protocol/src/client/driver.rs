@@ -19,7 +19,7 @@ use super::StoreClientConfig;
 use super::call::Call;
 use super::call_queue::{CallQueue, QueueKey, QueueKind};
 use super::congestion::Congestion;
-use super::flush_pacer::FlushPacer;
+use super::flush_pacer::{FlushPacer, FlushSize};
 use super::history::Histories;
 use super::link::{Destination, Link, LinkKey, Purpose, TrafficClass};
 use super::quorum_queue::QuorumQueue;
@@ -79,6 +79,7 @@ pub(super) struct Driver {
     ready_queues: BTreeSet<QueueKey>,
     /// Groups that had calls and no responsive leader at the last tick.
     probed_groups: BTreeSet<GroupId>,
+    flush_size: FlushSize,
     last_request_id: u64,
     sent_batches: Counter,
     sent_calls: Counter,
@@ -154,6 +155,7 @@ impl Driver {
             map,
             ready_queues: BTreeSet::new(),
             probed_groups: BTreeSet::new(),
+            flush_size: FlushSize::default(),
             last_request_id: 0,
             sent_batches: counter!("quirelog_store_client_batches_total"),
             sent_calls: counter!("quirelog_store_client_calls_total"),
@@ -191,13 +193,14 @@ impl Driver {
             if now >= pacer.next_flush_at() && paced_events.is_empty() {
                 paced_receiver.recv_many(&mut paced_events, MAX_EVENTS_PER_TURN).now_or_never();
             }
-            if !paced_events.is_empty() {
-                pacer.record_flush(now);
-            }
+            let is_flush = !paced_events.is_empty();
             events.drain(..).chain(paced_events.drain(..)).for_each(|event| self.handle_event(event, now));
             while let Some(key) = self.ready_queues.pop_first() {
                 self.advance_quorum_queue(key, now);
                 self.send_batches(key, now);
+            }
+            if is_flush {
+                pacer.record_flush(now, &std::mem::take(&mut self.flush_size));
             }
         }
     }
@@ -326,6 +329,7 @@ impl Driver {
                         link.send_encoded_request(id, request.clone(), Purpose::Vote(key));
                     }
                 }
+                self.flush_size.record_batch(&voters, call_count);
                 self.sent_batches.increment(1);
                 self.sent_calls.increment(call_count as u64);
             }

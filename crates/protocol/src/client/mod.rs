@@ -53,7 +53,8 @@ pub struct StoreClientConfig {
     pub commit_window: usize,
     /// The same for batches that await a quorum of votes.
     pub vote_window: usize,
-    /// The least mean time between two flushes of commits and epoch checks while a batch awaits votes.
+    /// The least mean time between two flushes of commits and epoch checks while a batch awaits votes. Sparse flushes to many
+    /// nodes are further apart.
     pub flush_interval: Duration,
     /// Bound on the unanswered calls of one shard and kind. Further calls fail with `StoreError::Unavailable`.
     pub max_queued_bytes: usize,
