@@ -13,8 +13,8 @@ pub struct PagesConfig {
     pub tail_memory_bytes: u64,
     /// Bytes of hot blobs that the reply to an open may carry.
     pub preload_bytes: u32,
-    /// Limit on the rate of opens. One that loads less than 256 KiB counts in proportion.
-    pub max_opens_per_s: u32,
+    /// Limit on the rate of opens. One that loads less than 256 KiB counts in proportion. `None` is 1,000 for each worker.
+    pub max_opens_per_s: Option<u32>,
     /// Most commits of one session that may await acknowledgement.
     pub window_record_count: usize,
     /// Most bytes of commit records of one session that may await acknowledgement.
@@ -60,7 +60,7 @@ impl Default for PagesConfig {
             read: ReadConfig::default(),
             tail_memory_bytes: 384 << 20,
             preload_bytes: 2 << 20,
-            max_opens_per_s: 600,
+            max_opens_per_s: None,
             window_record_count: 1024,
             window_bytes: 4 << 20,
             admission_timeout: Duration::from_secs(2),

@@ -33,4 +33,4 @@ pub use error::{CommitError, Error, Outcome, Result};
 pub use pages::Pages;
 pub use pin::PinLease;
 pub use session::{Gate, ImportWriter, OwnedSession, StagedImport, Verification};
-pub use view::{BlockingSource, View};
+pub use view::{BlockingSource, SpeculativeSource, View};

@@ -20,8 +20,11 @@ use tokio::time::{Instant, sleep, sleep_until};
 const BURST_COUNT: f64 = 16.0;
 /// An open that loads this much is not refunded.
 const FULL_OPEN_BYTES: u64 = 256 << 10;
-/// The bytes that the opens in flight are expected to load.
-const WINDOW_BYTES: f64 = (2 << 20) as f64;
+/// The bytes that the opens in flight are expected to load, for each worker but at least for two.
+const WINDOW_BYTES_PER_WORKER: f64 = (1 << 20) as f64;
+const MIN_WINDOW_WORKER_COUNT: usize = 2;
+/// An open of a session with a small schema takes a worker about 0.5 ms, so the default limit leaves the rate to the feedback.
+const DEFAULT_OPENS_PER_WORKER_S: f64 = 1_000.0;
 const INITIAL_MEAN_OPEN_BYTES: f64 = (512 << 10) as f64;
 /// An open leaves the window after this long, because it may be cancelled or wait for a shard that is down.
 const WINDOW_TIMEOUT: Duration = Duration::from_millis(100);
@@ -52,6 +55,7 @@ struct TokenBucket {
     /// The mean lateness of the waiters' recent timers.
     scheduling_delay: Duration,
     mean_open_bytes: f64,
+    window_bytes: f64,
     /// One start time for each open in the window, oldest first. Any open that ends removes the oldest.
     window: VecDeque<Instant>,
 }
@@ -60,16 +64,19 @@ struct TokenBucket {
 struct Waiter<'a>(&'a OpenPacer);
 
 impl OpenPacer {
-    pub fn new(max_opens_per_s: u32) -> Self {
+    pub fn new(max_opens_per_s: Option<u32>, worker_count: usize) -> Self {
         let (queue, priority_queue, waiter_count) = Default::default();
         let bucket = Mutex::new(TokenBucket {
             token_count: BURST_COUNT,
             refilled_at: Instant::now(),
             scheduling_delay: Duration::ZERO,
             mean_open_bytes: INITIAL_MEAN_OPEN_BYTES,
+            window_bytes: WINDOW_BYTES_PER_WORKER * worker_count.max(MIN_WINDOW_WORKER_COUNT) as f64,
             window: VecDeque::new(),
         });
-        Self { max_opens_per_s: max_opens_per_s.max(1).into(), queue, priority_queue, waiter_count, bucket }
+        let max_opens_per_s =
+            max_opens_per_s.map_or(DEFAULT_OPENS_PER_WORKER_S * worker_count as f64, |rate| rate.max(1).into());
+        Self { max_opens_per_s, queue, priority_queue, waiter_count, bucket }
     }
 
     /// `has_priority` is polled only if the open has to wait.
@@ -108,7 +115,7 @@ impl OpenPacer {
         let mut bucket = self.bucket.lock();
         bucket.token_count += FULL_OPEN_BYTES.saturating_sub(loaded_bytes) as f64 / FULL_OPEN_BYTES as f64;
         bucket.mean_open_bytes +=
-            SAMPLE_WEIGHT * ((loaded_bytes as f64).min(WINDOW_BYTES / 2.0) - bucket.mean_open_bytes);
+            SAMPLE_WEIGHT * ((loaded_bytes as f64).min(WINDOW_BYTES_PER_WORKER) - bucket.mean_open_bytes);
         bucket.window.pop_front();
     }
 
@@ -133,7 +140,7 @@ impl TokenBucket {
         let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
         self.token_count = BURST_COUNT.min(self.token_count + opens_per_s * elapsed.as_secs_f64());
         while self.window.pop_front_if(|started_at| now - *started_at >= WINDOW_TIMEOUT).is_some() {}
-        let may_start = self.token_count >= 1.0 && self.window.len() as f64 * self.mean_open_bytes < WINDOW_BYTES;
+        let may_start = self.token_count >= 1.0 && self.window.len() as f64 * self.mean_open_bytes < self.window_bytes;
         if may_start {
             self.token_count -= 1.0;
             self.window.push_back(now);
@@ -161,7 +168,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn window_limits_the_opens_in_flight_until_they_time_out_or_prove_small() {
-        let pacer = OpenPacer::new(600);
+        let pacer = OpenPacer::new(Some(600), 2);
         assert_eq!(start_opens(&pacer), 4);
         sleep(WINDOW_TIMEOUT / 2).await;
         assert_eq!(start_opens(&pacer), 0);

@@ -53,7 +53,8 @@ impl Pages {
     ) -> io::Result<Self> {
         let pack_store = PackStore::new(store.clone(), bulk, settings.cluster_id, config.read.clone())?;
         pack_store.start_disk_cache_sweeps(settings.shard_count);
-        let open_pacer = Arc::new(OpenPacer::new(config.max_opens_per_s));
+        let worker_count = tokio::runtime::Handle::current().metrics().num_workers();
+        let open_pacer = Arc::new(OpenPacer::new(config.max_opens_per_s, worker_count));
         Ok(Self(Arc::new(Services {
             credit: Credit::new(&store, server, &settings),
             memory: MemoryBudget::start(&config, pack_store.clone(), open_pacer.clone()),

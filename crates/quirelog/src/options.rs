@@ -88,9 +88,9 @@ pub struct ServeOptions {
     #[arg(long, env = "QUIRELOG_MAX_OPEN_SESSIONS", value_name = "COUNT", default_value = "65536")]
     pub max_open_sessions: NonZeroUsize,
     /// Most sessions opened per second, where a tiny one counts less. A higher rate ends a large failover sooner, and delays
-    /// the other sessions more meanwhile
-    #[arg(long, env = "QUIRELOG_MAX_OPEN_RATE", value_name = "COUNT", default_value = "600")]
-    pub max_open_rate: NonZeroU32,
+    /// the other sessions more meanwhile [default: 1000 for each thread]
+    #[arg(long, env = "QUIRELOG_MAX_OPEN_RATE", value_name = "COUNT")]
+    pub max_open_rate: Option<NonZeroU32>,
     /// SQLite connections kept between transactions with their cached pages
     #[arg(long, env = "QUIRELOG_MAX_IDLE_CONNECTIONS", value_name = "COUNT", default_value = "256")]
     pub max_idle_connections: usize,
@@ -212,7 +212,7 @@ impl ServeOptions {
         config.limits.sqlite.max_database_size_bytes = self.max_database_size;
         config.pool.max_idle_connections = self.max_idle_connections;
         config.pool.schema_cache_bytes = self.schema_cache;
-        config.pages.max_opens_per_s = self.max_open_rate.get();
+        config.pages.max_opens_per_s = self.max_open_rate.map(NonZeroU32::get);
         let cache_bytes = compute_cache_bytes(self.memory.or_else(quirelog_process::read_memory_limit_bytes));
         config.pages.tail_memory_bytes = self.tail_memory.unwrap_or(2 * cache_bytes);
         config.pages.read.memory_cache_bytes = self.memory_cache.unwrap_or(cache_bytes);

@@ -1,19 +1,23 @@
 //! Finds the cold pages of a list of statements in parallel.
 //!
 //! A run of a transaction finds one cold page at a time. Here each statement runs by itself, without the session's lock
-//! and with its changes discarded, so the transaction waits for its longest chain of reads instead of their sum.
+//! and with its changes discarded, so the transaction waits for its longest chain of reads instead of their sum. A run
+//! also continues past a missing page of an index, so a statement's indexes are read in parallel too.
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
+use quirelog_format::PageNumber;
+use quirelog_pages::{SpeculativeSource, View};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::Session;
 use super::execution::{MAX_INLINE_MISS_COUNT, TransactionRetryState};
 use super::step_error::Rerun;
-use super::{Session, Step};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::sql::Statement;
 
 /// Enough to use all the requests that the bulk scheduler allows.
@@ -46,7 +50,6 @@ impl Session {
     /// Returns the number of misses.
     async fn prefetch_pages(&self, statements: &[Statement<'_>], slice_start: &Mutex<Instant>) -> Result<u32> {
         let execution = TransactionRetryState::new(&self.executor, None);
-        let mut body = |step: &mut Step<'_>| step.execute_statements(statements, &mut Vec::new());
         for miss_count in 0..MAX_INLINE_MISS_COUNT {
             // The lock keeps the other statements of this task from running during the yield.
             let mut started_at = slice_start.lock().await;
@@ -56,11 +59,34 @@ impl Session {
             }
             drop(started_at);
             let view = self.get_view().await?;
-            let Err(Rerun::PageMiss(page)) = execution.write(&view, self.summary(), &mut body, None)?.map(drop) else {
+            let pages = self.find_missing_pages(&execution, &view, statements)?;
+            if pages.is_empty() {
                 return Ok(miss_count);
-            };
-            view.into_page_fetch(page).await?;
+            }
+            try_join_all(pages.into_iter().map(move |page| view.clone().into_page_fetch(page))).await?;
         }
         Ok(MAX_INLINE_MISS_COUNT)
+    }
+
+    fn find_missing_pages(
+        &self,
+        execution: &TransactionRetryState<'_>,
+        view: &View,
+        statements: &[Statement<'_>],
+    ) -> Result<Vec<PageNumber>> {
+        let source = SpeculativeSource::new(view.to_source());
+        // No connection has cached pages of a new handle, and no later run uses those that it caches now.
+        let database = self.executor.resources.create_database();
+        let attempt = execution.run(view, None, |_, limits| {
+            database.write(source.clone(), limits, |transaction| {
+                let mut step = execution.create_step(transaction.reborrow(), view, self.summary());
+                step.execute_statements(statements, &mut Vec::new()).and(Err::<(), _>(Error::internal("discarded")))
+            })
+        })?;
+        let mut pages = source.list_replaced_pages();
+        if let Err(Rerun::PageMiss(page)) = attempt {
+            pages.push(page);
+        }
+        Ok(pages)
     }
 }

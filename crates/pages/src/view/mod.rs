@@ -2,6 +2,7 @@
 //! manifest's packs otherwise. A view keeps those packs alive, through the owner's holds or through a pin.
 
 mod blocking;
+mod speculative;
 mod stream;
 mod tail;
 mod walk_detector;
@@ -12,6 +13,7 @@ use std::sync::{Arc, Weak};
 pub use blocking::BlockingSource;
 use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource, SessionUid};
 use quirelog_protocol::shard::SessionImage;
+pub use speculative::SpeculativeSource;
 pub(crate) use tail::Tail;
 
 use crate::archived::ArchivedBlobs;

@@ -19,7 +19,7 @@ async fn burst_of_opens_is_paced_unless_the_sessions_are_empty() {
         Model::new(index).resize(&server.open_session(&format!("full-{index}")).await, 520).await;
     }
     let measure_opens = async |prefix: &str| {
-        let server = cluster.start_server(PagesConfig { max_opens_per_s: 10, ..create_manual_config() });
+        let server = cluster.start_server(PagesConfig { max_opens_per_s: Some(10), ..create_manual_config() });
         let (names, started_at): (Vec<_>, _) =
             ((0..SESSION_COUNT).map(|i| format!("{prefix}-{i}")).collect(), Instant::now());
         join_all(names.iter().map(|name| server.open_session(name))).await;

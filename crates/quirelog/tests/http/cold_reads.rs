@@ -50,6 +50,34 @@ async fn statements_of_a_batch_fetch_their_pages_in_parallel() {
     }
 }
 
+/// Each index has about 12 blocks. A run that ended at its first miss would read their leaves in turn.
+#[tokio::test(flavor = "multi_thread")]
+async fn one_insert_reads_the_leaves_of_its_indexes_in_parallel() {
+    const LATENCY: Duration = Duration::from_millis(500);
+    let cluster = Cluster::start_with(2, |config| config.pages.warm_set_bytes = 256 << 10).await;
+    cluster.create_ledger("ledger", 0).await;
+    let columns = Vec::from_iter((0..12).map(|index| format!("key_{index} UNIQUE"))).join(", ");
+    let repeat_value = |value| [value; 12].join(", ");
+    let insert_rows = format!(
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 20000) \
+         INSERT INTO invoice SELECT {} FROM n",
+        repeat_value("randomblob(32)")
+    );
+    cluster.api(0).transact("ledger", &[&format!("CREATE TABLE invoice({columns})"), &insert_rows]).await.expect_ok();
+    cluster.api(0).run_maintenance("ledger", "promote").await;
+    cluster.move_session("ledger", 1).await;
+    cluster.api(1).transact("ledger", &["INSERT INTO items VALUES (1)"]).await.expect_ok();
+    cluster.bulk.config_mut(|config| config.wait_get_per_call = LATENCY);
+
+    let (insert, started_at) = (format!("INSERT INTO invoice VALUES ({})", repeat_value("x'80'")), Instant::now());
+    cluster.api(1).transact("ledger", &[&insert]).await.expect_ok();
+    let max_round_trip_count = started_at.elapsed().div_duration_f64(LATENCY);
+    assert!((1.0..8.0).contains(&max_round_trip_count), "up to {max_round_trip_count} round trips");
+    cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::ZERO);
+    cluster.api(1).transact("ledger", &[&insert]).await.expect_error(400, "sql_error");
+    assert_eq!(cluster.api(1).query_value("ledger", "PRAGMA integrity_check").await, "ok");
+}
+
 /// The index has about 200 blocks, and the batch needs nearly all of them. Node 1 has never seen the session.
 #[tokio::test(flavor = "multi_thread")]
 async fn batch_of_inserts_with_random_keys_reads_a_cold_index_in_parallel() {
