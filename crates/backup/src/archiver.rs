@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use quirelog_format::{PinId, SessionUid, ShardId};
+use quirelog_format::{PinId, SessionUid, ShardId, Tier};
 use quirelog_protocol::shard::{ArchiveCommand, ArchiveEvent, ArchiveQuery, ArchiveStatus, Query, Rejection, Reply};
 use quirelog_protocol::{Store, StoreError};
 use tokio::sync::watch;
@@ -236,6 +236,7 @@ impl Archiver {
                 let preloaded = image.blobs.iter().find(|(pack, _)| *pack == info.id).map(|(_, blob)| blob.clone());
                 let blob = match preloaded {
                     Some(blob) => blob,
+                    None if info.tier == Tier::Cold => Bytes::new(),
                     None => {
                         self.read_blob(Query::ReadBlob {
                             pack: info.id,

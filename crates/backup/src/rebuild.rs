@@ -63,10 +63,13 @@ impl Archiver {
         let preloaded_blobs = std::mem::take(&mut image.blobs);
         for info in &image.manifest.packs {
             let mut known_blobs = preloaded_blobs.iter().chain(last_image.iter().flat_map(|image| &image.blobs));
-            let blob = match known_blobs.find(|(pack, _)| *pack == info.id) {
-                Some((_, blob)) => Some(blob.clone()),
-                None => self.read_durable_blob(image.uid, info).await?,
-            };
+            // A pack's blob is empty while it is cold, and its index before and after that.
+            let blob =
+                match known_blobs.find(|(pack, blob)| *pack == info.id && blob.len() as u64 == info.hot_size_bytes()) {
+                    Some((_, blob)) => Some(blob.clone()),
+                    None if info.tier == Tier::Cold => Some(Bytes::new()),
+                    None => self.read_durable_blob(image.uid, info).await?,
+                };
             let Some(blob) = blob else { return Ok(None) };
             image.blobs.push((info.id, blob));
         }
@@ -79,7 +82,7 @@ impl Archiver {
             Ok(Reply::Blob(blob)) => Ok(Some(blob)),
             Ok(_) => Err(Error::from_unexpected_reply("ReadBlob")),
             Err(Error::Store(StoreError::Rejected(Rejection::ValueLost))) => match info.tier {
-                Tier::Bulk => self.read_bulk_index(uid, info).await,
+                Tier::Bulk | Tier::Cold => self.read_bulk_index(uid, info).await,
                 Tier::Hot => Ok(None),
             },
             Err(error) => Err(error),

@@ -6,9 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use quirelog_format::{
-    ClusterId, CommitRecord, ObjectKey, PackInfo, SessionId, SessionUid, ShardId, Tier, get_generation,
-};
+use quirelog_format::{ClusterId, CommitRecord, ObjectKey, PackInfo, SessionId, SessionUid, ShardId, get_generation};
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{
     ArchiveCommand, ArchiveStatus, Cut, Query, Rejection, Reply, RestoreCommand, RestoreStage, SessionImage,
@@ -300,7 +298,7 @@ impl Target<'_> {
     async fn restore_session(&self, image: SessionImage) -> Result<()> {
         let SessionImage { session, uid, manifest, tail, summary, blobs, .. } = image;
         self.submit(uid.shard(), RestoreCommand::AddSession { session, uid, manifest, summary }).await?;
-        for (pack, blob) in blobs {
+        for (pack, blob) in blobs.into_iter().filter(|(_, blob)| !blob.is_empty()) {
             self.submit(uid.shard(), RestoreCommand::AddBlob { pack, blob }).await?;
         }
         let mut records = tail.into_iter().peekable();
@@ -324,7 +322,7 @@ fn is_awaiting_after_recovery(status: &ArchiveStatus) -> bool {
 }
 
 pub(crate) fn list_bulk_packs(image: &SessionImage) -> impl Iterator<Item = &PackInfo> {
-    image.manifest.packs.iter().filter(|info| info.tier == Tier::Bulk)
+    image.manifest.packs.iter().filter(|info| info.tier.has_object())
 }
 
 pub(crate) fn get_pack_path(cluster: ClusterId, uid: SessionUid, info: &PackInfo) -> Path {

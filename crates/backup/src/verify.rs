@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use quirelog_format::{PackInfo, SessionId, SessionUid, Tier};
+use quirelog_format::{PackInfo, SessionId, SessionUid};
 use quirelog_pages::ImageVerifier;
 use quirelog_protocol::codec::decode_message;
 use quirelog_protocol::shard::{CutMark, SessionImage, get_first_position, get_position_generation};
@@ -201,7 +201,7 @@ impl ShardPlan {
                     Entry::Image { session, uid, extent: Some(extent), .. } if options.include_history => {
                         let image = extent.extract_bytes(&bytes, 0).ok().and_then(|bytes| decode_message(&bytes).ok());
                         let packs = image.into_iter().flat_map(|image: Image| image.manifest.packs);
-                        let packs = packs.filter(|info| info.tier == Tier::Bulk);
+                        let packs = packs.filter(|info| info.tier.has_object());
                         packs_by_id.extend(packs.map(|info| (info.id, (key.start, session.clone(), *uid, info))));
                     }
                     _ => {}

@@ -125,7 +125,7 @@ impl Session {
         self.client.call(self.build_request(Method::POST, "/verify")?.without_timeout()).await
     }
 
-    /// `operation` is `checkpoint`, `promote`, `compact`, `cleanup` or `vacuum`. A vacuum is not retried after an unknown outcome.
+    /// `operation` is `checkpoint`, `promote`, `offload`, `compact`, `cleanup` or `vacuum`. A vacuum is not retried after an unknown outcome.
     pub async fn run_maintenance(&self, operation: &str) -> Result<(), Error> {
         let request = self.build_request(Method::POST, &format!("/{}", encode_id(operation)?))?;
         self.client.call_without_result(request.without_timeout()).await

@@ -132,6 +132,14 @@ pub enum Defect {
     MessagePrecedesDueWait,
     /// The branches of a combinator begin in another order in each replay.
     RandomBranchOrder,
+    /// An offloaded session's indexes leave the shard although a pin names their packs as bulk packs.
+    OffloadDropsPinnedIndex,
+    /// An offloaded session's indexes leave the shard while its epoch may still read them.
+    OffloadDropsIndexInUse,
+    /// An offload writes the pages of the packs, and drops the tail without writing its pages.
+    OffloadOmitsTail,
+    /// A session's record is stored without the sequence number of its last write.
+    FlushForgetsColdness,
 }
 
 static PROCESS_DEFECT: LazyLock<Option<Defect>> = LazyLock::new(|| {

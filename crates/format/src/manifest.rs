@@ -13,6 +13,17 @@ pub enum Tier {
     Hot,
     /// The pack is a bulk object. The shard's hot blob for the pack is a copy of its index.
     Bulk,
+    /// The pack is a bulk object of an offloaded session. Its hot blob is empty, so its index is read from the object.
+    Cold,
+}
+
+impl Tier {
+    pub fn has_object(self) -> bool {
+        match self {
+            Self::Hot => false,
+            Self::Bulk | Self::Cold => true,
+        }
+    }
 }
 
 /// Everything needed to locate and verify a pack. A pack is its blocks followed by its index.
@@ -20,7 +31,7 @@ pub enum Tier {
 pub struct PackInfo {
     pub id: PackId,
     pub tier: Tier,
-    /// Marks a hot pack that holds the warm set: copies of pages that bulk packs also hold.
+    /// Marks a hot or cold pack that holds the warm set: copies of pages that other objects also hold.
     pub is_warm_set: bool,
     /// Repeats the index, so that a shard can tell which hot packs a rewrite would shrink.
     pub compression: Compression,
@@ -40,6 +51,7 @@ impl PackInfo {
         match self.tier {
             Tier::Hot => self.size_bytes,
             Tier::Bulk => u64::from(self.index_size_bytes),
+            Tier::Cold => 0,
         }
     }
 }
@@ -56,6 +68,10 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    pub fn has_cold_packs(&self) -> bool {
+        self.packs.iter().any(|pack| pack.tier == Tier::Cold)
+    }
+
     /// The hot packs without the warm set.
     pub fn iterate_unpromoted_packs(&self) -> impl Iterator<Item = &PackInfo> {
         self.packs.iter().filter(|pack| pack.tier == Tier::Hot && !pack.is_warm_set)

@@ -76,6 +76,7 @@ declare_routes! {
     VerifySession: POST "/v1/sessions/{session}/verify";
     CheckpointSession: POST "/v1/sessions/{session}/checkpoint";
     PromoteSession: POST "/v1/sessions/{session}/promote";
+    OffloadSession: POST "/v1/sessions/{session}/offload";
     CompactSession: POST "/v1/sessions/{session}/compact";
     CleanUpSession: POST "/v1/sessions/{session}/cleanup";
     PurgeSession: POST "/v1/sessions/{session}/purge";

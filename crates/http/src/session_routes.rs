@@ -162,6 +162,7 @@ fn dispatch_boxed<'a>(
         }),
         Route::CheckpointSession => run_maintenance(Maintenance::Checkpoint),
         Route::PromoteSession => run_maintenance(Maintenance::Promote),
+        Route::OffloadSession => run_maintenance(Maintenance::Offload),
         Route::CompactSession => run_maintenance(Maintenance::Compact),
         Route::CleanUpSession => run_maintenance(Maintenance::Cleanup),
         Route::VacuumSession => run_maintenance(Maintenance::Vacuum),

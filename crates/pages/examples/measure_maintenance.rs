@@ -133,8 +133,8 @@ impl Totals {
                         _ if info.is_warm_set => "warm sets",
                         (Tier::Hot, false) => "hot packs from tails",
                         (Tier::Hot, true) => "hot packs from merges",
-                        (Tier::Bulk, false) => "bulk packs from tails",
-                        (Tier::Bulk, true) => "bulk packs from packs",
+                        (Tier::Bulk | Tier::Cold, false) => "bulk packs from tails",
+                        (Tier::Bulk | Tier::Cold, true) => "bulk packs from packs",
                     };
                     self.add_write(kind, info.size_bytes);
                     self.checkpoint_page_count += if is_merge || info.is_warm_set { 0 } else { info.page_count.into() };

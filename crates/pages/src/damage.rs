@@ -41,7 +41,7 @@ impl Damage {
 impl PackError {
     /// Repeated reads of the copy of `pack` in `tier` returned bytes with another size or hash than its manifest entry.
     pub(crate) fn from_failed_verification(pack: PackId, tier: Tier, cause: FormatError) -> Self {
-        let copy = if tier == Tier::Bulk { "bulk object" } else { "hot blob" };
+        let copy = if tier.has_object() { "bulk object" } else { "hot blob" };
         let detail = format!("{copy} of pack {pack}: {cause}");
         match cause {
             FormatError::ChecksumMismatch(_) | FormatError::Malformed(_) => Self::Corrupt(Damage(detail)),

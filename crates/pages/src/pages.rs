@@ -7,7 +7,7 @@ use std::time::Duration;
 use quirelog_format::{Lsn, PinId, SessionId, ShardId};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::{ClusterSettings, ServerId};
-use quirelog_protocol::shard::{Command, OpenRequest, Query, Reply, SessionImage};
+use quirelog_protocol::shard::{Command, CreditClass, OpenRequest, Query, Reply, SessionImage, ShardUsage};
 
 use crate::bulk::BulkStore;
 use crate::credit::Credit;
@@ -149,6 +149,11 @@ impl Pages {
     /// opening a session only to maintain it.
     pub async fn wait_for_maintenance_queue(&self, shard: ShardId) {
         self.0.job_limits.get_pacer(shard).wait_for_queue().await;
+    }
+
+    /// The use of `shard` as of this process's last credit for it. It costs no request, and may be old.
+    pub fn get_known_usage(&self, shard: ShardId) -> [ShardUsage; 2] {
+        [CreditClass::Small, CreditClass::Large].map(|class| self.0.credit.get_account(shard, class).get_usage())
     }
 
     /// For the garbage collector and the sweeper.

@@ -91,6 +91,10 @@ pub struct ServeOptions {
     /// the other sessions more meanwhile [default: 1000 for each thread]
     #[arg(long, env = "QUIRELOG_MAX_OPEN_RATE", value_name = "COUNT")]
     pub max_open_rate: Option<NonZeroU32>,
+    /// Do not move idle sessions to bulk storage when their shard is over half full. Small sessions then work through an outage of
+    /// bulk storage at any use, but the hot budget must hold all of them. Give every serving process the same setting
+    #[arg(long, env = "QUIRELOG_KEEP_IDLE_SESSIONS_HOT")]
+    pub keep_idle_sessions_hot: bool,
     /// SQLite connections kept between transactions with their cached pages
     #[arg(long, env = "QUIRELOG_MAX_IDLE_CONNECTIONS", value_name = "COUNT", default_value = "256")]
     pub max_idle_connections: usize,
@@ -213,6 +217,7 @@ impl ServeOptions {
         config.pool.max_idle_connections = self.max_idle_connections;
         config.pool.schema_cache_bytes = self.schema_cache;
         config.pages.max_opens_per_s = self.max_open_rate.map(NonZeroU32::get);
+        config.offloads_idle_sessions = !self.keep_idle_sessions_hot;
         let cache_bytes = compute_cache_bytes(self.memory.or_else(quirelog_process::read_memory_limit_bytes));
         config.pages.tail_memory_bytes = self.tail_memory.unwrap_or(2 * cache_bytes);
         config.pages.read.memory_cache_bytes = self.memory_cache.unwrap_or(cache_bytes);

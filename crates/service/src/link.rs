@@ -73,6 +73,7 @@ pub enum OwnerRequest<'a> {
 pub enum Maintenance {
     Checkpoint,
     Promote,
+    Offload,
     Compact,
     Cleanup,
     Vacuum,
@@ -123,6 +124,7 @@ impl OwnerRequest<'_> {
             Self::MigrateSession => Operation::MigrateSession,
             Self::RunMaintenance(Maintenance::Checkpoint) => Operation::CheckpointSession,
             Self::RunMaintenance(Maintenance::Promote) => Operation::PromoteSession,
+            Self::RunMaintenance(Maintenance::Offload) => Operation::OffloadSession,
             Self::RunMaintenance(Maintenance::Compact) => Operation::CompactSession,
             Self::RunMaintenance(Maintenance::Cleanup) => Operation::CleanUpSession,
             Self::RunMaintenance(Maintenance::Vacuum) => Operation::VacuumSession,

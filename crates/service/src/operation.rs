@@ -61,6 +61,7 @@ declare_operations! {
     VerifySession: Session(Admin), Writes, Owner;
     CheckpointSession: Session(Admin), Writes, Owner;
     PromoteSession: Session(Admin), Writes, Owner;
+    OffloadSession: Session(Admin), Writes, Owner;
     CompactSession: Session(Admin), Writes, Owner;
     CleanUpSession: Session(Admin), Writes, Owner;
     PurgeSession: Session(Admin), Writes, Receiver;

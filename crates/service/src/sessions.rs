@@ -186,7 +186,7 @@ fn describe_session(engine: &Engine, status: &shard::SessionStatus) -> SessionSt
         tail_bytes: status.tail_bytes,
         checkpoint_lsn: status.manifest.state.lsn.0,
         hot_pack_count: count_packs(Tier::Hot),
-        bulk_pack_count: count_packs(Tier::Bulk),
+        bulk_pack_count: count_packs(Tier::Bulk) + count_packs(Tier::Cold),
         slot: status.session.slot().0,
         shard: status.uid.shard().0,
         wake_at: status.summary.get_deadline_ms().map(format_time),
@@ -254,6 +254,7 @@ async fn maintain_session(session: Arc<Session>, maintenance: Maintenance) -> Re
     let result = match maintenance {
         Maintenance::Checkpoint => pages.checkpoint().await,
         Maintenance::Promote => pages.promote().await,
+        Maintenance::Offload => pages.offload().await,
         Maintenance::Compact => pages.compact().await,
         Maintenance::Cleanup => pages.cleanup().await,
         Maintenance::Vacuum => return session.vacuum().await,

@@ -19,7 +19,7 @@ use crate::record::Ledger;
 use crate::report::Report;
 use crate::servers::Route;
 
-const FAULT_POINTS: [&str; 19] = [
+const FAULT_POINTS: [&str; 22] = [
     "open.accepted",
     "commit.prepared",
     "commit.sent",
@@ -33,6 +33,9 @@ const FAULT_POINTS: [&str; 19] = [
     "promotion.published",
     "compaction.uploaded",
     "compaction.published",
+    "offload.uploaded",
+    "offload.published",
+    "onload.indexed",
     "staged_commit.uploaded",
     "staged_commit.published",
     "cleanup.releasing",
@@ -183,6 +186,7 @@ async fn load_owner(ledger: &Ledger<'_>, route: Route, point: &str, paused: &Can
     // Hot packs are merged only when several accumulate without a promotion.
     let (operations, max_document_count): (&[_], _) = match point.split('.').next() {
         Some("merge") => (&["write", "checkpoint"], 2),
+        Some("offload" | "onload") => (&["write", "offload"], 100),
         Some("staged_commit") => (&["rewrite"], 1),
         _ => (&["write", "checkpoint", "promote", "compact", "cleanup"], 100),
     };

@@ -171,6 +171,7 @@ impl Scenario {
         read.use_blocking_threads = false;
         read.memory_cache_bytes = world.draw_item(&[8 << 10, 256 << 10]);
         (read.bulk_block_bytes, read.hot_read_bytes, read.scan_request_bytes) = (4 << 10, 4 << 10, 16 << 10);
+        (read.cold_request_bytes, read.wake_read_bytes) = world.draw_item(&[(4 << 10, 8 << 10), (16 << 10, 1 << 20)]);
         read.bulk.part_size_bytes = world.draw_item(&[4 << 10, 1 << 20]);
         read.bulk.max_attempts = world.draw_item(&[3, 10]);
         read.bulk.attempt_timeout = Duration::from_millis(300);

@@ -30,6 +30,9 @@ pub struct EngineConfig {
     pub drain_timeout: Duration,
     /// Time between two listings of a shard's due sessions, while any are due.
     pub due_poll_interval: Duration,
+    /// Whether idle sessions leave the hot tier while their shard is over half full. Without it, small sessions survive an
+    /// outage of bulk storage up to a higher use, but their number is limited by the hot budget. See journal/idle-tiering.md.
+    pub offloads_idle_sessions: bool,
     pub garbage_collection_interval: Duration,
     pub sweep_interval: Duration,
     /// Time between two uploads of a shard's changes to the backup.
@@ -59,6 +62,7 @@ impl Default for EngineConfig {
             failover_timeout: Duration::from_secs(10),
             drain_timeout: Duration::from_secs(10),
             due_poll_interval: Duration::from_millis(250),
+            offloads_idle_sessions: true,
             garbage_collection_interval: Duration::from_secs(2),
             sweep_interval: Duration::from_secs(900),
             backup_interval: Duration::from_secs(3),

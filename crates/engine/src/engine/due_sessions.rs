@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use quirelog_format::{SLOT_COUNT, SessionId, ShardId, SlotId, get_generation};
+use quirelog_format::{SessionId, ShardId, get_generation};
 use quirelog_protocol::heartbeat::ShardNotice;
 use quirelog_protocol::shard::{DueSession, Query, Reply, ShardSequence};
 use tokio::sync::Semaphore;
@@ -113,10 +113,7 @@ pub async fn watch_due_sessions(engine: Arc<Engine>, shard: ShardId, started_at:
 
 /// A process without slots asks too, because it needs the shard's sequence for the requests that it forwards.
 async fn list_due_sessions(engine: &Engine, shard: ShardId, until_ms: u64) -> Result<(Vec<DueSession>, ShardSequence)> {
-    let map = engine.membership.get_routes().map.clone();
-    let shard_slots = (shard.0..SLOT_COUNT).step_by(map.settings.shard_count.into());
-    let is_owned = |slot: &u16| map.slots[usize::from(*slot)].server == Some(engine.membership.server);
-    let slots: Vec<_> = shard_slots.filter(is_owned).map(SlotId).collect();
+    let slots = engine.list_owned_slots(shard);
     // A session with a running workflow stays due, so a full page may hide the sessions that need a wake-up.
     let mut limit = MIN_DUE_LIMIT;
     loop {

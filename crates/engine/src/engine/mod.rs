@@ -9,10 +9,12 @@ mod incarnation;
 mod load_meter;
 mod membership;
 mod notices;
+mod offload;
 mod refusals;
 mod session_table;
 mod snapshot_claims;
 mod supervision;
+mod wake_prefetch;
 
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -24,7 +26,7 @@ pub(crate) use heartbeat::HEARTBEAT_INTERVAL;
 pub use incarnation::BoundSession;
 pub(crate) use membership::{Membership, Routes};
 use quirelog_backup::Bucket;
-use quirelog_format::{SLOT_COUNT, SessionId, ShardId};
+use quirelog_format::{SLOT_COUNT, SessionId, ShardId, SlotId};
 use quirelog_pages::Pages;
 use quirelog_pages::bulk::{BulkGate, BulkStore};
 use quirelog_protocol::Store;
@@ -185,6 +187,15 @@ impl Engine {
         Ok(session)
     }
 
+    /// Closes `session` at once unless another caller holds it. For a session that was opened for one visit.
+    pub async fn close_if_unused(&self, session: Arc<Session>) {
+        let slot = session.id().slot().0;
+        let is_unused = |open: &Arc<Session>| Arc::ptr_eq(open, &session) && Arc::strong_count(open) == 2;
+        if !self.sessions.remove_where(slot..slot + 1, is_unused).is_empty() {
+            session.close().await;
+        }
+    }
+
     /// Hands the slots to the other processes, if there are any. External calls in progress end first, since the next
     /// owner would repeat them.
     pub async fn drain(&self) {
@@ -227,6 +238,15 @@ impl Engine {
 
     pub fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
         (0..self.membership.get_routes().map.settings.shard_count).map(ShardId)
+    }
+
+    pub(crate) fn list_owned_slots(&self, shard: ShardId) -> Vec<SlotId> {
+        let map = self.membership.get_routes().map.clone();
+        let shard_slots = (shard.0..SLOT_COUNT).step_by(map.settings.shard_count.into());
+        shard_slots
+            .filter(|slot| map.slots[usize::from(*slot)].server == Some(self.membership.server))
+            .map(SlotId)
+            .collect()
     }
 
     pub fn find_shard(&self, session: &SessionId) -> ShardId {
@@ -287,6 +307,8 @@ impl Engine {
             |engine| async move { engine.rollback_detector.remove_tokens(&engine.membership).await },
         );
         self.spawn_task(&runtime, background::close_unused_sessions);
+        self.spawn_task(&runtime, offload::offload_idle_sessions);
+        self.spawn_task(&runtime, wake_prefetch::prefetch_waking_sessions);
         self.spawn_backup_tasks(&runtime);
         quirelog_allocator::start_release_thread(background::MEMORY_RELEASE_INTERVAL);
         let started_at = Instant::now();

@@ -111,6 +111,7 @@ pub fn get_operation(route: Route) -> Option<Operation> {
         Route::VerifySession => define_operation::<Verification>("Reread every page from the durable tiers"),
         Route::CheckpointSession => define_operation::<LsnReply>("Turn the tail into a pack"),
         Route::PromoteSession => define_operation::<LsnReply>("Move hot packs to bulk storage"),
+        Route::OffloadSession => define_operation::<LsnReply>("Move the whole session out of the hot tier"),
         Route::CompactSession => define_operation::<LsnReply>("Merge packs"),
         Route::CleanUpSession => define_operation::<LsnReply>("Delete data that nothing refers to"),
         Route::PurgeSession => define_operation::<EmptyReply>("Erase a deleted session from the backup"),

@@ -1,9 +1,11 @@
 //! Caches of pack contents. Every key holds a hash of the content that it names, so no entry can become stale and
 //! nothing needs invalidating, even if a shard that was restored from a backup allocates an id again.
 
+mod cold_indexes;
 mod disk;
 mod memory;
 
+pub(crate) use cold_indexes::ColdIndexCache;
 pub use disk::DiskCacheConfig;
 pub(crate) use disk::{CachedPack, DiskCache, DraftPack};
 pub(crate) use memory::MemoryCache;

@@ -160,7 +160,7 @@ pub(super) fn list_pack_ids(packs: &[LivePack]) -> Vec<PackId> {
 /// promoted pack that the view still has.
 fn create_candidate_filter(guard: &JobGuard, tier: Tier) -> impl Fn(&PackInfo) -> bool + use<> {
     let promoting_packs = guard.session.state.lock().maintenance.promoting_packs.clone().unwrap_or_default();
-    move |info| info.tier == tier && !info.is_warm_set && !promoting_packs.contains(&info.id)
+    move |info| info.tier.has_object() == tier.has_object() && !info.is_warm_set && !promoting_packs.contains(&info.id)
 }
 
 /// Runs the next worthwhile merge of `tier`, or all possible ones if the job was requested.
@@ -209,7 +209,7 @@ async fn run_merge(guard: &JobGuard, tier: Tier, goal: MergeGoal) -> Result<bool
         Tier::Hot => {
             MergeInput::new(&view, &inputs, false).write_packs(PackBuilder::new(session, tier, page_size)).await?
         }
-        Tier::Bulk => compact_packs(guard, &view, &inputs).await?,
+        Tier::Bulk | Tier::Cold => compact_packs(guard, &view, &inputs).await?,
     };
     quirelog_faults::reach(if tier == Tier::Hot { "merge.packed" } else { "compaction.uploaded" });
     publish_merge(session, &view, &list_pack_ids(&inputs), &mut packs).await?;
@@ -255,13 +255,15 @@ pub(super) async fn demote_packs(guard: &JobGuard) -> Result<()> {
         return Ok(());
     }
     let view = get_packs_view(session).await?;
-    let inputs = find_live_pages(&view, |info| info.tier == Tier::Bulk).await?;
+    let inputs = find_live_pages(&view, |info| info.tier.has_object() && !info.is_warm_set).await?;
     if inputs.is_empty() {
         return Ok(());
     }
     let builder = PackBuilder::new(session, Tier::Hot, view.0.state.page_size).with_hot_options(PackOptions::DENSE);
     let mut packs = MergeInput::new(&view, &inputs, false).write_packs(builder).await?;
-    publish_merge(session, &view, &list_pack_ids(&inputs), &mut packs).await
+    publish_merge(session, &view, &list_pack_ids(&inputs), &mut packs).await?;
+    metrics::counter!("quirelog_demotions_total").increment(1);
+    Ok(())
 }
 
 /// Replaces the packs `input_ids` with `packs`. If `view` has a tail, they hold its pages too, and the edit is a
@@ -293,7 +295,7 @@ fn get_merge_limits(config: &PagesConfig, tier: Tier, page_size: u32, packs: &[P
     // The limit of a hot pack is on its compressed size.
     let (small_bytes, max_input_bytes) = match tier {
         Tier::Hot => (config.get_max_hot_pack_bytes() as u64 / 2, MAX_HOT_MERGE_BYTES),
-        Tier::Bulk => (config.max_bulk_pack_bytes / 4, config.max_bulk_pack_bytes),
+        Tier::Bulk | Tier::Cold => (config.max_bulk_pack_bytes / 4, config.max_bulk_pack_bytes),
     };
     let page_size = u64::from(page_size.max(1));
     MergeLimits {

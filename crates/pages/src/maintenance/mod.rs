@@ -3,6 +3,7 @@
 
 mod checkpoint;
 mod merge;
+mod offload;
 mod pacer;
 mod pack_builder;
 mod plan;

@@ -163,9 +163,13 @@ impl<'a> PackBuilder<'a> {
             }
             Some(Writer::Bulk { writer, hold }) => {
                 self.wait_for_uploads(MAX_FINISHING_PACK_COUNT - 1).await?;
+                let (tier, pack_store) = (self.tier, self.session.services.pack_store.clone());
                 self.finishing_packs.push_back(spawn_cancellable(async move {
-                    let (info, index) = writer.finish().await?;
-                    Ok(BuiltPack::new(info, index, Some(hold)))
+                    let (info, mut blob) = writer.finish().await?;
+                    if tier == Tier::Cold {
+                        pack_store.0.cold_indexes.insert_index(&info, &std::mem::take(&mut blob));
+                    }
+                    Ok(BuiltPack::new(PackInfo { tier, ..info }, blob, Some(hold)))
                 }));
             }
         }
@@ -190,11 +194,13 @@ impl<'a> PackBuilder<'a> {
 async fn create_writer(session: &PageSession, tier: Tier, page_size: u32, hot_options: PackOptions) -> Result<Writer> {
     Ok(match tier {
         Tier::Hot => Writer::Hot { writer: PackWriter::new(page_size, hot_options), cached_pages: Vec::new() },
-        Tier::Bulk => {
+        Tier::Bulk | Tier::Cold => {
             let hold = reserve_pack(session).await?;
             quirelog_faults::reach("upload.reserved");
             let writer = session.services.pack_store.create_bulk_pack(session.ownership.uid, hold.id, page_size);
             let packs = session.state.lock().snapshot.as_ref().map(|snapshot| snapshot.packs.clone());
+            // An idle session takes only free room in the disk cache.
+            let packs = packs.filter(|_| tier == Tier::Bulk);
             Writer::Bulk { writer: Box::new(writer.inherit_use_counts(packs)), hold }
         }
     })

@@ -30,10 +30,12 @@ pub(crate) enum Lane {
     Hot,
     Promotion,
     Compaction,
+    /// Its job takes every pack, so it runs alone.
+    Offload,
 }
 
 impl Lane {
-    pub const ALL: [Self; 3] = [Self::Hot, Self::Promotion, Self::Compaction];
+    pub const ALL: [Self; 4] = [Self::Hot, Self::Promotion, Self::Compaction, Self::Offload];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,19 +56,24 @@ pub(super) enum Job {
     WarmSetShrink,
     /// The bulk objects of a small database become hot packs.
     Demotion,
+    /// The tail and all packs become cold packs.
+    Offload,
+    /// The cold packs of a large database become bulk packs and a hot warm set.
+    Onload,
 }
 
 impl Job {
     pub fn get_lane(self) -> Lane {
         match self {
             Self::Checkpoint | Self::HotMerge | Self::Rewrite | Self::WarmSetShrink => Lane::Hot,
-            Self::TailPromotion | Self::PackPromotion => Lane::Promotion,
+            Self::TailPromotion | Self::PackPromotion | Self::Onload => Lane::Promotion,
+            Self::Offload => Lane::Offload,
             Self::Compaction | Self::Demotion => Lane::Compaction,
         }
     }
 
     pub fn replaces_tail(self) -> bool {
-        matches!(self, Self::Checkpoint | Self::Rewrite | Self::TailPromotion)
+        matches!(self, Self::Checkpoint | Self::Rewrite | Self::TailPromotion | Self::Offload)
     }
 
     pub fn merges_hot_packs(self) -> bool {
@@ -144,7 +151,12 @@ pub(super) struct SessionFacts {
     pub tail_status: TailStatus,
     /// Without the warm set.
     pub hot_pack_bytes: u64,
+    /// Of the hot warm set.
     pub warm_page_bytes: u64,
+    pub has_cold_packs: bool,
+    pub has_cold_warm_set: bool,
+    /// Whether the hot tier holds anything of the session's current state.
+    pub has_hot_data: bool,
     pub rewrite_gain_bytes: u64,
     /// The pages of the bulk packs per 100 pages of the database, rounded up.
     pub bulk_page_percent: u64,
@@ -179,6 +191,7 @@ impl Planner<'_> {
             (Lane::Hot, true) => create_plan(Job::Checkpoint, Urgency::Requested),
             (Lane::Promotion, true) => create_plan(Job::PackPromotion, Urgency::Requested),
             (Lane::Compaction, true) => create_plan(Job::Compaction, Urgency::Requested),
+            (Lane::Offload, true) => create_plan(Job::Offload, Urgency::Requested),
             (Lane::Hot, false) => match self.choose_hot_job()? {
                 Job::HotMerge => create_plan(Job::HotMerge, Urgency::Urgent),
                 job => create_plan(job, tail_urgency),
@@ -186,6 +199,9 @@ impl Planner<'_> {
             (Lane::Promotion, false) if self.should_promote_tail() => create_plan(Job::TailPromotion, tail_urgency),
             (Lane::Promotion, false) if self.should_promote_packs() => {
                 create_plan(Job::PackPromotion, Urgency::Deferrable)
+            }
+            (Lane::Promotion, false) if self.find_listed_job() == Some(Job::Onload) => {
+                create_plan(Job::Onload, Urgency::Deferrable)
             }
             (Lane::Compaction, false) if self.find_listed_job() == Some(Job::Demotion) => {
                 create_plan(Job::Demotion, Urgency::Deferrable)
@@ -266,6 +282,9 @@ impl Planner<'_> {
             Some(Job::WarmSetShrink)
         } else {
             let capacity_bytes = get_demotion_capacity_bytes(self.usage.hot_bytes, self.usage.share_bytes);
+            if session.has_cold_warm_set || (session.has_cold_packs && self.is_large()) {
+                return (session.has_hot_data && capacity_bytes > 0).then_some(Job::Onload);
+            }
             // With more garbage, the shard may have listed the session only for a compaction.
             ((1..=200).contains(&session.bulk_page_percent) && !may_promote && size_bytes <= capacity_bytes)
                 .then_some(Job::Demotion)
@@ -282,10 +301,10 @@ impl Planner<'_> {
         match job {
             Job::Checkpoint => tail_bytes,
             Job::Rewrite | Job::Demotion => session.size_bytes,
-            Job::WarmSetShrink => warm_set_bytes,
+            Job::WarmSetShrink | Job::Onload => warm_set_bytes,
             Job::TailPromotion => (tail_bytes + pack_bytes) / BULK_COST_DIVISOR + warm_set_bytes,
             Job::PackPromotion => pack_bytes / BULK_COST_DIVISOR + warm_set_bytes,
-            Job::HotMerge | Job::Compaction => 0,
+            Job::HotMerge | Job::Compaction | Job::Offload => 0,
         }
     }
 }

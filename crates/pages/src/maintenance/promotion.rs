@@ -1,14 +1,14 @@
 //! Promotion: the live pages of all hot packs become bulk objects, and a new warm set replaces the old one.
-//! It reads no pack from bulk storage, except for the base pages of a reloaded tail that it includes.
+//! It reads no pack from bulk storage, except for a cold warm set and the base pages of a reloaded tail that it includes.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use quirelog_format::{PackId, Tier};
+use quirelog_format::{PackId, PackInfo, Tier};
 use roaring::RoaringBitmap;
 
 use super::checkpoint::CapturedTail;
-use super::merge::{MergeInput, find_live_pages, get_packs_view, publish_merge};
+use super::merge::{LivePack, MergeInput, find_live_pages, get_packs_view, publish_merge};
 use super::plan::TailStatus;
 use super::runner::JobGuard;
 use super::{BuiltPack, PackBuilder, WarmSetBuilder};
@@ -21,15 +21,19 @@ const MIN_TAIL_UPLOAD_BYTES_PER_S: f64 = 16e6;
 /// About half a millisecond of insertions into the memory cache. A long tail has 16,384 pages.
 const CACHED_PAGES_PER_YIELD: usize = 512;
 
-fn list_hot_pack_ids(view: &View) -> Vec<PackId> {
-    view.0.packs.manifest().packs.iter().filter(|info| info.tier == Tier::Hot).map(|info| info.id).collect()
+pub(super) fn is_promotion_input(info: &PackInfo) -> bool {
+    info.tier == Tier::Hot || info.is_warm_set
+}
+
+fn list_input_ids(view: &View) -> Vec<PackId> {
+    view.0.packs.manifest().packs.iter().filter(|info| is_promotion_input(info)).map(|info| info.id).collect()
 }
 
 pub(super) async fn promote_packs(guard: &JobGuard) -> Result<()> {
     let session = &guard.session;
     // No hot merge is in flight until the input is chosen, and later ones avoid it.
     let view = get_packs_view(session).await?;
-    let input_ids = list_hot_pack_ids(&view);
+    let input_ids = list_input_ids(&view);
     if input_ids.is_empty() {
         return Ok(());
     }
@@ -75,7 +79,18 @@ async fn wait_for_tail_status(session: &PageSession, min_status: TailStatus) {
 
 /// Returns the bulk packs, then the warm set, that replace the hot packs of `view` and its tail, if it has one.
 async fn upload_hot_pages(session: &PageSession, view: &View) -> Result<Vec<BuiltPack>> {
-    let mut inputs = find_live_pages(view, |info| info.tier == Tier::Hot).await?;
+    let inputs = find_live_pages(view, is_promotion_input).await?;
+    upload_pages(session, view, inputs, Tier::Bulk, Some(WarmSetBuilder::new(session, view.0.state.page_size))).await
+}
+
+/// Returns the objects of `tier`, then the warm set, that replace `inputs` and the tail of `view`.
+pub(super) async fn upload_pages(
+    session: &PageSession,
+    view: &View,
+    mut inputs: Vec<LivePack>,
+    tier: Tier,
+    mut warm_set: Option<WarmSetBuilder<'_>>,
+) -> Result<Vec<BuiltPack>> {
     let mut input = MergeInput::with_tail(view, &mut inputs).await?;
     let mut promoted_pages: RoaringBitmap = view.0.tail.iterate_pages().map(|(number, _)| number.0).collect();
     let mut warm_pages = RoaringBitmap::new();
@@ -83,26 +98,26 @@ async fn upload_hot_pages(session: &PageSession, view: &View) -> Result<Vec<Buil
         *(if pack.info.is_warm_set { &mut warm_pages } else { &mut promoted_pages }) |= &pack.live_pages;
     }
 
-    let page_size = view.0.state.page_size;
-    let mut builder = PackBuilder::new(session, Tier::Bulk, page_size);
-    let mut warm_set = WarmSetBuilder::new(session, page_size);
+    let mut builder = PackBuilder::new(session, tier, view.0.state.page_size);
+    let is_in_use = tier != Tier::Cold;
     let mut tail_pages = Vec::new();
     while let Some(page) = input.read_next_page().await? {
         let number = page.number();
-        warm_set.offer_page(&page, warm_pages.contains(number.0));
+        warm_set.iter_mut().for_each(|warm_set| warm_set.offer_page(&page, warm_pages.contains(number.0)));
         if view.0.tail.get_version(number).is_some() {
             // All of these stay cached, as after a checkpoint. They share their bytes with the tail until then.
-            tail_pages.push(page.clone());
+            tail_pages.extend(is_in_use.then(|| page.clone()));
             builder.add_page(page, false).await?;
         } else if promoted_pages.contains(number.0) {
-            builder.add_page(page, input.is_page_in_memory(number)).await?;
+            builder.add_page(page, is_in_use && input.is_page_in_memory(number)).await?;
         }
     }
     // Pages that steps only read are in bulk packs. Those that are in memory can join without a request.
-    for number in warm_set.list_used_pages() {
+    for number in warm_set.as_ref().map(WarmSetBuilder::list_used_pages).unwrap_or_default() {
         let is_offered = promoted_pages.contains(number.0) || warm_pages.contains(number.0);
         if !is_offered
             && number.0 <= view.0.state.page_count
+            && let Some(warm_set) = &mut warm_set
             && let Some(page) = view.0.packs.get_page_from_memory(number)
         {
             warm_set.offer_page(&page, false);
@@ -116,13 +131,15 @@ async fn upload_hot_pages(session: &PageSession, view: &View) -> Result<Vec<Buil
             tokio::task::yield_now().await;
         }
     }
-    packs.extend(warm_set.build_packs().await?);
+    if let Some(warm_set) = warm_set {
+        packs.extend(warm_set.build_packs().await?);
+    }
     quirelog_faults::reach("promotion.uploaded");
     Ok(packs)
 }
 
 async fn publish_promotion(session: &Arc<PageSession>, view: &View, mut packs: Vec<BuiltPack>) -> Result<()> {
-    let input_ids = list_hot_pack_ids(view);
+    let input_ids = list_input_ids(view);
     let mut result = publish_merge(session, view, &input_ids, &mut packs).await;
     if result == Err(Error::HotTierFull) {
         packs.retain(|pack| !pack.info.is_warm_set);

@@ -73,6 +73,10 @@ pub(crate) async fn publish_edit(
             }
             state.is_publishing_commit = true;
         }
+        // A staged commit has added packs that the offload's input lacks.
+        if matches!(kind, EditKind::Offload(offloaded) if offloaded.lsn < state.manifest.state.lsn) {
+            return Err(CommitError::not_committed(Error::StaleView));
+        }
         state.manifest.version
     };
     let edit = Edit { ownership: session.ownership, manifest_version, kind, remove: remove.to_vec(), add };
@@ -189,7 +193,7 @@ fn install_manifest(
     let old_snapshot = state.snapshot.take();
     state.snapshot = old_snapshot.as_ref().zip(pack_set).map(|(snapshot, packs)| {
         let tail = match edit.kind {
-            EditKind::Merge => snapshot.tail.clone(),
+            EditKind::Merge | EditKind::RestoreIndex { .. } => snapshot.tail.clone(),
             _ => snapshot.tail.retain_pages_after(manifest.state.lsn),
         };
         Arc::new(Snapshot { uid: snapshot.uid, state: state.current, tail, packs, retention: retention.clone() })

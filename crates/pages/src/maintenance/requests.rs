@@ -23,7 +23,7 @@ pub(crate) fn request_checkpoint(session: &Arc<PageSession>, state: &mut State) 
     dispatch_jobs(session, state);
 }
 
-/// Runs a checkpoint, a promotion of the hot packs or a complete compaction, depending on `lane`.
+/// Runs a checkpoint, a promotion of the hot packs, a complete compaction or an offload, depending on `lane`.
 pub(crate) async fn run_requested_job(session: &Arc<PageSession>, lane: Lane) -> Result<()> {
     wait_for_result(session, |schedule| &mut schedule.waiters[lane as usize]).await
 }
@@ -33,7 +33,7 @@ pub(crate) async fn run_requested_job(session: &Arc<PageSession>, lane: Lane) ->
 pub(crate) async fn request_listed_jobs(session: &Arc<PageSession>) -> Result<()> {
     let usage = query_usage(session).await?;
     let state = &mut *session.state.lock();
-    let has_bulk_packs = state.manifest.packs.iter().any(|pack| pack.tier == Tier::Bulk);
+    let has_bulk_packs = state.manifest.packs.iter().any(|pack| pack.tier.has_object());
     state.maintenance.set_merge_check(Tier::Bulk, has_bulk_packs);
     state.maintenance.listing =
         Some(Listing { usage, confirmed_at: Instant::now(), is_rewrite_refused: false, is_rewritten: false }.into());

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::checkpoint::write_checkpoint;
 use super::merge::{demote_packs, merge_packs, rewrite_session};
+use super::offload::{offload_session, onload_session};
 use super::pacer::Pacer;
 use super::plan::{Job, Lane, Plan, Planner, Urgency};
 use super::promotion::{promote_packs, promote_tail};
@@ -50,7 +51,7 @@ impl JobLimits {
     /// Fails if an urgent promotion would have to wait, because a checkpoint must then replace it.
     async fn acquire_permit(&self, plan: Plan) -> Result<Option<OwnedSemaphorePermit>, NoPermit> {
         let permits = match plan.job.get_lane() {
-            Lane::Hot => return Ok(None),
+            Lane::Hot | Lane::Offload => return Ok(None),
             Lane::Promotion => self.promotion_permits.clone(),
             Lane::Compaction => self.compaction_permits.clone(),
         };
@@ -218,5 +219,7 @@ async fn execute_job(guard: &JobGuard) -> Result<()> {
         Job::Compaction => merge_packs(guard, Tier::Bulk).await,
         Job::WarmSetShrink => shrink_warm_set(guard).await,
         Job::Demotion => demote_packs(guard).await,
+        Job::Offload => offload_session(guard).await,
+        Job::Onload => onload_session(guard).await,
     }
 }

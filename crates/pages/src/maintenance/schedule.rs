@@ -115,13 +115,14 @@ impl Schedule {
     pub(super) fn set_merge_check(&mut self, tier: Tier, should_check: bool) {
         match tier {
             Tier::Hot => self.should_check_hot_packs = should_check,
-            Tier::Bulk => self.should_check_bulk_packs = should_check,
+            Tier::Bulk | Tier::Cold => self.should_check_bulk_packs = should_check,
         }
     }
 
     /// Whether `job` must wait for a running job of another lane.
     pub(super) fn has_conflict(&self, job: Job) -> bool {
         self.iterate_running_jobs().any(|running| match (job, running) {
+            (Job::Offload, _) | (_, Job::Offload) => true,
             (Job::TailPromotion, other) | (other, Job::TailPromotion) => other.get_lane() == Lane::Hot,
             (Job::PackPromotion, _) => running.merges_hot_packs(),
             (_, Job::PackPromotion) => job.merges_hot_packs() && self.promoting_packs.is_none(),
@@ -153,7 +154,7 @@ impl Schedule {
         match lane {
             Lane::Hot => self.previous_hot_job = Some(job),
             Lane::Promotion => self.promoting_packs = None,
-            Lane::Compaction => {}
+            Lane::Compaction | Lane::Offload => {}
         }
         let Err(error) = result else {
             // A job that replaced the tail also ends the failure of a checkpoint.
@@ -202,7 +203,7 @@ impl State {
 
     /// The pages of the bulk packs per 100 pages of the database, rounded up.
     pub(super) fn get_bulk_page_percent(&self) -> u64 {
-        let bulk_packs = self.manifest.packs.iter().filter(|pack| pack.tier == Tier::Bulk);
+        let bulk_packs = self.manifest.packs.iter().filter(|pack| pack.tier.has_object() && !pack.is_warm_set);
         let page_count: u64 = bulk_packs.map(|pack| u64::from(pack.page_count)).sum();
         (100 * page_count).div_ceil(self.manifest.state.page_count.max(1).into())
     }
@@ -226,7 +227,8 @@ impl State {
 
     pub(super) fn collect_facts(&self, config: &PagesConfig, has_promotion_permit: bool) -> SessionFacts {
         let schedule = &self.maintenance;
-        let warm_packs = self.manifest.packs.iter().filter(|pack| pack.is_warm_set);
+        let packs = &self.manifest.packs;
+        let warm_packs = packs.iter().filter(|pack| pack.is_warm_set && pack.tier == Tier::Hot);
         let get_page_bytes = |pack: &PackInfo| u64::from(pack.page_count) * u64::from(self.current.page_size);
         let has_failed = schedule.failures.iter().any(|failure| failure.job.get_lane() == Lane::Promotion);
         SessionFacts {
@@ -236,6 +238,9 @@ impl State {
             tail_status: self.get_tail_status(config),
             hot_pack_bytes: self.get_hot_pack_bytes(),
             warm_page_bytes: warm_packs.map(get_page_bytes).sum(),
+            has_cold_packs: self.manifest.has_cold_packs(),
+            has_cold_warm_set: packs.iter().any(|pack| pack.is_warm_set && pack.tier == Tier::Cold),
+            has_hot_data: self.tail_bytes > 0 || packs.iter().any(|pack| pack.tier != Tier::Cold),
             rewrite_gain_bytes: self.manifest.estimate_rewrite_gain_bytes(),
             bulk_page_percent: self.get_bulk_page_percent(),
             is_requested: schedule.waiters.each_ref().map(|waiters| !waiters.is_empty()),

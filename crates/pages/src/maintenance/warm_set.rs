@@ -3,6 +3,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use quirelog_format::{DatabaseState, Page, PageNumber, Tier};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -40,6 +41,7 @@ impl PageUsage {
 /// Chooses a warm set from a stream of pages, in bounded memory. Each page must be offered at most once.
 pub(crate) struct WarmSetBuilder<'a> {
     session: &'a PageSession,
+    tier: Tier,
     page_size: u32,
     capacity: usize,
     use_counts: FxHashMap<PageNumber, u32>,
@@ -56,7 +58,22 @@ impl<'a> WarmSetBuilder<'a> {
         let use_counts = session.page_usage.lock().0.clone();
         let capacity = get_warm_set_capacity(session, page_size);
         let (interior_pages, leaf_pages, rightmost_children) = Default::default();
-        Self { session, page_size, capacity, use_counts, interior_pages, leaf_pages, rightmost_children }
+        Self {
+            session,
+            tier: Tier::Hot,
+            page_size,
+            capacity,
+            use_counts,
+            interior_pages,
+            leaf_pages,
+            rightmost_children,
+        }
+    }
+
+    /// For a cold pack, whose size the shard's use does not limit.
+    pub fn for_offload(session: &'a PageSession, page_size: u32) -> Self {
+        let capacity = (session.services.config.warm_set_bytes / u64::from(page_size.max(1))) as usize;
+        Self { tier: Tier::Cold, capacity, ..Self::new(session, page_size) }
     }
 
     pub fn list_used_pages(&self) -> Vec<PageNumber> {
@@ -122,7 +139,11 @@ impl<'a> WarmSetBuilder<'a> {
             self.session.page_usage.lock().halve_counts();
         }
 
-        let mut packs = PackBuilder::new(self.session, Tier::Hot, self.page_size).pack_pages(pages).await?;
+        let mut builder = PackBuilder::new(self.session, self.tier, self.page_size);
+        for page in pages {
+            builder.add_page(page, self.tier == Tier::Hot).await?;
+        }
+        let mut packs = builder.finish().await?;
         packs.iter_mut().for_each(|pack| pack.info.is_warm_set = true);
         Ok(packs)
     }
@@ -137,13 +158,18 @@ pub(super) async fn shrink_warm_set(guard: &JobGuard) -> Result<()> {
         session.state.lock().maintenance.listing = None;
         return Ok(());
     }
+    replace_warm_set(session, Tier::Hot).await
+}
+
+/// Replaces the warm packs of `tier` with a hot warm set.
+pub(super) async fn replace_warm_set(session: &Arc<PageSession>, tier: Tier) -> Result<()> {
     let view = get_packs_view(session).await?;
-    let inputs = find_live_pages(&view, |info| info.is_warm_set).await?;
+    let inputs = find_live_pages(&view, |info| info.is_warm_set && info.tier == tier).await?;
     if inputs.is_empty() {
         return Ok(());
     }
     let input_ids = list_pack_ids(&inputs);
-    if view.0.packs.manifest().packs.iter().any(|info| info.tier == Tier::Bulk) {
+    if view.0.packs.manifest().packs.iter().any(|info| info.tier.has_object() && !info.is_warm_set) {
         let mut input = MergeInput::new(&view, &inputs, false);
         let mut warm_set = WarmSetBuilder::new(session, view.0.state.page_size);
         while let Some(page) = input.read_next_page().await? {

@@ -16,6 +16,11 @@ pub struct ReadConfig {
     pub bulk_block_bytes: u32,
     /// Uncompressed bytes that a miss on a hot pack reads, since the round trip costs more than the transfer.
     pub hot_read_bytes: u32,
+    /// A cold pack up to this size is fetched whole, with one request.
+    pub cold_request_bytes: u64,
+    /// The first read of an offloaded session fetches its newest packs whole, up to this size in all. Of the others it
+    /// fetches only the indexes. journal/idle-tiering.md has the measurements.
+    pub wake_read_bytes: u64,
     /// Limit on one request of a scan, a merge or the filler. Also the uncompressed size of a unit of read-ahead.
     pub scan_request_bytes: u32,
     /// Limit on the stored bytes that one scan has requested and not yet consumed.
@@ -40,6 +45,8 @@ impl Default for ReadConfig {
             use_blocking_threads: true,
             bulk_block_bytes: quirelog_format::PackOptions::BULK.block_size_bytes,
             hot_read_bytes: 128 << 10,
+            cold_request_bytes: 5 << 20,
+            wake_read_bytes: 32 << 20,
             scan_request_bytes: 1 << 20,
             scan_read_ahead_bytes: 96 << 20,
             total_read_ahead_bytes: 192 << 20,

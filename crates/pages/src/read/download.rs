@@ -24,12 +24,12 @@ const MAX_DISK_SHARE_DIVISOR: u64 = 2;
 impl PackSet {
     /// Whether a fetch of the page waits for bulk storage, unless the page is in memory.
     pub(crate) fn needs_bulk_read(&self, number: PageNumber) -> bool {
-        self.find_page_tier(number) == Some(Tier::Bulk) && self.get_disk_use_count(number).is_none()
+        self.find_page_tier(number).is_some_and(Tier::has_object) && self.get_disk_use_count(number).is_none()
     }
 
     /// The time that `download_packs` would take, or `None` if the disk cache is too small for the packs.
     pub(crate) fn estimate_download_time(&self) -> Option<Duration> {
-        let packs = self.0.packs.iter().filter(|pack| pack.info.tier == Tier::Bulk);
+        let packs = self.0.packs.iter().filter(|pack| pack.info.tier.has_object());
         let size_bytes: u64 = packs.clone().map(|pack| pack.info.size_bytes).sum();
         let absent_bytes: u64 = packs.map(|pack| pack.count_uncached_bulk_bytes()).sum();
         let has_capacity = size_bytes <= self.0.store.get_disk_cache_capacity_bytes() / MAX_DISK_SHARE_DIVISOR;

@@ -17,9 +17,9 @@ const STATUS_BATCH_SIZE: usize = 4096;
 fn count_uncached_bulk_bytes(info: &PackInfo, local_copy: Option<&CachedPack>) -> u64 {
     match (info.tier, local_copy.and_then(CachedPack::count_absent_bytes)) {
         (Tier::Hot, _) => 0,
-        (Tier::Bulk, Some(absent_bytes)) => absent_bytes,
-        // The index is in the hot tier.
-        (Tier::Bulk, None) => info.size_bytes - u64::from(info.index_size_bytes),
+        (Tier::Bulk | Tier::Cold, Some(absent_bytes)) => absent_bytes,
+        // The disk cache holds no index.
+        (Tier::Bulk | Tier::Cold, None) => info.size_bytes - u64::from(info.index_size_bytes),
     }
 }
 
@@ -77,7 +77,7 @@ impl PackStore {
             let local_copy = self.0.disk.as_ref().map(|disk| disk.open_pack(uid, info));
             count_uncached_bulk_bytes(info, local_copy.as_ref())
         };
-        manifest.packs.iter().filter(|info| info.tier == Tier::Bulk).map(count_pack).sum()
+        manifest.packs.iter().filter(|info| info.tier.has_object()).map(count_pack).sum()
     }
 
     /// 0 without a disk cache.

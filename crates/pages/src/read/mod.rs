@@ -3,6 +3,7 @@
 //! A page is returned only from a block whose hash the manifest vouches for, or from `PackStore::cache_pages`.
 
 mod bulk_pack_writer;
+mod cold;
 mod config;
 mod download;
 mod fill;

@@ -31,17 +31,19 @@ pub(super) struct Pack {
     pub local_copy: Option<CachedPack>,
     /// Demand reads that went to the pack's tier.
     pub miss_count: AtomicU64,
-    uid: SessionUid,
+    pub uid: SessionUid,
+    /// Whether the load of a cold pack's index fetches its blocks too.
+    pub is_read_whole: bool,
     index: OnceCell<Arc<PackIndex>>,
     /// Set once an edit has removed the pack, after which its cache entries are useless to new readers.
     is_removed: AtomicBool,
 }
 
 impl Pack {
-    pub fn new(store: &PackStore, uid: SessionUid, info: PackInfo) -> Self {
+    pub fn new(store: &PackStore, uid: SessionUid, info: PackInfo, is_read_whole: bool) -> Self {
         let (miss_count, index, is_removed) = Default::default();
         let local_copy = store.0.disk.as_ref().map(|disk| disk.open_pack(uid, &info));
-        Self { store: store.clone(), info, local_copy, miss_count, uid, index, is_removed }
+        Self { store: store.clone(), info, local_copy, miss_count, uid, is_read_whole, index, is_removed }
     }
 
     pub fn get_cache_key(&self) -> PackKey {
@@ -62,6 +64,9 @@ impl Pack {
 
     /// Takes the index, and the blocks of a hot pack, from the whole hot blob.
     pub fn preload_blob(&self, blob: &Bytes) {
+        if blob.is_empty() {
+            return;
+        }
         match self.decode_hot_blob(blob.clone()) {
             Ok(index) => drop(self.index.set(index)),
             Err(error) => tracing::warn!(pack = %self.info.id, %error, "ignoring a corrupt preloaded blob"),
@@ -69,7 +74,7 @@ impl Pack {
     }
 
     fn decode_hot_blob(&self, blob: Bytes) -> Result<Arc<PackIndex>, FormatError> {
-        if self.info.tier == Tier::Bulk {
+        if self.info.tier.has_object() {
             return PackIndex::decode(&self.info, &blob).map(Arc::new);
         }
         let index = Arc::new(PackIndex::decode_from_pack(&self.info, &blob)?);
@@ -92,7 +97,9 @@ impl Pack {
     async fn initialize_index(&self) -> Result<&Arc<PackIndex>, PackError> {
         let PackInfo { id, tier, size_bytes, .. } = self.info;
         let load = || async {
-            if tier == Tier::Hot && size_bytes <= u64::from(self.store.0.config.hot_read_bytes) {
+            if tier == Tier::Cold {
+                self.load_cold_index().await
+            } else if tier == Tier::Hot && size_bytes <= u64::from(self.store.0.config.hot_read_bytes) {
                 self.store.read_hot_range(id, 0..size_bytes, |blob| self.decode_hot_blob(blob)).await
             } else {
                 match self.read_index(Tier::Hot, Priority::Demand).await {
@@ -107,14 +114,15 @@ impl Pack {
 
     /// Reads every durable copy of the index, ignoring the one in memory.
     pub async fn reread_index(&self, priority: Priority) -> Result<Arc<PackIndex>, PackError> {
+        let index = self.read_index(self.info.tier, priority).await?;
         if self.info.tier == Tier::Bulk {
-            self.read_index(Tier::Bulk, priority).await?;
+            self.read_index(Tier::Hot, priority).await?;
         }
-        self.read_index(Tier::Hot, priority).await.map(Arc::new)
+        Ok(Arc::new(index))
     }
 
     async fn read_index(&self, source: Tier, priority: Priority) -> Result<PackIndex, PackError> {
-        if source == Tier::Bulk {
+        if source.has_object() {
             return Ok(self.store.read_bulk_index(self.uid, &self.info, priority).await?.0);
         }
         let end = self.info.hot_size_bytes();
@@ -145,7 +153,7 @@ impl Pack {
 
     /// A miss in the hot tier costs a fraction of one in bulk storage, so hot blocks take only free room on disk.
     fn counts_uses(&self) -> bool {
-        self.info.tier == Tier::Bulk
+        self.info.tier.has_object()
     }
 
     fn record_use(&self, block_index: u32) {
@@ -167,7 +175,7 @@ impl Pack {
             let block = block.or_else(|| read_block(position.block_index))?;
             // A block that does not decode counts as a miss here. The fetch that follows reports the cause.
             let page = block.read_page(number, position.index_in_block).ok()?;
-            DECOMPRESSED_BULK_PAGE_COUNT.set(count_decompressed_bulk_pages() + u64::from(self.info.tier == Tier::Bulk));
+            DECOMPRESSED_BULK_PAGE_COUNT.set(count_decompressed_bulk_pages() + u64::from(self.info.tier.has_object()));
             memory.insert_page(self.get_cache_key(), page.clone());
             Some(page)
         })
@@ -186,7 +194,7 @@ impl Pack {
             let range = index.get_byte_range(blocks.clone());
             let verify = |bytes| index.verify_blocks(blocks.clone(), bytes);
             match tier {
-                Tier::Bulk => {
+                Tier::Bulk | Tier::Cold => {
                     let started_at = Instant::now();
                     let result = store.0.bulk.read_range(key, range, priority, verify).await;
                     if let (Some(filler), Priority::Demand | Priority::Prefetch) = (&store.0.filler, priority) {
@@ -265,13 +273,13 @@ impl Pack {
     pub fn get_fetch_range(&self, index: &PackIndex, block_index: u32) -> Range<u32> {
         let block_count = match self.info.tier {
             Tier::Hot => (self.store.0.config.hot_read_bytes / (index.pages_per_block() * index.page_size())).max(1),
-            Tier::Bulk => 1,
+            Tier::Bulk | Tier::Cold => 1,
         };
         let start = block_index / block_count * block_count;
         start..(start + block_count).min(index.block_count())
     }
 
-    fn get_object_key(&self) -> ObjectKey {
+    pub fn get_object_key(&self) -> ObjectKey {
         self.store.get_object_key(self.uid, self.info.id)
     }
 }

@@ -11,6 +11,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use quirelog_format::{Manifest, PackId, PackIndex, Page, PageNumber, SessionUid, Tier};
 
+use super::cold::select_whole_packs;
 use super::pack::Pack;
 use super::{PackError, PackStore, RecentBlocks};
 use crate::bulk::Priority;
@@ -63,9 +64,12 @@ impl PackSet {
         known_packs: &[Arc<Pack>],
     ) -> Self {
         let mut packs = Vec::with_capacity(manifest.packs.len());
+        let whole_ids: Vec<_> = select_whole_packs(&manifest, store.0.config.wake_read_bytes).collect();
         for info in &manifest.packs {
+            // A known pack keeps its earlier tier. The shard holds a bulk pack's index until the epoch ends.
             let known = known_packs.iter().find(|pack| pack.get_cache_key() == info.into()).cloned();
-            let pack = known.unwrap_or_else(|| Arc::new(Pack::new(store, uid, info.clone())));
+            let pack =
+                known.unwrap_or_else(|| Arc::new(Pack::new(store, uid, info.clone(), whole_ids.contains(&info.id))));
             if let Some((_, blob)) = blobs.iter().find(|(id, _)| *id == info.id) {
                 pack.preload_blob(blob);
             }
@@ -169,6 +173,11 @@ impl PackSet {
             let is_holder = |pack: &Pack| pack.get_loaded_index().is_some_and(|index| index.contains(number));
             let undecided = self.find_candidates(number).take_while(|pack| !is_holder(pack));
             unloaded.extend(undecided.map(|pack| (pack.info.id, pack)));
+        }
+        // The other cold packs would each cost a later miss another round trip to bulk storage.
+        if unloaded.values().any(|pack| pack.info.tier == Tier::Cold) {
+            let cold_packs = self.0.packs.iter().filter(|pack| pack.info.tier == Tier::Cold);
+            unloaded.extend(cold_packs.map(|pack| (pack.info.id, pack)));
         }
         let loads: Vec<_> = unloaded.into_values().map(|pack| pack.load_index()).collect();
         try_join_all(loads).await.map(drop)

@@ -19,7 +19,7 @@ use super::{PackError, ReadConfig};
 use crate::Damage;
 use crate::archived::ArchivedBlobs;
 use crate::bulk::{BulkScheduler, BulkStore, Priority};
-use crate::cache::{DiskCache, MemoryCache};
+use crate::cache::{ColdIndexCache, DiskCache, MemoryCache};
 use crate::task::TaskHandle;
 
 /// Number of reads of a hot blob that must fail their checksum before it is reported as corrupt.
@@ -36,6 +36,7 @@ pub(crate) struct Shared {
     pub cluster: ClusterId,
     pub(super) config: ReadConfig,
     pub memory: MemoryCache,
+    pub cold_indexes: ColdIndexCache,
     pub(super) disk: Option<Arc<DiskCache>>,
     pub(super) read_ahead_memory: Pool,
     pub(super) filler: Option<Arc<Filler>>,
@@ -60,6 +61,7 @@ impl PackStore {
             merged_reads: MergedReads::default(),
             cluster,
             memory: MemoryCache::new(config.memory_cache_bytes),
+            cold_indexes: ColdIndexCache::new(config.memory_cache_bytes),
             disk,
             read_ahead_memory: create_read_ahead_pool(&config),
             filler,
@@ -101,6 +103,9 @@ impl PackStore {
 
     /// Reads and verifies the whole hot blob of a pack, bypassing the caches.
     pub async fn read_hot_blob(&self, info: &PackInfo) -> Result<Bytes, PackError> {
+        if info.tier == Tier::Cold {
+            return Ok(Bytes::new());
+        }
         let verify = |blob: Bytes| {
             if info.tier == Tier::Bulk {
                 PackIndex::decode(info, &blob)?;

@@ -70,7 +70,7 @@ impl PageSession {
             result => result,
         };
         let blob = source.check_read(blob).await?;
-        if info.tier == Tier::Bulk {
+        if info.tier.has_object() {
             let result = pack_store.copy_bulk_pack((source.0.uid, info.id), (self.ownership.uid, hold.id)).await;
             source.check_read(result).await?;
         }

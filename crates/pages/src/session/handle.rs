@@ -42,8 +42,11 @@ impl OwnedSession {
         self.0.state.lock().current
     }
 
+    /// False also for a small offloaded session, whose first read fetches all of it.
     pub fn has_bulk_packs(&self) -> bool {
-        self.0.state.lock().manifest.packs.iter().any(|pack| pack.tier == Tier::Bulk)
+        let manifest = &self.0.state.lock().manifest;
+        manifest.packs.iter().any(|pack| pack.tier == Tier::Bulk)
+            || !self.0.services.config.read.is_woken_at_once(manifest)
     }
 
     pub fn get_summary(&self) -> WorkflowSummary {
@@ -143,6 +146,12 @@ impl OwnedSession {
         self.checkpoint().await?;
         request_bulk_residency(&self.0).await?;
         run_requested_job(&self.0, Lane::Promotion).await
+    }
+
+    /// Moves everything that the session has committed out of the hot tier. Its indexes leave once the epoch has ended. It
+    /// gives way, and still succeeds, if steps need a checkpoint or a staged commit meanwhile.
+    pub async fn offload(&self) -> Result<()> {
+        run_requested_job(&self.0, Lane::Offload).await
     }
 
     /// Merges bulk packs until none holds garbage and at most one is under a quarter of the maximum size.

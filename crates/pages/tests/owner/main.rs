@@ -17,6 +17,7 @@ mod memory_limits;
 #[path = "../reads/mock_bulk.rs"]
 mod mock_bulk;
 mod model;
+mod offload;
 mod open_rate;
 mod pacing;
 mod past_views;

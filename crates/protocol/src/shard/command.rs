@@ -183,6 +183,7 @@ impl Command {
             // It precedes the upgrade of an earlier release's state, so it must not raise the shard's version.
             Self::Comparison(_) => BASE_VERSION,
             Self::RecordDeleteTime { .. } | Self::DateTombstones { .. } => 5,
+            Self::Edit(Edit { kind: EditKind::Offload(_) | EditKind::RestoreIndex { .. }, .. }) => 5,
             Self::ConditionalArchive { .. } | Self::RecordDeletedKeys { .. } | Self::KeepInBulk(_) => 4,
             Self::ClaimSnapshot { .. }
             | Self::ClaimBoundSnapshot { .. }
@@ -338,6 +339,11 @@ pub enum EditKind {
     /// A staged transaction. `base` must be the last accepted state, and `state.lsn` the next LSN. Drops the whole
     /// tail and adds on top, so `add` starts with a checkpoint of that tail.
     Commit { base: DatabaseState, state: DatabaseState, summary: WorkflowSummary },
+    /// As `Checkpoint`, but the state may be the manifest's. It must remove every hot pack and add only cold ones, and the
+    /// bulk packs that stay become cold. Their indexes leave the shard once no epoch or pin can read them.
+    Offload(DatabaseState),
+    /// Makes a cold pack a bulk pack again. Does nothing if the manifest has no such cold pack.
+    RestoreIndex { pack: PackId, index: Bytes },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -52,3 +52,8 @@ pub fn is_warm_set_oversized(page_bytes: u64, promotion_threshold_bytes: u64) ->
 pub fn get_demotion_capacity_bytes(used_bytes: u64, share_bytes: u64) -> u64 {
     (share_bytes / 100 * DEMOTION_LIMIT_PERCENT).saturating_sub(used_bytes)
 }
+
+/// An estimate of the hot bytes that a database of `size_bytes` takes when it returns from an offload.
+pub fn get_return_bytes(size_bytes: u64, promotion_threshold_bytes: u64) -> u64 {
+    if size_bytes <= promotion_threshold_bytes { size_bytes } else { get_max_warm_set_bytes(promotion_threshold_bytes) }
+}

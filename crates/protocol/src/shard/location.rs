@@ -1,6 +1,6 @@
 //! The fence that keeps a process from reporting changes to a location that the cluster has left.
 
-use quirelog_format::{PackId, Tier};
+use quirelog_format::PackId;
 use serde::{Deserialize, Serialize};
 
 use super::{ArchiveCommand, Command, Edit, NewPack};
@@ -24,7 +24,7 @@ impl Command {
     /// Wraps the command in `AtLocation` if it depends on the sender's location.
     #[inline]
     pub fn bind_to_location(self, get_version: impl FnOnce() -> Option<LocationVersion>) -> Self {
-        let is_bulk_pack = |pack: &NewPack| matches!(pack, NewPack::Reserved { info, .. } if info.tier == Tier::Bulk);
+        let is_bulk_pack = |pack: &NewPack| matches!(pack, NewPack::Reserved { info, .. } if info.tier.has_object());
         let command = match self {
             Self::Edit(edit) if edit.add.iter().any(is_bulk_pack) => BulkCommand::Edit(edit),
             Self::ForgetGarbage(packs) => BulkCommand::ForgetGarbage(packs),

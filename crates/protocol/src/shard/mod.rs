@@ -7,6 +7,7 @@ mod credit;
 mod ensemble;
 mod history;
 mod location;
+mod offload;
 mod precondition;
 mod query;
 mod reply;
@@ -21,11 +22,12 @@ pub use command::{Command, Edit, EditKind, LeaderCommand, MAX_BLOB_BYTES, NewPac
 pub use comparison::{ComparisonCommand, StateHashes};
 pub use credit::{
     CREDIT_VALIDITY_MS, CreditClass, get_demotion_capacity_bytes, get_max_warm_set_bytes, get_reclaimable_bytes,
-    get_record_charge, is_warm_set_oversized,
+    get_record_charge, get_return_bytes, is_warm_set_oversized,
 };
 pub use ensemble::{BufferId, Ensemble, EnsembleCommand, MIN_MEMBER_COUNT, Members, Quorum, Votes};
 pub use history::{HistoryStatus, KnownHistory, Receipt, RecordId, WriterId};
 pub use location::{BulkCommand, LocationVersion};
+pub use offload::{ColdestSessions, OFFLOAD_USE_PERCENT, WakingSession};
 pub use precondition::{Precondition, RetentionChange};
 pub use query::{Query, SessionFilter};
 pub use reply::{

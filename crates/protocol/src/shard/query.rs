@@ -1,9 +1,10 @@
 //! Reads of a shard.
 
-use quirelog_format::{PackId, PinId, SessionId, SlotId};
+use quirelog_format::{PackId, PinId, SessionId, SessionUid, SlotId};
 use serde::{Deserialize, Serialize};
 
 use super::{ArchiveQuery, KnownHistory, Ownership};
+use crate::control::ServerId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
@@ -82,6 +83,19 @@ pub enum Query {
     },
     /// As `GetHistoryStatus`, from a process that can check the bucket. The leader may select it for that.
     OfferBucketCheck,
+    /// Lists the sessions of `slots` that their owner `server` should offload. Replies `Coldest`.
+    ListColdest {
+        server: ServerId,
+        slots: Vec<SlotId>,
+        limit: u32,
+    },
+    /// Lists the offloaded sessions of `slots` by wake time and uid, from after `after` up to `until_ms`. Replies `Waking`.
+    ListWaking {
+        slots: Vec<SlotId>,
+        after: (u64, SessionUid),
+        until_ms: u64,
+        limit: u32,
+    },
 }
 
 impl Query {
@@ -105,6 +119,8 @@ impl Query {
             | Self::LoadPin { .. }
             | Self::ReadBlob { .. }
             | Self::ListDue { .. }
+            | Self::ListColdest { .. }
+            | Self::ListWaking { .. }
             | Self::ListGarbage { .. }
             | Self::GetPackStatuses(_)
             | Self::GetTombstone(_)

@@ -6,7 +6,10 @@ use quirelog_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{ArchiveStatus, Cut, HistoryStatus, Receipt, RetentionLease, RetentionStatus, ShardSequence, Tombstone};
+use super::{
+    ArchiveStatus, ColdestSessions, Cut, HistoryStatus, Receipt, RetentionLease, RetentionStatus, ShardSequence,
+    Tombstone, WakingSession,
+};
 use crate::control::ServerId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +44,8 @@ pub enum Reply {
     Refusals(Vec<u64>),
     UploadReserved { total_bytes: u64 },
     StateHash(u64),
+    Coldest(ColdestSessions),
+    Waking(Vec<WakingSession>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -801,3 +801,17 @@ async fn restore_whose_cut_is_discarded_meanwhile_is_refused_and_omits_no_sessio
     assert!(error.to_string().contains("has expired during the restore"), "{error}");
     assert!(fetch_status(&target, backup.shard).await.unwrap().restore_stage.is_incomplete());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn purge_erases_the_objects_of_an_offloaded_session() {
+    let backup = BackupCluster::start().await;
+    backup.create_large_session().await;
+    for _ in 0..2 {
+        backup.insert_values(&[SECRET]).await;
+        backup.api.run_maintenance("a", "offload").await;
+    }
+    backup.wait_for_backup().await;
+    backup.delete_session().await;
+    backup.purge_session().await;
+    assert_eq!((backup.count_bulk_packs().await, backup.find_secret_objects().await), (0, vec![]));
+}

@@ -27,6 +27,7 @@ mod large_step_bursts;
 mod late_marks;
 mod late_uploads;
 mod message_delivery;
+mod offload;
 mod openapi;
 mod other_cluster;
 mod overload;

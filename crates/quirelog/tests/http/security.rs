@@ -57,6 +57,7 @@ const SESSION_ROUTES: &[Route] = &[
     ("POST", "/verify", "", Scope::Admin, 200),
     ("POST", "/checkpoint", "", Scope::Admin, 200),
     ("POST", "/promote", "", Scope::Admin, 200),
+    ("POST", "/offload", "", Scope::Admin, 200),
     ("POST", "/compact", "", Scope::Admin, 200),
     ("POST", "/cleanup", "", Scope::Admin, 200),
     ("DELETE", "", "", Scope::Admin, 200),

@@ -191,6 +191,7 @@ async fn prepare_write(api: &Api, route: &WriteRoute) -> (String, Bytes) {
         | "verify_session"
         | "checkpoint_session"
         | "promote_session"
+        | "offload_session"
         | "compact_session"
         | "clean_up_session"
         | "delete_session"

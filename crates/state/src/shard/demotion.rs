@@ -1,10 +1,34 @@
-//! Which small sessions return from bulk storage to the hot tier, so that their steps survive an outage.
+//! Which sessions return from bulk storage to the hot tier: small ones whole, so that their steps survive an outage, and
+//! large offloaded ones with their indexes and warm sets.
+//!
+//! An offloaded session returns only while it is open and has committed, so every move back and forth needs new steps.
 
 use quirelog_format::SessionUid;
-use quirelog_protocol::shard::{Ownership, Rejection, get_demotion_capacity_bytes};
+use quirelog_protocol::shard::{Ownership, Rejection, get_demotion_capacity_bytes, get_return_bytes};
 
 use super::ShardMachine;
+use super::budget::take_percent;
 use super::session::SessionRecord;
+
+/// An offloaded session with a tail of this size returns although colder sessions must then leave.
+const BUSY_TAIL_BYTES: u64 = 64 << 10;
+/// Up to this use, one commit is enough. It is below the use at which sessions are offloaded.
+const SPARE_USE_PERCENT: u64 = 40;
+
+/// How much a session has written since its offload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WokenActivity {
+    Busy,
+    Light,
+}
+
+impl SessionRecord {
+    pub fn get_woken_activity(&self) -> Option<WokenActivity> {
+        let bytes = Some(&self.bytes).filter(|bytes| bytes.has_cold_packs && self.owner.is_some())?;
+        let is_busy = bytes.tail >= BUSY_TAIL_BYTES || self.get_offloadable_bytes() > bytes.tail;
+        if is_busy { Some(WokenActivity::Busy) } else { (bytes.tail > 0).then_some(WokenActivity::Light) }
+    }
+}
 
 impl ShardMachine {
     pub(super) fn keep_in_bulk(&mut self, ownership: Ownership) -> Result<(), Rejection> {
@@ -22,6 +46,27 @@ impl ShardMachine {
 
     fn is_small(&self, session: &SessionRecord) -> bool {
         session.state.size_bytes() <= self.header.budget.settings.promotion_threshold_bytes
+    }
+
+    /// The offloaded sessions that should return: busy ones first, and no more than fit.
+    pub(super) fn iterate_returning(&self) -> impl Iterator<Item = &SessionRecord> {
+        let (budget, threshold_bytes) = (&self.header.budget, self.header.budget.settings.promotion_threshold_bytes);
+        let mut used_bytes = self.index.hot_bytes + budget.credit_bytes;
+        let get_capacity_bytes = |activity, used_bytes| match activity {
+            WokenActivity::Busy => get_demotion_capacity_bytes(used_bytes, budget.get_share_bytes()),
+            WokenActivity::Light => {
+                take_percent(budget.get_share_bytes(), SPARE_USE_PERCENT).saturating_sub(used_bytes)
+            }
+        };
+        let fit_session = move |&(activity, uid): &(WokenActivity, SessionUid)| {
+            let capacity_bytes = Some(get_capacity_bytes(activity, used_bytes)).filter(|&bytes| bytes > 0)?;
+            let session = &*self.sessions[&uid];
+            let size_bytes = get_return_bytes(session.state.size_bytes(), threshold_bytes);
+            let does_fit = size_bytes <= capacity_bytes && !self.uids_kept_in_bulk.contains_key(&uid);
+            used_bytes += if does_fit { size_bytes } else { 0 };
+            Some(does_fit.then_some(session))
+        };
+        self.index.by_woken_activity.iter().map_while(fit_session).flatten()
     }
 
     /// Roughly smallest first, and no more than fit.

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::budget::Purpose;
 use super::commit::validate_next_state;
 use super::merge_order::validate_merge_order;
+use super::offload::validate_tier_change;
 use super::packs::{PackState, report_not_reserved};
 use super::session::SessionRecord;
 use super::{ShardMachine, ensure_valid};
@@ -40,14 +41,15 @@ impl ShardMachine {
         );
         validate_state(session, &edit.kind)?;
         validate_removed_packs(manifest, &edit)?;
-        let added_bytes = validate_added_packs(session, &edit.add)?;
+        let added_bytes = validate_added_packs(session, &edit.add)? + validate_tier_change(manifest, &edit)?;
         validate_coverage(manifest, &edit)?;
         self.check_edit_capacity(session, &edit, added_bytes)?;
         let (uid, tail_bytes) = (session.uid, session.bytes.tail);
-        let is_commit = matches!(edit.kind, EditKind::Commit { .. });
+        // A restore from an image that precedes an offload would bring its hot bytes back.
+        let needs_image = matches!(edit.kind, EditKind::Commit { .. } | EditKind::Offload(_));
         let checkpointed_page_count = count_checkpointed_pages(&edit);
         let manifest = self.apply_edit(edit, edit_hash);
-        self.record_edit(uid, is_commit, tail_bytes - self.sessions[&uid].bytes.tail, checkpointed_page_count);
+        self.record_edit(uid, needs_image, tail_bytes - self.sessions[&uid].bytes.tail, checkpointed_page_count);
         Ok(manifest)
     }
 
@@ -62,7 +64,7 @@ impl ShardMachine {
         let growth_bytes = added_bytes.saturating_sub(freed_bytes);
 
         let budget = &self.header.budget;
-        let is_bulk_only = edit.add.iter().all(|pack| split_new_pack(pack).0.tier == Tier::Bulk);
+        let is_bulk_only = edit.add.iter().all(|pack| split_new_pack(pack).0.tier.has_object());
         let is_commit = matches!(edit.kind, EditKind::Commit { .. });
         let purpose = match growth_bytes <= removed_bytes {
             true if is_bulk_only => Purpose::Promotion,
@@ -81,6 +83,7 @@ impl ShardMachine {
                 session.packs.entry(*id).and_modify(|pack| pack.state = PackState::Held);
             }
 
+            machine.change_tiers(session, &edit.kind);
             let manifest = &mut session.manifest;
             let is_removed = |info: &PackInfo| edit.remove.contains(&info.id);
             let insert_index = match edit.kind {
@@ -113,13 +116,13 @@ impl ShardMachine {
         }
         session.packs.entry(info.id).and_modify(|pack| {
             pack.state = PackState::Published;
-            pack.object_size_bytes = (info.tier == Tier::Bulk).then_some(info.size_bytes);
+            pack.object_size_bytes = info.tier.has_object().then_some(info.size_bytes);
         });
         info
     }
 }
 
-fn split_new_pack(pack: &NewPack) -> (&PackInfo, Option<&Bytes>) {
+pub(super) fn split_new_pack(pack: &NewPack) -> (&PackInfo, Option<&Bytes>) {
     match pack {
         NewPack::Inline { info, blob } => (info, Some(blob)),
         NewPack::Reserved { info, blob } => (info, blob.as_ref()),
@@ -144,14 +147,15 @@ fn hash_edit(edit: &Edit) -> u64 {
 
 fn get_edited_state(manifest: &Manifest, kind: &EditKind) -> DatabaseState {
     match kind {
-        EditKind::Checkpoint(state) | EditKind::Commit { state, .. } => *state,
-        EditKind::Merge => manifest.state,
+        EditKind::Checkpoint(state) | EditKind::Offload(state) | EditKind::Commit { state, .. } => *state,
+        EditKind::Merge | EditKind::RestoreIndex { .. } => manifest.state,
     }
 }
 
 fn validate_state(session: &SessionRecord, kind: &EditKind) -> Result<(), Rejection> {
     match kind {
-        EditKind::Checkpoint(state) => {
+        EditKind::Offload(state) if *state == session.manifest.state => {}
+        EditKind::Checkpoint(state) | EditKind::Offload(state) => {
             if state.lsn > session.state.lsn {
                 return Err(Rejection::OutOfOrder { expected_lsn: session.state.lsn.next() });
             }
@@ -169,7 +173,7 @@ fn validate_state(session: &SessionRecord, kind: &EditKind) -> Result<(), Reject
             let previous_lsn = if base.lsn == Lsn(0) { Lsn(state.lsn.0.saturating_sub(1)) } else { base.lsn };
             validate_next_state(&DatabaseState { lsn: previous_lsn, ..*base }, state)?;
         }
-        EditKind::Merge => {}
+        EditKind::Merge | EditKind::RestoreIndex { .. } => {}
     }
     Ok(())
 }

@@ -81,7 +81,8 @@ impl ShardMachine {
             uid
         });
         let sequence = self.header.allocate_sequence();
-        self.update_session(uid, |_, session| {
+        self.update_session(uid, |machine, session| {
+            machine.record_last_write(session);
             session.end_epoch(false);
             session.epoch = Epoch(sequence);
             session.owner = Some(Owner {
@@ -104,7 +105,10 @@ impl ShardMachine {
     pub(super) fn close_session(&mut self, ownership: Ownership) {
         match self.find_owned_session(ownership) {
             Ok(session) if session.is_visible() => {
-                self.update_session(ownership.uid, |_, session| session.end_epoch(false));
+                self.update_session(ownership.uid, |machine, session| {
+                    machine.record_last_write(session);
+                    session.end_epoch(false);
+                });
             }
             Ok(_) => self.remove_session(ownership.uid, false),
             Err(_) => {}

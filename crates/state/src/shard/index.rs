@@ -9,6 +9,8 @@ use quirelog_format::{SessionId, SessionUid, SlotId};
 use quirelog_protocol::shard::get_reclaimable_bytes;
 use rustc_hash::FxHashMap;
 
+use super::demotion::WokenActivity;
+use super::offload::{OffloadKey, OffloadRank};
 use super::pinned_bytes::PinnedBytes;
 use super::pressure::HOT_DATABASE_FLOOR_BYTES;
 use super::session::SessionRecord;
@@ -27,6 +29,8 @@ pub struct IndexEntry {
     pinned_bytes: PinnedBytes,
     warm_page_bytes: Option<u64>,
     bulk_size_class: Option<u32>,
+    offload_rank: Option<OffloadRank>,
+    activity: Option<WokenActivity>,
     bulk_bytes: u64,
     bulk_object_count: u64,
     is_visible: bool,
@@ -61,7 +65,10 @@ impl SessionRecord {
                 && self.get_unpromoted_bytes().min(self.state.size_bytes()) <= HOT_DATABASE_FLOOR_BYTES / 4,
             pinned_bytes: self.bytes.pinned,
             warm_page_bytes: Some(self.bytes.warm_pages).filter(|&size_bytes| size_bytes > 0),
-            bulk_size_class: (self.bytes.bulk_page_count > 0).then(|| self.state.size_bytes().max(1).ilog2()),
+            bulk_size_class: (self.bytes.bulk_page_count > 0 && !self.bytes.has_cold_packs)
+                .then(|| self.state.size_bytes().max(1).ilog2()),
+            offload_rank: self.get_offload_rank(),
+            activity: self.get_woken_activity(),
             bulk_bytes: self.bytes.bulk,
             bulk_object_count: self.bytes.bulk_object_count,
             is_visible: self.is_visible(),
@@ -104,8 +111,11 @@ pub struct SessionIndex {
     pub by_reclaim_class: BTreeSet<(u32, SessionUid)>,
     /// Sessions with a warm set, by the bytes of its pages.
     pub by_warm_page_bytes: BTreeSet<(u64, SessionUid)>,
-    /// Sessions with bulk packs, by the binary logarithm of the database's size.
+    /// Sessions with bulk packs and no cold ones, by the binary logarithm of the database's size.
     pub by_bulk_size_class: BTreeSet<(u32, SessionUid)>,
+    pub by_offload_rank: BTreeSet<OffloadKey>,
+    /// Open sessions that have committed since their offload.
+    pub by_woken_activity: BTreeSet<(WokenActivity, SessionUid)>,
     /// Sessions with a placeholder, reservation or hold, which would leak if the epoch never ended.
     pub with_epoch_resources: BTreeSet<SessionUid>,
 }
@@ -135,6 +145,8 @@ impl SessionIndex {
             (size_bytes, uid)
         });
         move_key(&mut self.by_bulk_size_class, old.bulk_size_class, new.bulk_size_class, |class| (class, uid));
+        move_key(&mut self.by_offload_rank, old.offload_rank, new.offload_rank, |rank| (rank, uid, id.slot()));
+        move_key(&mut self.by_woken_activity, old.activity, new.activity, |activity| (activity, uid));
         toggle_key(&mut self.paused, old.has_paused_workflows, new.has_paused_workflows, || id.clone());
         toggle_key(&mut self.failed, old.has_failed_workflows, new.has_failed_workflows, || id.clone());
         toggle_key(&mut self.awaiting_worker, old.awaits_worker, new.awaits_worker, || id.clone());
@@ -155,6 +167,19 @@ impl SessionIndex {
     /// Returns the first wake time of each slot that has one, in no order.
     pub fn iterate_earliest_wake_times(&self) -> impl Iterator<Item = (SlotId, u64)> {
         self.earliest_wake_times_ms.iter().map(|(&slot, &wake_at_ms)| (slot, wake_at_ms))
+    }
+
+    /// As `iterate_waking`, for the entries above `after`.
+    pub fn iterate_waking_after(
+        &self,
+        slot: SlotId,
+        after: (u64, SessionUid),
+        until_ms: u64,
+    ) -> impl Iterator<Item = (u64, SessionUid)> {
+        let entries = self.by_wake_time.range((Bound::Excluded((slot, after.0, after.1)), Bound::Unbounded));
+        entries
+            .take_while(move |entry| entry.0 == slot && entry.1 <= until_ms)
+            .map(|&(_, wake_at_ms, uid)| (wake_at_ms, uid))
     }
 
     fn search_wake_times(&self, slot: SlotId, until_ms: u64) -> impl Iterator<Item = (u64, SessionUid)> {

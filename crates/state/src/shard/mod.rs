@@ -17,6 +17,7 @@ mod history;
 mod index;
 mod keys;
 mod merge_order;
+mod offload;
 mod packs;
 mod persistence;
 mod pinned_bytes;
@@ -311,6 +312,7 @@ impl ShardMachine {
         let output = change(self, &mut session);
 
         self.collect_dead_packs(&mut session);
+        self.drop_cold_indexes(&mut session);
         let needed_ranges = session.get_needed_tail_ranges();
         for first_lsn in session.tail.trim(&needed_ranges) {
             if !self.unflushed.segments.remove_segment(uid, first_lsn) {

@@ -35,7 +35,7 @@ pub enum PackState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pack {
     pub state: PackState,
-    /// `None` for a reserved pack that is not staged.
+    /// `None` for a reserved pack that is not staged, and 0 for a cold pack whose index the shard does not hold.
     pub blob_size_bytes: Option<u32>,
     /// The size of the bulk object of a live bulk pack.
     pub object_size_bytes: Option<u64>,
@@ -106,6 +106,15 @@ impl ShardMachine {
         }
     }
 
+    pub(super) fn delete_blob(&mut self, id: PackId, pack: &Pack) {
+        if let Some(blob) = self.unflushed.blobs.remove(&id) {
+            self.unflushed.blob_bytes -= blob.len() as u64;
+        } else {
+            let chunk_count = (pack.get_hot_bytes() as usize).div_ceil(BLOB_CHUNK_BYTES);
+            self.unflushed.deleted_keys.extend((0..chunk_count).map(|index| get_chunk_key(id, index)));
+        }
+    }
+
     /// A pack of the manifest is left alone, so it is safe to release the reservations of an edit in doubt.
     pub(super) fn release_packs(&mut self, ownership: Ownership, ids: &[PackId]) -> Result<(), Rejection> {
         self.find_owned_session(ownership)?;
@@ -127,12 +136,7 @@ impl ShardMachine {
         };
         for (id, pack) in session.packs.extract_if(.., is_dead) {
             self.uids_by_pack.remove(&id);
-            if let Some(blob) = self.unflushed.blobs.remove(&id) {
-                self.unflushed.blob_bytes -= blob.len() as u64;
-            } else {
-                let chunk_count = (pack.get_hot_bytes() as usize).div_ceil(BLOB_CHUNK_BYTES);
-                self.unflushed.deleted_keys.extend((0..chunk_count).map(|index| get_chunk_key(id, index)));
-            }
+            self.delete_blob(id, &pack);
             if pack.object_size_bytes.is_some_and(|size_bytes| self.retain_pack(id, session.uid, size_bytes)) {
                 continue;
             }

@@ -21,7 +21,8 @@ use super::session::SessionRecord;
 use super::tail::{UnflushedSegments, decode_segment, decode_segment_headers};
 use super::{ShardMachine, keys};
 use crate::storage::{
-    StateChanges, StateStorage, StateValue, StorageError, convert_write, decode_value, encode_value, report_corruption,
+    StateChanges, StateStorage, StateValue, StorageError, convert_write, decode_payload, decode_value, encode_parts,
+    encode_value, report_corruption,
 };
 
 /// Stored with the header, so that a load notices a missing value: hot bytes, and the number of values of each kind.
@@ -70,7 +71,7 @@ impl ShardMachine {
         writes.extend(self.delete_times.flush());
         writes.extend(self.refusals.flush());
         writes.extend(self.claim_table.flush());
-        let unflushed = std::mem::take(&mut self.unflushed);
+        let mut unflushed = std::mem::take(&mut self.unflushed);
         // In the header's value, so that the version cannot be lost unnoticed.
         writes.push(match self.protocol_version {
             BASE_VERSION => encode_value(keys::HEADER.to_vec(), &(&self.header, self.get_totals())),
@@ -110,7 +111,7 @@ impl ShardMachine {
         for uid in unflushed.changed_sessions {
             let key = keys::get_session_key(uid);
             writes.push(match self.sessions.get(&uid) {
-                Some(session) => encode_value(key, session),
+                Some(session) => encode_parts(key, &[&session.encode()]),
                 None => (key, None),
             });
         }
@@ -129,6 +130,11 @@ impl ShardMachine {
             });
         }
 
+        // The index of a cold pack may have been dropped and restored.
+        unflushed.deleted_keys.retain(|key| match keys::Key::parse(key) {
+            Some(keys::Key::Chunk(pack, _)) => !unflushed.blobs.contains_key(&pack),
+            _ => true,
+        });
         let deletions = unflushed.deleted_keys.into_iter().map(|key| (key, None));
         let chunks = unflushed.blobs.into_iter().flat_map(|(pack, blob)| {
             let create_value = |chunk| Some(StateValue::defer_encoding(blob.slice_ref(chunk)));
@@ -203,8 +209,9 @@ impl ShardMachine {
             Ok(())
         })?;
         storage.scan_prefix(keys::SESSION_PREFIX, &mut |key, value| {
-            let session: Box<SessionRecord> = decode_value(key, value)?;
-            machine.sessions.insert(session.uid, session);
+            let session = SessionRecord::decode(&decode_payload(key, value)?);
+            let session = session.ok_or_else(|| report_corruption(key, "cannot be decoded"))?;
+            machine.sessions.insert(session.uid, Box::new(session));
             Ok(())
         })?;
         storage.scan_prefix(keys::SEGMENT_PREFIX, &mut |key, value| {

@@ -90,7 +90,7 @@ impl ShardMachine {
             .map(get_key)
             .chain(mergeable.into_iter().flatten().copied())
             .chain(self.index.needing_compaction.iter().copied())
-            .chain(self.iterate_demotable().map(get_key))
+            .chain(self.iterate_demotable().chain(self.iterate_returning()).map(get_key))
     }
 
     /// Largest first.

@@ -41,6 +41,12 @@ impl ShardMachine {
                 sessions: self.list_due(slots, *until_ms, *limit as usize),
                 sequence: ShardSequence(self.header.last_sequence),
             },
+            Query::ListColdest { server, slots, limit } => {
+                Reply::Coldest(self.list_coldest(*server, slots, *limit as usize))
+            }
+            Query::ListWaking { slots, after, until_ms, limit } => {
+                Reply::Waking(self.list_waking(slots, *after, *until_ms, *limit as usize))
+            }
             Query::ListGarbage { limit } => Reply::Garbage(
                 self.garbage.iter().take(*limit as usize).map(|(&pack, &uid)| GarbageObject { uid, pack }).collect(),
             ),

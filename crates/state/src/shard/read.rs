@@ -156,8 +156,9 @@ impl ImageReply {
 
 impl ShardMachine {
     pub(super) fn read_blob(&self, pack: PackId, offset: u32, size_bytes: u32) -> Result<Answer, Rejection> {
-        let blob_bytes =
-            self.find_pack(pack).and_then(|pack| pack.blob_size_bytes).ok_or(Rejection::PackMissing(pack))?;
+        let Some(blob_bytes @ 1..) = self.find_pack(pack).and_then(|pack| pack.blob_size_bytes) else {
+            return Err(Rejection::PackMissing(pack));
+        };
         let range = offset as usize..offset as usize + size_bytes as usize;
         ensure_valid!(
             range.end <= blob_bytes as usize,
@@ -212,7 +213,7 @@ impl ShardMachine {
     }
 
     fn select_preloaded_blobs(&self, manifest: &Manifest, preload_bytes: u32) -> Vec<(PackId, BlobSource)> {
-        let mut packs: Vec<_> = manifest.packs.iter().rev().collect();
+        let mut packs: Vec<_> = manifest.packs.iter().rev().filter(|info| info.tier != Tier::Cold).collect();
         packs.sort_by_key(|info| (info.tier != Tier::Bulk, !info.is_warm_set));
         let mut remaining_bytes = u64::from(preload_bytes.min(MAX_PRELOAD_BYTES));
         let mut blobs = Vec::new();

@@ -37,6 +37,8 @@ pub(super) enum Rule {
     ConfirmCuts,
     /// The backup's queue had at most 128 MiB and 256 images of a session, and a queued image did not postpone the next.
     QueueUsesFreeBudget,
+    /// `SessionRecord::last_write_sequence` stayed 0.
+    RecordColdness,
 }
 
 impl Rule {
@@ -51,7 +53,7 @@ impl Rule {
             | Self::HoldOneSession
             | Self::RecordErasure => 4,
             Self::DeleteTimes => 5,
-            Self::ConfirmCuts | Self::QueueUsesFreeBudget => 5,
+            Self::ConfirmCuts | Self::QueueUsesFreeBudget | Self::RecordColdness => 5,
         };
         protocol_version >= first_version
     }

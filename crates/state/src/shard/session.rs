@@ -14,6 +14,7 @@ use super::packs::{Pack, PackState};
 use super::pinned_bytes::PinnedBytes;
 use super::pins::Pin;
 use super::tail::{LsnRange, Tail};
+use crate::storage::serialize_value;
 
 /// The holder of the current epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,15 +40,18 @@ pub struct SessionBytes {
     pub hot_packs: u64,
     /// The part of `hot_packs` that a rewrite would free.
     pub rewrite_gain: u64,
-    /// The manifest's warm set, as stored.
+    /// The indexes of the manifest's bulk packs.
+    pub indexes: u64,
+    /// The manifest's warm set, as stored, unless it is cold.
     pub warm_set: u64,
     /// The pages in it, uncompressed.
     pub warm_pages: u64,
     pub pinned: PinnedBytes,
     pub bulk: u64,
     pub bulk_object_count: u64,
-    /// Pages in the manifest's bulk packs, superseded ones included.
+    /// Pages in the manifest's bulk and cold packs, superseded ones included, without the warm set.
     pub bulk_page_count: u64,
+    pub has_cold_packs: bool,
     /// Packs that only the current epoch keeps.
     pub epoch_pack_count: usize,
 }
@@ -68,6 +72,9 @@ pub struct SessionRecord {
     pub pins: BTreeMap<PinId, Pin>,
     pub ended_epochs: EndedEpochs,
     pub is_deleted: bool,
+    /// The shard's sequence number at the end of the last epoch that committed. Released records lack it, and have 0.
+    #[serde(skip)]
+    pub last_write_sequence: u64,
     #[serde(skip)]
     pub tail: Tail,
     #[serde(skip)]
@@ -88,9 +95,25 @@ impl SessionRecord {
             pins: BTreeMap::new(),
             ended_epochs: EndedEpochs::default(),
             is_deleted: false,
+            last_write_sequence: 0,
             tail: Tail::default(),
             bytes: SessionBytes::default(),
         }
+    }
+
+    /// The payload of the stored value.
+    pub fn encode(&self) -> Vec<u8> {
+        match self.last_write_sequence {
+            sequence @ 1.. if !has_defect(Defect::FlushForgetsColdness) => serialize_value(&(self, sequence)),
+            _ => serialize_value(self),
+        }
+    }
+
+    /// The result has no tail, and its `bytes` are not counted.
+    pub fn decode(payload: &[u8]) -> Option<Self> {
+        let (session, remainder) = postcard::take_from_bytes(payload).ok()?;
+        let last_write_sequence = if remainder.is_empty() { 0 } else { postcard::from_bytes(remainder).ok()? };
+        Some(Self { last_write_sequence, ..session })
     }
 
     /// False for a placeholder at LSN 0, and after a delete.
@@ -137,7 +160,11 @@ impl SessionRecord {
                     bytes.warm_pages += u64::from(info.page_count) * u64::from(self.manifest.state.page_size);
                 }
                 Tier::Hot => bytes.hot_packs += info.size_bytes,
-                Tier::Bulk => bytes.bulk_page_count += u64::from(info.page_count),
+                Tier::Bulk => bytes.indexes += info.hot_size_bytes(),
+                Tier::Cold => bytes.has_cold_packs = true,
+            }
+            if info.tier.has_object() && !info.is_warm_set {
+                bytes.bulk_page_count += u64::from(info.page_count);
             }
         }
         self.bytes = bytes;

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use quirelog_format::{Lsn, PinId, SessionId, Tier};
+use quirelog_format::{Lsn, PinId, SessionId};
 use quirelog_protocol::shard::{PinList, PinStatus, Rejection, Reply, ShardSequence};
 use serde::{Deserialize, Serialize};
 
@@ -167,7 +167,7 @@ fn describe_pin(session: &SessionRecord, id: PinId, pin: &Pin) -> PinStatus {
         ttl_ms: pin.ttl_ms,
         hot_bytes: packs.clone().map(|info| info.hot_size_bytes()).sum::<u64>()
             + session.tail.sum_range_charges([tail_range]),
-        bulk_bytes: packs.filter(|info| info.tier == Tier::Bulk).map(|info| info.size_bytes).sum(),
+        bulk_bytes: packs.filter(|info| info.tier.has_object()).map(|info| info.size_bytes).sum(),
         is_session_deleted: session.is_deleted,
         is_archived: false,
     }

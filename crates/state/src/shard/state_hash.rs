@@ -26,10 +26,11 @@ impl SessionRecord {
             pins,
             ended_epochs,
             is_deleted,
+            last_write_sequence,
             tail,
             bytes: _,
         } = self;
-        hash_value(&(id, uid, epoch, owner, manifest, packs, pins, ended_epochs, is_deleted))
+        hash_value(&(id, uid, epoch, owner, manifest, packs, pins, ended_epochs, is_deleted, last_write_sequence))
             .wrapping_add(self.compute_last_state_hash())
             .wrapping_add(tail.compute_hash(*uid))
     }

@@ -15,6 +15,7 @@ mod history;
 mod invariants;
 mod late_copies;
 mod memory_store;
+mod offload;
 mod persistence;
 mod pinned_bytes;
 mod pins;

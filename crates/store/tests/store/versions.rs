@@ -24,13 +24,22 @@ const SCHEMA_HISTORY: &[(u32, u32, u64)] = &[
 
 /// For each released row of `SCHEMA_HISTORY`, the number of variants of each logged enum that has grown since, or may.
 const RELEASED_VARIANT_COUNTS: [&[(&str, u32)]; 3] = [
-    &[("Command", 14), ("ControlCommand", 12), ("LeaderCommand", 4)],
-    &[("Command", 21), ("ControlCommand", 15), ("LeaderCommand", 4), ("ArchiveCommand", 10), ("RestoreCommand", 7)],
+    &[("Command", 14), ("ControlCommand", 12), ("LeaderCommand", 4), ("EditKind", 3), ("Tier", 2)],
+    &[
+        ("Command", 21),
+        ("ControlCommand", 15),
+        ("LeaderCommand", 4),
+        ("ArchiveCommand", 10),
+        ("RestoreCommand", 7),
+        ("EditKind", 3),
+        ("Tier", 2),
+    ],
     &[
         ("Command", 30),
         ("LeaderCommand", 5),
         ("EditKind", 3),
         ("NewPack", 2),
+        ("Tier", 2),
         ("ControlCommand", 18),
         ("ChangeSubject", 4),
         ("ArchiveCommand", 13),

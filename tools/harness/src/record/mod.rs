@@ -145,7 +145,7 @@ impl<'a> Ledger<'a> {
         self.history.lock().reads.push(read);
     }
 
-    /// `operation` is `checkpoint`, `promote`, `compact`, `cleanup` or `vacuum`.
+    /// `operation` is `checkpoint`, `promote`, `offload`, `compact`, `cleanup` or `vacuum`.
     pub async fn attempt_maintenance(&self, route: Route, operation: &str) -> Result<(), Failure> {
         let request = build_request(Method::POST, &self.id, &format!("/{operation}"));
         self.servers.call_once::<IgnoredAny>(route, &request, &[]).await?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use quirelog_backup::{Archiver, Bucket, ShardArchive};
-use quirelog_format::{ObjectKey, SessionId, Tier};
+use quirelog_format::{ObjectKey, SessionId};
 use quirelog_protocol::Store;
 use quirelog_protocol::shard::{Query, Reply, SessionFilter};
 use tokio::time::{Instant, sleep};
@@ -71,7 +71,7 @@ async fn check_cleanup(auditor: &Server) -> anyhow::Result<()> {
             expected_hot_bytes += session.tail_bytes + packs.iter().map(|pack| pack.hot_size_bytes()).sum::<u64>();
             let format_key =
                 |pack| ObjectKey { cluster: scenario.settings.cluster_id, uid: session.uid, pack }.to_string();
-            expected_keys.extend(packs.iter().filter(|pack| pack.tier == Tier::Bulk).map(|pack| format_key(pack.id)));
+            expected_keys.extend(packs.iter().filter(|pack| pack.tier.has_object()).map(|pack| format_key(pack.id)));
         }
         ensure!(
             usage.hot_bytes == expected_hot_bytes,

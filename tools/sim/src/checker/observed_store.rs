@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use quirelog_format::{ObjectKey, PackInfo, ShardId, Tier};
+use quirelog_format::{ObjectKey, PackInfo, ShardId};
 use quirelog_protocol::control::{ControlReply, ControlRequest, NodeId};
 use quirelog_protocol::heartbeat::{FULL_LOAD, Heartbeat};
 use quirelog_protocol::shard::{
@@ -22,7 +22,7 @@ pub struct ObservedStore {
 
 fn list_added_bulk_packs(edit: &Edit) -> impl Iterator<Item = &PackInfo> {
     let infos = edit.add.iter().map(|(NewPack::Inline { info, .. } | NewPack::Reserved { info, .. })| info);
-    infos.filter(|info| info.tier == Tier::Bulk)
+    infos.filter(|info| info.tier.has_object())
 }
 
 impl ObservedStore {
@@ -48,6 +48,8 @@ impl ObservedStore {
         let name = match (&edit.kind, list_added_bulk_packs(&edit).next()) {
             (EditKind::Checkpoint(_), _) => "edits.checkpoints",
             (EditKind::Commit { .. }, _) => "edits.staged_commits",
+            (EditKind::Offload(_), _) => "edits.offloads",
+            (EditKind::RestoreIndex { .. }, _) => "edits.restored_indexes",
             (EditKind::Merge, None) => "edits.hot_merges",
             (EditKind::Merge, Some(_)) => "edits.promotions_and_compactions",
         };

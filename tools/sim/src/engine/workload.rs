@@ -51,7 +51,7 @@ impl Client {
                 55..60 => self.read_snapshot(&session).await,
                 60..90 => self.run_workflow(&written_session, max_attempt_count).await,
                 90..98 => {
-                    let route = world.draw_item(&["checkpoint", "promote", "compact", "cleanup"]);
+                    let route = world.draw_item(&["checkpoint", "promote", "offload", "compact", "cleanup"]);
                     drop(self.send_request(Method::POST, &format!("/{session}/{route}"), None, &Value::Null).await);
                 }
                 _ => self.move_session(&session, moves).await,

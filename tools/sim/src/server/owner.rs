@@ -68,7 +68,12 @@ impl Server {
             53..70 => self.spawn_operation(async move { server.confirm_read(&session).await }),
             70..75 => self.spawn_operation(async move { server.read_old_view(&session).await }),
             75..80 => self.spawn_operation(async move { session.checkpoint().await }),
-            80..87 => self.spawn_operation(async move { session.promote().await }),
+            80..84 => self.spawn_operation(async move { session.promote().await }),
+            84..86 => self.spawn_operation(async move { session.offload().await }),
+            86 => {
+                session.offload().await?;
+                session.close().await?;
+            }
             87..91 => self.spawn_operation(async move { session.compact().await }),
             91..96 => self.spawn_operation(async move { session.cleanup().await }),
             96..98 => self.spawn_operation(async move { server.verify_session(&session).await }),

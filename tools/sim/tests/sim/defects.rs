@@ -74,6 +74,26 @@ fn cleanup_that_ignores_pins_is_caught() {
 }
 
 #[test]
+fn offload_that_drops_a_pinned_index_is_caught() {
+    assert_defect_caught(Suite::Pages, Defect::OffloadDropsPinnedIndex, Check::ConsistentReads);
+}
+
+#[test]
+fn offload_that_drops_an_index_in_use_is_caught() {
+    assert_defect_caught(Suite::Pages, Defect::OffloadDropsIndexInUse, Check::ConsistentReads);
+}
+
+#[test]
+fn offload_that_omits_the_tail_is_caught() {
+    assert_defect_caught(Suite::Pages, Defect::OffloadOmitsTail, Check::ConsistentReads);
+}
+
+#[test]
+fn coldness_that_a_restart_forgets_is_caught() {
+    assert_defect_caught(Suite::Pages, Defect::FlushForgetsColdness, Check::ReplicaAgreement);
+}
+
+#[test]
 fn uncorrected_bit_in_the_only_current_copy_is_caught() {
     assert_defect_caught(Suite::Pages, Defect::NoErrorCorrection, Check::Progress);
 }

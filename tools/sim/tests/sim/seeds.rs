@@ -9,7 +9,9 @@ const PAGES_EVENTS: &[&str] = &[
     "bulk.objects_recreated_by_late_request",
     "edits.checkpoints",
     "edits.hot_merges",
+    "edits.offloads",
     "edits.promotions_and_compactions",
+    "edits.restored_indexes",
     "edits.staged_commits",
     "errors.bulk_unavailable",
     "errors.hot_tier_full",
@@ -42,6 +44,7 @@ const PAGES_EVENTS: &[&str] = &[
 
 const ENGINE_EVENTS: &[&str] = &[
     "bulk.objects_deleted",
+    "edits.offloads",
     "edits.promotions_and_compactions",
     "fault.crashes",
     "fault.disk_rollbacks",
@@ -103,6 +106,7 @@ fn seeds_with_deletes_pass_and_reach_both_outcomes_of_a_call() {
 #[test]
 fn lost_disks_yield_the_acknowledged_data_or_a_refusal() {
     let events = [
+        "edits.offloads",
         "fault.disk_rollbacks",
         "fault.disk_wipes",
         "fault.forced_recoveries",
@@ -130,6 +134,7 @@ fn backup_seeds_pass_and_reach_gaps_expiry_and_replaced_archivers() {
         "backup.retained_packs",
         "backup.segments_of_replaced_archivers",
         "backup.states_not_retained",
+        "edits.offloads",
         "fault.long_pauses",
     ];
     assert_seeds_pass(Suite::Backup, 10, &events);

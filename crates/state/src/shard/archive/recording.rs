@@ -196,7 +196,7 @@ impl ShardMachine {
     pub(in crate::shard) fn record_edit(
         &mut self,
         uid: SessionUid,
-        is_commit: bool,
+        needs_image: bool,
         mut dropped_bytes: u64,
         page_count: u64,
     ) {
@@ -217,7 +217,7 @@ impl ShardMachine {
             }
         };
         let recording = self.archive.state.recording.as_ref();
-        if is_commit || recording.is_some_and(|recording| recording.checkpointed_bytes[&uid] >= interval_bytes) {
+        if needs_image || recording.is_some_and(|recording| recording.checkpointed_bytes[&uid] >= interval_bytes) {
             self.capture_image(uid);
         }
     }

@@ -186,8 +186,9 @@ impl ShardMachine {
         self.sessions.insert(uid, Box::new(SessionRecord::new(id, uid)));
         self.update_session(uid, |machine, session| {
             for info in &manifest.packs {
-                let object_size_bytes = (info.tier == Tier::Bulk).then_some(info.size_bytes);
-                let pack = Pack { state: PackState::Published, blob_size_bytes: None, object_size_bytes };
+                let object_size_bytes = info.tier.has_object().then_some(info.size_bytes);
+                let blob_size_bytes = (info.tier == Tier::Cold).then_some(0);
+                let pack = Pack { state: PackState::Published, blob_size_bytes, object_size_bytes };
                 session.packs.insert(info.id, pack);
                 machine.uids_by_pack.insert(info.id, uid);
             }

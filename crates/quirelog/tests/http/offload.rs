@@ -1,0 +1,110 @@
+//! Idle sessions leave the hot tier, and everything that reads a session still works.
+
+use std::sync::Arc;
+
+use quirelog::App;
+use quirelog_protocol::control::ClusterSettings;
+use quirelog_state::MemoryStore;
+use serde_json::json;
+
+use crate::backup_fixture::{BackupCluster, LIST_SQL};
+use crate::harness::{Api, Cluster, build_bulk_insert, wait_until};
+
+const COUNT_SQL: &str = "SELECT count(*) FROM items";
+
+async fn wait_until_offloaded(api: &Api, session: &str) {
+    wait_until(async || api.get_status(session).await["hot_bytes"] == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_sessions_of_three_times_the_budget_fit_and_a_busy_one_stays_hot() {
+    const BUDGET_BYTES: u64 = 8 << 20;
+    let mut cluster = Cluster::start(0).await;
+    let settings = ClusterSettings { shard_count: 1, hot_budget_bytes: BUDGET_BYTES, ..MemoryStore::DEFAULT_SETTINGS };
+    cluster.store = Arc::new(MemoryStore::new(settings));
+    cluster.add_node("server-0", App::new(), |_| {}).await;
+    let api = cluster.api(0);
+    api.transact("busy", &["CREATE TABLE items(value)", "INSERT INTO items VALUES (0)"]).await.expect_ok();
+    let create_sessions = async {
+        for index in 0..120 {
+            // Steps are refused at 90%, and an open session is offloaded from 70%.
+            wait_until(async || api.get("/v1/cluster").await.json()["hot_bytes"].as_u64() < Some(BUDGET_BYTES / 5 * 4))
+                .await;
+            api.transact(&format!("idle-{index}"), &["CREATE TABLE items(value)", &build_bulk_insert(200)])
+                .await
+                .expect_ok();
+        }
+    };
+    let keep_committing = async {
+        loop {
+            api.transact("busy", &["UPDATE items SET value = value + 1"]).await.expect_ok();
+        }
+    };
+    tokio::select! {
+        () = create_sessions => {}
+        () = keep_committing => {}
+    }
+    wait_until_offloaded(&api, "idle-0").await;
+    assert_ne!(api.get_status("busy").await["hot_bytes"], 0);
+    for index in 0..120 {
+        assert_eq!(api.query_value(&format!("idle-{index}"), COUNT_SQL).await, 200);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn small_session_returns_with_its_first_step_while_the_cluster_has_capacity() {
+    let cluster = Cluster::start(1).await;
+    let api = cluster.api(0);
+    api.transact("a", &["CREATE TABLE items(value)", &build_bulk_insert(100)]).await.expect_ok();
+    api.run_maintenance("a", "offload").await;
+    assert_eq!(api.query_value("a", COUNT_SQL).await, 100);
+    wait_until_offloaded(&api, "a").await;
+    api.transact("a", &["INSERT INTO items VALUES (1)"]).await.expect_ok();
+    wait_until(async || api.get_status("a").await["bulk_pack_count"] == 0).await;
+    assert_eq!(api.query_value("a", COUNT_SQL).await, 101);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn snapshot_and_clone_of_a_large_session_outlive_its_offload_and_delete() {
+    let cluster = Cluster::start(1).await;
+    let api = cluster.api(0);
+    api.transact("a", &["CREATE TABLE items(value)", &build_bulk_insert(12_000)]).await.expect_ok();
+    let create_snapshot = async || api.post("/v1/sessions/a/snapshots", json!({})).await.expect_ok();
+    let earlier_snapshot = create_snapshot().await;
+    api.transact("a", &["INSERT INTO items VALUES (1)"]).await.expect_ok();
+    api.run_maintenance("a", "offload").await;
+    let later_snapshot = create_snapshot().await;
+    api.post("/v1/sessions/a/clone", json!({"target": "copy"})).await.expect_ok();
+    api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
+    for (snapshot, row_count) in [(earlier_snapshot, 12_000), (later_snapshot, 12_001)] {
+        assert_eq!(BackupCluster::query_snapshot(&api, &snapshot, COUNT_SQL).await.get_first_value(), row_count);
+    }
+    assert_eq!(api.query_value("copy", COUNT_SQL).await, 12_001);
+    assert_eq!(api.run_maintenance("copy", "verify").await["ok"], true);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_session_is_still_offloaded_and_its_past_states_stay_readable() {
+    for filler_row_count in [1, 12_000] {
+        let backup = BackupCluster::start().await;
+        let filler = build_bulk_insert(filler_row_count).replace("INTO items", "INTO filler");
+        backup.api.transact("a", &["CREATE TABLE filler(value)", &filler]).await.expect_ok();
+        let first_lsn = backup.insert_values(&["1"]).await;
+        backup.api.run_maintenance("a", "offload").await;
+        let second_lsn = backup.insert_values(&["2"]).await;
+        backup.insert_values(&["3"]).await;
+        wait_until(async || backup.api.get_status("a").await["hot_pack_count"] != 0).await;
+        backup.api.run_maintenance("a", "offload").await;
+        backup.wait_for_backup().await;
+        let time_ms = backup.take_time_ms().await;
+        backup.wait_for_backup().await;
+        assert_eq!(backup.list_values_at_lsn(first_lsn).await, "1");
+        assert_eq!(backup.list_values_at_lsn(second_lsn).await, "1,2");
+        assert_eq!(backup.list_problems().await, [""; 0]);
+
+        let restored = backup.restore_into_new_cluster(time_ms).await;
+        assert_eq!(restored.api.get_status("a").await["hot_bytes"], 0);
+        assert_eq!(restored.api.query_value("a", LIST_SQL).await, "1,2,3");
+        assert_eq!(restored.api.run_maintenance("a", "verify").await["ok"], true);
+    }
+}
