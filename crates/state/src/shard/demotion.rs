@@ -60,7 +60,7 @@ impl ShardMachine {
         };
         let fit_session = move |&(activity, uid): &(WokenActivity, SessionUid)| {
             let capacity_bytes = Some(get_capacity_bytes(activity, used_bytes)).filter(|&bytes| bytes > 0)?;
-            let session = &*self.sessions[&uid];
+            let session = &self.sessions[&uid];
             let size_bytes = get_return_bytes(session.state.size_bytes(), threshold_bytes);
             let does_fit = size_bytes <= capacity_bytes && !self.uids_kept_in_bulk.contains_key(&uid);
             used_bytes += if does_fit { size_bytes } else { 0 };
@@ -79,7 +79,7 @@ impl ShardMachine {
             .into_iter()
             .flat_map(|max_class| self.index.by_bulk_size_class.range(..=(max_class, SessionUid(u64::MAX))))
             .filter(|(_, uid)| !self.uids_kept_in_bulk.contains_key(uid))
-            .map(|(_, uid)| &*self.sessions[uid])
+            .map(|(_, uid)| &self.sessions[uid])
             .filter(move |session| {
                 let size_bytes = session.state.size_bytes();
                 let does_fit = self.is_small(session) && size_bytes <= capacity_bytes;

@@ -62,7 +62,7 @@ impl ShardMachine {
 
     /// The current epochs that `servers` own, in ascending order.
     pub fn list_epochs_of(&self, servers: &[ServerId]) -> Vec<Ownership> {
-        let sessions = self.sessions.values();
+        let sessions = self.sessions.iterate_resident();
         let owned = sessions.filter(|session| session.owner.is_some_and(|owner| servers.contains(&owner.server)));
         let mut ownerships: Vec<_> =
             owned.map(|session| Ownership { uid: session.uid, epoch: session.epoch }).collect();

@@ -117,7 +117,7 @@ impl ShardMachine {
 
     /// Ends every epoch at once, so there must be no ensemble.
     pub(super) fn close_all_sessions(&mut self) {
-        let owned_sessions = self.sessions.values().filter(|session| session.owner.is_some());
+        let owned_sessions = self.sessions.iterate_resident().filter(|session| session.owner.is_some());
         let mut ownerships: Vec<_> =
             owned_sessions.map(|session| Ownership { uid: session.uid, epoch: session.epoch }).collect();
         // The order of the hash map depends on when the replica was loaded.
@@ -128,7 +128,7 @@ impl ShardMachine {
     /// For a forced recovery: ends every epoch, whose owner may be ahead of this state, and skips the ids that the lost
     /// history may have allocated.
     pub fn start_generation(&mut self) {
-        let packs = self.sessions.values().flat_map(|session| &session.packs);
+        let packs = self.sessions.iterate_resident().flat_map(|session| &session.packs);
         let reserved_ids: Vec<_> =
             packs.filter(|(_, pack)| pack.state == PackState::Reserved).map(|(id, _)| *id).collect();
         self.retain_lost_backup();

@@ -32,6 +32,7 @@ mod repair;
 mod replay;
 mod report;
 mod session;
+mod session_table;
 mod snapshots;
 mod state_hash;
 mod supervisor;
@@ -67,6 +68,7 @@ use self::refusals::Refusals;
 pub use self::repair::MissingValue;
 use self::replay::DeletedKeys;
 use self::session::SessionRecord;
+use self::session_table::SessionTable;
 use self::snapshots::SnapshotClaim;
 pub use self::supervisor::ShardSupervisor;
 
@@ -117,7 +119,7 @@ pub struct ShardMachine {
     history: History,
     direct_commits: DirectCommits,
     /// Includes deleted sessions that still have pins.
-    sessions: HashedMap<SessionUid, Box<SessionRecord>, FxHashMap<SessionUid, Box<SessionRecord>>>,
+    sessions: SessionTable,
     /// The highest assignment version that an open has carried.
     slot_versions: BTreeMap<SlotId, u64>,
     /// The last epochs of deleted sessions and placeholders.
@@ -170,7 +172,7 @@ impl ShardMachine {
             location_fence: LocationVersion::default(),
             history: History::default(),
             direct_commits: DirectCommits::default(),
-            sessions: HashedMap::with_entry_hash(|_, session| session.compute_hash()),
+            sessions: SessionTable::new(),
             slot_versions: BTreeMap::new(),
             removed_epochs: EndedEpochs::default(),
             tombstones: HashedMap::default(),
@@ -194,6 +196,7 @@ impl ShardMachine {
         self.raise_protocol_version(command.get_required_version());
         let result = self.apply_command(command);
         self.limit_event_queue();
+        self.sessions.drop_decoded_copies();
         result
     }
 
@@ -328,7 +331,6 @@ impl ShardMachine {
         if !session.is_deleted || !session.pins.is_empty() {
             self.sessions.insert(uid, session);
         }
-        self.sessions.limit_changed_entries();
         output
     }
 }

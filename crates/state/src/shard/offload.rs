@@ -188,7 +188,7 @@ impl ShardMachine {
                 if earliest.len() == limit && earliest.peek().is_none_or(|latest| entry > *latest) {
                     break;
                 }
-                if self.sessions[&entry.1].bytes.has_cold_packs {
+                if self.sessions.load(&entry.1).bytes.has_cold_packs {
                     earliest.push(entry);
                     if earliest.len() > limit {
                         earliest.pop();
@@ -197,7 +197,7 @@ impl ShardMachine {
             }
         }
         let describe =
-            |(wake_at_ms, uid)| WakingSession { wake_at_ms, uid, manifest: self.sessions[&uid].manifest.clone() };
+            |(wake_at_ms, uid)| WakingSession { wake_at_ms, uid, manifest: self.sessions.load(&uid).manifest.clone() };
         earliest.into_sorted_vec().into_iter().map(describe).collect()
     }
 }

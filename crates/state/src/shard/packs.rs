@@ -158,9 +158,9 @@ impl ShardMachine {
         self.forget_finished_purges();
     }
 
-    pub(super) fn find_pack(&self, id: PackId) -> Option<&Pack> {
+    pub(super) fn find_pack(&self, id: PackId) -> Option<Pack> {
         let uid = self.uids_by_pack.get(&id)?;
-        self.sessions[uid].packs.get(&id)
+        self.sessions.load(uid).packs.get(&id).copied()
     }
 
     pub(super) fn list_bulk_objects(&self, after: Option<PackId>, limit: usize) -> Vec<BulkObject> {

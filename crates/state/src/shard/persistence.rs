@@ -110,9 +110,9 @@ impl ShardMachine {
         }
         for uid in unflushed.changed_sessions {
             let key = keys::get_session_key(uid);
-            writes.push(match self.sessions.get(&uid) {
-                Some(session) => encode_parts(key, &[&session.encode()]),
-                None => (key, None),
+            writes.push(match self.sessions.contains_key(&uid) {
+                true => encode_parts(key, &[&self.sessions.load(&uid).encode()]),
+                false => (key, None),
             });
         }
         for pack in unflushed.changed_garbage {
@@ -257,11 +257,15 @@ impl ShardMachine {
     }
 
     fn rebuild_indexes(&mut self) {
-        for uid in self.sessions.keys().copied().collect::<Vec<_>>() {
-            let session = self.sessions.get_mut(&uid).expect("the uid is a key of the map");
+        for uid in self.sessions.iterate_resident().map(|session| session.uid).collect::<Vec<_>>() {
+            let mut session = self.sessions.remove(&uid).expect("the uid is a key of the map");
             // A segment can still hold records that a checkpoint dropped.
             session.tail.trim(&session.get_needed_tail_ranges());
             session.recount_bytes();
+            self.sessions.insert(uid, session);
+        }
+        for &uid in self.sessions.keys() {
+            let session = &*self.sessions.load(&uid);
             self.index.replace_entry(session, &IndexEntry::default(), &session.get_index_entry());
             self.uids_by_pack.extend(session.packs.keys().map(|&pack| (pack, uid)));
             self.uids_by_pin.extend(session.pins.keys().map(|&pin| (pin, uid)));

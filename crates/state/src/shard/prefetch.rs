@@ -25,7 +25,7 @@ impl ShardMachine {
 
     fn load_sessions(&self, ownerships: &[Ownership]) -> Vec<&SessionRecord> {
         let sessions: Vec<&SessionRecord> =
-            ownerships.iter().filter_map(|ownership| Some(&**self.sessions.get(&ownership.uid)?)).collect();
+            ownerships.iter().filter_map(|ownership| self.sessions.get(&ownership.uid)).collect();
         for SessionRecord { epoch, owner, state, summary, bytes, .. } in &sessions {
             black_box((*epoch, owner.is_some(), state.lsn, summary.paused_count, bytes.hot, bytes.epoch_pack_count));
         }

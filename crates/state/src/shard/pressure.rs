@@ -98,14 +98,14 @@ impl ShardMachine {
         let is_needed = self.get_bytes_above(RECLAIM_PERCENT) > 0;
         let is_listed = move |page_bytes| is_needed && is_warm_set_oversized(page_bytes, promotion_bytes);
         let entries = self.index.by_warm_page_bytes.iter().rev();
-        entries.take_while(move |(page_bytes, _)| is_listed(*page_bytes)).map(|(_, uid)| &*self.sessions[uid])
+        entries.take_while(move |(page_bytes, _)| is_listed(*page_bytes)).map(|(_, uid)| &self.sessions[uid])
     }
 
     /// Returns the sessions that stay hot and free the most, and no more than the excess calls for. Merging all at once
     /// would slow their steps.
     fn iterate_reclaimable(&self, thresholds: Thresholds) -> impl Iterator<Item = &SessionRecord> {
         let mut excess_bytes = self.get_bytes_above(RECLAIM_PERCENT);
-        let sessions = self.index.by_reclaim_class.iter().rev().map(|(_, uid)| &*self.sessions[uid]);
+        let sessions = self.index.by_reclaim_class.iter().rev().map(|(_, uid)| &self.sessions[uid]);
         let sessions = (excess_bytes > 0).then_some(sessions).into_iter().flatten();
         sessions.filter(move |session| session.state.size_bytes() <= thresholds.hot_database_bytes).take_while(
             move |session| {
@@ -120,7 +120,7 @@ impl ShardMachine {
     pub(super) fn iterate_over_threshold(&self, thresholds: Thresholds) -> impl Iterator<Item = &SessionRecord> {
         let Thresholds { promotion_bytes, hot_database_bytes } = thresholds;
         let merge_limit_bytes = hot_database_bytes.saturating_mul(2).saturating_add(MERGE_SLACK_BYTES);
-        self.index.iterate_largest(promotion_bytes).map(|uid| &*self.sessions[&uid]).filter(move |session| {
+        self.index.iterate_largest(promotion_bytes).map(|uid| &self.sessions[&uid]).filter(move |session| {
             let is_promotable = session.state.size_bytes() > hot_database_bytes;
             session.get_unpromoted_bytes() > if is_promotable { promotion_bytes } else { merge_limit_bytes }
         })

@@ -105,7 +105,7 @@ impl ShardMachine {
     }
 
     pub(super) fn find_visible_session(&self, id: &SessionId) -> Result<&SessionRecord, Rejection> {
-        let session = self.uids_by_id.get(id).map(|uid| &*self.sessions[uid]);
+        let session = self.uids_by_id.get(id).map(|uid| &self.sessions[uid]);
         session.filter(|session| session.is_visible()).ok_or(Rejection::NotFound)
     }
 
@@ -131,9 +131,10 @@ impl ShardMachine {
             SessionFilter::HasHeldWorkflows => &mut self.index.held.range(range),
         };
         ids.take_while(|id| id.as_str().starts_with(prefix))
-            .filter_map(|id| self.find_visible_session(id).ok())
+            .filter_map(|id| Some(self.sessions.load(self.uids_by_id.get(id)?)))
+            .filter(|session| session.is_visible())
             .take(limit)
-            .map(SessionRecord::get_status)
+            .map(|session| session.get_status())
             .collect()
     }
 

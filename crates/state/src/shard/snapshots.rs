@@ -146,7 +146,7 @@ impl ShardMachine {
     /// Returns the incarnations of `id` that have pins, oldest first.
     fn find_pinned_sessions(&self, id: &SessionId) -> Vec<&SessionRecord> {
         let uids: BTreeSet<_> = self.uids_by_pin.values().filter(|uid| self.sessions[uid].id == *id).collect();
-        uids.into_iter().map(|uid| &*self.sessions[uid]).collect()
+        uids.into_iter().map(|uid| &self.sessions[uid]).collect()
     }
 
     fn get_retained_limit_bytes(&self) -> u64 {

@@ -216,3 +216,23 @@ fn pages_of_waking_sessions_list_each_offloaded_one_once() {
     }
     assert_eq!(listed[1..], expected);
 }
+
+#[test]
+fn offloaded_session_answers_queries_and_a_former_owner_after_a_restart() {
+    let mut shard = create_shard();
+    let mut owner = shard.create_session("a", SMALL_PAGE_COUNT);
+    let pack = shard.offload_session(&mut owner);
+    shard.close_session(&owner);
+    for _ in 0..2 {
+        let status = expect_reply!(shard.query(Query::GetSession(parse_id("a"))), Reply::Status(status) => status);
+        assert_eq!((status.state, &status.manifest, status.bulk_bytes), (owner.state, &owner.manifest, 1 << 20));
+        assert_eq!(shard.get_pack_status(pack), PackStatus::Live);
+        let late_commit = shard.commit_record(&mut owner.clone(), 100);
+        assert_eq!(late_commit, Err(Rejection::Fenced { last_lsn: Some(owner.state.lsn) }));
+        shard.restart();
+    }
+    let successor = shard.open_session("a", 2);
+    shard.apply(Command::Delete(successor.ownership)).unwrap();
+    assert_eq!(shard.list_garbage(), [pack]);
+    shard.restart();
+}

@@ -142,7 +142,7 @@ impl ShardMachine {
     }
 
     fn start_base(&mut self, time_ms: u64) {
-        let sessions = self.uids_by_id.iter().map(|(id, uid)| (id.clone(), *uid, self.sessions[uid].state.lsn));
+        let sessions = self.uids_by_id.iter().map(|(id, uid)| (id.clone(), *uid, self.sessions.load(uid).state.lsn));
         let catalog = Catalog {
             time_ms,
             shard_count: self.header.budget.settings.shard_count,

@@ -103,7 +103,7 @@ impl ShardMachine {
     }
 
     fn check_restored_packs(&self) -> Result<(), Rejection> {
-        let mut packs = self.sessions.values().flat_map(|session| session.packs.values());
+        let mut packs = self.sessions.iterate_resident().flat_map(|session| session.packs.values());
         ensure_valid!(packs.all(|pack| pack.blob_size_bytes.is_some()), "a restored pack has no blob");
         Ok(())
     }

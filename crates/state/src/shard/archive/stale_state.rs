@@ -15,7 +15,9 @@ impl ShardMachine {
         let is_stale = self.archive.state == ArchiveState { restore_stage, ..ArchiveState::default() }
             && match restore_stage {
                 RestoreStage::Awaiting => self.get_generation() > 0,
-                RestoreStage::Restoring(_) => self.sessions.values().any(|session| session.epoch != Epoch::default()),
+                RestoreStage::Restoring(_) => {
+                    self.sessions.keys().any(|uid| self.sessions.load(uid).epoch != Epoch::default())
+                }
                 _ => false,
             };
         if is_stale {
