@@ -118,7 +118,9 @@ pub struct NewStore {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct HotBudget {
-    pub hot_budget_bytes: NonZeroU64,
+    /// With `null`, the budget follows the store nodes' disks.
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub hot_budget_bytes: Option<NonZeroU64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]

@@ -14,6 +14,11 @@ use crate::migration_catalog::MigrationCatalog;
 use crate::shard::Receipt;
 use crate::worker_workflows::{WorkerWorkflow, WorkerWorkflows};
 
+/// In place of a hot budget, when a cluster is founded or in `SetHotBudget`: the control group derives it from the disks.
+pub const AUTOMATIC_HOT_BUDGET: u64 = 0;
+/// That budget until the first store node has reported its disk.
+pub const INITIAL_HOT_BUDGET_BYTES: u64 = 64 << 30;
+
 /// A store node. It is also the node's Raft id in every group, and is never 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u64);
@@ -217,6 +222,15 @@ pub struct ClusterSettings {
     /// For the whole cluster, counting one replica. Each shard gets an equal share.
     pub hot_budget_bytes: u64,
     pub promotion_threshold_bytes: u64,
+}
+
+impl ClusterSettings {
+    pub fn with_initial_budget(self) -> Self {
+        match self.hot_budget_bytes {
+            AUTOMATIC_HOT_BUDGET => Self { hot_budget_bytes: INITIAL_HOT_BUDGET_BYTES, ..self },
+            _ => self,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

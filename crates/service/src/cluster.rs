@@ -7,7 +7,7 @@ use quirelog_api::backup::{BackupSettings, BackupStatus};
 use quirelog_api::cluster::{ClusterDescription, ClusterVersion, HotBudget, NewStore, SequenceReply, StoreStatus};
 use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, Result};
-use quirelog_protocol::control::{ChangeSubject, ControlCommand, NodeId, ServerId, StoreInfo};
+use quirelog_protocol::control::{AUTOMATIC_HOT_BUDGET, ChangeSubject, ControlCommand, NodeId, ServerId, StoreInfo};
 use quirelog_protocol::shard::{Precondition, RetentionChange};
 
 use crate::authorization::Grant;
@@ -29,7 +29,8 @@ impl SessionService {
         budget: HotBudget,
     ) -> Result<ClusterDescription> {
         self.prepare_change(grant, Operation::SetHotBudget).await?;
-        let command = ControlCommand::SetHotBudget { hot_budget_bytes: budget.hot_budget_bytes.get() };
+        let hot_budget_bytes = budget.hot_budget_bytes.map_or(AUTOMATIC_HOT_BUDGET, Into::into);
+        let command = ControlCommand::SetHotBudget { hot_budget_bytes };
         self.apply_change(ChangeSubject::HotBudget, sequence, command).await
     }
 

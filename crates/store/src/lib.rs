@@ -12,5 +12,5 @@ mod runtime;
 pub mod storage;
 
 pub use node::RecoveryInput;
-pub use options::{FoundingMember, InitOptions, RecoverOptions, StoreOptions};
+pub use options::{FoundingMember, InitOptions, RecoverOptions, StoreOptions, parse_hot_budget};
 pub use runtime::{Survivor, initialize_store, run_store_node};

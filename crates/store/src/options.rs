@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use quirelog_process::{parse_duration, parse_size_bytes};
-use quirelog_protocol::control::NodeId;
+use quirelog_protocol::control::{AUTOMATIC_HOT_BUDGET, NodeId};
 use quirelog_protocol::net::TlsOptions;
 
 const MIN_SNAPSHOT_BYTES_PER_SECOND: u64 = 16 << 20;
@@ -110,8 +110,8 @@ pub struct InitOptions {
     /// Number of shards. It cannot be changed later.
     #[arg(long, env = "QUIRELOG_SHARD_COUNT", default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub shard_count: u16,
-    /// Size of the hot tier, counting one replica.
-    #[arg(long = "hot-budget", env = "QUIRELOG_HOT_BUDGET", default_value = "64GiB", value_parser = parse_size_bytes)]
+    /// Size of the hot tier, counting one replica. With `auto` it follows the store nodes' disks, so that new nodes add room.
+    #[arg(long = "hot-budget", env = "QUIRELOG_HOT_BUDGET", value_name = "SIZE", default_value = "auto", value_parser = parse_hot_budget)]
     pub hot_budget_bytes: u64,
     /// Size of a session's hot packs above which the older ones move to bulk storage.
     #[arg(long = "promotion-threshold", env = "QUIRELOG_PROMOTION_THRESHOLD", default_value = "8MiB", value_parser = parse_size_bytes)]
@@ -150,6 +150,17 @@ pub struct FoundingMember {
     pub node: NodeId,
     pub address: String,
     pub zone: String,
+}
+
+/// Returns `AUTOMATIC_HOT_BUDGET` for `auto`.
+pub fn parse_hot_budget(text: &str) -> Result<u64, String> {
+    if text.eq_ignore_ascii_case("auto") {
+        return Ok(AUTOMATIC_HOT_BUDGET);
+    }
+    match parse_size_bytes(text) {
+        Ok(0) => Err("expected `auto` or a size above 0".to_owned()),
+        result => result.map_err(|error| error.to_string()),
+    }
 }
 
 fn parse_member(text: &str) -> Result<FoundingMember, String> {

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use quirelog_client::{Client, Method, Request, encode_path_segment};
-use quirelog_process::{parse_duration, parse_size_bytes};
+use quirelog_process::parse_duration;
+use quirelog_protocol::control::AUTOMATIC_HOT_BUDGET;
+use quirelog_store::parse_hot_budget;
 use serde_json::{Value, json};
 
 use super::connection::Connection;
@@ -58,7 +60,8 @@ pub enum ClusterCommand {
     Remove { name: String },
     /// Change the hot tier's budget for the whole cluster, counting one replica
     HotBudget {
-        #[arg(value_parser = parse_size_bytes)]
+        /// A size, or `auto` to follow the store nodes' disks
+        #[arg(value_parser = parse_hot_budget)]
         size: u64,
     },
     /// End an upgrade: enable the commands and formats of a protocol version. No node can be rolled back afterwards
@@ -98,8 +101,10 @@ pub async fn run_command(command: ClusterCommand, Connection { client, output }:
         }
         ClusterCommand::HotBudget { size } => {
             let request = Request::new(Method::PUT, "/v1/cluster/hot_budget");
+            let size = Some(size).filter(|&size| size != AUTOMATIC_HOT_BUDGET);
             let reply = client.call(request.with_body(json!({"hot_budget_bytes": size}))).await?;
-            (reply, format!("the hot budget is {}", ByteSize(size)))
+            let description = size.map_or("automatic".to_owned(), |size| ByteSize(size).to_string());
+            (reply, format!("the hot budget is {description}"))
         }
     };
     output.print_message(&reply, text)

@@ -6,6 +6,7 @@ use crate::cli::start_cluster;
 async fn nodes_are_drained_and_removed_and_the_budget_changes() {
     let (cluster, cli) = start_cluster(4).await;
     cli.expect_text(&["sql", "books", "CREATE TABLE item AS SELECT 7 AS value"]);
+    assert!(cli.expect_text(&["cluster", "hot-budget", "auto"]).contains("automatic"));
     cli.expect_text(&["cluster", "hot-budget", "2GiB"]);
     cli.expect_text(&["cluster", "drain", "server-1", "--wait", "1m"]);
     cli.expect_text(&["cluster", "drain", "store-3", "--wait", "2m"]);

@@ -7,6 +7,7 @@
 mod alignment;
 mod crash_table;
 mod delays;
+mod disk_budget;
 mod disk_monitor;
 mod health;
 mod load;
@@ -24,8 +25,8 @@ use std::sync::Arc;
 
 use quirelog_format::{ClusterIdentity, SLOT_COUNT, SlotId, skip_to_next_generation};
 use quirelog_protocol::control::{
-    ClusterMap, ClusterSettings, ControlCommand, ControlReply, NewServer, NodeId, RecordedLocation, ServerId,
-    ServerInfo, SlotAssignment, SlotMove, StoreInfo,
+    AUTOMATIC_HOT_BUDGET, ClusterMap, ClusterSettings, ControlCommand, ControlReply, NewServer, NodeId,
+    RecordedLocation, ServerId, ServerInfo, SlotAssignment, SlotMove, StoreInfo,
 };
 use quirelog_protocol::disk_usage::DiskUsage;
 use quirelog_protocol::shard::Rejection;
@@ -33,6 +34,7 @@ use quirelog_protocol::version::{BASE_VERSION, VersionRange};
 use serde::{Deserialize, Serialize};
 
 use self::crash_table::CrashTable;
+use self::disk_budget::derive_hot_budget;
 use self::placement::{REPLICA_COUNT, list_healthy_nodes, place_replicas};
 use self::sequenced::{LastChanges, Refusals};
 use self::slots::{
@@ -55,6 +57,8 @@ const MIGRATIONS_KEY: &[u8] = b"m";
 const WORKER_WORKFLOWS_KEY: &[u8] = b"u";
 const DISK_USAGE_KEY: &[u8] = b"d";
 const SERVER_PROFILES_KEY: &[u8] = b"z";
+/// Absent in the data of earlier releases, whose budgets stay as they are.
+const AUTOMATIC_BUDGET_KEY: &[u8] = b"b";
 const MIN_SHARD_BUDGET_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +89,9 @@ pub struct ControlMachine {
     /// The same.
     #[serde(skip)]
     disk_usage: DiskUsage,
+    /// The same.
+    #[serde(skip)]
+    is_budget_automatic: bool,
     #[serde(skip)]
     is_dirty: bool,
     /// The catalog is large and rarely changes, so a flush omits it while it has this revision.
@@ -97,7 +104,7 @@ impl ControlMachine {
     pub fn create(settings: ClusterSettings, stores: BTreeMap<NodeId, StoreInfo>) -> Self {
         let mut map = ClusterMap {
             version: 1,
-            settings,
+            settings: settings.with_initial_budget(),
             stores,
             control_replicas: Vec::new(),
             shard_replicas: vec![Vec::new(); usize::from(settings.shard_count)],
@@ -121,6 +128,7 @@ impl ControlMachine {
             location: None,
             crash_table: CrashTable::default(),
             disk_usage: DiskUsage::default(),
+            is_budget_automatic: settings.hot_budget_bytes == AUTOMATIC_HOT_BUDGET,
             is_dirty: true,
             stored_migration_revision: 0,
         }
@@ -142,6 +150,9 @@ impl ControlMachine {
         }
         if let Some(value) = storage.get(DISK_USAGE_KEY)? {
             machine.disk_usage = decode_value(DISK_USAGE_KEY, value)?;
+        }
+        if let Some(value) = storage.get(AUTOMATIC_BUDGET_KEY)? {
+            machine.is_budget_automatic = decode_value(AUTOMATIC_BUDGET_KEY, value)?;
         }
         if let Some(value) = storage.get(CRASH_TABLE_KEY)? {
             machine.crash_table = decode_value(CRASH_TABLE_KEY, value)?;
@@ -193,6 +204,7 @@ impl ControlMachine {
                 .chain(worker_workflows)
                 .chain([encode_value(SERVER_PROFILES_KEY.to_vec(), &machine.map.server_profiles)])
                 .chain([encode_value(DISK_USAGE_KEY.to_vec(), &machine.disk_usage)])
+                .chain([encode_value(AUTOMATIC_BUDGET_KEY.to_vec(), &machine.is_budget_automatic)])
                 .chain([encode_value(CRASH_TABLE_KEY.to_vec(), &machine.crash_table)])
         });
         Box::new(writes.map(convert_write))
@@ -246,6 +258,9 @@ impl ControlMachine {
         let is_identity_command = matches!(command, ControlCommand::RecordIdentity(_));
         let is_location_command = matches!(command, ControlCommand::RecordLocation { .. });
         self.change_map(&mut map, command)?;
+        if self.is_budget_automatic {
+            derive_hot_budget(&mut map, &self.lost_stores, &self.disk_usage);
+        }
         self.is_dirty = true;
         if is_identity_command {
             return Ok(ControlReply::Identity(self.identity));
@@ -344,10 +359,11 @@ impl ControlMachine {
                 Arc::make_mut(&mut map.worker_workflows).renew_workflows(workflows, now_ms)
             }
             ControlCommand::FinishStartup => self.is_starting = map.servers.values().all(|info| info.is_draining),
+            ControlCommand::SetHotBudget { hot_budget_bytes: AUTOMATIC_HOT_BUDGET } => self.is_budget_automatic = true,
             ControlCommand::SetHotBudget { hot_budget_bytes } => {
                 let minimum_bytes = MIN_SHARD_BUDGET_BYTES * u64::from(map.settings.shard_count);
                 ensure_valid!(hot_budget_bytes >= minimum_bytes, "hot_budget_bytes must be at least {minimum_bytes}");
-                map.settings.hot_budget_bytes = hot_budget_bytes;
+                (map.settings.hot_budget_bytes, self.is_budget_automatic) = (hot_budget_bytes, false);
             }
             ControlCommand::AddStore { node, mut info } => {
                 ensure_valid!(node.0 != 0, "store node id must not be 0");

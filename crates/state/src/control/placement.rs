@@ -76,6 +76,12 @@ fn estimate_disk_bytes(usage: &DiskUsage, shard: ShardId) -> u64 {
     2 * hot_bytes + hot_bytes.min(MAX_SHARD_OVERHEAD_BYTES) + 1
 }
 
+/// The inverse of `estimate_disk_bytes`: the hot bytes of each of `replica_count` replicas that fill a disk.
+pub fn estimate_max_hot_bytes(capacity_bytes: u64, replica_count: u64) -> u64 {
+    let disk_bytes = capacity_bytes.saturating_sub(LOG_BYTES) / replica_count;
+    (disk_bytes / 3).max(disk_bytes.saturating_sub(MAX_SHARD_OVERHEAD_BYTES) / 2)
+}
+
 /// Returns how often each of `nodes` is among `occurrences`.
 fn count_nodes<'a>(nodes: &[NodeId], occurrences: impl Iterator<Item = &'a NodeId>) -> BTreeMap<NodeId, usize> {
     let mut counts: BTreeMap<NodeId, usize> = nodes.iter().map(|&node| (node, 0)).collect();

@@ -153,7 +153,12 @@ impl ShardMachine {
 
     /// The shard of a cluster that a release with `protocol_version` has founded.
     pub fn create_at_version(shard: ShardId, settings: ClusterSettings, protocol_version: u32) -> Self {
-        let header = Header { shard, last_sequence: 0, last_pack_sequence: 0, budget: Budget::new(settings) };
+        let header = Header {
+            shard,
+            last_sequence: 0,
+            last_pack_sequence: 0,
+            budget: Budget::new(settings.with_initial_budget()),
+        };
         Self::from_header(header, protocol_version)
     }
 

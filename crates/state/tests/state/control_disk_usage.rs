@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use proptest::prelude::*;
 use quirelog_format::ShardId;
-use quirelog_protocol::control::{ControlCommand, NodeId};
+use quirelog_protocol::control::{AUTOMATIC_HOT_BUDGET, ControlCommand, NodeId};
 use quirelog_protocol::disk_usage::{DiskReport, DiskUsage};
-use quirelog_state::{ControlMachine, ControlSupervisor, SupervisorConfig};
+use quirelog_state::{ControlMachine, ControlSupervisor, MemoryStorage, SupervisorConfig};
 
 use crate::control_placement::{SHARD_COUNT, count_replicas, create_machine, create_store};
 use crate::fixture::assert_invalid;
@@ -136,4 +136,39 @@ proptest! {
             old_map = map;
         }
     }
+}
+
+#[test]
+fn automatic_budget_grows_with_new_nodes_and_falls_only_when_a_disk_could_fill() {
+    let get_budget_gib = |machine: &ControlMachine| machine.get_map().settings.hot_budget_bytes / GIB;
+    let mut machine = create_machine(3, 3);
+    record_usage(&mut machine, &[300; 3], []);
+    assert_eq!(get_budget_gib(&machine), 1);
+    machine.apply(ControlCommand::SetHotBudget { hot_budget_bytes: AUTOMATIC_HOT_BUDGET }).unwrap();
+    // Each byte takes two on disk, and a third of the disk is for a repair.
+    assert_eq!(get_budget_gib(&machine), 97);
+
+    for node in 4..=6 {
+        let info = machine.get_map().stores[&NodeId(node - 3)].clone();
+        machine.apply(ControlCommand::AddStore { node: NodeId(node), info }).unwrap();
+    }
+    record_usage(&mut machine, &[300; 6], []);
+    assert_eq!(get_budget_gib(&machine), 196);
+    record_usage(&mut machine, &[220; 6], []);
+    assert_eq!(get_budget_gib(&machine), 196);
+    // The other node of the zone takes all of the replicas.
+    record_usage(&mut machine, &[300; 6], []);
+    set_lost(&mut machine, &[3], true);
+    assert_eq!((list_counts(&machine)[5], get_budget_gib(&machine)), (24, 137));
+    set_lost(&mut machine, &[3], false);
+    assert_eq!(get_budget_gib(&machine), 196);
+
+    let mut storage = MemoryStorage::default();
+    storage.write_changes(machine.flush());
+    let mut machine = ControlMachine::load(&storage).unwrap().unwrap();
+    record_usage(&mut machine, &[100], []);
+    assert_eq!(get_budget_gib(&machine), 90);
+    machine.apply(ControlCommand::SetHotBudget { hot_budget_bytes: 500 * GIB }).unwrap();
+    record_usage(&mut machine, &[300; 6], []);
+    assert_eq!(get_budget_gib(&machine), 500);
 }

@@ -19,7 +19,7 @@ const SCHEMA_HISTORY: &[(u32, u32, u64)] = &[
     (2, 4, 4497585855658510440),
     (3, 5, 6399220459056394128),
     (4, 5, 14192248773952161919),
-    (5, 6, 3861172465407102246),
+    (5, 6, 6537154152277429627),
 ];
 
 /// For each released row of `SCHEMA_HISTORY`, the number of variants of each logged enum that has grown since, or may.
