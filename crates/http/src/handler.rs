@@ -18,7 +18,7 @@ use quirelog_engine::error::{Error, Outcome, Result};
 use quirelog_format::SessionId;
 use quirelog_process::{Stage, StageTimer};
 use quirelog_service::{
-    AdmissionError, Grant, ReplyMemory, RequestId, SessionService, TransferTimer, parse_session_id,
+    AdmissionError, Grant, MIN_CHARGED_REPLY_BYTES, Reply, ReplyMemory, RequestAdmission, RequestId, SessionService, TransferTimer, parse_session_id,
     reserve_parsed_memory,
 };
 use quirelog_workflow::MAX_BATCH_BYTES;
@@ -32,14 +32,14 @@ use crate::link::negotiate_version;
 use crate::query::check_query_names;
 use crate::refusal::RefusalReplies;
 use crate::reply::attach_memory;
-use crate::response::{Response, build_problem_response, get_error_counter};
+use crate::response::{Response, build_problem_response, build_raw_json_response, get_error_counter};
 use crate::route::{LIBSQL_PREFIX, Route};
 use crate::security::Security;
 use crate::session_routes::SessionRequest;
-use crate::stream::{Upgrade, accept_handshake};
+use crate::stream::{DecodedTransaction, Upgrade, accept_handshake};
 use crate::{libsql, process_routes, session_routes};
 
-const OWNER: HeaderName = HeaderName::from_static("quirelog-owner");
+pub(crate) const OWNER: HeaderName = HeaderName::from_static("quirelog-owner");
 
 /// What a request knows about its connection.
 pub struct Connection {
@@ -182,7 +182,7 @@ impl Handler {
         let Some(service) = self.get_service() else { return build_error_response(create_not_joined_error()) };
         let admission = service.create_admission(&session);
         let mut timer = StageTimer::start_sampled();
-        let mut response = match admission.admit_request(body.count_buffered_bytes(parts.version)).await {
+        let response = match admission.admit_request(body.count_buffered_bytes(parts.version)).await {
             Ok(permit) => {
                 timer.end_stage(Stage::Admission);
                 let request = AuthorizedRequest { route, parts, body, grant, id };
@@ -197,13 +197,56 @@ impl Handler {
                 }
             }
         };
+        self.finish_session_response(&admission, &session, response).await
+    }
+
+    /// As `serve_request`. Returns the body of a small success, and any other response as the error.
+    pub(crate) async fn serve_transaction(&self, transaction: DecodedTransaction) -> Result<Bytes, Box<Response>> {
+        let DecodedTransaction { session, grant, options, request, size_bytes } = transaction;
+        let service = self.get_service().expect("a stream opens only after the process has joined");
+        let (admission, mut timer) = (service.create_admission(&session), StageTimer::start_sampled());
+        let context = service.create_context(session, grant, options);
+        let result = match admission.admit_request(size_bytes).await {
+            Ok(_permit) => {
+                timer.end_stage(Stage::Admission);
+                let started_at = Instant::now();
+                let result = admission.measure_work(pin!(service.execute_transaction(&context, &request))).await;
+                self.transaction_durations.record(started_at.elapsed());
+                match result.map(Reply::into_json) {
+                    Ok(json) if json.len() < MIN_CHARGED_REPLY_BYTES => return Ok(json),
+                    result => result.and_then(|json| {
+                        let response = build_raw_json_response(json);
+                        attach_memory(&service.engine, &context.reply_memory, response, &None, false)
+                            .map_err(|error| error.with_outcome(Outcome::Unknown))
+                    }),
+                }
+            }
+            Err(AdmissionError::Memory(error)) => Err(error),
+            Err(AdmissionError::Cpu(refusal)) => Ok(self.refusal_replies.build_response(refusal, true)),
+        };
+        let response = result.unwrap_or_else(|error| {
+            get_error_counter(error.code).increment(1);
+            build_problem_response(&Error { is_ownership_lost: false, ..error }, true)
+        });
+        Err(Box::new(Box::pin(self.finish_session_response(&admission, &context.session, response)).await))
+    }
+
+    async fn finish_session_response(
+        &self,
+        admission: &RequestAdmission<'_>,
+        session: &SessionId,
+        mut response: Response,
+    ) -> Response {
         if response.status() == http::StatusCode::TOO_MANY_REQUESTS {
             admission.wait_for_refusal_turn().await;
         }
-        if let Some(url) = service.engine.membership.get_routes().find_owner_url(&session) {
-            response.headers_mut().insert(OWNER, url.clone());
-        }
+        self.visit_owner_url(session, |url| response.headers_mut().extend(url.map(|url| (OWNER, url.clone()))));
         response
+    }
+
+    pub(crate) fn visit_owner_url(&self, session: &SessionId, visit: impl FnOnce(Option<&HeaderValue>)) {
+        let routes = self.get_service().map(|service| service.engine.membership.get_routes());
+        visit(routes.as_ref().and_then(|routes| routes.find_owner_url(session)));
     }
 
     async fn serve_session_request(

@@ -1,5 +1,6 @@
 //! Reads and writes one stream's socket, and decides when the stream ends.
 
+use std::cell::OnceCell;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{SplitSink, SplitStream};
 use futures::{SinkExt, StreamExt};
+use http::request::Parts;
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use metrics::{Counter, counter, gauge};
@@ -15,8 +17,8 @@ use quirelog_admission::{Permit, SessionKey};
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_service::{Grant, SessionService, TransferTimer, WorkerConnection, check_body_size};
 use quirelog_stream::{
-    ClientMessage, ClientMessageType, Delivery, Outbox, Outgoing, Reassembler, Role, SocketError, SocketMessage,
-    create_socket,
+    ClientMessage, ClientMessageType, Delivery, Outbox, Outgoing, Reassembler, Role, Scanned, SocketError, SocketMessage,
+    create_socket, scan_messages,
 };
 use tokio::time::{MissedTickBehavior, interval, timeout};
 use tokio_util::sync::CancellationToken;
@@ -24,6 +26,7 @@ use tokio_util::sync::CancellationToken;
 use super::handshake::Upgrade;
 use super::requests::Requests;
 use super::statements::StatementTable;
+use super::transaction::scan_transaction;
 use crate::handler::Handler;
 use crate::listener::MAX_HEADER_BYTES;
 use crate::response::encode_problem;
@@ -55,6 +58,7 @@ pub async fn serve_stream(
     let reader = Reader {
         requests: &requests,
         grant: upgrade.grant,
+        credentials: requests.create_parts(),
         has_node_certificate,
         service,
         worker: None,
@@ -104,6 +108,7 @@ struct Reader<'a> {
     requests: &'a Arc<Requests>,
     /// At the handshake.
     grant: Grant,
+    credentials: Parts,
     has_node_certificate: bool,
     service: &'a SessionService,
     /// From the first `worker` message.
@@ -150,9 +155,13 @@ impl Reader<'_> {
         }
     }
 
+    fn authenticate_stream(&self) -> Result<Grant> {
+        let security = &self.requests.handler.security;
+        Ok(security.authorize_request(Ok(Route::OpenStream), &self.credentials, self.has_node_certificate)?.1)
+    }
+
     fn check_token(&self) -> Result<()> {
-        let (security, parts) = (&self.requests.handler.security, self.requests.create_parts());
-        let (_, grant) = security.authorize_request(Ok(Route::OpenStream), &parts, self.has_node_certificate)?;
+        let grant = self.authenticate_stream()?;
         let reject = || Error::new(ErrorCode::Unauthenticated, "the scope or prefix of the bearer token has changed");
         (grant == self.grant).then_some(()).ok_or_else(reject)
     }
@@ -183,9 +192,16 @@ impl Reader<'_> {
         let reject = |error| Error::invalid_request(format!("invalid stream message: {error}"));
         match message {
             SocketMessage::Text(text) => {
-                let messages: Vec<ClientMessage> = serde_json::from_str(&text).map_err(reject)?;
+                let (max_bytes, grant) = (self.requests.handler.limits.max_request_bytes, OnceCell::new());
+                let get_grant = || grant.get_or_init(|| self.authenticate_stream().ok()).clone();
+                let messages =
+                    scan_messages(&text, |scanner| scan_transaction(scanner, &self.statements, max_bytes, get_grant));
+                let messages = messages.map_err(reject)?;
                 self.message_counter.increment(messages.len() as u64);
-                messages.iter().try_for_each(|message| self.handle_message(message))
+                messages.into_iter().try_for_each(|message| match message {
+                    Scanned::Compact((id, transaction)) => self.requests.start_transaction(id, transaction),
+                    Scanned::General(message) => self.handle_message(&message),
+                })
             }
             SocketMessage::Binary(fragment) => {
                 let text = self.reassembler.add_fragment(&fragment).map_err(Error::invalid_request)?;

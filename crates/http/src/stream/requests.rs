@@ -2,29 +2,34 @@
 //! blocking thread suspends no other.
 
 use std::collections::HashMap;
-use std::io::Write;
 use std::panic::AssertUnwindSafe;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{AbortHandle, Abortable};
+use futures::future::{AbortHandle, AbortRegistration, Abortable, Aborted};
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::request::Parts;
-use http::{HeaderName, HeaderValue, Method};
+use http::{HeaderName, HeaderValue, Method, StatusCode};
 use parking_lot::Mutex;
 use quirelog_admission::Permit;
 use quirelog_engine::cancellation::run_cancellable;
 use quirelog_engine::error::{Error, ErrorCode, Outcome, Result};
+use quirelog_format::SessionId;
 use quirelog_stream::{ClientMessage, Delivery, MAX_REQUESTS_IN_PROGRESS, Outbox, write_json_string};
 use tokio::sync::Notify;
 
 use super::statements::StatementTable;
+use super::transaction::DecodedTransaction;
 use crate::body::Payload;
-use crate::handler::{Connection, Handler};
+use crate::handler::{Connection, Handler, OWNER};
 use crate::listener::MAX_HEADER_BYTES;
 use crate::refusal::OVERLOAD_SCOPE;
 use crate::response::{Response, build_problem_response, get_error_counter};
+
+const REPLY_HEAD_BYTES: usize = 192;
+static OWNER_NAME: HeaderName = OWNER;
 
 pub struct Requests {
     pub handler: Arc<Handler>,
@@ -67,21 +72,7 @@ impl Requests {
         message: &ClientMessage,
         statements: &StatementTable,
     ) -> Result<()> {
-        let (abort_handle, abort_registration) = AbortHandle::new_pair();
-        let mut in_progress = self.in_progress.lock();
-        if in_progress.insert(id, abort_handle).inspect(AbortHandle::abort).is_some() {
-            return Err(Error::invalid_request(format!("request id {id} is already in use")));
-        }
-        let is_over_limit = in_progress.len() > MAX_REQUESTS_IN_PROGRESS;
-        drop(in_progress);
-        if is_over_limit {
-            let detail = format!("a stream can have {MAX_REQUESTS_IN_PROGRESS} requests in progress");
-            let mut response =
-                build_error_response(&Error::new(ErrorCode::Overloaded, detail), message.method != "GET");
-            response.headers_mut().insert(OVERLOAD_SCOPE, HeaderValue::from_static("process"));
-            self.finish_request(id, Some(response));
-            return Ok(());
-        }
+        let Some(abort_registration) = self.register_request(id, message.method != "GET")? else { return Ok(()) };
         let body = statements.build_body(message.body, message.statements.as_deref());
         let request = body.and_then(|body| Ok((self.build_parts(message)?, Payload::Stream(body))));
         match request {
@@ -95,6 +86,41 @@ impl Requests {
             Err(error) => self.finish_request(id, Some(build_error_response(&error, message.method != "GET"))),
         }
         Ok(())
+    }
+
+    /// As `start_request`.
+    pub fn start_transaction(self: &Arc<Self>, id: u64, transaction: DecodedTransaction) -> Result<()> {
+        let Some(abort_registration) = self.register_request(id, true)? else { return Ok(()) };
+        let requests = self.clone();
+        tokio::spawn(async move {
+            let session = transaction.session.clone();
+            let reply = pin!(requests.handler.serve_transaction(transaction));
+            match Abortable::new(AssertUnwindSafe(reply).catch_unwind(), abort_registration).await {
+                Ok(Ok(Ok(json))) => requests.finish_transaction(id, &session, &json),
+                Ok(Ok(Err(response))) => requests.finish_request(id, Some(*response)),
+                Ok(Err(_)) => requests.finish_request(id, Some(build_panic_response(true))),
+                Err(Aborted) => requests.finish_request(id, None),
+            }
+        });
+        Ok(())
+    }
+
+    /// Returns `None` after it has refused the request.
+    fn register_request(&self, id: u64, is_write: bool) -> Result<Option<AbortRegistration>> {
+        let (abort_handle, abort_registration) = AbortHandle::new_pair();
+        let mut in_progress = self.in_progress.lock();
+        if in_progress.insert(id, abort_handle).inspect(AbortHandle::abort).is_some() {
+            return Err(Error::invalid_request(format!("request id {id} is already in use")));
+        }
+        if in_progress.len() <= MAX_REQUESTS_IN_PROGRESS {
+            return Ok(Some(abort_registration));
+        }
+        drop(in_progress);
+        let detail = format!("a stream can have {MAX_REQUESTS_IN_PROGRESS} requests in progress");
+        let mut response = build_error_response(&Error::new(ErrorCode::Overloaded, detail), is_write);
+        response.headers_mut().insert(OVERLOAD_SCOPE, HeaderValue::from_static("process"));
+        self.finish_request(id, Some(response));
+        Ok(None)
     }
 
     pub fn cancel_request(&self, id: u64) {
@@ -157,10 +183,17 @@ impl Requests {
         } else {
             self.handler.serve_request(parts, payload, &self.connection, Ok(())).right_future()
         };
-        // Over HTTP a panic closes the connection, but here that would fail every other request too.
-        AssertUnwindSafe(response).catch_unwind().await.unwrap_or_else(|_| {
-            build_error_response(&Error::internal("the request panicked").with_outcome(Outcome::Unknown), is_write)
-        })
+        AssertUnwindSafe(response).catch_unwind().await.unwrap_or_else(|_| build_panic_response(is_write))
+    }
+
+    fn finish_transaction(&self, id: u64, session: &SessionId, json: &[u8]) {
+        let mut text = Vec::with_capacity(REPLY_HEAD_BYTES + json.len());
+        self.handler.visit_owner_url(session, |url| {
+            write_reply_head(&mut text, id, StatusCode::OK, url.map(|url| (&OWNER_NAME, url)).into_iter());
+        });
+        text.extend_from_slice(json);
+        self.outbox.push_message(&text, Bytes::new(), Delivery::Reply(id));
+        self.finish_request(id, None);
     }
 
     /// A cancelled request has no `response`.
@@ -177,6 +210,11 @@ impl Requests {
     }
 }
 
+/// Over HTTP a panic closes the connection, but here that would fail every other request too.
+fn build_panic_response(is_write: bool) -> Response {
+    build_error_response(&Error::internal("the request panicked").with_outcome(Outcome::Unknown), is_write)
+}
+
 fn build_error_response(error: &Error, is_write: bool) -> Response {
     get_error_counter(error.code).increment(1);
     build_problem_response(error, is_write)
@@ -185,20 +223,32 @@ fn build_error_response(error: &Error, is_write: bool) -> Response {
 /// Returns the reply's text up to its body, and the body.
 fn encode_reply(id: u64, response: Response) -> (Vec<u8>, Bytes) {
     let (mut parts, body) = response.into_parts();
-    let mut head = Vec::with_capacity(192);
-    write!(head, r#"{{"type":"reply","id":{id},"status":{},"headers":{{"#, parts.status.as_str())
-        .expect("writing to a vector cannot fail");
-    for (index, (name, value)) in parts.headers.iter().filter(|(name, _)| *name != CONTENT_TYPE).enumerate() {
-        head.extend((index > 0).then_some(b','));
-        write_json_string(&mut head, name.as_str());
-        head.push(b':');
-        write_json_string(&mut head, &String::from_utf8_lossy(value.as_bytes()));
-    }
-    head.extend_from_slice(br#"},"body":"#);
+    let mut head = Vec::with_capacity(REPLY_HEAD_BYTES);
+    write_reply_head(&mut head, id, parts.status, parts.headers.iter().filter(|(name, _)| *name != CONTENT_TYPE));
     let body = axum::body::to_bytes(body, usize::MAX).now_or_never().and_then(Result::ok);
     let body = body.expect("`Route::check_stream_support` refuses the routes with a streamed reply");
     match parts.extensions.remove::<Arc<Permit>>() {
         Some(permit) => (head, Bytes::from_owner(ChargedBody { body, _permit: permit })),
         None => (head, body),
     }
+}
+
+fn write_reply_head<'a>(
+    text: &mut Vec<u8>,
+    id: u64,
+    status: StatusCode,
+    headers: impl Iterator<Item = (&'a HeaderName, &'a HeaderValue)>,
+) {
+    text.extend_from_slice(br#"{"type":"reply","id":"#);
+    serde_json::to_writer(&mut *text, &id).expect("writing to a vector cannot fail");
+    text.extend_from_slice(br#","status":"#);
+    text.extend_from_slice(status.as_str().as_bytes());
+    text.extend_from_slice(br#","headers":{"#);
+    for (index, (name, value)) in headers.enumerate() {
+        text.extend((index > 0).then_some(b','));
+        write_json_string(text, name.as_str());
+        text.push(b':');
+        write_json_string(text, &String::from_utf8_lossy(value.as_bytes()));
+    }
+    text.extend_from_slice(br#"},"body":"#);
 }

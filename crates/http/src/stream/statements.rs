@@ -13,6 +13,8 @@ use serde_json::value::RawValue;
 pub struct StatementTable {
     /// By id: the text of a statement's object, up to the value of its `params`.
     prefixes: Vec<Arc<str>>,
+    /// By id, without parameters.
+    statements: Vec<Statement<'static>>,
     size_bytes: usize,
 }
 
@@ -41,9 +43,16 @@ impl StatementTable {
         let reject = |cause| Error::invalid_request(format!("invalid body of registered statement {id}: {cause}"));
         let fields = json.strip_suffix('}').ok_or_else(|| reject("expected an object".into()))?;
         let prefix = format!(r#"{fields},"params":"#);
-        serde_json::from_str::<Statement>(&format!("{prefix}[]}}")).map_err(|error| reject(error.to_string()))?;
+        let statement = serde_json::from_str(&format!("{prefix}[]}}")).map(Statement::into_owned);
+        self.statements.push(statement.map_err(|error| reject(error.to_string()))?);
         self.prefixes.push(prefix.into());
         Ok(())
+    }
+
+    /// Also returns the size of the statement's JSON text.
+    pub fn find_statement(&self, id: u64) -> Option<(&Statement<'static>, usize)> {
+        let index = usize::try_from(id).ok()?;
+        Some((self.statements.get(index)?, self.prefixes[index].len()))
     }
 
     /// Joins the fields `body` and `statements` of a message.
