@@ -11,6 +11,8 @@
 
 #[cfg(target_os = "linux")]
 mod exit_helper;
+#[cfg(target_os = "linux")]
+mod huge_pages;
 mod page_pool;
 mod release;
 
@@ -20,6 +22,8 @@ use std::ptr;
 
 #[cfg(target_os = "linux")]
 pub use exit_helper::start_exit_helper;
+#[cfg(target_os = "linux")]
+pub use huge_pages::start_huge_page_thread;
 use mimalloc::MiMalloc;
 pub use page_pool::release_unused_blocks;
 pub use release::{defer_heap_collection, start_release_thread};

@@ -110,6 +110,12 @@ impl App {
         {
             tracing::info!(%error, "cannot start the exit helper, so a crash of this process is noticed later");
         }
+        #[cfg(target_os = "linux")]
+        if options.uses_huge_pages()
+            && let Err(error) = quirelog_allocator::start_huge_page_thread()
+        {
+            tracing::info!(%error, "cannot start the thread that maps huge pages");
+        }
         quirelog_process::report_exit(self.run_on_own_runtime(options))
     }
 

@@ -19,6 +19,7 @@ const SERVICE_THREAD_COUNT: usize = 16;
 const MIN_RETENTION: Duration = Duration::from_secs(600);
 const MIN_BACKUP_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_SQL_MEMORY_BYTES: u64 = 32 << 20;
+const MIN_HUGE_PAGE_MEMORY_BYTES: u64 = 8 << 30;
 /// The default of `--memory-cache` for 1.5 to 3 GiB of memory, and for an unknown amount.
 const BASE_CACHE_BYTES: u64 = 192 << 20;
 /// With less, the tails have no room for a transaction of 8 MiB.
@@ -61,6 +62,10 @@ pub struct ServeOptions {
     /// that runs several [default: the machine's, or the limit of the process's cgroup]
     #[arg(long, env = "QUIRELOG_MEMORY", value_name = "SIZE", value_parser = parse_size_bytes)]
     pub memory: Option<u64>,
+    /// Keep the heap in transparent huge pages, which saves CPU time and returns less free memory to the system [default:
+    /// true if --memory is at least 8GiB]
+    #[arg(long, env = "QUIRELOG_HUGE_PAGES", value_name = "BOOL")]
+    pub huge_pages: Option<bool>,
     /// Memory for cached pack pages [default: 1/16 of --memory, and at least 192MiB unless that exceeds 1/8]
     #[arg(long, env = "QUIRELOG_MEMORY_CACHE", value_name = "SIZE", value_parser = parse_size_bytes)]
     pub memory_cache: Option<u64>,
@@ -149,6 +154,15 @@ pub struct ServeOptions {
 }
 
 impl ServeOptions {
+    #[cfg(target_os = "linux")]
+    pub(crate) fn uses_huge_pages(&self) -> bool {
+        self.huge_pages.unwrap_or_else(|| self.read_memory_bytes() >= Some(MIN_HUGE_PAGE_MEMORY_BYTES))
+    }
+
+    fn read_memory_bytes(&self) -> Option<u64> {
+        self.memory.or_else(quirelog_process::read_memory_limit_bytes)
+    }
+
     /// The default of every option, with the addresses of some store nodes. It reads no argument and no variable.
     pub fn new(stores: impl IntoIterator<Item: Into<String>>) -> Self {
         let command = <Self as clap::Args>::augment_args(clap::Command::new("serve"));
@@ -218,7 +232,7 @@ impl ServeOptions {
         config.pool.schema_cache_bytes = self.schema_cache;
         config.pages.max_opens_per_s = self.max_open_rate.map(NonZeroU32::get);
         config.offloads_idle_sessions = !self.keep_idle_sessions_hot;
-        let cache_bytes = compute_cache_bytes(self.memory.or_else(quirelog_process::read_memory_limit_bytes));
+        let cache_bytes = compute_cache_bytes(self.read_memory_bytes());
         config.pages.tail_memory_bytes = self.tail_memory.unwrap_or(2 * cache_bytes);
         config.pages.read.memory_cache_bytes = self.memory_cache.unwrap_or(cache_bytes);
         config.pages.read.fill_cluster_bytes_per_s = self.fill_rate;
