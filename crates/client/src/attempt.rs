@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use quirelog_api::sql::{StatementResult, StepReply};
+use quirelog_stream::Scanner;
 use reqwest::{RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 
@@ -29,6 +31,7 @@ pub(crate) struct Reply {
     pub body: ReplyBody,
 }
 
+#[derive(Default)]
 pub(crate) struct ReplyHead {
     pub status: u16,
     pub owner_url: Option<String>,
@@ -69,12 +72,35 @@ impl ReplyBody {
         }
     }
 
+    pub async fn parse_step_reply(self) -> Result<StepReply, Error> {
+        if let Self::Stream(json) = &self
+            && let Some(reply) = str::from_utf8(json).ok().and_then(|json| Scanner::new(json).read_all(scan_step_reply))
+        {
+            return Ok(reply);
+        }
+        self.parse_json().await
+    }
+
     pub fn into_response(self) -> Response {
         match self {
             Self::Http(response) => *response,
             Self::Stream(json) => http::Response::new(json).into(),
         }
     }
+}
+
+/// Reads the reply to statements that have no columns, as most writes.
+fn scan_step_reply(scanner: &mut Scanner<'_>) -> Option<StepReply> {
+    scanner.skip_literal(r#"{"lsn":"#)?;
+    let lsn = scanner.read_unsigned()?;
+    scanner.skip_literal(r#","results":"#)?;
+    let results = scanner.read_list(|scanner| {
+        scanner.skip_literal(r#"{"columns":[],"rows":[],"changes":"#)?;
+        let changes = scanner.read_unsigned()?;
+        scanner.skip_literal("}").map(|()| StatementResult { changes, ..StatementResult::default() })
+    })?;
+    let timeline = scanner.skip_literal(r#","timeline":"#).map_or(Some(0), |()| scanner.read_unsigned())?;
+    scanner.skip_literal("}").map(|()| StepReply { lsn, timeline, results })
 }
 
 impl Attempt<'_> {

@@ -27,7 +27,7 @@ use crate::parameter::StatementsBody;
 use crate::router::Router;
 use crate::throttle::Throttle;
 use crate::upload::report_progress;
-use crate::{Error, Outcome, Problem, Session, SlotMap};
+use crate::{Error, Outcome, Problem, Session, SlotMap, StepReply};
 
 const SESSION_CACHE_CAPACITY: usize = 100_000;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
@@ -126,9 +126,13 @@ impl Request {
     /// Whether the server recognizes the attempts of one call by their request id: a refused signal's key may be used
     /// again, and a snapshot has none.
     fn needs_request_id(&self) -> bool {
-        let segments: Vec<_> = self.path.split('/').skip(2).collect();
+        let mut segments = self.path.split('/').skip(2);
         self.method == Method::POST
-            && matches!(segments[..], ["sessions", _, "snapshots"] | ["sessions", _, "workflows", _, "signals", _])
+            && matches!(
+                [(); 7].map(|()| segments.next()),
+                [Some("sessions"), _, Some("snapshots"), None, ..]
+                    | [Some("sessions"), _, Some("workflows"), _, Some("signals"), Some(_), None]
+            )
     }
 }
 
@@ -259,6 +263,14 @@ impl Client {
         body: &StatementsBody<'_>,
     ) -> Result<T, Error> {
         self.send_with_retries(request, Exchange::Statements(body), ReplyBody::parse_json).await
+    }
+
+    pub(crate) async fn commit_statements(
+        &self,
+        request: Request,
+        body: &StatementsBody<'_>,
+    ) -> Result<StepReply, Error> {
+        self.send_with_retries(request, Exchange::Statements(body), ReplyBody::parse_step_reply).await
     }
 
     /// Only a whole JSON object shows that the success is the server's, and not the page of a proxy.

@@ -30,7 +30,7 @@ pub fn build_file_body(file: tokio::fs::File) -> Body {
 
 /// Percent-encodes `text` for a path segment or a query value.
 pub fn encode_path_segment(text: &str) -> String {
-    utf8_percent_encode(text, RESERVED_CHARACTERS).to_string()
+    utf8_percent_encode(text, RESERVED_CHARACTERS).collect()
 }
 
 /// Fails for `.` and `..`, which URL normalization would turn into another route even when percent-encoded.
@@ -62,7 +62,7 @@ impl Session {
 
     /// A request to `path` below this session, for `Client::call`.
     pub fn build_request(&self, method: Method, path: &str) -> Result<Request, Error> {
-        let path = format!("/v1/sessions/{}{path}", encode_id(&self.id)?);
+        let path = ["/v1/sessions/", &encode_id(&self.id)?, path].concat();
         Ok(Request { session: Some(self.id.clone()), ..Request::new(method, path) })
     }
 
@@ -93,7 +93,7 @@ impl Session {
         let body = StatementsBody::new(statements, has_fields.then_some(fields))?;
         let request = self.build_request(Method::POST, "/transactions")?;
         let request = Request { idempotency_key: options.idempotency_key.map(String::from), ..request };
-        self.client.call_with_statements(request, &body).await
+        self.client.commit_statements(request, &body).await
     }
 
     pub async fn query(&self, statements: &[Statement]) -> Result<StepReply, Error> {

@@ -8,12 +8,15 @@ use bytes::Bytes;
 use futures::stream::{SplitSink, SplitStream};
 use futures::{SinkExt, StreamExt};
 use parking_lot::Mutex;
-use quirelog_stream::{Delivery, Outbox, Reassembler, ServerMessage, ServerMessageType, SocketMessage};
+use quirelog_stream::{
+    Delivery, Outbox, Reassembler, Scanned, Scanner, ServerMessage, ServerMessageType, SocketMessage, scan_messages,
+};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use super::encoding::StatementTable;
+use super::write_pacer::WritePacer;
 use crate::attempt::{Attempt, Reply, ReplyBody, ReplyHead};
 use crate::{Outcome, Problem};
 
@@ -31,11 +34,11 @@ type Waiter = oneshot::Sender<Result<Reply, StreamEnd>>;
 pub(crate) struct Stream {
     shared: Arc<Shared>,
     statements: StatementTable,
-    next_id: AtomicU64,
 }
 
 struct Shared {
     outbox: Outbox,
+    next_id: AtomicU64,
     /// By request id. It is `None` once the stream has ended.
     waiters: Mutex<Option<FxHashMap<u64, Waiter>>>,
     /// False once the server drains the stream, or it has ended.
@@ -68,12 +71,13 @@ impl Stream {
     pub(super) fn start(socket: Socket) -> Arc<Self> {
         let shared = Arc::new(Shared {
             outbox: Outbox::default(),
+            next_id: AtomicU64::new(0),
             waiters: Mutex::new(Some(FxHashMap::default())),
             is_usable: AtomicBool::new(true),
             message_received: Notify::new(),
         });
         tokio::spawn(Driver(shared.clone()).run(socket));
-        Arc::new(Self { shared, statements: StatementTable::default(), next_id: AtomicU64::new(0) })
+        Arc::new(Self { shared, statements: StatementTable::default() })
     }
 
     pub fn is_usable(&self) -> bool {
@@ -82,7 +86,7 @@ impl Stream {
 
     /// Returns `None`, and sends nothing, if the request is too large or the stream has ended.
     pub fn send_request(&self, attempt: &Attempt) -> Option<PendingReply<'_>> {
-        let (shared, id) = (&*self.shared, self.next_id.fetch_add(1, Ordering::Relaxed));
+        let (shared, id) = (&*self.shared, self.shared.next_id.fetch_add(1, Ordering::Relaxed));
         let message = self.statements.encode_request(id, attempt, &shared.outbox)?;
         let (sender, receiver) = oneshot::channel();
         shared.waiters.lock().as_mut()?.insert(id, sender);
@@ -165,7 +169,12 @@ impl Driver {
         &self,
         sink: &mut SplitSink<Socket, SocketMessage>,
     ) -> Result<(), quirelog_stream::SocketError> {
+        let mut pacer = WritePacer::new();
         while self.0.outbox.wait_for_message().await {
+            pacer
+                .wait_for_turn(|id| self.0.waiters.lock().as_ref().is_some_and(|waiters| waiters.contains_key(&id)))
+                .await;
+            pacer.record_write(self.0.next_id.load(Ordering::Relaxed));
             while let Some(outgoing) = self.0.outbox.take_message() {
                 sink.send(outgoing.message).await?;
             }
@@ -211,8 +220,14 @@ impl Driver {
         let reject = |error| StreamEnd::create_unknown(format!("invalid message: {error}"));
         match message {
             SocketMessage::Text(text) => {
-                let messages: Vec<ServerMessage> = serde_json::from_str(&text).map_err(reject)?;
-                messages.iter().try_for_each(|message| self.handle_message(message, text.as_ref()))
+                scan_messages(&text, scan_success).map_err(reject)?.into_iter().try_for_each(|message| match message {
+                    Scanned::Compact((id, owner_url, body)) => {
+                        let head = ReplyHead { status: 200, owner_url: Some(owner_url.into()), ..ReplyHead::default() };
+                        self.deliver_reply(id, head, Bytes::slice_ref(text.as_ref(), body.as_bytes()));
+                        Ok(())
+                    }
+                    Scanned::General(message) => self.handle_message(&message, text.as_ref()),
+                })
             }
             SocketMessage::Binary(fragment) => match reassembler.add_fragment(&fragment) {
                 Ok(Some(text)) => {
@@ -225,16 +240,22 @@ impl Driver {
         }
     }
 
+    fn deliver_reply(&self, id: u64, head: ReplyHead, body: Bytes) {
+        if let Some(waiter) = self.0.take_waiter(id) {
+            _ = waiter.send(Ok(Reply { head, body: ReplyBody::Stream(body) }));
+        }
+    }
+
     /// `message` borrows from `text`.
     fn handle_message(&self, message: &ServerMessage, text: &Bytes) -> Result<(), StreamEnd> {
         match (message.r#type, message.error) {
             (ServerMessageType::Reply, _) => {
-                if let Some(waiter) = message.id.and_then(|id| self.0.take_waiter(id)) {
+                if let Some(id) = message.id {
                     let head = ReplyHead::parse(message.status, |name| {
                         message.headers.0.iter().find(|(other, _)| other == name).map(|(_, value)| &**value)
                     });
                     let body = message.body.map(|body| text.slice_ref(body.get().as_bytes())).unwrap_or_default();
-                    _ = waiter.send(Ok(Reply { head, body: ReplyBody::Stream(body) }));
+                    self.deliver_reply(id, head, body);
                 }
             }
             (ServerMessageType::Drain, _) => self.0.is_usable.store(false, Ordering::Relaxed),
@@ -249,6 +270,17 @@ impl Driver {
         }
         Ok(())
     }
+}
+
+/// Reads the id, the owner's URL and the body of the usual reply. The request's own task parses the body.
+fn scan_success<'a>(scanner: &mut Scanner<'a>) -> Option<(u64, &'a str, &'a str)> {
+    scanner.skip_literal(r#"{"type":"reply","id":"#)?;
+    let id = scanner.read_unsigned()?;
+    scanner.skip_literal(r#","status":200,"headers":{"quirelog-owner":"#)?;
+    let owner_url = scanner.read_plain_string()?;
+    scanner.skip_literal(r#"},"body":"#)?;
+    let body = scanner.read_unchecked_object()?;
+    scanner.skip_literal("}").map(|()| (id, owner_url, body))
 }
 
 impl Drop for Driver {

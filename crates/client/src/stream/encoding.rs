@@ -1,7 +1,5 @@
 //! Writes the message of a request, and decides which statements a stream registers.
 
-use std::io::Write;
-
 use bytes::Bytes;
 use parking_lot::RwLock;
 use quirelog_stream::{
@@ -55,7 +53,9 @@ impl StatementTable {
         }
         if let Some((name, sequence)) = attempt.sequence_header {
             write_header_name(&mut text, name);
-            write!(text, "\"{sequence}\"").expect("writing to a vector cannot fail");
+            text.push(b'"');
+            write_json(&mut text, &sequence);
+            text.push(b'"');
         }
         text.push(b'}');
         match (attempt.statements, &request.raw_body, &request.body) {
