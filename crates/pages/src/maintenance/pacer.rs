@@ -41,8 +41,7 @@ impl Pacer {
         Self { queue: Default::default(), controller: RateController::new(shard_count, Instant::now()).into() }
     }
 
-    pub fn record_commit(&self, sent_at: Instant) {
-        let now = Instant::now();
+    pub fn record_commit(&self, sent_at: Instant, now: Instant) {
         self.controller.lock().record_commit(now - sent_at, now);
     }
 

@@ -77,8 +77,7 @@ impl BacklogController {
         }
     }
 
-    pub fn record_acknowledgement(&mut self, sent_at: Instant, receipt_delay: Duration) {
-        let now = Instant::now();
+    pub fn record_acknowledgement(&mut self, sent_at: Instant, now: Instant, receipt_delay: Duration) {
         self.window.acknowledged_count += 1;
         self.period.acknowledged_count += 1;
         self.total_latency += (now - sent_at).saturating_sub(receipt_delay);

@@ -5,15 +5,18 @@
 //! quorum has acknowledged. An acknowledgement of one LSN covers all LSNs below it.
 
 use std::collections::VecDeque;
+use std::pin::Pin;
 use std::sync::Arc;
-use std::task::Waker;
+use std::task::{Context, Wake, Waker};
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::FutureExt;
+use futures::future::{MaybeDone, maybe_done};
+use parking_lot::{Mutex, MutexGuard};
 use quirelog_format::{CommitRecord, Lsn};
 use quirelog_protocol::shard::{Command, Rejection, Reply, get_record_charge};
 use quirelog_protocol::{StoreError, StoreFuture};
 use tokio::sync::mpsc;
+use tokio::task::unconstrained;
 use tokio::time::Instant;
 
 use super::PageSession;
@@ -23,6 +26,7 @@ use crate::PagesConfig;
 
 /// Resends without an acknowledgement in between, after which the owner gives up.
 const MAX_RESEND_COUNT: u32 = 16;
+const MAX_REPLIES_PER_TURN: usize = 256;
 /// Queue capacity that a session keeps while it has nothing in flight.
 const IDLE_CAPACITY: usize = 16;
 
@@ -80,20 +84,38 @@ impl Pipeline {
     }
 }
 
+/// A record that awaits its reply. As the waker of that reply it joins its shard's queue, so sending a record wakes no task.
 struct SentRecord {
     session: Arc<PageSession>,
     lsn: Lsn,
     generation: u32,
     sent_at: Instant,
+    reply: Mutex<MaybeDone<StoreFuture<Reply>>>,
 }
 
-type PendingReply = (SentRecord, StoreFuture<Reply>);
+impl SentRecord {
+    /// Returns the reply's future if it has an output to take. A late wake-up finds none.
+    fn poll_reply(self: &Arc<Self>) -> Option<MutexGuard<'_, MaybeDone<StoreFuture<Reply>>>> {
+        let mut reply = self.reply.lock();
+        // The budget of whichever task polls is not this future's.
+        let is_ready = !matches!(*reply, MaybeDone::Gone)
+            && unconstrained(&mut *reply).poll_unpin(&mut Context::from_waker(&self.clone().into())).is_ready();
+        is_ready.then_some(reply)
+    }
+}
+
+impl Wake for SentRecord {
+    fn wake(self: Arc<Self>) {
+        // The task ends before its sender only when the runtime shuts down.
+        self.session.get_reply_queue().sender.send(self.clone()).ok();
+    }
+}
 
 /// One queue per shard, bounded by the commit windows of its sessions.
 pub(crate) struct ReplyQueues(Vec<ReplyQueue>);
 
 struct ReplyQueue {
-    sender: mpsc::UnboundedSender<PendingReply>,
+    sender: mpsc::UnboundedSender<Arc<SentRecord>>,
     backlog: Arc<Backlog>,
 }
 
@@ -108,26 +130,24 @@ impl ReplyQueues {
     }
 }
 
-async fn handle_replies(mut receiver: mpsc::UnboundedReceiver<PendingReply>, backlog: Arc<Backlog>) {
-    let (mut batch, mut wakers, mut controller) = (Vec::new(), Vec::new(), BacklogController::new(backlog.clone()));
-    let mut replies = FuturesUnordered::new();
-    loop {
-        tokio::select! {
-            biased;
-            Some((SentRecord { session, lsn, generation, sent_at }, reply)) = replies.next() => {
-                if Result::is_ok(&reply) {
-                    controller.record_acknowledgement(sent_at, session.services.store.get_receipt_delay());
-                    session.services.job_limits.get_pacer(session.shard()).record_commit(sent_at);
-                }
-                backlog.remove_pending();
-                session.handle_reply(lsn, generation, reply, &mut wakers);
-                wakers.drain(..).for_each(Waker::wake);
+async fn handle_replies(mut receiver: mpsc::UnboundedReceiver<Arc<SentRecord>>, backlog: Arc<Backlog>) {
+    let (mut records, mut wakers, mut controller) = (Vec::new(), Vec::new(), BacklogController::new(backlog.clone()));
+    while receiver.recv_many(&mut records, MAX_REPLIES_PER_TURN).await > 0 {
+        let now = Instant::now();
+        for record in records.drain(..) {
+            let Some(reply) = record.poll_reply().and_then(|mut reply| Pin::new(&mut *reply).take_output()) else {
+                continue;
+            };
+            let SentRecord { session, lsn, generation, sent_at, .. } = &*record;
+            if reply.is_ok() {
+                controller.record_acknowledgement(*sent_at, now, session.services.store.get_receipt_delay());
+                session.services.job_limits.get_pacer(session.shard()).record_commit(*sent_at, now);
             }
-            1.. = receiver.recv_many(&mut batch, usize::MAX) => {
-                replies.extend(batch.drain(..).map(async |(record, reply): PendingReply| (record, reply.await)));
-            }
-            else => return,
+            backlog.remove_pending();
+            session.handle_reply(*lsn, *generation, reply, &mut wakers);
         }
+        // Together, so that the replies to one client share a write.
+        wakers.drain(..).for_each(Waker::wake);
     }
 }
 
@@ -154,12 +174,12 @@ impl PageSession {
 
     fn send_record(self: &Arc<Self>, record: &CommitRecord, generation: u32) {
         let reply = self.services.store.submit(self.shard(), Command::Commit(record.clone()));
-        let pending =
-            (SentRecord { session: self.clone(), lsn: record.state.lsn, generation, sent_at: Instant::now() }, reply);
-        let queue = self.get_reply_queue();
-        queue.backlog.add_pending();
-        // The task ends before its sender only when the runtime shuts down.
-        queue.sender.send(pending).ok();
+        let (session, lsn, reply) = (self.clone(), record.state.lsn, Mutex::new(maybe_done(reply)));
+        let record = Arc::new(SentRecord { session, lsn, generation, sent_at: Instant::now(), reply });
+        self.get_backlog().add_pending();
+        if record.poll_reply().is_some() {
+            record.wake();
+        }
     }
 
     fn handle_reply(
