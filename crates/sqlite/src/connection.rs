@@ -276,6 +276,7 @@ impl PooledConnection {
 /// SQLite also refuses to commit if its count of violations is negative, as after the repair of imported ones. It does not
 /// report that before, and each step has already been checked.
 fn commit_checked_steps(handle: &Handle) -> rusqlite::Result<()> {
+    handle.skip_change_counter();
     match execute_cached(handle, "COMMIT") {
         Err(error) if handle.context().has_run_step.get() && is_foreign_key_error(&error) => {
             handle.get_engine_connection().execute_batch(RESET_VIOLATION_COUNT_SQL)?;

@@ -1,12 +1,19 @@
 //! A journal, sort file or TEMP database: in memory up to the spill threshold, then in an unlinked file.
 
+use std::cell::Cell;
+
 use crate::LimitExceeded;
 use crate::context::Context;
 use crate::error::Failure;
 use crate::spill_file::SpillFile;
 
 /// Holds the rollback journal of a typical step without reallocation.
-const INITIAL_CAPACITY_BYTES: usize = 60 << 10;
+const INITIAL_CAPACITY_BYTES: usize = 64 << 10;
+
+thread_local! {
+    /// The allocator would rotate through several blocks of this size, and so through the CPU's cache.
+    static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 pub(crate) enum TemporaryFile {
     Memory(Vec<u8>),
@@ -15,7 +22,20 @@ pub(crate) enum TemporaryFile {
 
 impl Default for TemporaryFile {
     fn default() -> Self {
-        Self::Memory(Vec::with_capacity(INITIAL_CAPACITY_BYTES))
+        let mut contents = SPARE_BUFFER.try_with(Cell::take).unwrap_or_default();
+        contents.clear();
+        contents.reserve_exact(INITIAL_CAPACITY_BYTES);
+        Self::Memory(contents)
+    }
+}
+
+impl Drop for TemporaryFile {
+    fn drop(&mut self) {
+        if let Self::Memory(contents) = self
+            && contents.capacity() == INITIAL_CAPACITY_BYTES
+        {
+            _ = SPARE_BUFFER.try_with(|spare| spare.set(std::mem::take(contents)));
+        }
     }
 }
 

@@ -22,6 +22,10 @@ use crate::error::create_sql_error;
 use crate::exact_functions::install_exact_functions;
 
 const STATEMENT_CACHE_CAPACITY: usize = 128;
+/// Enough for the cursors and registers of a typical statement, which then stay in the CPU's cache. SQLite's default was a
+/// third of an idle connection.
+const LOOKASIDE_SLOT_BYTES: c_int = 640;
+const LOOKASIDE_SLOT_COUNT: c_int = 12;
 /// With the other value, SQL could write a shadow table, or would see an empty database and overwrite it.
 const REQUIRED_OPTIONS: [(DbConfig, bool); 2] =
     [(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true), (DbConfig::SQLITE_DBCONFIG_RESET_DATABASE, false)];
@@ -29,6 +33,8 @@ const REQUIRED_OPTIONS: [(DbConfig, bool); 2] =
 unsafe extern "C" {
     /// Defined in `sqlite.c`.
     fn quirelog_unmark_external_content_tables(database: *mut ffi::sqlite3);
+    /// Defined in `sqlite.c`.
+    fn quirelog_skip_change_counter(database: *mut ffi::sqlite3);
 }
 
 pub(crate) struct Handle {
@@ -154,6 +160,12 @@ impl Handle {
     pub fn unmark_external_content_tables(&self) {
         // SAFETY: the connection is open.
         unsafe { quirelog_unmark_external_content_tables(self.owner.raw) };
+    }
+
+    /// Keeps the next commit from writing page 1 only to increment the change counter.
+    pub fn skip_change_counter(&self) {
+        // SAFETY: `raw` is open, so it has a main database.
+        unsafe { quirelog_skip_change_counter(self.owner.raw) };
     }
 
     pub fn has_written(&self) -> bool {
@@ -297,9 +309,14 @@ impl Owner {
                 self.connection.insert(Connection::open_with_flags_and_vfs("quirelog", flags, vfs.name())?);
             self.raw = connection.handle();
             connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
-            // Lookaside memory was a third of an idle connection, and saved no time over mimalloc.
-            let no_buffer = ptr::null_mut::<u8>();
-            check_result_code(ffi::sqlite3_db_config(self.raw, ffi::SQLITE_DBCONFIG_LOOKASIDE, no_buffer, 0, 0))?;
+            let (option, no_buffer) = (ffi::SQLITE_DBCONFIG_LOOKASIDE, ptr::null_mut::<u8>());
+            check_result_code(ffi::sqlite3_db_config(
+                self.raw,
+                option,
+                no_buffer,
+                LOOKASIDE_SLOT_BYTES,
+                LOOKASIDE_SLOT_COUNT,
+            ))?;
             install_hooks(self.raw, self.context)?;
             install_counters(self.raw, self.context)?;
             install_random_functions(self.raw, self.context)?;

@@ -113,6 +113,12 @@ int quirelog_fail_statement(sqlite3_stmt *statement, int code, const char *messa
     return 1;
 }
 
+/* Makes the next commit leave the change counter alone, as it does in exclusive locking mode. Write sets omit the counter, so
+ * journaling and writing page 1 for it is wasted. SQLite clears the flag when it unlocks the file. */
+void quirelog_skip_change_counter(sqlite3 *database) {
+    sqlite3BtreePager(database->aDb[0].pBt)->changeCountDone = 1;
+}
+
 /* The setter of `changes()`, which SQLite has only for `last_insert_rowid()`. */
 void quirelog_set_changes(sqlite3 *database, sqlite3_int64 change_count) {
     database->nChange = change_count;
