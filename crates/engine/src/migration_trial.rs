@@ -32,7 +32,10 @@ impl PageSource for MemoryDatabase {
 const MAX_DATABASE_BYTES: u64 = 64 << 20;
 
 impl MemoryDatabase {
-    fn apply_writes(&mut self, WriteSet { page_size, page_count, checksum, pages }: WriteSet) -> std::io::Result<()> {
+    fn apply_writes(
+        &mut self,
+        WriteSet { page_size, page_count, checksum, pages, .. }: WriteSet,
+    ) -> std::io::Result<()> {
         self.state = DatabaseState { page_size, page_count, checksum, ..self.state };
         let pages: Vec<_> = match pages {
             WrittenPages::Memory(writes) => writes.into_iter().map(|write| write.after).collect(),

@@ -9,6 +9,7 @@ mod object_key;
 mod pack;
 mod page;
 mod page_contents;
+mod simd;
 mod write_set;
 
 pub use commit_record::{CommitRecord, DatabaseState, WorkflowSummary};

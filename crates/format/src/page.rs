@@ -1,12 +1,12 @@
 //! Database pages, the rolling database checksum, and the interface through which SQLite reads pages.
 
-use std::hint::black_box;
 use std::ops::{BitXor, BitXorAssign, Range};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::page_contents::PageContents;
+use crate::simd::prefetch_bytes;
 use crate::{DatabaseState, PageNumber};
 
 /// The hash of one page, or the XOR of the hashes of pages `1..=page_count` of a database.
@@ -76,7 +76,18 @@ impl Page {
     /// Starts to load the page into the CPU's cache. Nothing depends on the loads, so those of many pages overlap.
     pub fn prefetch(&self) {
         let (head, _, tail) = self.contents.split_at_gap();
-        black_box([head.first(), tail.get(tail.len() / 2), tail.last()].map(|byte| byte.copied()));
+        prefetch_bytes(head);
+        prefetch_bytes(tail);
+    }
+
+    /// As `prefetch`, for the first cache line.
+    pub fn prefetch_header(&self) {
+        prefetch_bytes(self.contents.split_at_gap().0.get(..1).unwrap_or_default());
+    }
+
+    /// Whether it is page 1 or looks like an interior page of a B-tree, which nearly every transaction on that tree reads.
+    pub fn is_upper_page(&self) -> bool {
+        self.number.0 == 1 || matches!(self.contents.split_at_gap().0.first(), Some(0x02 | 0x05))
     }
 
     /// # Panics

@@ -8,8 +8,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use fearless_simd::{Level, Simd, dispatch};
 
-const CHUNK_BYTES: usize = 64;
+use crate::simd::{CHUNK_BYTES, compare_chunks};
+
 /// A smaller gap would not lower the allocator's size class.
 const MIN_GAP_DIVISOR: usize = 4;
 
@@ -26,7 +28,7 @@ pub(crate) enum PageContents {
 impl PageContents {
     /// Returns `None` if `bytes` has no gap that is worth leaving out.
     pub fn create_sparse(bytes: &[u8]) -> Option<Self> {
-        let gap = find_longest_gap(bytes);
+        let gap = dispatch!(Level::new(), simd => find_longest_gap(simd, bytes));
         if gap.len() * MIN_GAP_DIVISOR <= bytes.len() {
             return None;
         }
@@ -50,21 +52,47 @@ impl PageContents {
     }
 }
 
-fn find_longest_gap(bytes: &[u8]) -> Range<usize> {
-    let (chunks, _) = bytes.as_chunks::<CHUNK_BYTES>();
-    // The fold has no early exit, so it compiles to vector instructions.
-    let is_zero = |chunk: &[u8; CHUNK_BYTES]| {
-        chunk.as_chunks().0.iter().fold(0, |bits, word| bits | u64::from_ne_bytes(*word)) == 0
-    };
-    let (mut longest, mut end) = (0..0, 0);
-    while chunks.len() - end > longest.len()
-        && let Some(skipped_count) = chunks[end..].iter().position(is_zero)
-    {
-        let start = end + skipped_count;
-        end = start + chunks[start..].iter().take_while(|chunk| is_zero(chunk)).count();
-        if end - start > longest.len() {
-            longest = start..end;
+/// Returns the first of several longest ones. Its branches follow the runs of zeros, not the chunks.
+#[inline(always)]
+fn find_longest_gap<S: Simd>(simd: S, bytes: &[u8]) -> Range<usize> {
+    let (mut longest, mut current) = (0..0, 0..0);
+    for (group_index, chunks) in bytes.as_chunks::<CHUNK_BYTES>().0.chunks(u64::BITS as usize).enumerate() {
+        let mut zero_bits = 0_u64;
+        for chunk in chunks.iter().rev() {
+            zero_bits = zero_bits << 1 | u64::from(compare_chunks(simd, chunk, &[0; CHUNK_BYTES]) == u64::MAX);
+        }
+        while zero_bits != 0 {
+            let start = group_index * u64::BITS as usize + zero_bits.trailing_zeros() as usize;
+            let end = start + (zero_bits >> zero_bits.trailing_zeros()).trailing_ones() as usize;
+            current = if current.end == start { current.start..end } else { start..end };
+            if current.len() > longest.len() {
+                longest = current.clone();
+            }
+            // The carry clears the lowest run of ones.
+            zero_bits &= zero_bits.wrapping_add(zero_bits & zero_bits.wrapping_neg());
         }
     }
     longest.start * CHUNK_BYTES..longest.end * CHUNK_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn gap_is_the_first_longest_run_of_zero_chunks(
+            size_bits in 9..=16_usize,
+            offsets in proptest::collection::vec(any::<usize>(), 0..12),
+        ) {
+            let mut bytes = vec![0; 1_usize << size_bits];
+            offsets.iter().for_each(|offset| bytes[offset % (1_usize << size_bits)] = 1);
+            let count_zero_chunks = |start: usize| bytes[start..].iter().take_while(|byte| **byte == 0).count() / CHUNK_BYTES;
+            let start = (0..bytes.len()).step_by(CHUNK_BYTES).rev().max_by_key(|&start| count_zero_chunks(start)).unwrap();
+            let gap = dispatch!(Level::new(), simd => find_longest_gap(simd, &bytes));
+            prop_assert_eq!(gap, start..start + count_zero_chunks(start) * CHUNK_BYTES);
+        }
+    }
 }

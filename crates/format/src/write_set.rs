@@ -14,6 +14,9 @@ pub struct WriteSet {
     /// The database checksum after the transaction.
     pub checksum: Checksum,
     pub pages: WrittenPages,
+    /// A hint for caching: some of the upper pages that the transaction read and that its source could not lend. They are
+    /// the versions from before the transaction. See `Page::is_upper_page`.
+    pub upper_pages: Vec<Page>,
 }
 
 pub enum WrittenPages {

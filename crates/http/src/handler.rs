@@ -18,8 +18,8 @@ use quirelog_engine::error::{Error, Outcome, Result};
 use quirelog_format::SessionId;
 use quirelog_process::{Stage, StageTimer};
 use quirelog_service::{
-    AdmissionError, Grant, MIN_CHARGED_REPLY_BYTES, Reply, ReplyMemory, RequestAdmission, RequestId, SessionService, TransferTimer, parse_session_id,
-    reserve_parsed_memory,
+    AdmissionError, Grant, MIN_CHARGED_REPLY_BYTES, Reply, ReplyMemory, RequestAdmission, RequestId, SessionService,
+    TransferTimer, parse_session_id, reserve_parsed_memory,
 };
 use quirelog_workflow::MAX_BATCH_BYTES;
 

@@ -52,7 +52,8 @@ pub(crate) fn capture_write_set(context: &Context) -> Result<Option<WriteSet>, F
         }
     };
     let is_unchanged = is_empty && page_count == base.page_count;
-    Ok((!is_unchanged).then_some(WriteSet { page_size, page_count, checksum: comparison.checksum, pages }))
+    let (checksum, upper_pages) = (comparison.checksum, context.upper_pages.take());
+    Ok((!is_unchanged).then_some(WriteSet { page_size, page_count, checksum, pages, upper_pages }))
 }
 
 /// Updates the database checksum while it compares written pages with the source's.

@@ -22,6 +22,8 @@ use crate::sandbox::Sandbox;
 use crate::spill_file::SpillFile;
 use crate::{Limits, PoolOptions};
 
+const MAX_UPPER_PAGE_COUNT: usize = 16;
+
 pub(crate) struct Context {
     pub options: Arc<PoolOptions>,
     pub sandbox: Sandbox,
@@ -48,6 +50,8 @@ pub(crate) struct Context {
     /// The file that `VACUUM INTO` writes, while it runs.
     pub vacuum_output: RefCell<Option<Overlay>>,
     pub failed_statements: FailedStatementCounter,
+    /// For `WriteSet::upper_pages`.
+    pub upper_pages: RefCell<Vec<Page>>,
     source: RefCell<Option<Arc<dyn PageSource>>>,
     overlay: RefCell<Overlay>,
     failure: RefCell<Option<Failure>>,
@@ -72,6 +76,7 @@ impl Context {
             source_panic: Cell::new(None),
             vacuum_output: RefCell::new(None),
             failed_statements: FailedStatementCounter::default(),
+            upper_pages: RefCell::default(),
             source: RefCell::new(None),
             overlay: RefCell::default(),
             failure: RefCell::new(None),
@@ -82,6 +87,7 @@ impl Context {
     /// Starts a transaction on `source`.
     pub fn attach_source(&self, source: Arc<dyn PageSource>, limits: &Limits) {
         self.borrow_overlay().reset(source.state(), self.options.page_size);
+        self.upper_pages.take();
         self.fixed_time_ms.take();
         self.random.set_seed(None);
         self.failure.take();
@@ -101,6 +107,7 @@ impl Context {
     /// Releases the source and keeps the overlay.
     pub fn suspend_source(&self) {
         self.source.take();
+        self.upper_pages.take();
     }
 
     /// Gives the rest of the transaction `execution_timeout`, whatever it has used so far.
@@ -121,7 +128,7 @@ impl Context {
 
     /// Releases the source and the overlay, which an idle connection must not keep alive.
     pub fn detach_source(&self) {
-        self.source.take();
+        self.suspend_source();
         self.borrow_overlay().discard_writes();
     }
 
@@ -134,7 +141,14 @@ impl Context {
         let source = self.source.borrow();
         match source.as_ref().and_then(|source| source.borrow_page(number)).filter(|_| !self.has_failed()) {
             Some(page) => visit(page),
-            None => visit(&self.read_source_page(number)?),
+            None => {
+                let page = self.read_source_page(number)?;
+                visit(&page);
+                let mut upper_pages = self.upper_pages.borrow_mut();
+                if page.is_upper_page() && upper_pages.len() < MAX_UPPER_PAGE_COUNT {
+                    upper_pages.push(page);
+                }
+            }
         }
         Ok(())
     }

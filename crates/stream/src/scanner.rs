@@ -145,9 +145,9 @@ mod tests {
     fn enumerate_texts(alphabet: &str, max_length: u32) -> impl Iterator<Item = String> {
         let characters: Vec<_> = alphabet.chars().collect();
         let base = characters.len();
-        (0..=max_length).flat_map(move |length| (0..base.pow(length)).map(move |number| (length, number))).map(
-            move |(length, number)| (0..length).map(|index| characters[number / base.pow(index) % base]).collect(),
-        )
+        (0..=max_length)
+            .flat_map(move |length| (0..base.pow(length)).map(move |number| (length, number)))
+            .map(move |(length, number)| (0..length).map(|index| characters[number / base.pow(index) % base]).collect())
     }
 
     #[test]

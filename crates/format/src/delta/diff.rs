@@ -6,12 +6,17 @@
 
 use std::ops::Range;
 
+use fearless_simd::{Level, Simd, dispatch};
+
 use super::operation::Operation;
+use crate::simd::{CHUNK_BYTES, compare_chunks};
 
 const WORD_BYTES: usize = 8;
-const CHUNK_BYTES: usize = 64;
 /// A shorter unchanged run costs less as part of a literal.
 const MIN_KEEP_BYTES: usize = 4;
+/// A literal is probed for its end at each of this many bytes, and then at each stride, which is coprime to the table's.
+const DENSE_PROBE_BYTES: usize = 4;
+const PROBE_STRIDE_BYTES: usize = 5;
 const CELL_POINTER_BYTES: isize = 2;
 /// Number of literal bytes in one page after which the hash table is built.
 const SEARCH_THRESHOLD_BYTES: usize = 128;
@@ -24,9 +29,21 @@ static ZERO_PAGE: [u8; 65_536] = [0; 65_536];
 /// Appends the operations for `after` to `output`, and returns whether they read `before`. Both versions are
 /// zeros in `common_gap`.
 pub(super) fn diff_page(before: Option<&[u8]>, after: &[u8], common_gap: Range<usize>, output: &mut Vec<u8>) -> bool {
+    dispatch!(Level::new(), simd => diff_page_with(simd, before, after, common_gap, output))
+}
+
+/// Whatever uses `simd` is inlined, so that it is compiled for the CPU's widest vectors.
+#[inline(always)]
+fn diff_page_with<S: Simd>(
+    simd: S,
+    before: Option<&[u8]>,
+    after: &[u8],
+    common_gap: Range<usize>,
+    output: &mut Vec<u8>,
+) -> bool {
     let base = before.unwrap_or(&ZERO_PAGE[..after.len()]);
     assert_eq!(base.len(), after.len(), "both versions of a page have the same size");
-    let mut matcher = Matcher { base, after, common_gap, shift: CELL_POINTER_BYTES, table: None };
+    let mut matcher = Matcher { simd, base, after, common_gap, shift: CELL_POINTER_BYTES, table: None };
     let mut reads_base = false;
     let mut literal_total_bytes = 0;
     let mut literal_start = 0;
@@ -34,15 +51,21 @@ pub(super) fn diff_page(before: Option<&[u8]>, after: &[u8], common_gap: Range<u
     while offset + WORD_BYTES <= after.len() {
         let may_search = before.is_some() && literal_total_bytes >= SEARCH_THRESHOLD_BYTES;
         let Some((mut operation, mut length)) = matcher.find_match(offset, may_search) else {
-            literal_total_bytes += 1;
-            offset += 1;
+            let step_bytes = if offset - literal_start < DENSE_PROBE_BYTES { 1 } else { PROBE_STRIDE_BYTES };
+            literal_total_bytes += step_bytes;
+            offset += step_bytes;
             continue;
         };
-        // The table is sparse, so a copy may have started before the offset at which it was found.
+        // The probes and the table are sparse, so a match may have started before the offset at which it was found.
+        let source = match operation {
+            Operation::Copy { source_offset } => &base[..source_offset],
+            Operation::Keep => &base[..offset],
+            Operation::Zero | Operation::Literal(_) => &ZERO_PAGE[..offset],
+        };
+        let earlier_bytes = count_common_suffix(source, &after[literal_start..offset]);
+        (offset, length) = (offset - earlier_bytes, length + earlier_bytes);
         if let Operation::Copy { source_offset } = &mut operation {
-            while offset > literal_start && *source_offset > 0 && base[*source_offset - 1] == after[offset - 1] {
-                (offset, *source_offset, length) = (offset - 1, *source_offset - 1, length + 1);
-            }
+            *source_offset -= earlier_bytes;
         }
         write_literal(&after[literal_start..offset], output);
         reads_base |= !matches!(operation, Operation::Zero);
@@ -62,7 +85,8 @@ fn write_literal(bytes: &[u8], output: &mut Vec<u8>) {
     }
 }
 
-struct Matcher<'a> {
+struct Matcher<'a, S> {
+    simd: S,
     base: &'a [u8],
     after: &'a [u8],
     common_gap: Range<usize>,
@@ -72,9 +96,9 @@ struct Matcher<'a> {
     table: Option<Box<[u16; 1 << SEARCH_TABLE_BITS]>>,
 }
 
-impl Matcher<'_> {
+impl<S: Simd> Matcher<'_, S> {
     /// Returns an operation other than a literal, and its length, for the bytes at `offset`.
-    #[inline]
+    #[inline(always)]
     fn find_match(&mut self, offset: usize, may_search: bool) -> Option<(Operation<'static>, usize)> {
         let (base, target) = (self.base, &self.after[offset..]);
         let word = read_word(target, 0)?;
@@ -82,7 +106,7 @@ impl Matcher<'_> {
             return Some((Operation::Keep, self.count_unchanged_bytes(offset)));
         }
         if word == 0 {
-            return Some((Operation::Zero, count_common_prefix(&ZERO_PAGE, target)));
+            return Some((Operation::Zero, count_common_prefix(self.simd, &ZERO_PAGE, target)));
         }
         let holds_word = |source_offset: &usize| read_word(base, *source_offset) == Some(word);
         let source_offset = [-CELL_POINTER_BYTES, self.shift]
@@ -91,18 +115,19 @@ impl Matcher<'_> {
             .find(holds_word)
             .or_else(|| may_search.then(|| self.search_base(word)).filter(holds_word))?;
         self.shift = source_offset as isize - offset as isize;
-        Some((Operation::Copy { source_offset }, count_common_prefix(&base[source_offset..], target)))
+        Some((Operation::Copy { source_offset }, count_common_prefix(self.simd, &base[source_offset..], target)))
     }
 
+    #[inline(always)]
     fn count_unchanged_bytes(&self, offset: usize) -> usize {
         let mut end = offset;
         if offset < self.common_gap.start {
-            end += count_common_prefix(&self.base[offset..self.common_gap.start], &self.after[offset..]);
+            end += count_common_prefix(self.simd, &self.base[offset..self.common_gap.start], &self.after[offset..]);
         }
         if self.common_gap.contains(&end) {
             end = self.common_gap.end;
         }
-        end + count_common_prefix(&self.base[end..], &self.after[end..]) - offset
+        end + count_common_prefix(self.simd, &self.base[end..], &self.after[end..]) - offset
     }
 
     #[inline]
@@ -133,17 +158,24 @@ fn read_word(bytes: &[u8], offset: usize) -> Option<u64> {
     Some(u64::from_le_bytes(*bytes.get(offset..)?.first_chunk()?))
 }
 
-fn count_common_prefix(left: &[u8], right: &[u8]) -> usize {
-    let chunks = left.as_chunks::<CHUNK_BYTES>().0.iter().zip(right.as_chunks::<CHUNK_BYTES>().0);
-    // The fold has no early exit, so it compiles to vector instructions instead of a call to memcmp.
-    let equal_chunks =
-        chunks.take_while(|(left, right)| left.iter().zip(*right).fold(0, |bits, (a, b)| bits | (a ^ b)) == 0);
-    let mut length = equal_chunks.count() * CHUNK_BYTES;
-    while let (Some(left), Some(right)) = (read_word(left, length), read_word(right, length)) {
-        if left != right {
-            return length + (left ^ right).trailing_zeros() as usize / 8;
+fn count_common_suffix(left: &[u8], right: &[u8]) -> usize {
+    left.iter().rev().zip(right.iter().rev()).take_while(|(left, right)| left == right).count()
+}
+
+#[inline(always)]
+fn count_common_prefix<S: Simd>(simd: S, left: &[u8], right: &[u8]) -> usize {
+    let size_bytes = left.len().min(right.len());
+    let (left, right, mut offset) = (&left[..size_bytes], &right[..size_bytes], 0);
+    while offset < size_bytes {
+        // The last chunk overlaps bytes that are known to be equal.
+        let Some(start) = size_bytes.checked_sub(CHUNK_BYTES).map(|last_start| last_start.min(offset)) else {
+            return left.iter().zip(right).take_while(|(left, right)| left == right).count();
+        };
+        let equal_bits = compare_chunks(simd, &left[start..][..CHUNK_BYTES], &right[start..][..CHUNK_BYTES]);
+        if equal_bits != u64::MAX {
+            return start + equal_bits.trailing_ones() as usize;
         }
-        length += WORD_BYTES;
+        offset += CHUNK_BYTES;
     }
-    length + left[length..].iter().zip(&right[length..]).take_while(|(left, right)| left == right).count()
+    size_bytes
 }

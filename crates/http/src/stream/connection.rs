@@ -17,8 +17,8 @@ use quirelog_admission::{Permit, SessionKey};
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_service::{Grant, SessionService, TransferTimer, WorkerConnection, check_body_size};
 use quirelog_stream::{
-    ClientMessage, ClientMessageType, Delivery, Outbox, Outgoing, Reassembler, Role, Scanned, SocketError, SocketMessage,
-    create_socket, scan_messages,
+    ClientMessage, ClientMessageType, Delivery, Outbox, Outgoing, Reassembler, Role, Scanned, SocketError,
+    SocketMessage, create_socket, scan_messages,
 };
 use tokio::time::{MissedTickBehavior, interval, timeout};
 use tokio_util::sync::CancellationToken;

@@ -67,7 +67,10 @@ pub fn scan_transaction(
 
 fn scan_session(path: &str) -> Option<SessionId> {
     let segment = path.strip_prefix(SESSIONS_PREFIX)?.strip_suffix("/transactions")?;
-    segment.bytes().all(|byte| byte.is_ascii_alphanumeric() || matches!(byte, b'-'..=b'.' | b'_' | b'%')).then_some(())?;
+    segment
+        .bytes()
+        .all(|byte| byte.is_ascii_alphanumeric() || matches!(byte, b'-'..=b'.' | b'_' | b'%'))
+        .then_some(())?;
     match segment.contains('%') {
         true => SessionId::new(&Route::Transact.decode_parameter(path, "{session}").ok()?).ok(),
         false => SessionId::new(segment).ok(),
@@ -135,10 +138,9 @@ mod tests {
 
         let mut accepted_count = 0;
         for (offset, character) in MESSAGE.char_indices() {
-            for (inserted, removed_bytes) in
-                ["", "0", "1", "-", ".", "e", ",", "\"", "\\", "[", "]", "}", " "].into_iter().flat_map(|inserted| {
-                    [(inserted, 0), (inserted, character.len_utf8())]
-                })
+            for (inserted, removed_bytes) in ["", "0", "1", "-", ".", "e", ",", "\"", "\\", "[", "]", "}", " "]
+                .into_iter()
+                .flat_map(|inserted| [(inserted, 0), (inserted, character.len_utf8())])
             {
                 let text = format!("{}{inserted}{}", &MESSAGE[..offset], &MESSAGE[offset + removed_bytes..]);
                 let Some((id, transaction)) = scan_text(&text, usize::MAX, Some(Grant::Peer)) else { continue };
@@ -157,9 +159,8 @@ mod tests {
 
     #[test]
     fn request_that_may_need_an_error_is_declined() {
-        let create_grant = |scope, prefix: &str| {
-            Some(Grant::Client { scope, prefix: prefix.into(), token_id: 1, worker_scope: None })
-        };
+        let create_grant =
+            |scope, prefix: &str| Some(Grant::Client { scope, prefix: prefix.into(), token_id: 1, worker_scope: None });
         assert!(scan_text(MESSAGE, usize::MAX, create_grant(Scope::Write, "a")).is_some());
         for grant in [None, create_grant(Scope::Read, "a"), create_grant(Scope::Write, "b")] {
             assert!(scan_text(MESSAGE, usize::MAX, grant).is_none());

@@ -5,7 +5,9 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use quirelog_format::{CommitRecord, DatabaseState, PageWrite, WorkflowSummary, WriteSet, WrittenPages, encode_deltas};
+use quirelog_format::{
+    CommitRecord, DatabaseState, Page, PageWrite, WorkflowSummary, WriteSet, WrittenPages, encode_deltas,
+};
 use quirelog_protocol::shard::get_record_charge;
 
 use super::{Gate, PageSession, State};
@@ -101,7 +103,7 @@ impl PageSession {
         }
         // Without other references, the commit updates the snapshot in place.
         drop(view);
-        let WriteSet { page_size, page_count, checksum, pages } = write_set;
+        let WriteSet { page_size, page_count, checksum, pages, upper_pages } = write_set;
         let state = DatabaseState { lsn: base.lsn.next(), page_size, page_count, checksum };
         match pages {
             WrittenPages::Memory(writes) => {
@@ -111,7 +113,7 @@ impl PageSession {
                 }
                 let (uid, epoch) = (self.ownership.uid, self.ownership.epoch);
                 let record = CommitRecord { uid, epoch, previous_checksum: base.checksum, state, summary, deltas };
-                self.commit_record(base, record, writes).await.map_err(CommitError::not_committed)?;
+                self.commit_record(base, record, writes, upper_pages).await.map_err(CommitError::not_committed)?;
                 Ok(self.wait_until_durable(state.lsn))
             }
             pages => Box::pin(self.commit_staged(base, state, pages, summary)).await,
@@ -123,6 +125,7 @@ impl PageSession {
         base: DatabaseState,
         record: CommitRecord,
         writes: Vec<PageWrite>,
+        upper_pages: Vec<Page>,
     ) -> Result<()> {
         let charge_bytes = get_record_charge(&record);
         let account = self.get_account(&record.state);
@@ -154,6 +157,7 @@ impl PageSession {
                 if let Some(snapshot) = &mut state.snapshot {
                     let snapshot = Arc::make_mut(snapshot);
                     snapshot.state = record.state;
+                    snapshot.tail.add_upper_pages(upper_pages, base.lsn);
                     snapshot.tail.apply_commit(&record.state, writes.into_iter().map(|write| write.after));
                     state.current = record.state;
                     state.summary = record.summary;

@@ -2,6 +2,7 @@
 //! manifest's packs otherwise. A view keeps those packs alive, through the owner's holds or through a pin.
 
 mod blocking;
+mod page_slots;
 mod speculative;
 mod stream;
 mod tail;
@@ -73,6 +74,9 @@ impl Snapshot {
 
     /// Returns `None` if the page, or the base of its deltas, is not in memory.
     fn try_read_page(&self, number: PageNumber) -> Result<Option<Page>> {
+        if let Some(page) = self.tail.get_upper_page(number) {
+            return Ok(Some(page.clone()));
+        }
         match self.tail.get_version(number) {
             Some(version) => Ok(version.resolve_cached_page(|| self.packs.try_read_page(number))?),
             None => Ok(self.packs.try_read_page(number)),
@@ -97,7 +101,7 @@ impl PageSource for Snapshot {
     }
 
     fn borrow_page(&self, number: PageNumber) -> Option<&Page> {
-        if let tail::PageVersion::Ready(page) = self.tail.get_version(number)? { Some(page) } else { None }
+        self.tail.borrow_page(number)
     }
 }
 
@@ -114,7 +118,7 @@ impl PageSource for View {
 impl View {
     /// The same non-blocking source, without an allocation, for a transaction that is about to run.
     pub fn to_source(&self) -> Arc<dyn PageSource> {
-        self.0.tail.prefetch_pages();
+        self.0.tail.prefetch_pages(self.0.state.lsn);
         self.0.clone()
     }
 

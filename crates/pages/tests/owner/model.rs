@@ -48,7 +48,13 @@ impl Model {
             writes.push(PageWrite { before, after });
         }
         let checksum = self.pages.iter().fold(Checksum::default(), |checksum, page| checksum ^ page.hash());
-        WriteSet { page_size: PAGE_SIZE, page_count, checksum, pages: WrittenPages::Memory(writes) }
+        WriteSet {
+            page_size: PAGE_SIZE,
+            page_count,
+            checksum,
+            pages: WrittenPages::Memory(writes),
+            upper_pages: Vec::new(),
+        }
     }
 
     pub fn pick_pages(&mut self, count: usize) -> Vec<u32> {

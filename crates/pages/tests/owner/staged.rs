@@ -46,7 +46,13 @@ fn build_table_page(number: u32) -> Page {
 async fn import_keeps_the_path_to_the_last_leaf_in_the_warm_set() {
     let writes: Vec<_> = (1..600).map(|number| PageWrite { before: None, after: build_table_page(number) }).collect();
     let checksum = writes.iter().fold(Checksum::default(), |checksum, write| checksum ^ write.after.hash());
-    let write_set = WriteSet { page_size: PAGE_SIZE, page_count: 599, checksum, pages: WrittenPages::Memory(writes) };
+    let write_set = WriteSet {
+        page_size: PAGE_SIZE,
+        page_count: 599,
+        checksum,
+        pages: WrittenPages::Memory(writes),
+        upper_pages: Vec::new(),
+    };
     let cluster = Cluster::new();
     start_commit(&cluster.open_session("a").await, spill(write_set, None)).await.unwrap().await.unwrap();
 

@@ -73,7 +73,16 @@ impl Transaction {
             true => WrittenPages::Spilled(Box::new(Spill(writes.into_iter()))),
             false => WrittenPages::Memory(writes),
         };
-        Self { pages, write_set: WriteSet { page_size: PAGE_SIZE, page_count, checksum, pages: written_pages } }
+        Self {
+            pages,
+            write_set: WriteSet {
+                page_size: PAGE_SIZE,
+                page_count,
+                checksum,
+                pages: written_pages,
+                upper_pages: Vec::new(),
+            },
+        }
     }
 
     /// Enters the transaction in the history as the step of `session` after `base`.
