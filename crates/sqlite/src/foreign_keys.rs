@@ -19,6 +19,7 @@ mod layout;
 mod parent_key;
 mod removed_parents;
 mod schema;
+mod shared_layouts;
 
 pub(crate) use changed_keys::{BaseStateReader, ChangedKeys};
 pub(crate) use comparison::compare_violations;
@@ -26,6 +27,7 @@ pub(crate) use dropped_tables::DroppedTables;
 pub(crate) use enforcement::{Enforcement, SchemaChanges};
 pub(crate) use layout::Layout;
 use rusqlite::{ErrorCode, ffi};
+pub(crate) use shared_layouts::find_or_read_layout;
 
 use crate::error::create_sql_error;
 

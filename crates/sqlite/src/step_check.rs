@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::ffi::c_int;
+use std::sync::Arc;
 
 use rusqlite::{Connection, ffi};
 
@@ -10,7 +11,7 @@ use crate::error::create_sql_error;
 use crate::ffi::{Handle, RowChange};
 use crate::foreign_keys::{
     BaseStateReader, ChangedKeys, DroppedTables, Enforcement, Layout, RESET_VIOLATION_COUNT_SQL, SchemaChanges,
-    compare_violations,
+    compare_violations, find_or_read_layout,
 };
 use crate::sandbox::{ReplacedRows, check_indexes, create_replace_error, get_lossy_text};
 use crate::transaction::{read_base_state, run_restricted};
@@ -19,7 +20,7 @@ use crate::transaction::{read_base_state, run_restricted};
 #[derive(Default)]
 pub(crate) struct StepObserver {
     /// Of the schema that the step started with. A connection that only runs queries has none.
-    layout: RefCell<Option<Layout>>,
+    layout: RefCell<Option<Arc<Layout>>>,
     pub enforcement: RefCell<Enforcement>,
     dropped_tables: RefCell<DroppedTables>,
     changed_keys: RefCell<ChangedKeys>,
@@ -49,11 +50,20 @@ pub(crate) struct StepRecord {
 }
 
 impl StepObserver {
-    pub fn start_step(&self, connection: &Connection, has_compiled_ddl: bool) -> rusqlite::Result<()> {
+    pub fn start_step(
+        &self,
+        connection: &Connection,
+        has_compiled_ddl: bool,
+        has_virtual_table: bool,
+    ) -> rusqlite::Result<()> {
         if has_compiled_ddl || self.layout.borrow().is_none() {
             // A closure that panicked has left changes, whose indexes refer to the old layout.
             self.changed_keys.take();
-            self.layout.replace(Some(Layout::read(connection)?));
+            let layout = match has_compiled_ddl || has_virtual_table {
+                true => Arc::new(Layout::read(connection)?),
+                false => find_or_read_layout(connection)?,
+            };
+            self.layout.replace(Some(layout));
         }
         Ok(())
     }

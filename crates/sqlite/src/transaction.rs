@@ -222,10 +222,11 @@ impl<'a> Transaction<'a> {
             false => self.properties.reserved_object_count,
         };
         if !context.is_read_only.get() {
-            context
-                .sandbox
-                .observer
-                .start_step(handle.get_engine_connection(), context.sandbox.has_compiled_ddl.get())?;
+            context.sandbox.observer.start_step(
+                handle.get_engine_connection(),
+                context.sandbox.has_compiled_ddl.get(),
+                self.properties.is_bound_to_state,
+            )?;
         }
         handle.reset_counters();
         handle.set_max_value_size(context.limits.get().max_value_size_bytes);

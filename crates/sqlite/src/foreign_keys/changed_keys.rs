@@ -168,7 +168,7 @@ impl ChangedKeys {
         connection: &Connection,
         read_base_state: BaseStateReader<'_>,
     ) -> rusqlite::Result<BTreeSet<ForeignKey>> {
-        self.look_up_keys(layout, connection, read_base_state, |_| true)
+        self.look_up_keys(layout, connection, read_base_state, false, |_| true)
     }
 
     /// Returns the keys that may have a new violation after DDL. `orphaned_tables` has those whose parent was dropped.
@@ -213,7 +213,7 @@ impl ChangedKeys {
             }
         }
         let is_recorded = |index: usize| recorded_keys.contains(&layout.keys[index].definition);
-        suspect_keys.extend(self.look_up_keys(layout, connection, read_base_state, is_recorded)?);
+        suspect_keys.extend(self.look_up_keys(layout, connection, read_base_state, true, is_recorded)?);
         Ok(suspect_keys)
     }
 
@@ -230,6 +230,7 @@ impl ChangedKeys {
         layout: &Layout,
         connection: &Connection,
         read_base_state: BaseStateReader<'_>,
+        is_after_ddl: bool,
         is_selected: impl Fn(usize) -> bool,
     ) -> rusqlite::Result<BTreeSet<ForeignKey>> {
         let mut suspect_indexes = self.incomplete_keys.clone();
@@ -246,10 +247,11 @@ impl ChangedKeys {
             for KeyColumns { key_index, columns } in table.parent_keys.iter().filter(|key| is_selected(key.key_index)) {
                 let key = &layout.keys[*key_index];
                 let may_have_orphans = match changes.removed_parent_keys.get(key_index) {
-                    Some(removed_keys) => may_have_orphans(connection, key, removed_keys),
+                    Some(removed_keys) => may_have_orphans(connection, key, is_after_ddl, removed_keys),
                     None if !changes.virtual_parent_rows.0.is_empty() && columns.contains(&Column::Virtual) => {
-                        read_old_keys(read_base_state, table, key, &changes.virtual_parent_rows)
-                            .and_then(|keys| keys.map_or(Ok(true), |keys| may_have_orphans(connection, key, &keys)))
+                        read_old_keys(read_base_state, table, key, &changes.virtual_parent_rows).and_then(|keys| {
+                            keys.map_or(Ok(true), |keys| may_have_orphans(connection, key, is_after_ddl, &keys))
+                        })
                     }
                     None => continue,
                 };
@@ -289,12 +291,21 @@ fn bind_values(
     (first_number..).zip(values).try_for_each(|(number, value)| statement.raw_bind_parameter(number, value))
 }
 
-fn may_have_orphans(connection: &Connection, key: &KeyLayout, removed_keys: &[OwnedValue]) -> rusqlite::Result<bool> {
+fn may_have_orphans(
+    connection: &Connection,
+    key: &KeyLayout,
+    is_after_ddl: bool,
+    removed_keys: &[OwnedValue],
+) -> rusqlite::Result<bool> {
     let ParentKey::Indexed(parent_columns) = &key.parent_key else { return Ok(true) };
     let lookup = match key.removed_parent_lookup.get() {
         Some(lookup) => lookup,
         None => {
             let lookup = RemovedParentLookup::build(connection, &key.definition, parent_columns)?;
+            // Other connections share `key`, and still have the schema from before.
+            if is_after_ddl {
+                return lookup.may_have_orphans(connection, removed_keys);
+            }
             key.removed_parent_lookup.get_or_init(|| lookup)
         }
     };

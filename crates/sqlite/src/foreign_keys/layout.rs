@@ -1,9 +1,9 @@
-//! Where the foreign keys of a schema are in the rows of its tables. A connection reads this once.
+//! Where the foreign keys of a schema are in the rows of its tables. Connections share this; see `shared_layouts`.
 
-use std::cell::OnceCell;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::c_int;
+use std::sync::OnceLock;
 
 use rusqlite::Connection;
 
@@ -27,7 +27,7 @@ pub(crate) struct Layout {
 pub(super) struct KeyLayout {
     pub definition: ForeignKey,
     pub parent_key: ParentKey,
-    pub removed_parent_lookup: OnceCell<RemovedParentLookup>,
+    pub removed_parent_lookup: OnceLock<RemovedParentLookup>,
 }
 
 pub(super) struct KeyColumns {
@@ -42,7 +42,7 @@ pub(super) struct TableLayout {
     pub locator: Locator,
     pub child_keys: Vec<KeyColumns>,
     pub parent_keys: Vec<KeyColumns>,
-    orphan_query: OnceCell<String>,
+    orphan_query: OnceLock<String>,
 }
 
 /// What finds a row in its table's B-tree.
@@ -82,7 +82,7 @@ impl Layout {
                 let columns = KeyColumns { key_index: keys.len(), columns: reader.find_columns(names) };
                 if is_child { &mut reader.layout.child_keys } else { &mut reader.layout.parent_keys }.push(columns);
             }
-            keys.push(KeyLayout { definition: key.clone(), parent_key, removed_parent_lookup: OnceCell::new() });
+            keys.push(KeyLayout { definition: key.clone(), parent_key, removed_parent_lookup: OnceLock::new() });
         }
         let tables = tables.into_values().map(|reader| reader.layout).collect();
         Ok(Self { table_names: schema.table_rowids.into_keys().collect(), keys, tables })
