@@ -22,8 +22,11 @@ use crate::control::{ClusterMap, NodeId};
 use crate::envelope::{GroupId, Request, RequestBody};
 use crate::net::{Connection, FrameSender, Identity, ResponseDecoder, Transport, wait_after_refusal};
 
-/// How long a direct connection attempt may hang before the other store nodes are asked to relay.
-const RELAY_DELAY: Duration = Duration::from_millis(300);
+/// How long a direct connection attempt may hang before another store node is asked to relay. After a heartbeat's interval
+/// and the probe delay, it must leave time for the handshakes within the control group's timeout.
+const RELAY_DELAY: Duration = Duration::from_millis(200);
+/// How long the handshake with one relay may hang before the next is tried too.
+const NEXT_RELAY_DELAY: Duration = Duration::from_millis(50);
 /// How often a relayed link tries the direct path.
 const DIRECT_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_RELAY_COUNT: usize = 3;
@@ -47,7 +50,9 @@ impl Destination {
         transport: &Arc<dyn Transport>,
         congestion: &Congestion,
     ) -> Option<Self> {
-        let other_stores = map.stores.range(node..).skip(1).chain(map.stores.range(..node));
+        let other_stores = map.stores.iter().filter(|(other, store)| **other != node && !store.address.is_empty());
+        let first_index = quirelog_random::draw_value::<u32>() as usize % other_stores.clone().count().max(1);
+        let other_stores = other_stores.clone().skip(first_index).chain(other_stores.take(first_index));
         Some(Self {
             node,
             address: map.stores.get(&node).filter(|store| !store.address.is_empty())?.address.clone(),
@@ -88,14 +93,21 @@ impl Destination {
         std::future::pending().await
     }
 
-    /// Never resolves if no node can relay.
+    /// Never resolves if the relay fails. All processes get here at the same moment when a node falls silent, and again
+    /// after each failed attempt. So each asks only one random node: their handshakes would delay the votes of the other replicas.
     async fn connect_through_relay(&self) -> Connection {
         sleep(RELAY_DELAY).await;
         self.congestion.wait_until_clear().await;
-        let attempts = (self.relay_addresses.iter())
-            .map(|address| Box::pin(Connection::open_relayed(&*self.transport, address, self.node, self.identity)));
-        if !self.relay_addresses.is_empty()
-            && let Ok((connection, _)) = select_ok(attempts).await
+        let attempts = (0..).zip(&self.relay_addresses).map(|(index, address): (u32, _)| {
+            Box::pin(async move {
+                sleep(NEXT_RELAY_DELAY * index).await;
+                Connection::open(&*self.transport, address, self.identity).await
+            })
+        });
+        let attempts: Vec<_> = attempts.collect();
+        if !attempts.is_empty()
+            && let Ok(relay) = select_ok(attempts).await.map(|(relay, _)| relay)
+            && let Ok(connection) = relay.request_relay(self.node).await
         {
             tracing::warn!(address = self.address, "cannot reach the store node directly; another one relays");
             metrics::counter!("quirelog_store_client_relayed_connections_total").increment(1);

@@ -6,30 +6,21 @@
 
 use std::io;
 
-use super::{Connection, FrameReader, FrameSender, Identity, Transport, create_invalid_data_error};
+use super::{Connection, FrameReader, FrameSender, create_invalid_data_error};
 use crate::codec::decode_message;
 use crate::control::NodeId;
 use crate::envelope::{Request, RequestBody, Response, ResponseBody};
 
 impl Connection {
-    /// Connects to `target` through the store node at `relay_address`. The caller bounds the wait.
-    pub async fn open_relayed(
-        transport: &dyn Transport,
-        relay_address: &str,
-        target: NodeId,
-        local: Identity,
-    ) -> io::Result<Self> {
-        let mut connection = Self::open(transport, relay_address, local).await?;
-        connection
-            .sender
-            .send_message(&Request { id: 0, body: RequestBody::Relay(target) })
-            .map_err(io::Error::other)?;
-        let payload = connection.reader.read_frame().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
+    /// Turns this new connection to a store node into one to `target`. The caller bounds the wait.
+    pub async fn request_relay(mut self, target: NodeId) -> io::Result<Self> {
+        self.sender.send_message(&Request { id: 0, body: RequestBody::Relay(target) }).map_err(io::Error::other)?;
+        let payload = self.reader.read_frame().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
         if decode_message::<Response>(&payload).map_err(create_invalid_data_error)?.body != ResponseBody::Done {
-            return Err(io::Error::other(format!("{relay_address} cannot relay to node {}", target.0)));
+            return Err(io::Error::other(format!("the store node cannot relay to node {}", target.0)));
         }
-        connection.remote.node = Some(target);
-        Ok(connection)
+        self.remote.node = Some(target);
+        Ok(self)
     }
 }
 

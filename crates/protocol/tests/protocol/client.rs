@@ -207,7 +207,20 @@ async fn a_connection_that_is_cut_off_moves_to_a_relay_before_a_heartbeat_would_
     cluster.lock().unreachable_nodes.insert(NodeId(1));
     let start = Instant::now();
     expect_success(submit_commands(&client, 1..10)).await;
-    assert!(start.elapsed() < Duration::from_millis(600), "{:?}", start.elapsed());
+    assert!(start.elapsed() < Duration::from_millis(450), "{:?}", start.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_link_asks_one_relay_and_another_only_if_that_is_unreachable_too() {
+    for unreachable_nodes in [&[1][..], &[1, 2], &[1, 3]] {
+        let (cluster, client) = start_cluster(create_config()).await;
+        cluster.lock().unreachable_nodes.extend(unreachable_nodes.iter().copied().map(NodeId));
+        let start = Instant::now();
+        expect_success(submit_commands(&client, 1..10)).await;
+        assert!(start.elapsed() < Duration::from_millis(500), "{:?}", start.elapsed());
+        // The links for commits and for the map.
+        assert!(cluster.lock().relay_count <= 2 * unreachable_nodes.len(), "{}", cluster.lock().relay_count);
+    }
 }
 
 #[tokio::test(start_paused = true)]
