@@ -16,7 +16,7 @@ use quirelog_store::node::{
     GroupMessage, Input, Job, LogWriter, MemberMessage, Node, NodeConfig, NodeStatus, PeerMessage, ReplicaStatus,
     format_disks, get_request_group,
 };
-use quirelog_store::storage::{DiskError, DiskResult, GroupId, LogWrite};
+use quirelog_store::storage::{DiskError, DiskResult, Disks, GroupId, LogWrite};
 
 use crate::ledger::Ledger;
 
@@ -50,6 +50,8 @@ struct Process {
 #[derive(Default)]
 pub struct Cluster {
     disks: BTreeMap<u64, Arc<MemoryDisk>>,
+    /// A node that is listed here uses these instead.
+    pub file_disks: BTreeMap<u64, Disks>,
     processes: BTreeMap<u64, Process>,
     /// The tick of delivery, the sender and the recipient of each frame.
     network: Vec<(u64, u64, u64, Vec<PeerMessage>)>,
@@ -145,6 +147,10 @@ impl Cluster {
         self.disks.entry(node).or_default().clone()
     }
 
+    fn get_node_disks(&mut self, node: u64) -> Disks {
+        self.file_disks.get(&node).cloned().unwrap_or_else(|| self.get_disk(node).to_disks())
+    }
+
     pub fn copy_disk(&mut self, node: u64) -> DiskImage {
         self.get_disk(node).image.lock().clone()
     }
@@ -158,7 +164,7 @@ impl Cluster {
         config.snapshot_bytes_per_second = self.snapshot_bytes_per_second.unwrap_or(config.snapshot_bytes_per_second);
         config.has_direct_commits = !self.is_on_leader_path;
         config.requires_bucket_check = self.requires_bucket_check;
-        let disks = self.get_disk(id).to_disks();
+        let disks = self.get_node_disks(id);
         let opened =
             LogWriter::open(disks.clone(), config.seed).and_then(|writer| Ok((writer, Node::open(config, 0, &disks)?)));
         let (writer, node) = match opened {
@@ -231,7 +237,7 @@ impl Cluster {
 
     /// Returns whether any disk work ran.
     fn process_outputs(&mut self, id: u64) -> DiskResult<bool> {
-        let disks = self.get_disk(id).to_disks();
+        let disks = self.get_node_disks(id);
         let Some(process) = self.processes.get_mut(&id) else { return Ok(false) };
         let outputs = process.node.take_outputs()?;
         let delivery_tick = self.tick + self.send_delays.get(&id).unwrap_or(&0);

@@ -22,5 +22,6 @@ mod replication;
 mod restarts_beside_absent_voter;
 mod restored_cluster;
 mod stalled_disks;
+mod torn_writes;
 mod unequal_replicas;
 mod upgrade;

@@ -13,7 +13,7 @@ use crate::ledger::Ledger;
 /// Below the limit of the buffers.
 const LARGE_DELTA_BYTES: usize = 6 << 10;
 
-fn create_batch_request(records: &[CommitRecord]) -> RequestBody {
+pub fn create_batch_request(records: &[CommitRecord]) -> RequestBody {
     let commands: Vec<_> = records.iter().cloned().map(Command::Commit).collect();
     let batch = CommandBatch::encode(&commands);
     RequestBody::VoteOnCommits { shard: ShardId(0), server: Some(SERVER), known: KnownHistory::default(), batch }
