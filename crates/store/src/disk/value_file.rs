@@ -53,6 +53,8 @@ pub const RELEASE_STEP_BYTES: u64 = 512 << 10;
 const RELEASE_PAUSE: Duration = Duration::from_millis(1);
 /// Values that are closer than this are read with one system call.
 const MAX_READ_GAP_BYTES: u64 = 16 << 10;
+/// Unless they start in different ranges of this size, so that a read of a large file stays in the CPU's caches.
+const READ_RANGE_BYTES: u64 = 512 << 10;
 
 /// Stored inline, so that copying a node of the index allocates once. It is ordered as its bytes are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -307,9 +309,13 @@ impl ValueFile {
     /// `locations` are in this file, in ascending order of offset.
     pub fn read_values(&self, locations: &[(Key, Location)], checksums: Checksums) -> DiskResult<Vec<(Key, Bytes)>> {
         let get_end = |(_, location): &(Key, Location)| location.offset + location.get_stored_bytes();
+        let is_same_run = |left: &(Key, Location), right: &(Key, Location)| {
+            right.1.offset - get_end(left) <= MAX_READ_GAP_BYTES
+                && left.1.offset / READ_RANGE_BYTES == right.1.offset / READ_RANGE_BYTES
+        };
         self.read_file(|file| {
             let mut values = Vec::with_capacity(locations.len());
-            for run in locations.chunk_by(|left, right| right.1.offset - get_end(left) <= MAX_READ_GAP_BYTES) {
+            for run in locations.chunk_by(is_same_run) {
                 let start = run[0].1.offset;
                 let bytes = self.read_exact(file, start, get_end(&run[run.len() - 1]) - start)?;
                 for &(key, Location { offset, value_bytes, .. }) in run {
@@ -369,5 +375,28 @@ impl ValueFile {
                 describe_io_error(path, error)
             }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pieces_grow_with_a_slow_fsync_or_a_backlog_and_not_with_a_short_queue() {
+        let (mut sizes, mut time) = (PieceSizes::default(), Instant::now());
+        let mut write_pieces = |pause: Duration, durations_us: &[u64], round_count: usize| {
+            time += pause;
+            for &duration_us in durations_us.repeat(round_count).iter() {
+                let start = time;
+                time += Duration::from_micros(duration_us);
+                sizes.record_piece(start..time);
+            }
+            sizes.next_bytes
+        };
+        assert_eq!(write_pieces(Duration::ZERO, &[400, 3_600], 500), MIN_PIECE_BYTES);
+        assert_eq!(write_pieces(Duration::ZERO, &[400, 3_600], 600), 3_600 * PACED_BYTES_PER_US);
+        assert_eq!(write_pieces(IDLE_DURATION, &[400, 3_600], 1), MIN_PIECE_BYTES);
+        assert_eq!(write_pieces(IDLE_DURATION, &[2_000], 50), 2_000 * PACED_BYTES_PER_US);
     }
 }

@@ -30,8 +30,6 @@ const MAX_EXCESS_BYTES: i64 = 4 << 20;
 const COMPACTION_BYTES: u64 = 16 << 20;
 /// For each `COMPACTION_BYTES` that it adds.
 const MAX_COMPACTIONS_PER_WRITE: u64 = 4;
-/// Bounds the disk space of `retired_files`, and the time that the next write may spend on them.
-const MAX_RETIRED_BYTES: u64 = 512 << 20;
 /// How many values a scrub reads at once.
 const SCRUBBED_VALUE_COUNT: usize = 64;
 
@@ -41,9 +39,9 @@ pub(super) struct ValueMap {
     descriptors: Arc<Semaphore>,
     /// The lock is never held during I/O.
     current: Mutex<Arc<Version>>,
-    /// Inputs of the last write's compactions. They are freed gradually once the views from before that write have ended,
-    /// or else dropped by the next write. Any other obsolete file is removed at once with its last reference.
-    retired_files: Mutex<Vec<FileUsage>>,
+    /// Inputs of compactions, until no view can read them. They are then freed gradually: deleting a file of 128 MiB
+    /// at once stalls the log for about 30 ms on a file system that is mounted with `discard`.
+    retired_files: Mutex<Vec<Arc<ValueFile>>>,
     /// Held while files are added. While an erasure runs, it holds the id of the newest file that it covers.
     erased_file_id: Mutex<Option<u64>>,
 }
@@ -155,7 +153,7 @@ impl ValueMap {
     pub fn continue_erasure(&self) -> DiskResult<bool> {
         let Some(mut erased_file_id) = self.erased_file_id.try_lock() else { return Ok(false) };
         let Some(last_id) = *erased_file_id else { return Ok(false) };
-        self.drop_retired_files()?;
+        self.release_retired_files()?;
         let (version, mut live_bytes) = (self.get_version(), 0);
         let files = version.files.range(..=last_id).map(|(_, usage)| usage);
         let has_capacity = |usage: &&FileUsage| {
@@ -172,24 +170,17 @@ impl ValueMap {
         self.compact_files(Version::clone(&version), &inputs).map(|()| true)
     }
 
-    /// Frees those that no view can read.
+    /// Frees those that no view can read. A write starts with it too, so that they cannot accumulate.
     pub fn release_retired_files(&self) -> DiskResult<()> {
-        let is_unreferenced = |usage: &mut FileUsage| Arc::strong_count(&usage.file) == 1;
-        let retired_files: Vec<_> = self.retired_files.lock().extract_if(.., is_unreferenced).collect();
-        let mut unreferenced_files = retired_files.into_iter().filter_map(|usage| Arc::into_inner(usage.file));
-        unreferenced_files.try_for_each(ValueFile::release_gradually)
-    }
-
-    fn drop_retired_files(&self) -> DiskResult<()> {
-        self.release_retired_files()?;
-        let _referenced_files = std::mem::take(&mut *self.retired_files.lock());
-        Ok(())
+        let is_unreferenced = |file: &mut Arc<ValueFile>| Arc::strong_count(file) == 1;
+        let files: Vec<_> = self.retired_files.lock().extract_if(.., is_unreferenced).collect();
+        files.into_iter().filter_map(Arc::into_inner).try_for_each(ValueFile::release_gradually)
     }
 
     /// Keys are distinct, and `None` deletes. Calls must not overlap.
     pub fn write_changes<'a>(&self, changes: impl Iterator<Item = (&'a Bytes, Option<StateValue>)>) -> DiskResult<()> {
         let _write_guard = self.erased_file_id.lock();
-        self.drop_retired_files()?;
+        self.release_retired_files()?;
         let mut version = Version::clone(&self.get_version());
         let (mut values, mut dead_locations) = (Vec::new(), Vec::new());
         for (key, value) in changes {
@@ -224,13 +215,10 @@ impl ValueMap {
         let copied_bytes = values.iter().map(|(_, value)| value.len() as u64).sum();
         self.add_file(version, values.into_iter().map(|(key, value)| (key, value.into())).collect(), dead_values)?;
         metrics::counter!("quirelog_store_compacted_bytes_total").increment(copied_bytes);
-        let mut retired_files = self.retired_files.lock();
-        let mut retired_bytes: u64 = retired_files.iter().map(|usage| usage.size_bytes).sum();
-        for &usage in inputs {
+        for usage in inputs {
             usage.file.location.mark_obsolete();
-            if usage.size_bytes > RELEASE_STEP_BYTES && retired_bytes + usage.size_bytes <= MAX_RETIRED_BYTES {
-                retired_bytes += usage.size_bytes;
-                retired_files.push(usage.clone());
+            if usage.size_bytes > RELEASE_STEP_BYTES {
+                self.retired_files.lock().push(usage.file.clone());
             }
         }
         Ok(())

@@ -331,6 +331,23 @@ fn replaced_large_files_are_freed_unless_a_view_reads_them() {
     assert!(get_total_bytes(&root.path().join("data/applied")) < 16 << 20);
 }
 
+/// The release of a view must not delete a large file at once, which would stall the device.
+#[test]
+fn large_file_that_a_view_outlasts_by_several_writes_is_freed_in_the_background() {
+    let root = tempdir().unwrap();
+    let disks = open_node(root.path()).unwrap();
+    let write_value = |size_bytes| disks.applied.write(GROUP, &[("key".into(), Some(vec![7; size_bytes].into()))]);
+    write_value(8 << 20).unwrap();
+    let (view, path) = (disks.applied.open_view(GROUP), list_value_files(&root).remove(0));
+    (1..=3).try_for_each(write_value).unwrap();
+    disks.applied.erase_dead_values().unwrap();
+    assert_eq!(view.get(b"key").unwrap().unwrap().len(), 8 << 20);
+    drop(view);
+    assert!(path.exists());
+    disks.applied.erase_dead_values().unwrap();
+    assert!(!path.exists());
+}
+
 /// Includes files that were deleted, whose blocks a descriptor would keep on the disk.
 #[cfg(target_os = "linux")]
 fn list_open_value_files(root: &TempDir) -> Vec<PathBuf> {
