@@ -107,6 +107,8 @@ Idle tiering helps here too: each tail that leaves the hot tier is one that comp
 
 ## Next
 
+[whole-batches.md](whole-batches.md) has the round that followed.
+
 1. Measure again over the stream protocol, with more cores for the store nodes. Over HTTP the serving processes are full before the store nodes.
 2. Let the simulator run `disk`, and then build the references for records, packs and the backup's queue together.
 3. Send followers references instead of records that they hold. The profile suggests 3 us a step.
