@@ -11,18 +11,22 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use quirelog_format::{PinId, SessionUid, ShardId, Tier};
-use quirelog_protocol::shard::{ArchiveCommand, ArchiveEvent, ArchiveQuery, ArchiveStatus, Query, Rejection, Reply};
+use quirelog_protocol::shard::{
+    ArchiveCommand, ArchiveEvent, ArchiveQuery, ArchiveStatus, Catalog, Query, Rejection, Reply,
+};
 use quirelog_protocol::{Store, StoreError};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::catalog::encode_catalog;
 use crate::cutoff::OldestDeletes;
+use crate::idle_images::ImageRequest;
 use crate::latest_uploads::{CATALOG_RECORD_NAME, SEGMENT_RECORD_NAME};
 use crate::layout::{BaseKey, SegmentKey};
 use crate::orphans::delete_orphan_packs;
 use crate::purge::Targets;
 use crate::purge_records::PurgeRecord;
-use crate::segment::{Entry, Image, SegmentBuilder, encode_checked, take_event};
+use crate::segment::{Entry, Image, SegmentBuilder, take_event};
 use crate::{Error, Result, RotatingRecord, ShardArchive, fetch_status, get_cutoff_ms, submit_command};
 
 /// A segment ends with the event or image that passes this size.
@@ -107,7 +111,12 @@ impl Archiver {
         if start == status.end_position {
             return Ok(self.interval);
         }
-        let (builder, end) = match self.build_segment(&status).await {
+        let build = async {
+            let mut image_requests = Vec::new();
+            let segment = self.build_segment(&status, &mut image_requests).await?;
+            Ok((segment, self.upload_idle_images(image_requests).await?))
+        };
+        let ((builder, end), image_objects) = match build.await {
             // The shard ignores this if it has moved on.
             Err(Error::Store(StoreError::Rejected(Rejection::NotFound | Rejection::PinExpired))) => {
                 self.submit(ArchiveCommand::Abandon { start_position: start }).await?;
@@ -125,6 +134,9 @@ impl Archiver {
         quirelog_faults::reach("archive.uploaded");
         metrics::counter!("quirelog_backup_bytes_total").increment(size_bytes);
         self.upload_count.send_modify(|count| *count += 1);
+        if !image_objects.is_empty() {
+            self.submit(ArchiveCommand::ConfirmImages(image_objects)).await?;
+        }
         self.submit(ArchiveCommand::Acknowledge { start_position: start, end_position: end, marks }).await?;
         // If the segment expired during its upload, the cleanup may have listed the bucket before it arrived.
         let ArchiveStatus { expired_position, retention_ms, .. } = fetch_status(&*self.store, self.shard).await?;
@@ -168,7 +180,11 @@ impl Archiver {
     }
 
     /// Reads about the events that `status` lists, and returns the position after the last one. A base starts a segment.
-    async fn build_segment(&self, status: &ArchiveStatus) -> Result<(SegmentBuilder, u64)> {
+    async fn build_segment(
+        &self,
+        status: &ArchiveStatus,
+        image_requests: &mut Vec<ImageRequest>,
+    ) -> Result<(SegmentBuilder, u64)> {
         let (start, limit) = (status.start_position, status.end_position);
         let (mut builder, mut position) = (SegmentBuilder::default(), start);
         while position < limit {
@@ -185,21 +201,12 @@ impl Archiver {
             for (event, encoded) in events {
                 let size_bytes = encoded.len() as u64;
                 match event {
-                    ArchiveEvent::Base(_) if position > start => return Ok((builder, position)),
-                    ArchiveEvent::Base(catalog) => {
-                        let path = self.archive.layout.get_base_path(BaseKey { position, time_ms: catalog.time_ms });
-                        self.archive.bucket.put_object(&path, encode_checked(&catalog, position).into()).await?;
-                        let name = path.filename().unwrap_or_default();
-                        self.catalog_record.write_line(name, status.announced.time_ms).await?;
-                        let is_first =
-                            status.ranges_ms.is_empty() && !self.fetch_retention().await?.may_have_lost_backup;
-                        // The backup starts here, so earlier objects belong to one that was turned off.
-                        if is_first {
-                            self.archive.write_expiry_record(position).await?;
-                        } else {
-                            self.archive.write_gap_record(position).await?;
-                        }
+                    _ if event.is_base() && position > start => return Ok((builder, position)),
+                    ArchiveEvent::Base(catalog) => self.upload_catalog(catalog, position, status).await?,
+                    ArchiveEvent::ReleasedBase(catalog) => {
+                        self.upload_catalog(catalog.into(), position, status).await?
                     }
+                    ArchiveEvent::IdleImage { uid, pin, pack } => image_requests.push((uid, pin, pack)),
                     ArchiveEvent::Record(record) => builder.add_record(&record, encoded),
                     ArchiveEvent::Create { session, uid } => builder.add_entry(Entry::Create { session, uid }),
                     ArchiveEvent::Image { session, uid, pin } => match images.try_next().await?.flatten() {
@@ -225,8 +232,20 @@ impl Archiver {
         Ok((builder, position))
     }
 
+    async fn upload_catalog(&self, catalog: Catalog, position: u64, status: &ArchiveStatus) -> Result<()> {
+        let path = self.archive.layout.get_base_path(BaseKey { position, time_ms: catalog.time_ms });
+        self.archive.bucket.put_object(&path, encode_catalog(catalog, position).into()).await?;
+        self.catalog_record.write_line(path.filename().unwrap_or_default(), status.announced.time_ms).await?;
+        // The backup starts here, so earlier objects belong to one that was turned off.
+        if status.ranges_ms.is_empty() && !self.fetch_retention().await?.may_have_lost_backup {
+            self.archive.write_expiry_record(position).await
+        } else {
+            self.archive.write_gap_record(position).await
+        }
+    }
+
     /// Returns `None` for a session that no replica can read, which must not stop the backup of the others.
-    async fn load_image(&self, pin: PinId) -> Result<Option<Image>> {
+    pub(crate) async fn load_image(&self, pin: PinId) -> Result<Option<Image>> {
         let load = async {
             let Reply::Image(image) = self.query(Query::LoadPin { pin, preload_bytes: PRELOAD_BYTES }).await? else {
                 return Err(Error::from_unexpected_reply("LoadPin"));

@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{GetRange, ObjectMeta};
 use quirelog_format::{ClusterId, Lsn, SessionId, SessionUid, ShardId};
 use quirelog_protocol::codec::decode_message;
-use quirelog_protocol::shard::{ArchiveEvent, Catalog, CutMark, DeleteRecord, SessionImage};
+use quirelog_protocol::shard::{ArchiveEvent, CatalogSession, CutMark, DeleteRecord, ImageObject, SessionImage};
 
 use crate::confirmations::Confirmations;
 use crate::layout::{BaseKey, Layout, SegmentKey, parse_base_key, parse_segment_key};
@@ -21,7 +21,11 @@ use crate::{Bucket, Error, Result};
 pub const READ_CONCURRENCY: usize = 64;
 /// The first read of an index. A larger one takes a second request.
 const INDEX_READ_BYTES: u64 = 128 << 10;
-const CATALOG_SIZE_HINT_BYTES: u64 = 4 << 20;
+/// Above the bucket's own limit, so that one slow read does not hold up the later ones.
+const OBJECT_CONCURRENCY: usize = 1024;
+
+/// The contents of extents, by segment and offset.
+type Extents = BTreeMap<(SegmentKey, u64), Bytes>;
 
 #[derive(Clone)]
 pub struct ShardArchive {
@@ -57,6 +61,13 @@ impl Period {
     }
 }
 
+#[derive(Clone, Debug)]
+enum Origin {
+    Creation,
+    Extent((SegmentKey, Extent)),
+    Object(ImageObject),
+}
+
 /// Where the archive holds a state of a session: an image, unless it starts empty, and the records after it.
 #[derive(Clone, Debug)]
 pub(crate) struct Chain {
@@ -64,19 +75,25 @@ pub(crate) struct Chain {
     pub uid: SessionUid,
     pub first_lsn: Lsn,
     pub last_lsn: Lsn,
-    image: Option<(SegmentKey, Extent)>,
+    origin: Origin,
     records: Vec<(SegmentKey, Extent)>,
 }
 
 impl Chain {
     /// The chain that `entry` starts, if any.
     pub fn start(segment: SegmentKey, entry: &Entry) -> Option<Self> {
-        let (session, uid, lsn, image) = match entry {
-            Entry::Create { session, uid } => (session, uid, Lsn(0), None),
-            Entry::Image { session, uid, lsn, extent } => (session, uid, *lsn, Some((segment, (*extent)?))),
+        let (session, uid, lsn, origin) = match entry {
+            Entry::Create { session, uid } => (session, uid, Lsn(0), Origin::Creation),
+            Entry::Image { session, uid, lsn, extent } => (session, uid, *lsn, Origin::Extent((segment, (*extent)?))),
             _ => return None,
         };
-        Some(Self { session: session.clone(), uid: *uid, first_lsn: lsn, last_lsn: lsn, image, records: Vec::new() })
+        Some(Self { session: session.clone(), uid: *uid, first_lsn: lsn, last_lsn: lsn, origin, records: Vec::new() })
+    }
+
+    /// The chain that starts with a base, if its catalog names an image of the session.
+    pub fn from_catalog(CatalogSession { id, uid, lsn, image }: &CatalogSession) -> Option<Self> {
+        let origin = Origin::Object((*image)?);
+        Some(Self { session: id.clone(), uid: *uid, first_lsn: *lsn, last_lsn: *lsn, origin, records: Vec::new() })
     }
 
     pub fn add_records(&mut self, segment: SegmentKey, extent: Extent, last_lsn: Lsn) {
@@ -85,18 +102,18 @@ impl Chain {
     }
 
     pub fn get_size_bytes(&self) -> u64 {
-        self.iterate_extents().map(|(_, extent)| extent.size_bytes).sum()
+        let object_bytes = if let Origin::Object(object) = self.origin { object.size_bytes.into() } else { 0 };
+        object_bytes + self.iterate_extents().map(|(_, extent)| extent.size_bytes).sum::<u64>()
     }
 
     fn iterate_extents(&self) -> impl Iterator<Item = &(SegmentKey, Extent)> {
-        self.image.iter().chain(&self.records)
+        let image = if let Origin::Extent(location) = &self.origin { Some(location) } else { None };
+        image.into_iter().chain(&self.records)
     }
 
     /// Checks that each record continues the state before it, and that the result is at `last_lsn`.
-    fn assemble_image(&self, extents: &BTreeMap<(SegmentKey, u64), Bytes>) -> Result<SessionImage, String> {
+    fn append_records(&self, mut image: Image, extents: &Extents) -> Result<SessionImage, String> {
         let get_bytes = |(segment, extent): &(SegmentKey, Extent)| extents[&(*segment, extent.offset)].clone();
-        let image = self.image.as_ref().map(|location| decode_message::<Image>(&get_bytes(location)));
-        let mut image = image.transpose().map_err(|error| error.to_string())?.unwrap_or_default();
         let mut state = image.get_state();
         for mut bytes in self.records.iter().map(get_bytes) {
             while !bytes.is_empty() && state.lsn < self.last_lsn {
@@ -168,11 +185,6 @@ impl ShardArchive {
         Ok(segments.filter(|(key, _)| key.end <= self.last_position).collect())
     }
 
-    pub(crate) async fn read_catalog(&self, base: BaseKey) -> Result<Catalog> {
-        let decode = |bytes: Bytes| decode_checked(&bytes, base.position);
-        self.bucket.read_object(&self.layout.get_base_path(base), None, CATALOG_SIZE_HINT_BYTES, decode).await
-    }
-
     /// `object_bytes` is an upper bound of the size of the segment.
     pub(crate) async fn read_index(&self, key: SegmentKey, object_bytes: u64) -> Result<Vec<Entry>> {
         let path = self.layout.get_segment_path(key);
@@ -213,20 +225,31 @@ impl ShardArchive {
         Ok(period)
     }
 
-    /// Takes one request for each segment, so the sessions should be neighbours in uid order.
-    pub(crate) async fn load_images(&self, chains: &[Chain]) -> Result<Vec<SessionImage>> {
+    /// Takes one request for each segment, so the sessions should be neighbours in uid order. A lost image object fails
+    /// only its own session.
+    pub(crate) async fn load_images(&self, chains: &[Chain]) -> Result<Vec<Result<SessionImage>>> {
         let mut extents_by_segment = BTreeMap::<SegmentKey, Vec<Extent>>::new();
         for (segment, extent) in chains.iter().flat_map(Chain::iterate_extents) {
             extents_by_segment.entry(*segment).or_default().push(*extent);
         }
         let reads = stream::iter(extents_by_segment).map(|(segment, extents)| self.read_extents(segment, extents));
         let extents = reads.buffer_unordered(READ_CONCURRENCY).try_concat().await?.into_iter().collect();
-        let assemble_image = |chain: &Chain| {
-            chain
-                .assemble_image(&extents)
-                .map_err(|problem| Error::Corrupt(format!("session {:?} {problem}", chain.session.as_str())))
+        let loads: Vec<_> = chains.iter().map(|chain| self.load_image(chain, &extents)).collect();
+        stream::iter(loads).buffered(OBJECT_CONCURRENCY).try_collect().await
+    }
+
+    async fn load_image(&self, chain: &Chain, extents: &Extents) -> Result<Result<SessionImage>> {
+        let describe_problem = |problem| Error::Corrupt(format!("session {:?} {problem}", chain.session.as_str()));
+        let image = match &chain.origin {
+            Origin::Creation => Image::default(),
+            Origin::Extent((segment, extent)) => decode_message(&extents[&(*segment, extent.offset)])
+                .map_err(|error| describe_problem(error.to_string()))?,
+            Origin::Object(object) => match self.read_image_object(chain.uid, *object).await {
+                Err(error @ (Error::Missing(_) | Error::Corrupt(_))) => return Ok(Err(error)),
+                result => result?,
+            },
         };
-        chains.iter().map(assemble_image).collect()
+        chain.append_records(image, extents).map(Ok).map_err(describe_problem)
     }
 
     /// Returns the records in the `extents` of `Entry::DeletedKeys`, each with its index.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use quirelog_protocol::shard::{ArchiveEvent, ArchiveQuery, ArchiveStatus, Query, Rejection, Reply};
+use quirelog_protocol::shard::{ArchiveQuery, ArchiveStatus, Query, Rejection, Reply};
 use quirelog_protocol::{Store, StoreError};
 
 use crate::segment::take_event;
@@ -36,7 +36,7 @@ impl ShardArchive {
     /// another copy moves it too. The caller's second comparison then has a later position.
     async fn may_follow_gap(&self, store: &dyn Store, position: u64) -> Result<bool> {
         match store.query(self.layout.shard, Query::Archive(ArchiveQuery::ReadEvents { position })).await {
-            Ok(Reply::Blob(mut bytes)) => Ok(matches!(take_event(&mut bytes), Ok((ArchiveEvent::Base(_), _)))),
+            Ok(Reply::Blob(mut bytes)) => Ok(take_event(&mut bytes).is_ok_and(|(event, _)| event.is_base())),
             Ok(_) => Err(Error::from_unexpected_reply("ReadEvents")),
             Err(StoreError::Rejected(Rejection::NotFound)) => Ok(false),
             Err(error) => Err(error.into()),

@@ -57,11 +57,20 @@ pub struct Listing {
     pub lsn: Lsn,
 }
 
-impl Listing {
-    fn find(catalog: &Catalog, session: &SessionId) -> Self {
-        let current = catalog.sessions.iter().find(|(id, ..)| id == session);
+/// What a catalog has of one id.
+struct CatalogEntry {
+    listing: Listing,
+    /// The state at the start of the base, if the catalog names an image.
+    state: Option<PastState>,
+}
+
+impl CatalogEntry {
+    fn find(catalog: &Catalog, base_position: u64, session: &SessionId) -> Self {
+        let current = catalog.sessions.iter().find(|listed| listed.id == *session);
         let tombstone = catalog.tombstones.iter().find(|(id, _)| id == session).map(|(_, sequence)| *sequence);
-        Self { uid: current.map(|(_, uid, _)| *uid), tombstone, lsn: current.map_or(Lsn(0), |(.., lsn)| *lsn) }
+        let (uid, lsn) = current.map_or((None, Lsn(0)), |listed| (Some(listed.uid), listed.lsn));
+        let state = current.and_then(Chain::from_catalog).map(|chain| PastState { chain, base_position });
+        Self { listing: Listing { uid, tombstone, lsn }, state }
     }
 }
 
@@ -97,7 +106,7 @@ pub struct SessionHistory<'a> {
     /// By base position: the number of the last cut of a period that continues into a lost history.
     fork_numbers: BTreeMap<u64, u64>,
     /// By base position.
-    listings: BTreeMap<u64, Listing>,
+    catalog_entries: BTreeMap<u64, CatalogEntry>,
     periods: BTreeMap<u64, Arc<Period>>,
 }
 
@@ -108,7 +117,7 @@ impl ShardArchive {
 
     pub async fn load_state(&self, state: &PastState) -> Result<SessionImage> {
         let images = self.load_images(std::slice::from_ref(&state.chain)).await?;
-        images.into_iter().next().ok_or_else(|| Error::Corrupt("a chain gave no image".into()))
+        images.into_iter().next().ok_or_else(|| Error::Corrupt("a chain gave no image".into()))?
     }
 }
 
@@ -121,8 +130,8 @@ impl<'a> SessionHistory<'a> {
     ) -> Result<Self> {
         let get_generation = |base: &BaseKey| get_position_generation(base.position);
         bases.retain(|base| get_generation(base) <= generation);
-        let (fork_numbers, listings, periods) = Default::default();
-        let mut history = Self { archive, session, generation, bases, fork_numbers, listings, periods };
+        let (fork_numbers, catalog_entries, periods) = Default::default();
+        let mut history = Self { archive, session, generation, bases, fork_numbers, catalog_entries, periods };
         let mut generation = generation;
         while let index @ 1.. = history.bases.partition_point(|base| get_generation(base) < generation) {
             let index = history.remove_lost_periods(index, generation).await?;
@@ -162,13 +171,22 @@ impl<'a> SessionHistory<'a> {
         Ok(index)
     }
 
-    pub(crate) async fn read_listing(&mut self, index: usize) -> Result<Listing> {
+    async fn read_catalog_entry(&mut self, index: usize) -> Result<&CatalogEntry> {
         let base = self.bases[index];
-        if !self.listings.contains_key(&base.position) {
-            let listing = Listing::find(&self.archive.read_catalog(base).await?, self.session);
-            self.listings.insert(base.position, listing);
+        if !self.catalog_entries.contains_key(&base.position) {
+            let page = self.archive.read_catalog_page(base, self.session).await?;
+            self.catalog_entries.insert(base.position, CatalogEntry::find(&page, base.position, self.session));
         }
-        Ok(self.listings[&base.position])
+        Ok(&self.catalog_entries[&base.position])
+    }
+
+    pub(crate) async fn read_listing(&mut self, index: usize) -> Result<Listing> {
+        Ok(self.read_catalog_entry(index).await?.listing)
+    }
+
+    /// Returns the state at the start of `bases[index]`, if its catalog names an image of the session.
+    pub(crate) async fn read_listed_state(&mut self, index: usize) -> Result<Option<PastState>> {
+        Ok(self.read_catalog_entry(index).await?.state.clone())
     }
 
     /// Returns the first of `indexes` whose listing fails `is_before`, which must fail for all later ones too. A search
@@ -220,10 +238,12 @@ impl<'a> SessionHistory<'a> {
         Ok(index > 0 && self.read_period(index - 1).await?.end_position == self.bases[index].position)
     }
 
-    /// Returns a follower at the start of the period of `bases[index]`. The period before has an image of each session.
+    /// Returns a follower at the start of the period of `bases[index]`. Each period has an image of each session, in its
+    /// catalog or in a segment.
     pub(crate) async fn start_follower(&mut self, index: usize) -> Result<Follower> {
-        let mut follower = Follower::default();
-        if self.is_continuation(index).await? {
+        let mut follower = Follower { current: self.read_listed_state(index).await?, deleted: Vec::new() };
+        if follower.current.is_none() && self.is_continuation(index).await? {
+            follower.current = self.read_listed_state(index - 1).await?;
             let (period, position) = (self.read_period(index - 1).await?, self.bases[index - 1].position);
             period.entries.iter().for_each(|entry| follower.apply_entry(position, entry));
             follower.deleted.clear();

@@ -5,6 +5,7 @@
 
 mod archiver;
 mod bucket;
+mod catalog;
 mod chain;
 mod completeness;
 mod completion;
@@ -17,6 +18,7 @@ mod digest_writer;
 mod error;
 mod expiry_records;
 mod history;
+mod idle_images;
 mod late_changes;
 mod latest_cut;
 mod latest_uploads;

@@ -155,8 +155,8 @@ impl SessionHistory<'_> {
     pub(crate) async fn find_held_state(&mut self, hold: &RetentionLease) -> Result<Option<PastState>> {
         for index in 0..self.bases.len().min(2) {
             let mut follower = self.start_follower(index).await?;
-            for entry in &self.read_period(index).await?.entries {
-                follower.apply_entry(self.bases[index].position, entry);
+            for entry in [None].into_iter().chain(self.read_period(index).await?.entries.iter().map(Some)) {
+                entry.into_iter().for_each(|entry| follower.apply_entry(self.bases[index].position, entry));
                 let is_held =
                     |state: &&PastState| (state.get_uid(), state.base_position) == (hold.uid, hold.base_position);
                 if let Some(state) =
@@ -335,6 +335,7 @@ impl ShardArchive {
             if period_index > first_index && !history.is_continuation(period_index).await? {
                 (follower, has_earlier_cut) = (Follower::default(), false);
             }
+            follower.current = history.read_listed_state(period_index).await?.or(follower.current);
             let listed_uid = history.read_listing(period_index).await?.uid;
             let period = history.read_period(period_index).await?;
             for (index, entry) in period.entries.iter().enumerate() {

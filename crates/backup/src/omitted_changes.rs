@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quirelog_format::{Lsn, SessionId, SessionUid};
-use quirelog_protocol::shard::{Catalog, CutMark};
+use quirelog_protocol::shard::{Catalog, CatalogSession, CutMark};
 
 use crate::chain::Chain;
 use crate::layout::SegmentKey;
@@ -74,7 +74,7 @@ impl ChangeCounter {
     /// A catalog shows the changes of a gap before it.
     pub fn add_catalog(&mut self, catalog: Catalog) {
         let mut deleted_uids: BTreeSet<_> = self.sessions_by_uid.keys().copied().collect();
-        for (session, uid, lsn) in catalog.sessions {
+        for CatalogSession { id: session, uid, lsn, .. } in catalog.sessions {
             deleted_uids.remove(&uid);
             self.sessions_by_uid.entry(uid).or_insert((session, Lsn(0)));
             self.has_unmarked_change |= self.advance_session(uid, lsn);

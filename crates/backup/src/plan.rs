@@ -264,11 +264,12 @@ struct ShardFold {
 
 impl ShardFold {
     fn new(catalog: Catalog) -> Self {
+        let copied_sessions = catalog.sessions.iter().filter(|session| session.image.is_none());
         Self {
-            chains: BTreeMap::new(),
+            chains: catalog.sessions.iter().filter_map(Chain::from_catalog).map(|chain| (chain.uid, chain)).collect(),
             tombstones: catalog.tombstones.into_iter().collect(),
             omitted_sessions: BTreeMap::new(),
-            pending_uids: catalog.sessions.into_iter().map(|(_, uid, _)| uid).collect(),
+            pending_uids: copied_sessions.map(|session| session.uid).collect(),
         }
     }
 

@@ -191,8 +191,8 @@ impl Archiver {
         // After a gap, a session's records can precede every entry with its id.
         for base in bases.into_iter().filter(|base| !segments.is_empty() && base.position < end_position) {
             let catalog = skip_damage(archive.read_catalog(base).await, base.position, &mut erased_position)?;
-            for (session, uid, _) in catalog.iter().flat_map(|catalog| &catalog.sessions) {
-                targets.add_incarnation(session, *uid);
+            for session in catalog.iter().flat_map(|catalog| &catalog.sessions) {
+                targets.add_incarnation(&session.id, session.uid);
             }
         }
         let has_damaged_catalog = erased_position < listed_position;

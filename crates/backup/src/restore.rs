@@ -18,7 +18,7 @@ use tokio::sync::Semaphore;
 use crate::chain::Chain;
 use crate::orphans::delete_orphan_packs;
 use crate::plan::ShardPlan;
-use crate::verify::EXPIRY_TIMEOUT;
+use crate::verify::{EXPIRY_TIMEOUT, LoadedImages};
 use crate::{Bucket, Error, RestorePlan, Result, fetch_status, submit_command};
 
 const SHARD_CONCURRENCY: usize = 8;
@@ -193,12 +193,14 @@ impl Target<'_> {
         let mut omissions = Omissions::new();
         self.add_tombstones(plan, plan.tombstones.clone().into_iter().collect()).await?;
         for chains in plan.iterate_batches() {
-            let images = plan.load_unpurged_images(chains).await?;
-            if images.len() < chains.len() {
+            let LoadedImages { images, lost_sessions } = plan.load_unpurged_images(chains).await?;
+            if images.len() + lost_sessions.len() < chains.len() {
                 return Err(Error::Refused(
                     "a session was purged during the restore; repeat it to continue".to_owned(),
                 ));
             }
+            omissions
+                .extend(lost_sessions.iter().map(|(uid, session, error)| (*uid, describe_omission(session, error))));
             // A serving process that starts now expects an object for each bulk pack that a shard has.
             let copies: Vec<_> = images.iter().map(|image| self.copy_session_packs(plan, image)).collect();
             omissions.extend(try_join_all(copies).await?.into_iter().flatten());
@@ -269,7 +271,7 @@ impl Target<'_> {
     async fn copy_session_packs(&self, plan: &ShardPlan, image: &SessionImage) -> Result<Option<(SessionUid, String)>> {
         let copies: Vec<_> = list_bulk_packs(image).map(|info| self.copy_pack(plan, image.uid, info)).collect();
         let problem = try_join_all(copies).await?.into_iter().flatten().next();
-        Ok(problem.map(|error| (image.uid, format!("session {:?} was left out: {error}", image.session.as_str()))))
+        Ok(problem.map(|error| (image.uid, describe_omission(&image.session, &error))))
     }
 
     /// Returns what is wrong with the source's object, if the target cannot get an intact copy.
@@ -314,6 +316,10 @@ impl Target<'_> {
         }
         Ok(())
     }
+}
+
+fn describe_omission(session: &SessionId, error: &Error) -> String {
+    format!("session {:?} was left out: {error}", session.as_str())
 }
 
 /// Whether a forced recovery may have returned the shard to its state before a restore.

@@ -95,6 +95,10 @@ impl From<SessionImage> for Image {
 }
 
 impl Extent {
+    pub fn describe(offset: usize, contents: &[u8]) -> Self {
+        Self { offset: offset as u64, size_bytes: contents.len() as u64, hash: xxh3_64(contents) }
+    }
+
     pub fn get_range(&self) -> Range<u64> {
         self.offset..self.offset + self.size_bytes
     }
@@ -142,11 +146,15 @@ impl Entry {
     }
 }
 
-/// Encodes an index or a catalog. `position` seeds the hash, so an object under another key fails it.
+/// Encodes an index, a record or an image. `position` seeds the hash, so an object under another key fails it.
 pub fn encode_checked(value: &impl Serialize, position: u64) -> Vec<u8> {
+    encode_versioned(value, FORMAT_VERSION, position)
+}
+
+pub fn encode_versioned(value: &impl Serialize, version: u8, position: u64) -> Vec<u8> {
     let mut bytes = encode_message(value);
     bytes.extend((bytes.len() as u32).to_le_bytes());
-    bytes.push(FORMAT_VERSION);
+    bytes.push(version);
     bytes.extend(xxh3_64_with_seed(&bytes, position).to_le_bytes());
     bytes
 }
@@ -157,16 +165,27 @@ pub fn get_checked_size(suffix: &[u8]) -> Option<usize> {
     Some(u32::from_le_bytes(*trailer.first_chunk()?) as usize + TRAILER_BYTES)
 }
 
+/// The version of the checked value with which `suffix` ends. It is unverified.
+pub fn get_version(suffix: &[u8]) -> Option<u8> {
+    suffix.last_chunk::<TRAILER_BYTES>().map(|trailer| trailer[size_of::<u32>()])
+}
+
 /// Decodes the checked value with which `suffix` ends.
 pub fn decode_checked<T: DeserializeOwned>(suffix: &[u8], position: u64) -> Result<T, String> {
+    decode_versioned(suffix, FORMAT_VERSION, position)
+}
+
+pub fn decode_versioned<T: DeserializeOwned>(suffix: &[u8], expected_version: u8, position: u64) -> Result<T, String> {
     let start = get_checked_size(suffix).and_then(|size_bytes| suffix.len().checked_sub(size_bytes));
     let parts = start.and_then(|start| suffix[start..].split_last_chunk::<8>());
     let (body, _) = parts
         .filter(|(body, hash)| xxh3_64_with_seed(body, position).to_le_bytes() == **hash)
         .ok_or("fails its checksum")?;
     match body[body.len() - 1] {
-        FORMAT_VERSION => decode_message(&body[..body.len() - 5]).map_err(|error| error.to_string()),
-        version => Err(format!("has version {version}, expected {FORMAT_VERSION}")),
+        version if version == expected_version => {
+            decode_message(&body[..body.len() - 5]).map_err(|error| error.to_string())
+        }
+        version => Err(format!("has version {version}, expected {expected_version}")),
     }
 }
 
@@ -248,8 +267,7 @@ impl SegmentBuilder {
             | Entry::Image { extent: Some(extent), .. }
             | Entry::DeletedKeys { extent } = &mut self.entries[index]
             {
-                let contents = &body[offset..];
-                *extent = Extent { offset: offset as u64, size_bytes: contents.len() as u64, hash: xxh3_64(contents) };
+                *extent = Extent::describe(offset, &body[offset..]);
             }
         }
         [body, encode_checked(&self.entries, start_position)].into_iter().map(Bytes::from).collect()

@@ -9,13 +9,15 @@ use futures::{StreamExt, TryStreamExt, stream};
 use quirelog_format::{PackInfo, SessionId, SessionUid};
 use quirelog_pages::ImageVerifier;
 use quirelog_protocol::codec::decode_message;
-use quirelog_protocol::shard::{CutMark, SessionImage, get_first_position, get_position_generation};
+use quirelog_protocol::shard::{
+    CatalogSession, CutMark, ImageObject, SessionImage, get_first_position, get_position_generation,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::chain::Chain;
 use crate::layout::BaseKey;
 use crate::plan::ShardPlan;
-use crate::restore::{check_pack_size, get_pack_path, list_bulk_packs};
+use crate::restore::{check_pack_size, get_pack_path};
 use crate::segment::{Entry, Image};
 use crate::{Error, RestorePlan, Result};
 
@@ -37,6 +39,19 @@ pub struct VerifyOptions {
 pub struct Verification {
     /// Empty if the backup is intact.
     pub problems: Vec<String>,
+}
+
+#[derive(Default)]
+pub(crate) struct LoadedImages {
+    pub images: Vec<SessionImage>,
+    /// The sessions whose image object is missing or damaged.
+    pub lost_sessions: Vec<(SessionUid, SessionId, Error)>,
+}
+
+/// An object of the retained history, other than a segment or a catalog.
+enum OldObject {
+    Pack(PackInfo),
+    Image(ImageObject),
 }
 
 impl Verification {
@@ -83,7 +98,8 @@ impl ShardPlan {
         self.verify_segments(options, is_for_latest, &mut verification).await?;
         let verifier = ImageVerifier::new(self.archive.bucket.store.clone(), self.archive.layout.cluster);
         for chains in self.iterate_batches() {
-            let images = verification.record_result(None, self.load_unpurged_images(chains).await)?.unwrap_or_default();
+            let LoadedImages { images, lost_sessions } =
+                verification.record_result(None, self.load_unpurged_images(chains).await)?.unwrap_or_default();
             let verify_image = |image: SessionImage| async {
                 let (session, uid) = (image.session.clone(), image.uid);
                 let result = match self.verify_image(&verifier, image, options).await {
@@ -95,7 +111,8 @@ impl ShardPlan {
                 };
                 (session, result)
             };
-            let mut results = stream::iter(images).map(verify_image).buffered(READ_CONCURRENCY);
+            let losses = stream::iter(lost_sessions).map(|(_, session, error)| (session, Err(error)));
+            let mut results = losses.chain(stream::iter(images).map(verify_image).buffered(READ_CONCURRENCY));
             let mut has_missing_pack = false;
             let is_intact = verification.problems.is_empty();
             while let Some((session, result)) = results.next().await {
@@ -139,13 +156,13 @@ impl ShardPlan {
         }
     }
 
-    /// Leaves out the sessions whose extents a purge has erased since the plan was made.
-    pub(crate) async fn load_unpurged_images(&self, chains: &[Chain]) -> Result<Vec<SessionImage>> {
+    /// Leaves out the sessions whose extents or objects a purge has erased since the plan was made.
+    pub(crate) async fn load_unpurged_images(&self, chains: &[Chain]) -> Result<LoadedImages> {
         let (mut chains, position) = (chains.to_vec(), self.get_base_position());
-        loop {
+        let results = loop {
             let error = match self.archive.load_images(&chains).await {
                 Err(error @ Error::Corrupt(_)) => error,
-                result => return result,
+                result => break result?,
             };
             let (records, chain_count) = (self.archive.read_all_purge_records().await?, chains.len());
             chains.retain(|chain| {
@@ -154,7 +171,16 @@ impl ShardPlan {
             if chains.len() == chain_count {
                 return Err(error);
             }
+        };
+        let mut loaded = LoadedImages::default();
+        for (Chain { session, uid, .. }, result) in chains.into_iter().zip(results) {
+            match result {
+                Ok(image) => loaded.images.push(image),
+                Err(_) if self.archive.is_purged(&session, uid, position).await? => {}
+                Err(error) => loaded.lost_sessions.push((uid, session, error)),
+            }
         }
+        Ok(loaded)
     }
 
     /// A hole ends a plan's search early, so a lost segment would otherwise look like an older, intact backup.
@@ -177,7 +203,7 @@ impl ShardPlan {
         let mut ends: BTreeSet<_> = segments.iter().map(|(key, _)| key.end).collect();
         let read_segment = |(key, size_bytes)| async move { (key, self.archive.read_segment(key, size_bytes).await) };
         let mut results = stream::iter(segments).map(read_segment).buffered(READ_CONCURRENCY);
-        let (mut named_bases, mut packs_by_id) = (BTreeSet::new(), BTreeMap::new());
+        let (mut named_bases, mut objects_by_id) = (BTreeSet::new(), BTreeMap::new());
         let mut unconnected_bases = Vec::new();
         while let Some((key, result)) = results.next().await {
             let result = self.ignore_expired(key.start, result).await;
@@ -202,7 +228,9 @@ impl ShardPlan {
                         let image = extent.extract_bytes(&bytes, 0).ok().and_then(|bytes| decode_message(&bytes).ok());
                         let packs = image.into_iter().flat_map(|image: Image| image.manifest.packs);
                         let packs = packs.filter(|info| info.tier.has_object());
-                        packs_by_id.extend(packs.map(|info| (info.id, (key.start, session.clone(), *uid, info))));
+                        objects_by_id.extend(
+                            packs.map(|info| (info.id, (key.start, session.clone(), *uid, OldObject::Pack(info)))),
+                        );
                     }
                     _ => {}
                 }
@@ -251,11 +279,15 @@ impl ShardPlan {
         }
         for base in bases.into_iter().filter(|base| base.position >= first_position) {
             let result = self.archive.read_catalog(base).await;
-            verification.record_result(None, self.ignore_expired(base.position, result).await)?;
+            let catalog = verification.record_result(None, self.ignore_expired(base.position, result).await)?.flatten();
+            let sessions = catalog.filter(|_| options.include_history).into_iter().flat_map(|catalog| catalog.sessions);
+            objects_by_id.extend(sessions.filter_map(|CatalogSession { id, uid, image, .. }| {
+                image.map(|object| (object.pack, (base.position, id, uid, OldObject::Image(object))))
+            }));
         }
         let deadline = OnceLock::new();
-        let mut results = stream::iter(packs_by_id.into_values())
-            .map(|pack| self.verify_old_pack(pack, &deadline))
+        let mut results = stream::iter(objects_by_id.into_values())
+            .map(|object| self.verify_old_object(object, &deadline))
             .buffered(READ_CONCURRENCY);
         while let Some((session, result)) = results.next().await {
             verification.record_result(Some(&session), result)?;
@@ -276,16 +308,15 @@ impl ShardPlan {
         Ok(Some(position))
     }
 
-    /// `position` is that of the last segment that names the pack, which may have expired or been purged since it was read.
-    /// All packs of the shard wait for their expiry until one `deadline`.
-    async fn verify_old_pack(
+    /// `position` is that of the last segment or base that names the object, which may have expired or been purged since it
+    /// was read. All objects of the shard wait for their expiry until one `deadline`.
+    async fn verify_old_object(
         &self,
-        (position, session, uid, info): (u64, SessionId, SessionUid, PackInfo),
+        (position, session, uid, object): (u64, SessionId, SessionUid, OldObject),
         deadline: &OnceLock<Instant>,
     ) -> (SessionId, Result<()>) {
         let check = async {
-            let path = get_pack_path(self.archive.layout.cluster, uid, &info);
-            let result = check_pack_size(&self.archive.bucket, &path, &info).await;
+            let result = self.check_old_object(uid, object).await;
             if result.is_ok() || self.archive.is_purged(&session, uid, position).await? {
                 return Ok(());
             }
@@ -302,15 +333,24 @@ impl ShardPlan {
         (session, result)
     }
 
-    async fn verify_image(&self, verifier: &ImageVerifier, image: SessionImage, options: VerifyOptions) -> Result<()> {
-        let (uid, packs) = (image.uid, list_bulk_packs(&image).cloned().collect::<Vec<_>>());
-        let check_sizes = || async {
-            for info in &packs {
-                let path = get_pack_path(self.archive.layout.cluster, uid, info);
-                check_pack_size(&self.archive.bucket, &path, info).await?;
-            }
-            Ok::<_, Error>(())
+    async fn check_old_object(&self, uid: SessionUid, object: OldObject) -> Result<()> {
+        let packs = match object {
+            OldObject::Pack(info) => vec![info],
+            OldObject::Image(object) => self.archive.read_image_object(uid, object).await?.manifest.packs,
         };
+        self.check_pack_sizes(uid, &packs).await
+    }
+
+    async fn check_pack_sizes(&self, uid: SessionUid, packs: &[PackInfo]) -> Result<()> {
+        for info in packs.iter().filter(|info| info.tier.has_object()) {
+            check_pack_size(&self.archive.bucket, &get_pack_path(self.archive.layout.cluster, uid, info), info).await?;
+        }
+        Ok(())
+    }
+
+    async fn verify_image(&self, verifier: &ImageVerifier, image: SessionImage, options: VerifyOptions) -> Result<()> {
+        let (uid, packs) = (image.uid, image.manifest.packs.clone());
+        let check_sizes = || self.check_pack_sizes(uid, &packs);
         check_sizes().await?;
         if options.skip_pages {
             return Ok(());

@@ -120,6 +120,8 @@ pub enum Defect {
     FlushForgetsRemovedEpochs,
     /// A dead bulk pack is deleted although an archived state names it.
     CleanupIgnoresArchive,
+    /// A base names the image of a session that has changed since.
+    ReuseOutdatedImage,
     /// A message crosses shards without ordering their cuts.
     NoCutOrder,
     /// The loser of a race takes its signal although the code only holds it.

@@ -46,14 +46,46 @@ pub struct CutMark {
     pub last_sequence: ShardSequence,
 }
 
-/// The sessions and tombstones of a shard when a base starts. The base is complete once each of the sessions has had an
-/// `Image` or a `Delete`.
+/// The sessions and tombstones of a shard when a base starts. The base is complete once each session without an `image` has
+/// had an `Image` or a `Delete`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
     pub time_ms: u64,
     pub shard_count: u16,
+    pub sessions: Vec<CatalogSession>,
+    pub tombstones: Vec<(SessionId, ShardSequence)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogSession {
+    pub id: SessionId,
+    pub uid: SessionUid,
+    pub lsn: Lsn,
+    /// Holds the state at `lsn`, and is retained as long as the base.
+    pub image: Option<ImageObject>,
+}
+
+/// An object with the image of one idle session. It has the key of a bulk pack of that session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImageObject {
+    pub pack: PackId,
+    pub size_bytes: u32,
+}
+
+/// A `Catalog` before protocol version 5.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReleasedCatalog {
+    pub time_ms: u64,
+    pub shard_count: u16,
     pub sessions: Vec<(SessionId, SessionUid, Lsn)>,
     pub tombstones: Vec<(SessionId, ShardSequence)>,
+}
+
+impl From<ReleasedCatalog> for Catalog {
+    fn from(ReleasedCatalog { time_ms, shard_count, sessions, tombstones }: ReleasedCatalog) -> Self {
+        let sessions = sessions.into_iter().map(|(id, uid, lsn)| CatalogSession { id, uid, lsn, image: None });
+        Self { time_ms, shard_count, sessions: sessions.collect(), tombstones }
+    }
 }
 
 /// The time of a delete. Only at protocol version 4 it also describes the session's keys: see `Command::RecordDeletedKeys`.
@@ -93,7 +125,7 @@ pub enum ArchiveEvent {
         uid: SessionUid,
         tombstone: Option<ShardSequence>,
     },
-    Base(Catalog),
+    ReleasedBase(ReleasedCatalog),
     /// Before protocol version 5.
     Cut(CutMark),
     /// A new record, or at protocol version 4 after a `Base` a copy of an earlier one. `index` orders a shard's records.
@@ -105,6 +137,19 @@ pub enum ArchiveEvent {
     UnconfirmedCut(CutMark),
     /// The earlier marks up to this number were in the log by this time.
     CutConfirmation(Cut),
+    Base(Catalog),
+    /// Asks for an `ImageObject` of the state that `pin` keeps. No segment has an entry for it.
+    IdleImage {
+        uid: SessionUid,
+        pin: PinId,
+        pack: PackId,
+    },
+}
+
+impl ArchiveEvent {
+    pub fn is_base(&self) -> bool {
+        matches!(self, Self::Base(_) | Self::ReleasedBase(_))
+    }
 }
 
 /// Part of the stored format of a log entry: only append variants. All reply `Done`, except `Hold` and `ReserveUpload`.
@@ -174,6 +219,8 @@ pub enum ArchiveCommand {
     FinishDiscard {
         deleted_position: u64,
     },
+    /// The bucket has these objects of `IdleImage` events. The `Acknowledge` of an event gives up an unconfirmed one.
+    ConfirmImages(Vec<ImageObject>),
 }
 
 /// Fills an empty shard from a backup. Applying any of them twice is safe, so an interrupted restore can be repeated.

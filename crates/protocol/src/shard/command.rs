@@ -198,7 +198,7 @@ impl Command {
             Self::Archive(ArchiveCommand::ForgetLostBackup { .. }) => 4,
             Self::Archive(ArchiveCommand::ConfirmCut(_) | ArchiveCommand::ReserveUpload { .. }) => 5,
             Self::Archive(ArchiveCommand::ConfigureAndDiscard { .. } | ArchiveCommand::DiscardBefore { .. }) => 5,
-            Self::Archive(ArchiveCommand::FinishDiscard { .. }) => 5,
+            Self::Archive(ArchiveCommand::FinishDiscard { .. } | ArchiveCommand::ConfirmImages(_)) => 5,
             Self::Open(_)
             | Self::Close(_)
             | Self::Commit(_)

@@ -32,6 +32,7 @@ impl Command {
                 command @ (ArchiveCommand::Acknowledge { .. }
                 | ArchiveCommand::FinishPurge { .. }
                 | ArchiveCommand::DetachHold(_)
+                | ArchiveCommand::ConfirmImages(_)
                 | ArchiveCommand::ForgetLostBackup { .. }),
             ) => BulkCommand::Archive(command),
             command => return command,

@@ -14,9 +14,10 @@ mod reply;
 mod tombstone;
 
 pub use archive::{
-    ArchiveCommand, ArchiveEvent, ArchiveQuery, ArchiveStatus, Catalog, Cut, CutMark, DeleteRecord, IncarnationKeys,
-    MIN_THROTTLED_BYTES_PER_SECOND, Purge, RestoreCommand, RestorePoint, RestoreStage, RetentionLease, RetentionStatus,
-    UnarchivedDelete, get_first_position, get_position_generation, get_retention_cutoff_ms,
+    ArchiveCommand, ArchiveEvent, ArchiveQuery, ArchiveStatus, Catalog, CatalogSession, Cut, CutMark, DeleteRecord,
+    ImageObject, IncarnationKeys, MIN_THROTTLED_BYTES_PER_SECOND, Purge, ReleasedCatalog, RestoreCommand, RestorePoint,
+    RestoreStage, RetentionLease, RetentionStatus, UnarchivedDelete, get_first_position, get_position_generation,
+    get_retention_cutoff_ms,
 };
 pub use command::{Command, Edit, EditKind, LeaderCommand, MAX_BLOB_BYTES, NewPack, OpenRequest, Ownership};
 pub use comparison::{ComparisonCommand, StateHashes};

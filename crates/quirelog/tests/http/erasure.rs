@@ -410,7 +410,8 @@ async fn discarded_history_keeps_its_packs_for_the_retention_and_for_a_snapshot(
     backup.wait_for_backup().await;
     assert_eq!(backup.query_on_new_node(&snapshot, SUM_SQL).await, 20_000_000);
     backup.release_snapshot(&snapshot).await;
-    wait_until(async || backup.count_bulk_packs().await == live_pack_count).await;
+    // The session has been idle for a whole base, so it also has an image object.
+    wait_until(async || backup.count_bulk_packs().await == live_pack_count + 1).await;
     let snapshot = backup.create_snapshot(json!({"ttl_ms": DAY_MS})).await.expect_ok();
     assert_eq!(backup.query_on_new_node(&snapshot, "SELECT count(*) FROM other").await, 1);
 }

@@ -16,6 +16,7 @@ mod failover;
 mod harness;
 mod held_imports;
 mod hot_budget;
+mod idle_images;
 mod import_choice;
 mod import_marks;
 mod imported_messages;

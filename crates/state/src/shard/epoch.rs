@@ -132,6 +132,7 @@ impl ShardMachine {
         let reserved_ids: Vec<_> =
             packs.filter(|(_, pack)| pack.state == PackState::Reserved).map(|(id, _)| *id).collect();
         self.retain_lost_backup();
+        self.archive.forget_image_uploads();
         self.require_repeated_restore();
         self.stop_recording();
         self.dissolve_ensemble();
@@ -144,6 +145,8 @@ impl ShardMachine {
             self.header.last_sequence = skip_to_next_generation(self.header.last_sequence);
             self.header.last_pack_sequence = skip_to_next_generation(self.header.last_pack_sequence);
         }
+        // The lost history may have deleted their objects.
+        self.retire_all_idle_images();
     }
 
     pub(super) fn expire_epoch(&mut self, ownership: Ownership, sequence: u64) {

@@ -20,6 +20,7 @@ pub const TOMBSTONE_PREFIX: &[u8] = b"d";
 pub const ARCHIVE: &[u8] = b"a";
 pub const EVENT_PREFIX: &[u8] = b"j";
 pub const RETAINED_PACK_PREFIX: &[u8] = b"k";
+pub const IDLE_IMAGES_PREFIX: &[u8] = b"i";
 pub const DELETED_KEYS_PREFIX: &[u8] = b"y";
 pub const DELETE_TIME_PREFIX: &[u8] = b"w";
 pub const REFUSAL_PREFIX: &[u8] = b"f";
@@ -43,6 +44,7 @@ pub enum Key {
     Chunk(PackId, usize),
     Events(u64),
     RetainedPack(PackId),
+    IdleImages(SlotId),
     DeletedKeys(u64),
     DeleteTime(u64),
     Refusal(RefusalId),
@@ -67,6 +69,7 @@ impl Key {
             BLOB_PREFIX => Self::Chunk(PackId(parse_u64(0)?), parse_u16(8)?.into()),
             EVENT_PREFIX => Self::Events(parse_u64(0)?),
             RETAINED_PACK_PREFIX => Self::RetainedPack(PackId(parse_u64(0)?)),
+            IDLE_IMAGES_PREFIX => Self::IdleImages(SlotId(parse_u16(0)?)),
             DELETED_KEYS_PREFIX => Self::DeletedKeys(parse_u64(0)?),
             DELETE_TIME_PREFIX => Self::DeleteTime(parse_u64(0)?),
             REFUSAL_PREFIX => Self::Refusal((parse_u64(0)?, parse_u64(8)?)),
@@ -110,6 +113,10 @@ pub fn get_event_key(position: u64) -> Vec<u8> {
 
 pub fn get_retained_pack_key(pack: PackId) -> Vec<u8> {
     [RETAINED_PACK_PREFIX, &pack.0.to_be_bytes()].concat()
+}
+
+pub fn get_idle_images_key(slot: SlotId) -> Vec<u8> {
+    [IDLE_IMAGES_PREFIX, &slot.0.to_be_bytes()].concat()
 }
 
 pub fn get_refusal_key((session_hash, request_hash): RefusalId) -> Vec<u8> {

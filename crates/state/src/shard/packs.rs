@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use quirelog_format::{PackId, get_generation};
+use quirelog_format::{PackId, SessionUid, get_generation};
 use quirelog_protocol::shard::{BulkObject, CreditClass, MAX_BLOB_BYTES, Ownership, PackStatus, Rejection};
 use serde::{Deserialize, Serialize};
 
@@ -129,6 +129,9 @@ impl ShardMachine {
     /// The only place where a pack dies.
     pub(super) fn collect_dead_packs(&mut self, session: &mut SessionRecord) {
         self.note_deleted_session(session);
+        if session.is_deleted {
+            self.retire_idle_image(session.id.slot(), session.uid);
+        }
         let pinned_ids: BTreeSet<PackId> =
             session.iterate_effective_pins().flat_map(|pin| &pin.manifest.packs).map(|info| info.id).collect();
         let is_dead = |id: &PackId, pack: &mut Pack| {
@@ -142,10 +145,14 @@ impl ShardMachine {
             }
             // The owner of an aborted reservation may have uploaded an object.
             if pack.state == PackState::Aborted || pack.object_size_bytes.is_some() {
-                self.garbage.insert(id, session.uid);
-                self.unflushed.changed_garbage.insert(id);
+                self.insert_garbage(id, session.uid);
             }
         }
+    }
+
+    pub(super) fn insert_garbage(&mut self, id: PackId, uid: SessionUid) {
+        self.garbage.insert(id, uid);
+        self.unflushed.changed_garbage.insert(id);
     }
 
     /// Whether `id` is a dead pack whose object has yet to be deleted.
@@ -172,8 +179,8 @@ impl ShardMachine {
             pack,
             size_bytes: retained.size_bytes,
         });
-        let mut objects: Vec<_> =
-            live_objects.chain(retained_objects).filter(|object| Some(object.pack) > after).collect();
+        let objects = live_objects.chain(retained_objects).chain(self.archive.idle_images.iterate_objects());
+        let mut objects: Vec<_> = objects.filter(|object| Some(object.pack) > after).collect();
         objects.sort_unstable_by_key(|object| object.pack);
         objects.truncate(limit);
         objects
@@ -187,7 +194,7 @@ impl ShardMachine {
         match self.find_pack(id) {
             Some(Pack { state: PackState::Reserved, .. }) => PackStatus::Reserved,
             Some(_) => PackStatus::Live,
-            None if self.archive.retained_packs.contains_key(&id) => PackStatus::Retained,
+            None if self.archive.keeps_object(id) => PackStatus::Retained,
             None if is_allocated => PackStatus::Dead,
             None => PackStatus::Unallocated,
         }

@@ -67,6 +67,7 @@ impl ShardMachine {
             Some(Key::Garbage(pack)) => drop(self.unflushed.changed_garbage.insert(pack)),
             Some(Key::Events(position)) => self.archive.queue.discard_chunk(position),
             Some(Key::RetainedPack(pack)) => drop(self.archive.changed_packs.insert(pack)),
+            Some(Key::IdleImages(slot)) => drop(self.archive.idle_images.changed_slots.insert(slot)),
             Some(Key::DeletedKeys(index)) => drop(self.deleted_keys.changed_indexes.insert(index)),
             Some(Key::DeleteTime(hash)) => drop(self.delete_times.changed_hashes.insert(hash)),
             Some(Key::Refusal(id)) => drop(self.refusals.changed_ids.insert(id)),

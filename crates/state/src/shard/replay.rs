@@ -39,6 +39,8 @@ pub(super) enum Rule {
     QueueUsesFreeBudget,
     /// `SessionRecord::last_write_sequence` stayed 0.
     RecordColdness,
+    /// Every base copied every session.
+    ReuseIdleImages,
 }
 
 impl Rule {
@@ -53,7 +55,7 @@ impl Rule {
             | Self::HoldOneSession
             | Self::RecordErasure => 4,
             Self::DeleteTimes => 5,
-            Self::ConfirmCuts | Self::QueueUsesFreeBudget | Self::RecordColdness => 5,
+            Self::ConfirmCuts | Self::QueueUsesFreeBudget | Self::RecordColdness | Self::ReuseIdleImages => 5,
         };
         protocol_version >= first_version
     }

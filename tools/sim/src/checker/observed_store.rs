@@ -7,7 +7,7 @@ use quirelog_format::{ObjectKey, PackInfo, ShardId};
 use quirelog_protocol::control::{ControlReply, ControlRequest, NodeId};
 use quirelog_protocol::heartbeat::{FULL_LOAD, Heartbeat};
 use quirelog_protocol::shard::{
-    Command, CreditGrant, Edit, EditKind, KnownHistory, NewPack, Query, Receipt, Rejection, Reply,
+    ArchiveCommand, Command, CreditGrant, Edit, EditKind, KnownHistory, NewPack, Query, Receipt, Rejection, Reply,
 };
 use quirelog_protocol::{Store, StoreClient, StoreError, StoreFuture};
 
@@ -87,6 +87,9 @@ impl ObservedStore {
 impl Store for ObservedStore {
     fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply> {
         let is_commit = matches!(command, Command::Commit(_));
+        if matches!(command, Command::Archive(ArchiveCommand::ConfirmImages(_))) {
+            self.scenario.world.count_event("backup.idle_images");
+        }
         match command {
             Command::Edit(edit) => self.submit_edit(shard, edit),
             command => self.observe_reply(self.client.submit(shard, command), is_commit),

@@ -149,6 +149,11 @@ fn cleanup_that_ignores_the_archive_breaks_a_restore() {
 }
 
 #[test]
+fn base_that_names_an_outdated_image_breaks_a_restore() {
+    assert_defect_caught(Suite::Backup, Defect::ReuseOutdatedImage, Check::Backup);
+}
+
+#[test]
 fn message_that_ignores_the_cuts_is_lost_or_repeated_by_a_restore() {
     assert_defect_caught(Suite::Backup, Defect::NoCutOrder, Check::Backup);
 }

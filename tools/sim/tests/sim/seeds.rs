@@ -129,6 +129,7 @@ fn backup_seeds_pass_and_reach_gaps_expiry_and_replaced_archivers() {
     let events = [
         "backup.expiries",
         "backup.gaps",
+        "backup.idle_images",
         "backup.past_states_read",
         "backup.restores",
         "backup.retained_packs",

@@ -210,8 +210,7 @@ impl ShardMachine {
             // member has synced it, so this entry, which has no object, keeps the purge pending until then.
             let uid = SessionUid::new(self.header.shard, self.header.allocate_sequence());
             let pack = self.header.allocate_pack_id();
-            self.garbage.insert(pack, uid);
-            self.unflushed.changed_garbage.insert(pack);
+            self.insert_garbage(pack, uid);
             uids.insert(uid);
             let finished = (Purge { position: Purge::FINISHED_POSITION, ..purge.clone() }, BTreeSet::new());
             self.archive.erasure.finished_purges.entry(purge.session.clone()).or_insert(finished).1.extend(uids);

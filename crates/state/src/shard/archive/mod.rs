@@ -6,6 +6,7 @@
 
 mod backpressure;
 mod erasure;
+mod idle_images;
 mod lost_backup;
 mod queue;
 mod recording;
@@ -25,6 +26,7 @@ use quirelog_protocol::shard::{
 use serde::{Deserialize, Serialize};
 
 use self::erasure::ErasureState;
+use self::idle_images::{IdleImages, ImageUpload};
 use self::queue::EventQueue;
 use super::{Answer, ShardMachine, keys};
 use crate::shard::hashed_map::HashedMap;
@@ -42,6 +44,7 @@ pub struct Archive {
     /// Dead bulk packs that an archived state may name.
     pub retained_packs: HashedMap<PackId, RetainedPack>,
     retained_bytes: u64,
+    pub idle_images: IdleImages,
     pub queue: EventQueue,
     pub changed_packs: BTreeSet<PackId>,
     /// Whether the last flush left a value. The default state has none.
@@ -76,6 +79,7 @@ pub struct ArchiveExtension {
     /// The history before the first base from this position expires as soon as that base is complete. It is 0 again once
     /// that history is deleted.
     discard_position: u64,
+    image_uploads: BTreeMap<PackId, ImageUpload>,
 }
 
 /// An uninterrupted stream of events.
@@ -125,11 +129,11 @@ pub struct RetainedPack {
 
 impl Archive {
     pub fn flush(&mut self) -> impl Iterator<Item = StateWrite> + use<> {
-        let mut writes = Vec::new();
+        let mut writes = self.idle_images.flush();
         let is_default = self.state == ArchiveState::default() && self.extension == ArchiveExtension::default();
         let was_stored = std::mem::replace(&mut self.is_stored, !is_default);
         if !is_default {
-            let value = (&self.state, self.retained_packs.len(), &self.extension);
+            let value = (&self.state, self.retained_packs.len(), &self.extension, self.idle_images.count_slots());
             writes.push(encode_value(keys::ARCHIVE.to_vec(), &value));
         } else if was_stored {
             writes.push((keys::ARCHIVE.to_vec(), None));
@@ -148,21 +152,22 @@ impl Archive {
     pub fn load(storage: &dyn StateStorage) -> Result<Self, StorageError> {
         let decode_state = |value: Bytes| {
             decode_value(keys::ARCHIVE, value.clone()).or_else(|_| {
-                decode_value(keys::ARCHIVE, value).map(|(state, pack_count)| (state, pack_count, Default::default()))
+                decode_value(keys::ARCHIVE, value).map(|(state, pack_count)| (state, pack_count, Default::default(), 0))
             })
         };
         let value = storage.get(keys::ARCHIVE)?;
         let is_stored = value.is_some();
-        let (state, pack_count, extension): (ArchiveState, usize, _) =
+        let (state, pack_count, extension, slot_count): (ArchiveState, usize, _, usize) =
             value.map(decode_state).transpose()?.unwrap_or_default();
         let queue = EventQueue::load(storage, state.end_position)?;
-        let mut archive = Self { state, extension, is_stored, queue, ..Self::default() };
+        let idle_images = IdleImages::load(storage)?;
+        let mut archive = Self { state, extension, is_stored, queue, idle_images, ..Self::default() };
         storage.scan_prefix(keys::RETAINED_PACK_PREFIX, &mut |key, value| {
             archive.retained_packs.extend([decode_value::<(PackId, RetainedPack)>(key, value)?]);
             Ok(())
         })?;
-        if archive.retained_packs.len() != pack_count {
-            return Err(report_corruption(keys::ARCHIVE, "disagrees with the stored retained packs"));
+        if (archive.retained_packs.len(), archive.idle_images.count_slots()) != (pack_count, slot_count) {
+            return Err(report_corruption(keys::ARCHIVE, "disagrees with the stored retained packs and idle images"));
         }
         archive.retained_bytes = archive.retained_packs.values().map(|pack| pack.size_bytes).sum();
         Ok(archive)
@@ -192,6 +197,7 @@ impl ShardMachine {
             ArchiveCommand::Acknowledge { start_position, end_position, marks } => {
                 self.acknowledge_events(start_position..end_position, &marks)?;
             }
+            ArchiveCommand::ConfirmImages(objects) => self.confirm_idle_images(&objects),
             ArchiveCommand::Abandon { start_position } => {
                 if start_position == self.archive.state.start_position {
                     self.stop_recording();

@@ -2,12 +2,14 @@
 
 use std::ops::Range;
 
-use quirelog_format::{CommitRecord, Lsn, SessionId, SessionUid, get_generation};
+use quirelog_format::{CommitRecord, Lsn, PinId, SessionId, SessionUid, get_generation};
 use quirelog_protocol::shard::{
-    ArchiveEvent, Catalog, Cut, CutMark, DeleteRecord, Rejection, ShardSequence, get_first_position,
+    ArchiveEvent, Catalog, CatalogSession, Cut, CutMark, DeleteRecord, Rejection, ReleasedCatalog, ShardSequence,
+    get_first_position,
 };
 
 use super::backpressure::LEGACY_MAX_QUEUE_BYTES;
+use super::idle_images::ImageUpload;
 use super::{Archive, Base, IMAGE_PIN_TTL_MS, ImagePin, Recording};
 use crate::shard::budget::take_percent;
 use crate::shard::replay::Rule;
@@ -31,6 +33,8 @@ const MAX_IMAGE_INTERVAL_PAGE_BYTES: u64 = 64 << 20;
 /// reads. The other two bound the indexes that a lookup reads, and how long a deleted session outlives the retention.
 const BASE_FACTOR: u64 = 2;
 const MIN_BASE_INTERVAL_BYTES: u64 = 64 << 20;
+/// A session counts with at least about this many hot bytes, so that the catalogs stay a small part of the events.
+const BYTES_PER_LISTED_SESSION: u64 = 1 << 10;
 const MAX_BASE_INTERVAL_SEGMENT_COUNT: u64 = 4096;
 const MIN_BASES_PER_RETENTION: u64 = 4;
 /// The images that one acknowledgement adds to a base: as many bytes as it acknowledges, within these bounds, and the
@@ -98,6 +102,7 @@ impl ShardMachine {
         if retention_ms == 0 {
             state.spans.clear();
             self.stop_recording();
+            self.retire_all_idle_images();
             if self.follows_rule(Rule::TrackLostHistory) {
                 // A history that a forced recovery lost may have segments above `end_position`.
                 let first_position = get_first_position(get_generation(self.header.last_sequence));
@@ -131,6 +136,7 @@ impl ShardMachine {
         self.archive.state.start_position = self.archive.state.end_position;
         self.archive.queue.trim(u64::MAX);
         self.archive.erasure.unarchived_deletes.drop_queued();
+        self.abort_image_uploads(u64::MAX);
         recording.pins.into_iter().for_each(|image| self.remove_pin(image.pin));
     }
 
@@ -142,24 +148,40 @@ impl ShardMachine {
     }
 
     fn start_base(&mut self, time_ms: u64) {
-        let sessions = self.uids_by_id.iter().map(|(id, uid)| (id.clone(), *uid, self.sessions.load(uid).state.lsn));
-        let catalog = Catalog {
-            time_ms,
-            shard_count: self.header.budget.settings.shard_count,
-            sessions: sessions.filter(|(_, _, lsn)| *lsn > Lsn(0)).collect(),
-            tombstones: self.tombstones.iter().map(|(id, sequence)| (id.clone(), *sequence)).collect(),
-        };
+        let Catalog { time_ms, shard_count, sessions, tombstones } = self.build_catalog(time_ms);
         let state = &mut self.archive.state;
         let Some(recording) = &mut state.recording else { return };
-        let pending_uids = catalog.sessions.iter().map(|(_, uid, _)| (*uid, ())).collect();
+        let copied_sessions = sessions.iter().filter(|session| session.image.is_none());
+        let pending_uids = copied_sessions.map(|session| (session.uid, ())).collect();
         recording.base = Base { position: state.end_position, time_ms, segment_count: 0, pending_uids };
         recording.note_completion();
-        self.archive.push_event(&ArchiveEvent::Base(catalog));
+        self.archive.push_event(&if self.follows_rule(Rule::ReuseIdleImages) {
+            ArchiveEvent::Base(Catalog { time_ms, shard_count, sessions, tombstones })
+        } else {
+            let sessions = sessions.into_iter().map(|session| (session.id, session.uid, session.lsn)).collect();
+            ArchiveEvent::ReleasedBase(ReleasedCatalog { time_ms, shard_count, sessions, tombstones })
+        });
         // There are no such records from protocol version 5.
         let max_bytes =
             self.get_queue_capacity_bytes().unwrap_or(0).min(LEGACY_MAX_QUEUE_BYTES) / DELETED_KEYS_CAPACITY_DIVISOR;
         for (index, record) in self.deleted_keys.copy_records(max_bytes as usize) {
             self.archive.record_deleted_keys(index, record);
+        }
+    }
+
+    fn build_catalog(&mut self, time_ms: u64) -> Catalog {
+        let sessions = self.uids_by_id.values().map(|uid| self.sessions.load(uid)).filter(|session| session.is_visible());
+        let sessions = sessions.map(|session| (session.id.clone(), session.state.lsn, session.get_image_version()));
+        let (sessions, reuses_images) = (sessions.collect::<Vec<_>>(), self.follows_rule(Rule::ReuseIdleImages));
+        let sessions = sessions.into_iter().map(|(id, lsn, version)| {
+            let image = reuses_images.then(|| self.reuse_idle_image(version)).flatten();
+            CatalogSession { id, uid: version.uid, lsn, image }
+        });
+        Catalog {
+            time_ms,
+            sessions: sessions.collect(),
+            shard_count: self.header.budget.settings.shard_count,
+            tombstones: self.tombstones.iter().map(|(id, sequence)| (id.clone(), *sequence)).collect(),
         }
     }
 
@@ -232,13 +254,35 @@ impl ShardMachine {
         if session.pins.len() - session.iterate_client_pins().count() >= self.get_max_image_pin_count() {
             return self.stop_recording();
         }
-        let session = session.id.clone();
+        let (session, pin) = (session.id.clone(), self.pin_image(uid));
+        self.archive.state.recording.iter_mut().for_each(|recording| recording.forget_session(uid));
+        self.archive.push_event(&ArchiveEvent::Image { session, uid, pin });
+    }
+
+    /// The pin lasts until the next event is acknowledged.
+    fn pin_image(&mut self, uid: SessionUid) -> PinId {
         let pin = self.insert_pin(uid, IMAGE_PIN_TTL_MS);
         let state = &mut self.archive.state;
         let recording = state.recording.as_mut().expect("the callers capture only while recording");
         recording.pins.push_back(ImagePin { pin, position: state.end_position, mark_count: state.mark_count });
-        recording.forget_session(uid);
-        self.archive.push_event(&ArchiveEvent::Image { session, uid, pin });
+        pin
+    }
+
+    /// Requests objects for about `remaining_bytes` of the sessions that have not changed since the newest base started.
+    fn capture_idle_images(&mut self, mut remaining_bytes: u64) {
+        while remaining_bytes > 0
+            && self.archive.extension.image_uploads.len() < MAX_CAPTURE_COUNT
+            && let Some(version) = self.archive.idle_images.pop_candidate()
+        {
+            let uid = version.uid;
+            if self.sessions[&uid].get_image_version() == version {
+                remaining_bytes = remaining_bytes.saturating_sub(self.get_image_bytes(uid));
+                let (pin, pack) = (self.pin_image(uid), self.header.allocate_pack_id());
+                let position = self.archive.state.end_position;
+                self.archive.extension.image_uploads.insert(pack, ImageUpload { version, position });
+                self.archive.push_event(&ArchiveEvent::IdleImage { uid, pin, pack });
+            }
+        }
     }
 
     /// An acknowledgement of other positions than the first is a copy, or comes from an archiver that was replaced.
@@ -258,6 +302,7 @@ impl ShardMachine {
         marks.iter().for_each(|mark| state.extend_spans(mark));
         self.archive.queue.trim(positions.end);
         self.archive.erasure.unarchived_deletes.remove_archived(positions.end);
+        self.abort_image_uploads(positions.end);
         pins.into_iter().for_each(|image| self.remove_pin(image.pin));
         self.advance_base(positions.end - positions.start);
         Ok(())
@@ -269,7 +314,9 @@ impl ShardMachine {
         let Some(Recording { base, complete_base_position, pins, .. }) = &state.recording else { return };
         let discard_position = self.archive.extension.discard_position;
         if base.pending_uids.is_empty() {
-            let interval_bytes = (BASE_FACTOR * self.index.hot_bytes).max(MIN_BASE_INTERVAL_BYTES);
+            let listed_count = if self.follows_rule(Rule::ReuseIdleImages) { self.index.session_count } else { 0 };
+            let hot_bytes = self.index.hot_bytes + listed_count * BYTES_PER_LISTED_SESSION;
+            let interval_bytes = (BASE_FACTOR * hot_bytes).max(MIN_BASE_INTERVAL_BYTES);
             let age_ms = state.marked.time_ms.saturating_sub(base.time_ms.max(state.enabled_at_ms));
             let is_due = state.end_position - base.position >= interval_bytes
                 || base.position < discard_position
@@ -279,7 +326,14 @@ impl ShardMachine {
             let has_cut = state.spans.back().is_some_and(|span| span.base_position == base.position);
             // A pack that a queued image pins dies with its upload, and is retained as long as any base from before that.
             if is_due && has_cut && state.start_position >= discard_position {
-                self.start_base(state.marked.time_ms);
+                let time_ms = state.marked.time_ms;
+                // A discard does not wait for the images, which only later bases gain from.
+                if base.position >= discard_position {
+                    self.capture_idle_images(acknowledged_bytes.clamp(MIN_CAPTURE_BYTES, MAX_CAPTURE_BYTES));
+                }
+                if self.archive.extension.image_uploads.is_empty() {
+                    self.start_base(time_ms);
+                }
             }
             return;
         }

@@ -77,6 +77,18 @@ impl Archive {
         Some((span.base_position, span.first_ms))
     }
 
+    /// Whether the backup needs the object `id`, which no session has.
+    pub fn keeps_object(&self, id: PackId) -> bool {
+        self.retained_packs.contains_key(&id)
+            || self.idle_images.has_pack(id)
+            || self.extension.image_uploads.contains_key(&id)
+    }
+
+    /// Call it in a forced recovery. The lost history may have confirmed these objects, so its backup may name them.
+    pub fn forget_image_uploads(&mut self) {
+        self.extension.image_uploads.clear();
+    }
+
     pub(super) fn extend_retention(&mut self, packs: &[PackId]) {
         for id in packs {
             if let Some(pack) = self.retained_packs.get_mut(id) {
@@ -162,8 +174,7 @@ impl ShardMachine {
         {
             self.archive.retained_bytes -= pack.size_bytes;
             self.archive.changed_packs.insert(id);
-            self.garbage.insert(id, pack.uid);
-            self.unflushed.changed_garbage.insert(id);
+            self.insert_garbage(id, pack.uid);
         }
     }
 

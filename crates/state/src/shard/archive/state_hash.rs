@@ -12,6 +12,7 @@ impl Archive {
             erasure,
             retained_packs,
             retained_bytes,
+            idle_images,
             queue: _,
             changed_packs: _,
             is_stored: _,
@@ -22,6 +23,7 @@ impl Archive {
             erasure.compute_hash(),
             retained_packs.compute_hash(),
             retained_bytes,
+            idle_images.compute_hash(),
         ))
     }
 }
