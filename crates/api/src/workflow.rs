@@ -232,12 +232,14 @@ pub struct WorkflowListOptions {
     pub name: String,
     /// Only the workflows whose run has this journal version, 1 or 2, and that are neither completed nor cancelled.
     pub journal_version: Option<u32>,
+    /// With `false`, a session that the listing has to open is closed again.
+    pub keep_open: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SearchOptions {
-    /// A search for another status than `failed` or `paused` opens every session.
+    /// A search that includes `completed` opens the sessions that may have such a workflow.
     pub status: Option<Status>,
     /// Empty for any name.
     #[serde(default)]

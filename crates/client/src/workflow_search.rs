@@ -9,7 +9,7 @@ use crate::{Client, Error, Request, Workflow, encode_path_segment};
 /// The default matches every workflow that the token may read.
 #[derive(Clone, Debug, Default)]
 pub struct WorkflowFilter {
-    /// A search for another status than `failed` or `paused` opens every session.
+    /// A search that includes `completed` opens the sessions that may have such a workflow.
     pub status: Option<String>,
     pub name: Option<String>,
     /// The start of the session's id.

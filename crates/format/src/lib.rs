@@ -10,9 +10,10 @@ mod pack;
 mod page;
 mod page_contents;
 mod simd;
+mod workflow_summary;
 mod write_set;
 
-pub use commit_record::{CommitRecord, DatabaseState, WorkflowSummary};
+pub use commit_record::{CommitRecord, DatabaseState};
 pub use delta::{PageDelta, apply_deltas, encode_deltas, split_deltas};
 pub use encoding::FormatError;
 pub use ids::{
@@ -26,4 +27,5 @@ pub use pack::{
     StoredPage, verify_pack,
 };
 pub use page::{Checksum, Page, PageReadError, PageSource};
+pub use workflow_summary::{ListingVersion, StoredSchedule, WorkflowSummary};
 pub use write_set::{PageWrite, SpilledPages, WriteSet, WrittenPages};

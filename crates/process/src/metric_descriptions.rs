@@ -183,6 +183,7 @@ pub const METRIC_DESCRIPTIONS: &[(&str, &str)] = &[
     ("quirelog_workflow_deferrals_total", "Times that a due workflow was postponed because this process lacks its code"),
     ("quirelog_workflow_dropped_messages_total", "Messages dropped because their target session was deleted"),
     ("quirelog_workflow_failures_total", "Workflows that returned an error"),
+    ("quirelog_workflow_indexings_total", "Times that a session's workflows were sent to the index that searches read"),
     ("quirelog_workflow_messages_total", "Messages delivered between sessions"),
     ("quirelog_workflow_concurrency_warnings_total", "Runs of journal version 1 whose code would pause a later run"),
     ("quirelog_workflow_pauses_total", "Workflows paused by a panic, a hang, a crash or mismatched code"),

@@ -90,7 +90,7 @@ mod tests {
             epoch: Epoch(2),
             previous_checksum: Checksum(3),
             state: DatabaseState { lsn: Lsn(4), page_size: 5, page_count: 6, checksum: Checksum(7) },
-            summary: WorkflowSummary { wake_at_ms: Some(8), paused_count: 9, failed_count: 10 },
+            summary: WorkflowSummary { wake_at_ms: Some(8), paused_count: 9, failed_count: 10, ..Default::default() },
             deltas: vec![11; 300].into(),
         };
         let commands =

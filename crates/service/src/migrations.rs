@@ -9,9 +9,9 @@ use crate::reply::Reply;
 use crate::service::SessionService;
 
 impl SessionService {
-    /// Runs the migrations that the session lacks. It never creates the session.
+    /// Runs the migrations that the session lacks. It never creates the session, and leaves none open that was closed.
     pub async fn migrate_session(&self, context: &RequestContext) -> Result<Reply<MigrationReply>> {
-        let serve = || async {
+        let migrate_on_owner = || async {
             let session = self.engine.open_bound_session(context.get_write_target(), false).await?;
             session.reset_migration_state().await;
             if !session.exists() {
@@ -25,6 +25,7 @@ impl SessionService {
             let schema = migrate.await.map_err(|error| error.with_outcome(Outcome::Unknown))?;
             Ok(Reply::Value(MigrationReply { schema_version: schema.version }))
         };
+        let serve = || Box::pin(self.engine.visit_session(&context.session, migrate_on_owner));
         self.router.route_to_owner(context, OwnerRequest::MigrateSession, serve).await
     }
 }

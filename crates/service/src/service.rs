@@ -3,6 +3,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 
+use futures::future::Either;
 use quirelog_admission::{Class, SessionKey};
 use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, Result};
@@ -79,6 +80,19 @@ impl SessionService {
     /// A context serves one request, since it holds that request's idempotency key.
     pub fn create_context(&self, session: SessionId, grant: Grant, options: RequestOptions) -> RequestContext {
         RequestContext::new(&self.engine, session, grant, options)
+    }
+
+    /// Runs `work` on the session's owner. If `keep_open` is false, it leaves no session open that was closed.
+    pub(crate) fn run_with_residency<F: Future>(
+        &self,
+        context: &RequestContext,
+        keep_open: Option<bool>,
+        work: impl FnOnce() -> F,
+    ) -> impl Future<Output = F::Output> {
+        match keep_open {
+            Some(false) => Either::Left(Box::pin(self.engine.visit_session(&context.session, work))),
+            _ => Either::Right(work()),
+        }
     }
 
     /// For a request that this process makes itself.

@@ -46,7 +46,8 @@ impl SessionService {
         context: &RequestContext,
         request: &StatementRequest,
     ) -> Result<Reply<StepReply>> {
-        self.router.route_to_owner(context, OwnerRequest::Query(request), || self.run_query(context, request)).await
+        let serve = || self.run_with_residency(context, request.options.keep_open, || self.run_query(context, request));
+        self.router.route_to_owner(context, OwnerRequest::Query(request), serve).await
     }
 
     pub async fn list_journal(&self, context: &RequestContext, options: &PageOptions) -> Result<Reply<StepPage>> {

@@ -1,9 +1,12 @@
 //! Finds workflows across sessions, in the order of session id and then of start.
 //!
-//! The shards index the sessions that have failed or paused workflows, so a search for those opens no other session.
+//! The shards' index names the sessions that may have a match, and has the rows of most. The others are read from their owners.
+
+use std::ops::Bound;
 
 use base64::Engine as _;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use quirelog_api::workflow::{
     FoundWorkflow, SearchOptions, SearchPage, Status, WorkflowInfo, WorkflowListOptions, WorkflowPage,
@@ -11,17 +14,19 @@ use quirelog_api::workflow::{
 use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_format::SessionId;
-use quirelog_protocol::shard::SessionFilter;
+use quirelog_protocol::shard::{Query, Reply, SearchCandidate, SessionFilter, WorkflowSearch};
+use quirelog_workflow::{build_search_terms, list_indexed_workflows};
 
 use crate::authorization::Grant;
 use crate::paging::validate_page_size;
 use crate::service::SessionService;
-use crate::sessions::fetch_statuses;
+use crate::sessions::query_shard;
 
-/// Bound the time and memory of one page, which may therefore be short or empty before the last.
-const MAX_PAGE_SESSION_COUNT: u32 = 1_000;
+/// A page visits about twice as many sessions as it has room for workflows, so it may be short or empty before the last.
+const MIN_PAGE_SESSION_COUNT: usize = 512;
+const MIN_SHARD_SESSION_COUNT: usize = 16;
 const MAX_PAGE_BYTES: usize = 4 << 20;
-const SESSION_CONCURRENCY: usize = 16;
+const SESSION_CONCURRENCY: usize = 64;
 
 #[derive(Debug)]
 pub struct SearchError {
@@ -42,16 +47,17 @@ type Position = (SessionId, Option<String>);
 impl SessionService {
     pub async fn search_workflows(&self, grant: &Grant, options: &SearchOptions) -> Result<SearchPage, SearchError> {
         let limit = validate_page_size(options.limit)? as usize;
-        let (sessions, has_more_sessions) = list_candidates(&self.engine, options, grant).await?;
+        let (sessions, has_more_sessions) = list_candidates(&self.engine, options, grant, limit).await?;
         let session_count = sessions.len();
         let mut listings = stream::iter(sessions.into_iter().enumerate())
-            .map(|(index, (session, cursor))| async move {
-                let listing = fetch_listing(self, options, &session, &cursor, limit).await;
-                (index, session, cursor, listing)
+            .map(|(index, (candidate, cursor))| async move {
+                let listing = fetch_listing(self, options, &candidate, &cursor, limit).await;
+                (index, candidate, cursor, listing)
             })
             .buffered(SESSION_CONCURRENCY);
         let (mut workflows, mut page_bytes, mut next_cursor) = (Vec::new(), 0, None);
-        while let Some((index, session, cursor, listing)) = listings.next().await {
+        while let Some((index, candidate, cursor, listing)) = listings.next().await {
+            let session = candidate.session.clone();
             let (mut page, size_bytes) = match listing {
                 Ok(listing) => listing,
                 Err(error) if index == 0 => {
@@ -65,7 +71,7 @@ impl SessionService {
             if is_overfull {
                 // The listings that are no longer polled may hold a session's lock or a permit.
                 drop(listings);
-                (page, _) = fetch_listing(self, options, &session, &cursor, remaining_count).await?;
+                (page, _) = fetch_listing(self, options, &candidate, &cursor, remaining_count).await?;
                 append_workflows(&mut workflows, &session, page.workflows);
                 next_cursor = Some(encode_cursor(&(session, page.next_cursor)));
                 break;
@@ -92,36 +98,64 @@ async fn list_candidates(
     engine: &Engine,
     options: &SearchOptions,
     grant: &Grant,
-) -> Result<(Vec<(SessionId, String)>, bool)> {
+    limit: usize,
+) -> Result<(Vec<(SearchCandidate, String)>, bool)> {
     let prefix = grant.restrict_listing(&options.prefix)?;
-    let position = (!options.cursor.is_empty()).then(|| decode_cursor(&options.cursor, &prefix)).transpose()?;
+    let (start, unfinished) =
+        match (!options.cursor.is_empty()).then(|| decode_cursor(&options.cursor, &prefix)).transpose()? {
+            Some((session, Some(cursor))) => (Bound::Included(session.clone()), Some((session, cursor))),
+            Some((session, None)) => (Bound::Excluded(session), None),
+            None => (Bound::Unbounded, None),
+        };
     let filter = match options.status {
         Some(Status::Failed) => SessionFilter::HasFailedWorkflows,
         Some(Status::Paused) => SessionFilter::HasPausedWorkflows,
         _ => SessionFilter::All,
     };
-    let after = position.as_ref().map(|(session, _)| session.clone());
-    let statuses = fetch_statuses(engine, prefix, after, filter, MAX_PAGE_SESSION_COUNT + 1).await?;
-    let has_more_sessions = statuses.len() > MAX_PAGE_SESSION_COUNT as usize;
-    let unfinished = position.and_then(|(session, cursor)| Some((session, cursor?)));
-    let following = statuses.into_iter().take(MAX_PAGE_SESSION_COUNT as usize);
-    Ok((
-        unfinished.into_iter().chain(following.map(|status| (status.session, String::new()))).collect(),
-        has_more_sessions,
-    ))
+    let (terms, includes_completed) = build_search_terms(options)?;
+    let shard_limit =
+        (2 * limit).max(MIN_PAGE_SESSION_COUNT).div_ceil(engine.list_shards().count()).max(MIN_SHARD_SESSION_COUNT);
+    let search = WorkflowSearch { prefix, start, filter, terms, includes_completed, limit: shard_limit as u32 };
+    let queries = engine.list_shards().map(|shard| query_shard(engine, shard, Query::SearchWorkflows(search.clone())));
+    let (mut candidates, mut last_ids) = (Vec::new(), Vec::new());
+    for reply in try_join_all(queries).await? {
+        let Reply::SearchCandidates(shard_candidates) = reply else {
+            return Err(Error::from_unexpected_reply("SearchWorkflows"));
+        };
+        last_ids.extend(shard_candidates.get(shard_limit - 1).map(|candidate| candidate.session.clone()));
+        candidates.extend(shard_candidates);
+    }
+    // A shard whose reply is full may have candidates between its last one and those of the others.
+    let last_id = last_ids.into_iter().min();
+    candidates.retain(|candidate| last_id.as_ref().is_none_or(|last_id| candidate.session <= *last_id));
+    candidates.sort_unstable_by(|left, right| left.session.cmp(&right.session));
+    let add_cursor = |candidate: SearchCandidate| {
+        let position = unfinished.as_ref().filter(|(session, _)| *session == candidate.session);
+        (candidate, position.map(|(_, cursor)| cursor.clone()).unwrap_or_default())
+    };
+    Ok((candidates.into_iter().map(add_cursor).collect(), last_id.is_some()))
 }
 
-/// Returns a page of the session's matching workflows, from its owner, and the size of that reply.
+/// Returns a page of the session's matching workflows, from the index or its owner, and the size of that reply.
 async fn fetch_listing(
     service: &SessionService,
     options: &SearchOptions,
-    session: &SessionId,
+    SearchCandidate { session, rows }: &SearchCandidate,
     cursor: &str,
     limit: usize,
 ) -> Result<(WorkflowPage, usize)> {
     let (status, name, journal_version) = (options.status, options.name.clone(), options.journal_version);
-    let listing =
-        WorkflowListOptions { status, name, journal_version, cursor: cursor.into(), limit: Some(limit as u32) };
+    let listing = WorkflowListOptions {
+        status,
+        name,
+        journal_version,
+        cursor: cursor.into(),
+        limit: Some(limit as u32),
+        keep_open: Some(false),
+    };
+    if let Some(rows) = rows {
+        return Ok((list_indexed_workflows(rows, &listing)?, rows.len()));
+    }
     let reply = match service.list_workflows(&service.create_internal_context(session.clone()), &listing).await {
         Ok(reply) => reply,
         // The session was deleted after the shard listed it.

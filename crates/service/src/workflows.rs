@@ -112,7 +112,8 @@ impl SessionService {
         context: &RequestContext,
         options: &WorkflowListOptions,
     ) -> Result<Reply<WorkflowPage>> {
-        let serve = || async { self.select_for_read(context).list_workflows(options).await.map(Reply::Value) };
+        let list = || async { self.select_for_read(context).list_workflows(options).await.map(Reply::Value) };
+        let serve = || self.run_with_residency(context, options.keep_open, list);
         self.router.route_to_owner(context, OwnerRequest::ListWorkflows(options), serve).await
     }
 

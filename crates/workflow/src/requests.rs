@@ -35,12 +35,21 @@ pub struct PageRange<'a> {
 }
 
 impl PageRange<'_> {
-    fn parse<T: std::str::FromStr + Default>(&self) -> Result<(T, u32)> {
+    pub(crate) fn parse<T: std::str::FromStr + Default>(&self) -> Result<(T, u32)> {
         let cursor = match self.cursor {
             "" => T::default(),
             cursor => cursor.parse().map_err(|_| Error::invalid_request(format!("invalid cursor {cursor:?}")))?,
         };
         Ok((cursor, self.limit.unwrap_or(MAX_PAGE_ROW_COUNT).clamp(1, MAX_PAGE_ROW_COUNT)))
+    }
+}
+
+pub(crate) fn check_journal_version(journal_version: Option<u32>) -> Result<()> {
+    match journal_version {
+        Some(version @ (0 | 3..)) => {
+            Err(Error::invalid_request(format!("journal_version must be 1 or 2, but is {version}")))
+        }
+        _ => Ok(()),
     }
 }
 
@@ -216,9 +225,7 @@ impl SessionWorkflows<'_> {
     }
 
     pub async fn list_workflows(&self, options: &WorkflowListOptions) -> Result<WorkflowPage> {
-        if let Some(version @ (0 | 3..)) = options.journal_version {
-            return Err(Error::invalid_request(format!("journal_version must be 1 or 2, but is {version}")));
-        }
+        check_journal_version(options.journal_version)?;
         let (after_key, limit) = PageRange { cursor: &options.cursor, limit: options.limit }.parse()?;
         let session = self.open_session().await?;
         let read = session.read(|step| match tables::has_tables(step.get_engine_connection())? {

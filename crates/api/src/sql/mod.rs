@@ -14,6 +14,8 @@ pub use value::{EncodedBlob, SqlValue};
 pub struct MigrationOptions {
     /// With `false`, the statements run on the schema as it is, for example to repair the data that fails a migration.
     pub migrate: Option<bool>,
+    /// With `false`, a session that a query has to open is closed again, as a pass over many sessions needs.
+    pub keep_open: Option<bool>,
 }
 
 /// The reply to a transaction or a query.

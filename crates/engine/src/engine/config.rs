@@ -35,6 +35,8 @@ pub struct EngineConfig {
     pub offloads_idle_sessions: bool,
     pub garbage_collection_interval: Duration,
     pub sweep_interval: Duration,
+    /// A session's workflows are indexed once they have not changed for one or two of these intervals.
+    pub workflow_index_interval: Duration,
     /// Time between two uploads of a shard's changes to the backup.
     pub backup_interval: Duration,
     /// Without it, the process cannot tell the cluster's objects from a copy of them.
@@ -65,6 +67,7 @@ impl Default for EngineConfig {
             offloads_idle_sessions: true,
             garbage_collection_interval: Duration::from_secs(2),
             sweep_interval: Duration::from_secs(900),
+            workflow_index_interval: Duration::from_secs(10),
             backup_interval: Duration::from_secs(3),
             bulk_location: None,
             receipt_directory: None,

@@ -14,6 +14,7 @@ mod refusals;
 mod session_table;
 mod snapshot_claims;
 mod supervision;
+mod visit;
 mod wake_prefetch;
 
 use std::sync::{Arc, OnceLock, Weak};
@@ -240,7 +241,7 @@ impl Engine {
         (0..self.membership.get_routes().map.settings.shard_count).map(ShardId)
     }
 
-    pub(crate) fn list_owned_slots(&self, shard: ShardId) -> Vec<SlotId> {
+    pub fn list_owned_slots(&self, shard: ShardId) -> Vec<SlotId> {
         let map = self.membership.get_routes().map.clone();
         let shard_slots = (shard.0..SLOT_COUNT).step_by(map.settings.shard_count.into());
         shard_slots

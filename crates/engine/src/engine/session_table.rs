@@ -44,6 +44,10 @@ impl SessionTable {
         Some(session.clone())
     }
 
+    pub fn contains(&self, id: &SessionId) -> bool {
+        self.slots[usize::from(id.slot().0)].lock().contains_key(id)
+    }
+
     pub async fn find_or_open(
         &self,
         id: &SessionId,

@@ -7,8 +7,8 @@ use quirelog_format::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ArchiveCommand, BulkCommand, ComparisonCommand, CreditClass, EnsembleCommand, KnownHistory, LocationVersion,
-    Precondition, Rejection, RestoreCommand, ShardSequence, WriterId,
+    ArchiveCommand, BulkCommand, ComparisonCommand, CreditClass, EnsembleCommand, IndexedWorkflows, KnownHistory,
+    LocationVersion, Precondition, Rejection, RestoreCommand, ShardSequence, WriterId,
 };
 use crate::control::ServerId;
 use crate::version::{BASE_VERSION, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION};
@@ -172,6 +172,11 @@ pub enum Command {
     DateTombstones {
         time_ms: u64,
     },
+    /// Has no effect unless the session is at that revision. Replies `Done`.
+    IndexWorkflows {
+        ownership: Ownership,
+        workflows: IndexedWorkflows,
+    },
 }
 
 impl Command {
@@ -184,6 +189,7 @@ impl Command {
             Self::Comparison(_) => BASE_VERSION,
             Self::RecordDeleteTime { .. } | Self::DateTombstones { .. } => 5,
             Self::Edit(Edit { kind: EditKind::Offload(_) | EditKind::RestoreIndex { .. }, .. }) => 5,
+            Self::IndexWorkflows { .. } => 5,
             Self::ConditionalArchive { .. } | Self::RecordDeletedKeys { .. } | Self::KeepInBulk(_) => 4,
             Self::ClaimSnapshot { .. }
             | Self::ClaimBoundSnapshot { .. }
@@ -274,6 +280,7 @@ impl Command {
             | Self::ClaimSnapshot { .. }
             | Self::ClaimBoundSnapshot { .. }
             | Self::RecordRefusal { .. }
+            | Self::IndexWorkflows { .. }
             | Self::Ensemble(_) => false,
         }
     }

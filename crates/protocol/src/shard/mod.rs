@@ -12,6 +12,7 @@ mod precondition;
 mod query;
 mod reply;
 mod tombstone;
+mod workflow_index;
 
 pub use archive::{
     ArchiveCommand, ArchiveEvent, ArchiveQuery, ArchiveStatus, Catalog, CatalogSession, Cut, CutMark, DeleteRecord,
@@ -36,3 +37,4 @@ pub use reply::{
     SessionStatus, ShardUsage,
 };
 pub use tombstone::{ShardSequence, Tombstone};
+pub use workflow_index::{IndexedWorkflows, MAX_INDEXED_ROWS_BYTES, SearchCandidate, WorkflowSearch, WorkflowTerms};

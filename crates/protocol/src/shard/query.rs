@@ -3,7 +3,7 @@
 use quirelog_format::{PackId, PinId, SessionId, SessionUid, SlotId};
 use serde::{Deserialize, Serialize};
 
-use super::{ArchiveQuery, KnownHistory, Ownership};
+use super::{ArchiveQuery, KnownHistory, Ownership, WorkflowSearch};
 use crate::control::ServerId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,6 +96,15 @@ pub enum Query {
         until_ms: u64,
         limit: u32,
     },
+    /// Replies `SearchCandidates`, in id order.
+    SearchWorkflows(WorkflowSearch),
+    /// Lists the sessions of the ascending `slots` that await an `IndexWorkflows`, starting after `after`. Replies
+    /// `UnindexedSessions`, each with its revision.
+    ListUnindexed {
+        slots: Vec<SlotId>,
+        after: Option<(SlotId, SessionUid)>,
+        limit: u32,
+    },
 }
 
 impl Query {
@@ -113,6 +122,7 @@ impl Query {
             Self::LoadSession { .. }
             | Self::GetSession(_)
             | Self::ListSessions { .. }
+            | Self::SearchWorkflows(_)
             | Self::GetUsage
             | Self::ListPins(_) => true,
             Self::CheckEpoch(_)
@@ -122,6 +132,7 @@ impl Query {
             | Self::ListColdest { .. }
             | Self::ListWaking { .. }
             | Self::ListGarbage { .. }
+            | Self::ListUnindexed { .. }
             | Self::GetPackStatuses(_)
             | Self::GetTombstone(_)
             | Self::GetDeleteTime(_)

@@ -7,8 +7,8 @@ use quirelog_format::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ArchiveStatus, ColdestSessions, Cut, HistoryStatus, Receipt, RetentionLease, RetentionStatus, ShardSequence,
-    Tombstone, WakingSession,
+    ArchiveStatus, ColdestSessions, Cut, HistoryStatus, Receipt, RetentionLease, RetentionStatus, SearchCandidate,
+    ShardSequence, Tombstone, WakingSession,
 };
 use crate::control::ServerId;
 
@@ -46,6 +46,8 @@ pub enum Reply {
     StateHash(u64),
     Coldest(ColdestSessions),
     Waking(Vec<WakingSession>),
+    SearchCandidates(Vec<SearchCandidate>),
+    UnindexedSessions(Vec<(SessionId, SessionUid, u32)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

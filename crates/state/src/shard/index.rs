@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::ops::Bound;
 
-use quirelog_format::{SessionId, SessionUid, SlotId};
+use quirelog_format::{ListingVersion, SessionId, SessionUid, SlotId};
 use quirelog_protocol::shard::get_reclaimable_bytes;
 use rustc_hash::FxHashMap;
 
@@ -14,6 +14,7 @@ use super::offload::{OffloadKey, OffloadRank};
 use super::pinned_bytes::PinnedBytes;
 use super::pressure::HOT_DATABASE_FLOOR_BYTES;
 use super::session::SessionRecord;
+use super::workflow_index::WorkflowIndex;
 
 /// Unpromoted bytes that a session may have on top of twice its size, or twice the threshold, without being due.
 pub const MERGE_SLACK_BYTES: u64 = 64 << 10;
@@ -40,6 +41,7 @@ pub struct IndexEntry {
     has_failed_workflows: bool,
     has_held_workflows: bool,
     awaits_worker: bool,
+    listing: ListingVersion,
     needs_compaction: bool,
     is_mergeable: bool,
     has_epoch_resources: bool,
@@ -78,6 +80,8 @@ impl SessionRecord {
             has_failed_workflows: self.summary.failed_count > 0,
             has_held_workflows: self.summary.is_held(),
             awaits_worker: self.summary.awaits_worker(),
+            // An earlier release stored its own version for a session that has no database.
+            listing: if self.is_visible() { self.summary.listing } else { ListingVersion::default() },
             needs_compaction: self.bytes.bulk_page_count > 2 * u64::from(self.state.page_count),
             is_mergeable: self.get_unpromoted_bytes() > 2 * self.state.size_bytes() + MERGE_SLACK_BYTES,
             has_epoch_resources: self.owner.is_some() && (!self.is_visible() || self.bytes.epoch_pack_count > 0),
@@ -103,6 +107,7 @@ pub struct SessionIndex {
     pub failed: BTreeSet<SessionId>,
     pub held: BTreeSet<SessionId>,
     pub awaiting_worker: BTreeSet<SessionId>,
+    pub workflows: WorkflowIndex,
     /// Sessions whose bulk packs hold over twice their pages.
     pub needing_compaction: BTreeSet<(SlotId, SessionUid)>,
     /// Sessions that a checkpoint and a merge of hot packs would at least halve.
@@ -150,6 +155,9 @@ impl SessionIndex {
         toggle_key(&mut self.paused, old.has_paused_workflows, new.has_paused_workflows, || id.clone());
         toggle_key(&mut self.failed, old.has_failed_workflows, new.has_failed_workflows, || id.clone());
         toggle_key(&mut self.awaiting_worker, old.awaits_worker, new.awaits_worker, || id.clone());
+        if old.listing != new.listing {
+            self.workflows.replace_version(id, uid, old.listing, new.listing);
+        }
         toggle_key(&mut self.held, old.has_held_workflows, new.has_held_workflows, || id.clone());
         toggle_key(&mut self.needing_compaction, old.needs_compaction, new.needs_compaction, || (id.slot(), uid));
         toggle_key(&mut self.mergeable, old.is_mergeable, new.is_mergeable, || (id.slot(), uid));

@@ -24,6 +24,7 @@ pub const IDLE_IMAGES_PREFIX: &[u8] = b"i";
 pub const DELETED_KEYS_PREFIX: &[u8] = b"y";
 pub const DELETE_TIME_PREFIX: &[u8] = b"w";
 pub const REFUSAL_PREFIX: &[u8] = b"f";
+pub const WORKFLOWS_PREFIX: &[u8] = b"n";
 pub const CLAIM_PREFIX: &[u8] = b"c";
 const BLOB_PREFIX: &[u8] = b"b";
 
@@ -48,6 +49,7 @@ pub enum Key {
     DeletedKeys(u64),
     DeleteTime(u64),
     Refusal(RefusalId),
+    Workflows(SessionUid),
     Claim(PinId),
 }
 
@@ -73,6 +75,7 @@ impl Key {
             DELETED_KEYS_PREFIX => Self::DeletedKeys(parse_u64(0)?),
             DELETE_TIME_PREFIX => Self::DeleteTime(parse_u64(0)?),
             REFUSAL_PREFIX => Self::Refusal((parse_u64(0)?, parse_u64(8)?)),
+            WORKFLOWS_PREFIX => Self::Workflows(SessionUid(parse_u64(0)?)),
             CLAIM_PREFIX => Self::Claim(PinId(parse_u64(0)?)),
             _ => return None,
         })
@@ -121,6 +124,10 @@ pub fn get_idle_images_key(slot: SlotId) -> Vec<u8> {
 
 pub fn get_refusal_key((session_hash, request_hash): RefusalId) -> Vec<u8> {
     [REFUSAL_PREFIX, &session_hash.to_be_bytes(), &request_hash.to_be_bytes()].concat()
+}
+
+pub fn get_workflows_key(uid: SessionUid) -> Vec<u8> {
+    [WORKFLOWS_PREFIX, &uid.0.to_be_bytes()].concat()
 }
 
 pub fn get_claim_key(pin: PinId) -> Vec<u8> {

@@ -37,6 +37,7 @@ mod snapshots;
 mod state_hash;
 mod supervisor;
 mod tail;
+mod workflow_index;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -270,6 +271,7 @@ impl ShardMachine {
             Command::Stage { ownership, pack, blob } => self.stage_blob(ownership, pack, blob)?,
             Command::Edit(edit) => return Ok(Answer::Ready(Reply::Edited(Box::new(self.edit_manifest(edit)?)))),
             Command::Release { ownership, packs } => self.release_packs(ownership, &packs)?,
+            Command::IndexWorkflows { ownership, workflows } => self.index_workflows(ownership, workflows)?,
             Command::KeepInBulk(ownership) => self.keep_in_bulk(ownership)?,
             Command::Pin { session, ttl_ms } => return self.create_pin(&session, ttl_ms),
             Command::Snapshot { session, ttl_ms } => return self.create_snapshot(&session, ttl_ms),

@@ -71,6 +71,7 @@ impl ShardMachine {
         writes.extend(self.delete_times.flush());
         writes.extend(self.refusals.flush());
         writes.extend(self.claim_table.flush());
+        writes.extend(self.index.workflows.flush());
         let mut unflushed = std::mem::take(&mut self.unflushed);
         // In the header's value, so that the version cannot be lost unnoticed.
         writes.push(match self.protocol_version {
@@ -226,6 +227,7 @@ impl ShardMachine {
         machine.end_stale_restore();
         machine.load_missing_values(storage)?;
         machine.rebuild_indexes();
+        machine.index.workflows.load_values(storage)?;
         if machine.get_totals() != expected_totals {
             return Err(report_corruption(keys::HEADER, "disagrees with the stored sessions and segments"));
         }

@@ -17,7 +17,12 @@ impl ShardMachine {
     pub fn query(&self, query: &Query) -> Result<Answer, Rejection> {
         self.require_current_history()?;
         Ok(Answer::Ready(match query {
-            Query::GetSession(_) | Query::ListSessions { .. } | Query::ListPins(_) | Query::GetTombstone(_)
+            Query::GetSession(_)
+            | Query::ListSessions { .. }
+            | Query::SearchWorkflows(_)
+            | Query::ListUnindexed { .. }
+            | Query::ListPins(_)
+            | Query::GetTombstone(_)
                 if self.is_restoring() =>
             {
                 return Err(Rejection::Restoring);
@@ -46,6 +51,10 @@ impl ShardMachine {
             }
             Query::ListWaking { slots, after, until_ms, limit } => {
                 Reply::Waking(self.list_waking(slots, *after, *until_ms, *limit as usize))
+            }
+            Query::SearchWorkflows(search) => return Ok(self.search_workflows(search)),
+            Query::ListUnindexed { slots, after, limit } => {
+                self.index.workflows.list_stale(slots, *after, *limit as usize)
             }
             Query::ListGarbage { limit } => Reply::Garbage(
                 self.garbage.iter().take(*limit as usize).map(|(&pack, &uid)| GarbageObject { uid, pack }).collect(),
@@ -116,11 +125,8 @@ impl ShardMachine {
         filter: SessionFilter,
         limit: usize,
     ) -> Vec<SessionStatus> {
-        let start = match (after, SessionId::new(prefix)) {
-            (Some(after), _) if after.as_str() >= prefix => Bound::Excluded(after.clone()),
-            (_, Ok(first_id)) => Bound::Included(first_id),
-            _ if prefix.is_empty() => Bound::Unbounded,
-            _ => return Vec::new(),
+        let Some(start) = find_listing_start(prefix, after.cloned().map_or(Bound::Unbounded, Bound::Excluded)) else {
+            return Vec::new();
         };
         let range = (start, Bound::Unbounded);
         let ids: &mut dyn Iterator<Item = &SessionId> = match filter {
@@ -170,6 +176,15 @@ impl ShardMachine {
                 needs_maintenance: maintenance_uids.contains(&uid),
             })
             .collect()
+    }
+}
+
+/// The later of `start` and the first id with `prefix`, or `None` if no id can have it.
+pub(super) fn find_listing_start(prefix: &str, start: Bound<SessionId>) -> Option<Bound<SessionId>> {
+    match &start {
+        Bound::Included(id) | Bound::Excluded(id) if id.as_str() >= prefix => Some(start),
+        _ if prefix.is_empty() => Some(Bound::Unbounded),
+        _ => SessionId::new(prefix).ok().map(Bound::Included),
     }
 }
 

@@ -10,6 +10,7 @@ use quirelog_protocol::shard::{Rejection, Reply, SessionImage};
 use super::keys::{BLOB_CHUNK_BYTES, get_chunk_key, get_event_key, get_segment_key};
 use super::session::SessionRecord;
 use super::tail::{LsnRange, decode_segment};
+use super::workflow_index::SearchRead;
 use super::{Answer, ShardMachine, ensure_valid};
 use crate::storage::{StateStorage, StorageError, decode_payload, get_required, report_corruption};
 
@@ -39,6 +40,7 @@ struct ImageRead {
 enum Read {
     Blob(BlobSource),
     Image(ImageRead),
+    Search(SearchRead),
     /// A stored chunk of the backup's queue, from an offset.
     Events {
         chunk_position: u64,
@@ -53,12 +55,17 @@ impl PendingRead {
         Self(Read::Events { chunk_position, offset })
     }
 
+    pub(super) fn from_search(read: SearchRead) -> Self {
+        Self(Read::Search(read))
+    }
+
     /// `storage` must hold every flush taken before this read was returned, and none taken after it: use a snapshot,
     /// or run reads and writes in one queue.
     pub fn resolve(self, storage: &dyn StateStorage) -> Result<Reply, StorageError> {
         match self.0 {
             Read::Blob(source) => source.read_bytes(storage).map(Reply::Blob),
             Read::Image(read) => read.resolve(storage),
+            Read::Search(read) => read.resolve(storage),
             Read::Events { chunk_position, offset } => {
                 let key = get_event_key(chunk_position);
                 let chunk = decode_payload(&key, get_required(storage, &key)?)?;
@@ -72,6 +79,7 @@ impl PendingRead {
         match &self.0 {
             Read::Blob(source) => source.list_keys(),
             Read::Image(read) => read.segment_lsns.iter().map(|&lsn| get_segment_key(read.image.uid, lsn)).collect(),
+            Read::Search(_) => Vec::new(),
             Read::Events { chunk_position, .. } => vec![get_event_key(*chunk_position)],
         }
     }

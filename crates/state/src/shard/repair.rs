@@ -71,6 +71,7 @@ impl ShardMachine {
             Some(Key::DeletedKeys(index)) => drop(self.deleted_keys.changed_indexes.insert(index)),
             Some(Key::DeleteTime(hash)) => drop(self.delete_times.changed_hashes.insert(hash)),
             Some(Key::Refusal(id)) => drop(self.refusals.changed_ids.insert(id)),
+            Some(Key::Workflows(uid)) => self.discard_indexed_workflows(uid),
             Some(Key::Claim(pin)) => drop(self.claim_table.changed_pins.insert(pin)),
             Some(Key::Tombstone(sequence)) => {
                 let id = self.tombstones.iter().find(|(_, stored)| **stored == sequence).map(|(id, _)| id.clone());

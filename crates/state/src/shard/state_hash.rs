@@ -38,7 +38,7 @@ impl SessionRecord {
     /// The term of `compute_hash` that a commit replaces.
     pub(super) fn compute_last_state_hash(&self) -> u64 {
         let DatabaseState { lsn, page_size, page_count, checksum } = self.state;
-        let WorkflowSummary { wake_at_ms, paused_count, failed_count } = self.summary;
+        let WorkflowSummary { wake_at_ms, paused_count, failed_count, listing } = self.summary;
         hash_words([
             self.uid.0,
             lsn.0,
@@ -49,6 +49,8 @@ impl SessionRecord {
             wake_at_ms.unwrap_or(0),
             paused_count.into(),
             failed_count.into(),
+            // Without a database, it depends on which release stored the session.
+            if lsn.0 > 0 { u64::from(listing.revision) << 32 | u64::from(listing.short_run_names) } else { 0 },
         ])
     }
 }

@@ -101,7 +101,11 @@ fn session_that_shrank_is_due_for_compaction() {
 fn listing_pages_by_prefix_and_filter() {
     let mut shard = Shard::new();
     for (id, paused_count, failed_count) in [("a", 1, 0), ("b", 0, 0), ("b1", 1, 0), ("b2", 0, 1), ("c", 1, 1)] {
-        commit_summary(&mut shard, id, WorkflowSummary { wake_at_ms: None, paused_count, failed_count });
+        commit_summary(
+            &mut shard,
+            id,
+            WorkflowSummary { wake_at_ms: None, paused_count, failed_count, ..Default::default() },
+        );
     }
     commit_summary(&mut shard, "c", WorkflowSummary::default());
     let list_ids = |prefix: &str, after: Option<&str>, filter, limit| -> Vec<String> {

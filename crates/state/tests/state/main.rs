@@ -23,3 +23,4 @@ mod purges;
 mod shard_versions;
 mod stale_archive_state;
 mod tombstones;
+mod workflow_index;

@@ -1,7 +1,8 @@
 //! Log entries carry no version, so a change to a command must raise the protocol version, which keeps the command out
 //! of the logs until every member has it.
 
-use quirelog_format::{Compression, Tier};
+use quirelog_format::{Compression, ListingVersion, StoredSchedule, Tier, WorkflowSummary};
+use quirelog_protocol::codec::{decode_message, encode_message};
 use quirelog_protocol::control::{ChangeSubject, ControlCommand};
 use quirelog_protocol::crash::{CodeEvent, CodeUnit, CrashCommand};
 use quirelog_protocol::shard::{
@@ -55,6 +56,7 @@ fn trace_command_schema() -> serde_reflection::Result<Registry> {
     let mut tracer = Tracer::new(TracerConfig::default().default_string_value("session".to_owned()));
     tracer.trace_simple_type::<Tier>()?;
     tracer.trace_simple_type::<Compression>()?;
+    tracer.trace_simple_type::<StoredSchedule>()?;
     tracer.trace_simple_type::<CreditClass>()?;
     tracer.trace_simple_type::<EditKind>()?;
     tracer.trace_simple_type::<NewPack>()?;
@@ -96,6 +98,9 @@ fn trace_released_schema(protocol_version: u32, variant_counts: &[(&str, u32)]) 
             variants.values_mut().filter(|variant| protocol_version == 2 && variant.name == "DeleteWithoutTombstone");
         renamed_variants.for_each(|variant| variant.name = "Delete".to_owned());
     }
+    // `released_summaries_keep_their_encoding` shows that this field still has the encoding of its released type.
+    let Some(ContainerFormat::Struct(fields)) = schema.get_mut("WorkflowSummary") else { panic!("expected a struct") };
+    fields[0].value = Format::Option(Box::new(Format::U64));
     let (mut released_schema, mut names) = (Registry::new(), vec!["Command", "ControlCommand"]);
     while let Some(name) = names.pop() {
         // `ControlCommand` contains itself.
@@ -109,6 +114,17 @@ fn trace_released_schema(protocol_version: u32, variant_counts: &[(&str, u32)]) 
         result.unwrap();
     }
     released_schema
+}
+
+#[test]
+fn released_summaries_keep_their_encoding() {
+    for wake_at_ms in [None, Some(0), Some(u64::MAX)] {
+        let bytes = encode_message(&(wake_at_ms, 1_u32, 2_u32));
+        let summary =
+            WorkflowSummary { wake_at_ms, paused_count: 1, failed_count: 2, listing: ListingVersion::RELEASED };
+        assert_eq!(decode_message::<WorkflowSummary>(&bytes).unwrap(), summary);
+        assert_eq!(encode_message(&summary), bytes);
+    }
 }
 
 #[test]

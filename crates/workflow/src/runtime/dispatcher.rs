@@ -67,7 +67,7 @@ async fn postpone_expiry(session: &Session) -> Result<()> {
         let previous_summary = step.summary();
         tables::update_summary(step)?;
         // A summary is committed only with a change of the database.
-        if step.summary() == previous_summary {
+        if step.summary().wake_at_ms == previous_summary.wake_at_ms {
             Ok(())
         } else {
             lifecycle::allocate_key(step.get_engine_connection()).map(drop)

@@ -14,6 +14,7 @@ mod executor;
 mod hang;
 mod import_pause;
 mod inbox_index;
+mod indexer;
 mod loader;
 mod recorder;
 mod resumption;
@@ -81,6 +82,7 @@ impl Runtime {
     pub fn spawn_tasks(self: &Arc<Self>) {
         self.engine
             .spawn_task(&tokio::runtime::Handle::current(), |_| resumption::resume_matching_workflows(self.clone()));
+        self.engine.spawn_task(&tokio::runtime::Handle::current(), indexer::index_idle_sessions);
     }
 
     /// Whether a worker runs the workflow `name` for `session`, or has done so recently.

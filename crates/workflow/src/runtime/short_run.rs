@@ -248,7 +248,7 @@ impl ShortRun {
             journal::append_entry(step.get_engine_connection(), journal, index, entry, time_ms)?;
         }
         step.append_journal("workflow_start", &request.id)?;
-        tables::update_summary(step)?;
+        tables::update_summary_after_short_run(step, &request.name)?;
         Ok(WorkflowInfo {
             id: request.id.clone(),
             name: request.name.clone(),

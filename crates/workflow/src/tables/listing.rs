@@ -110,6 +110,28 @@ pub fn list_workflows(
     })
 }
 
+/// Returns every workflow that has not completed, each with its key, in the order in which they were started.
+pub fn list_incomplete(step: &Step<'_>) -> Result<Vec<(i64, WorkflowInfo)>> {
+    let (db, is_held) = (step.get_engine_connection(), step.summary().is_held());
+    let mut statement =
+        db.prepare_cached(select_info!("NULL", "status != 'completed' AND +id IS NOT NULL ORDER BY +key"))?;
+    let rows = statement
+        .query_map([journal::read_last_version_1_key(db)?], |row| Ok((row.get(7)?, convert_row(row, is_held)?)))?;
+    rows.map(|row| row.map_err(Into::into).and_then(|(key, row)| Ok((key, add_warning(db, row)?)))).collect()
+}
+
+/// Returns the status and name of up to `limit` of the completed workflows, or of the others.
+pub fn list_names(db: &Connection, is_completed: bool, limit: usize) -> Result<Vec<(Status, String)>> {
+    // The literal conditions select the partial indexes.
+    let sql = match is_completed {
+        true => "SELECT status, name FROM _quirelog_workflows WHERE status = 'completed' AND +id IS NOT NULL LIMIT ?1",
+        false => {
+            "SELECT status, name FROM _quirelog_workflows WHERE status != 'completed' AND +id IS NOT NULL LIMIT ?1"
+        }
+    };
+    Ok(db.prepare_cached(sql)?.query_map([limit as i64], |row| row.try_into())?.collect::<Result<_, _>>()?)
+}
+
 pub fn list_journal(db: &Connection, journal_key: i64, first_index: u32, limit: u32) -> Result<JournalPage> {
     let mut entries = Vec::new();
     for stored in journal::read_entries(db, journal::find_journal(db, journal_key)?, first_index, limit)? {

@@ -67,7 +67,21 @@ pub fn update_summary(step: &mut Step<'_>) -> Result<()> {
     let call_check = if has_calls_table { calls::find_next_check(step.get_engine_connection())? } else { None };
     let wake_at_ms = [workflow_wake, expiry, outbox_wake, call_check].into_iter().flatten().map(|time| time.0).min();
     let wake_at_ms = if step.summary().is_held() { step.summary().wake_at_ms } else { wake_at_ms };
-    step.set_summary(WorkflowSummary { wake_at_ms, paused_count, failed_count });
+    step.set_summary(WorkflowSummary {
+        wake_at_ms,
+        paused_count,
+        failed_count,
+        listing: step.summary().listing.advance(),
+    });
+    Ok(())
+}
+
+/// As `update_summary`, if the step's only change to the workflows is a completed one of `name`. The index stays valid.
+pub fn update_summary_after_short_run(step: &mut Step<'_>, name: &str) -> Result<()> {
+    let mut listing = step.summary().listing;
+    listing.short_run_names |= crate::search_index::hash_completed_name(name);
+    update_summary(step)?;
+    step.set_summary(WorkflowSummary { listing, ..step.summary() });
     Ok(())
 }
 
@@ -112,7 +126,7 @@ fn read_outcome(row: &Row<'_>, error_index: usize) -> rusqlite::Result<super::en
     }
 }
 
-fn build_corruption_error(detail: impl std::fmt::Display) -> Error {
+pub fn build_corruption_error(detail: impl std::fmt::Display) -> Error {
     Error::internal(format!("invalid workflow tables: {detail}"))
 }
 

@@ -256,7 +256,7 @@ pub async fn query_sessions(
     sql: &str,
     skips_migrations: bool,
 ) -> anyhow::Result<()> {
-    let path = if skips_migrations { "/query?migrate=false" } else { "/query" };
+    let path = if skips_migrations { "/query?keep_open=false&migrate=false" } else { "/query?keep_open=false" };
     let visit = async |id: &str| {
         let request = client.session(id).build_request(Method::POST, path)?;
         let request = request.with_body(json!({"statements": [Statement::new(sql)]}));

@@ -170,7 +170,8 @@ impl ShardMachine {
     }
 
     fn build_catalog(&mut self, time_ms: u64) -> Catalog {
-        let sessions = self.uids_by_id.values().map(|uid| self.sessions.load(uid)).filter(|session| session.is_visible());
+        let sessions =
+            self.uids_by_id.values().map(|uid| self.sessions.load(uid)).filter(|session| session.is_visible());
         let sessions = sessions.map(|session| (session.id.clone(), session.state.lsn, session.get_image_version()));
         let (sessions, reuses_images) = (sessions.collect::<Vec<_>>(), self.follows_rule(Rule::ReuseIdleImages));
         let sessions = sessions.into_iter().map(|(id, lsn, version)| {

@@ -1,0 +1,17 @@
+//! Work that passes over many sessions, and must not leave them open in place of the busy ones.
+
+use quirelog_format::SessionId;
+
+use super::Engine;
+
+impl Engine {
+    /// Runs `work`. If that has opened the session `id`, it is closed again unless something else is using it.
+    pub async fn visit_session<F: Future>(&self, id: &SessionId, work: impl FnOnce() -> F) -> F::Output {
+        let was_open = self.sessions.contains(id);
+        let output = work().await;
+        if !was_open && let Some(session) = self.sessions.find(id, 0) {
+            self.close_if_unused(session).await;
+        }
+        output
+    }
+}
