@@ -37,6 +37,8 @@ pub enum Record {
 pub struct Catalog {
     file: Arc<File>,
     pub buckets: BTreeMap<String, BTreeMap<String, Object>>,
+    pub object_count: u64,
+    pub stored_bytes: u64,
     pub overwrite_count: u64,
     last_content_hashes: HashMap<(String, String), u64>,
 }
@@ -54,6 +56,8 @@ impl Catalog {
         let mut catalog = Self {
             file: Arc::new(file),
             buckets: BTreeMap::new(),
+            object_count: 0,
+            stored_bytes: 0,
             overwrite_count: 0,
             last_content_hashes: HashMap::new(),
         };
@@ -91,8 +95,12 @@ impl Catalog {
         self.buckets.values().flat_map(BTreeMap::values)
     }
 
-    pub fn iterate_counted_objects(&self) -> impl Iterator<Item = &Object> {
-        self.buckets.values().flatten().filter(|(key, _)| is_counted_key(key)).map(|(_, object)| object)
+    fn update_totals(&mut self, key: &str, added_bytes: Option<u64>, removed: Option<&Object>) {
+        if is_counted_key(key) {
+            self.object_count = self.object_count + u64::from(added_bytes.is_some()) - u64::from(removed.is_some());
+            self.stored_bytes =
+                self.stored_bytes + added_bytes.unwrap_or(0) - removed.map_or(0, |object| object.size_bytes);
+        }
     }
 
     fn apply(&mut self, record: Record) -> Option<Object> {
@@ -106,9 +114,16 @@ impl Catalog {
                 let previous_hash = self.last_content_hashes.insert((bucket.clone(), key.clone()), object.content_hash);
                 let is_overwrite = previous_hash.is_some_and(|hash| hash != object.content_hash);
                 self.overwrite_count += u64::from(is_overwrite && is_counted_key(&key));
-                self.buckets.entry(bucket).or_default().insert(key, object)
+                let size_bytes = object.size_bytes;
+                let replaced = self.buckets.entry(bucket).or_default().insert(key.clone(), object);
+                self.update_totals(&key, Some(size_bytes), replaced.as_ref());
+                replaced
             }
-            Record::Delete { bucket, key } => self.buckets.get_mut(&bucket)?.remove(&key),
+            Record::Delete { bucket, key } => {
+                let removed = self.buckets.get_mut(&bucket)?.remove(&key);
+                self.update_totals(&key, None, removed.as_ref());
+                removed
+            }
         }
     }
 }

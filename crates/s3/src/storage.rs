@@ -101,8 +101,8 @@ impl Storage {
     pub fn get_stats(&self) -> Stats {
         let catalog = self.catalog.lock();
         Stats {
-            object_count: catalog.iterate_counted_objects().count() as u64,
-            stored_bytes: catalog.iterate_counted_objects().map(|object| object.size_bytes).sum(),
+            object_count: catalog.object_count,
+            stored_bytes: catalog.stored_bytes,
             overwrite_count: catalog.overwrite_count,
             ..*self.request_stats.lock()
         }

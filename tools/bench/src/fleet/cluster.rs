@@ -131,7 +131,7 @@ impl FleetCluster {
     }
 
     /// The first process to join may get every slot, and the others get theirs gradually.
-    async fn wait_until_balanced(&self) -> anyhow::Result<()> {
+    pub async fn wait_until_balanced(&self) -> anyhow::Result<()> {
         let deadline = Instant::now() + BALANCE_TIMEOUT;
         while !self.is_balanced().await? {
             ensure!(Instant::now() < deadline, "the slots are not balanced after {BALANCE_TIMEOUT:?}");

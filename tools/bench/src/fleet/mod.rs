@@ -10,6 +10,7 @@ mod hot_budget;
 mod large_ledger;
 mod ledger;
 pub(crate) mod ledger_file;
+mod million;
 mod monitor;
 mod node_failure;
 mod one_ledger;
@@ -51,6 +52,8 @@ pub enum FleetCommand {
     Backup(backup::BackupOptions),
     /// Make many timers due in the same second under the fleet workload
     Timers(timers::TimersOptions),
+    /// Wake, search and close the month of a million ledgers, most of them offloaded
+    Million(Box<million::MillionOptions>),
     /// Generate a part of the load of a fleet scenario that was started with --generators
     Generator(remote_generator::GeneratorOptions),
 }
@@ -69,6 +72,7 @@ pub async fn run_fleet_command(command: FleetCommand) -> anyhow::Result<()> {
         FleetCommand::StorageCost(options) => storage_cost::run_scenario(options).await,
         FleetCommand::StoreRebuild(options) => store_rebuild::run_scenario(options).await,
         FleetCommand::Backup(options) => backup::run_scenario(options).await,
+        FleetCommand::Million(options) => million::run_scenario(*options).await,
         FleetCommand::Timers(options) => timers::run_scenario(options).await,
     }
 }

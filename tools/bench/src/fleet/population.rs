@@ -16,7 +16,6 @@ use super::schema::build_clone_migrations;
 pub const CONCURRENT_LEDGERS_PER_SERVER: usize = 16;
 const CONCURRENT_TEMPLATE_COUNT: usize = 4;
 const MIN_SMALL_SIZE_BYTES: f64 = (64 << 10) as f64;
-const MAX_SMALL_SIZE_BYTES: f64 = (2 << 20) as f64;
 const SMALL_SIZE_COUNT: u32 = 10;
 const CACHE_CHECK_INVOICE_COUNT: i64 = 10_000;
 /// Below the 40 random bytes in each of those invoices, which no compression removes.
@@ -31,6 +30,9 @@ pub struct PopulationOptions {
     /// Number of large ledgers
     #[arg(long, value_name = "COUNT", default_value_t = 150, value_parser = clap::value_parser!(u32).range(1..))]
     pub large_ledgers: u32,
+    /// The sizes of the small ledgers are spread between 64KiB and this
+    #[arg(long, value_name = "SIZE", value_parser = parse_size_bytes, default_value = "2MiB")]
+    max_small_size: u64,
     /// Sizes of the large ledgers, in equal numbers. Each size has a file with sequential keys and one with random keys
     #[arg(long, value_name = "SIZE", value_delimiter = ',', value_parser = parse_size_bytes, default_value = "300MiB,1350MiB,6GiB")]
     large_sizes: Vec<u64>,
@@ -48,7 +50,7 @@ impl PopulationOptions {
         // The midpoints of equal parts of the log-uniform range.
         let compute_small_size = |index: u32| {
             let exponent = (f64::from(index) + 0.5) / f64::from(SMALL_SIZE_COUNT);
-            (MIN_SMALL_SIZE_BYTES * (MAX_SMALL_SIZE_BYTES / MIN_SMALL_SIZE_BYTES).powf(exponent)) as u64
+            (MIN_SMALL_SIZE_BYTES * (self.max_small_size as f64 / MIN_SMALL_SIZE_BYTES).powf(exponent)) as u64
         };
         let (ledger_count, sizes_bytes) = match is_large {
             true => (self.large_ledgers as usize, self.large_sizes.clone()),
@@ -146,7 +148,7 @@ async fn create_clone(
     Ok(ledger)
 }
 
-async fn has_session(cluster: &FleetCluster, session_id: &str) -> anyhow::Result<bool> {
+pub async fn has_session(cluster: &FleetCluster, session_id: &str) -> anyhow::Result<bool> {
     match cluster.client.session(session_id).get_status().await {
         Err(error) if error.code() == Some("not_found") => Ok(false),
         result => Ok(result.map(|_| true)?),

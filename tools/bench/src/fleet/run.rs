@@ -41,7 +41,7 @@ pub struct FleetOptions {
     #[command(flatten)]
     pub cluster: FleetClusterOptions,
     #[command(flatten)]
-    population: PopulationOptions,
+    pub population: PopulationOptions,
     /// Steps per second
     #[arg(long, default_value_t = 1_000.0)]
     pub rate: f64,
@@ -105,10 +105,19 @@ pub struct Fleet {
 impl Fleet {
     pub async fn create(scenario_name: &str, options: &FleetOptions) -> anyhow::Result<(FleetCluster, Arc<Self>)> {
         let mut cluster = FleetCluster::start(&options.cluster, configure_retention).await?;
+        let fleet = Self::create_in_cluster(scenario_name, &mut cluster, options).await?;
+        Ok((cluster, fleet))
+    }
+
+    pub async fn create_in_cluster(
+        scenario_name: &str,
+        cluster: &mut FleetCluster,
+        options: &FleetOptions,
+    ) -> anyhow::Result<Arc<Self>> {
         cluster.bulk.set_faults(FaultSettings::default()).await?;
-        let ledgers = create_ledgers(&cluster, &options.cluster, &options.population).await?;
+        let ledgers = create_ledgers(cluster, &options.cluster, &options.population).await?;
         cluster.prepare_for_load().await?;
-        check_clones_share_no_cache(&cluster, &options.population).await?;
+        check_clones_share_no_cache(cluster, &options.population).await?;
         cluster.bulk.set_faults(build_normal_bulk_settings()).await?;
         let total_gib =
             ledgers.iter().map(|ledger| ledger.file.size_bytes as f64).sum::<f64>() / BYTES_PER_MIB / 1024.0;
@@ -150,7 +159,7 @@ impl Fleet {
             max_in_flight_count: options.max_in_flight,
             plot_path,
         };
-        Ok((cluster, Arc::new(fleet)))
+        Ok(Arc::new(fleet))
     }
 
     pub fn get_time_s(&self) -> f64 {
