@@ -23,6 +23,11 @@ pub struct RestorePlan {
     pub(crate) shards: Vec<ShardPlan>,
     /// Whether the plan was created without a limit on the cut's time.
     pub(crate) is_for_latest: bool,
+    /// Restores the sessions that clients ask for first, and lets each open at once, so that its first commit does not wait
+    /// for the other sessions. It is off by default, because the steps taken meanwhile are in no backup until the restore has
+    /// finished, and a restore whose source still runs can fail for good. Turn it on when the source is lost or stopped.
+    /// See journal/restore-on-demand.md.
+    pub opens_on_demand: bool,
 }
 
 pub(crate) struct ShardPlan {
@@ -305,6 +310,14 @@ impl ShardFold {
 }
 
 impl ShardPlan {
+    /// Returns a plan without sessions, which reads the chains of this one through `bucket`.
+    pub fn create_reader(&self, bucket: Bucket) -> Self {
+        let (chains, tombstones, omitted_sessions, omitted_changes) = Default::default();
+        let mut archive = self.archive.clone();
+        archive.bucket = bucket;
+        Self { archive, chains, tombstones, omitted_sessions, omitted_changes, ..*self }
+    }
+
     pub fn iterate_batches(&self) -> impl Iterator<Item = &[Chain]> {
         let mut remaining_chains = &self.chains[..];
         std::iter::from_fn(move || {
@@ -360,7 +373,7 @@ impl RestorePlan {
             Ok::<_, Error>(plan)
         });
         let point = RestorePoint { source, cut: Cut { number: filter.limit.number, time_ms } };
-        Ok(Self { point, shards: try_join_all(plans).await?, is_for_latest })
+        Ok(Self { point, shards: try_join_all(plans).await?, is_for_latest, opens_on_demand: false })
     }
 
     /// The earliest time limit that selects this cut. If a shard has not confirmed it, a limit that selects an earlier one.

@@ -1,6 +1,9 @@
 //! Fills an empty cluster from a plan. It only reads the source's objects: bulk packs are copied to the new cluster's keys.
 
+mod on_demand;
+
 use std::collections::BTreeMap;
+use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures::future::try_join_all;
@@ -15,6 +18,7 @@ use quirelog_protocol::shard::{
 use quirelog_protocol::{Store, StoreError};
 use tokio::sync::Semaphore;
 
+use self::on_demand::OnDemandShard;
 use crate::chain::Chain;
 use crate::orphans::delete_orphan_packs;
 use crate::plan::ShardPlan;
@@ -119,7 +123,7 @@ impl RestorePlan {
         Ok(())
     }
 
-    /// No session opens until every shard is complete. `report_progress` gets each finished part of `get_size_bytes`.
+    /// No session opens until every shard is complete, unless `opens_on_demand`. `report_progress` gets each finished part of `get_size_bytes`.
     /// Returns one line for each session that is left out because a bulk object of it is lost.
     pub async fn restore_cluster(
         &self,
@@ -162,7 +166,25 @@ impl RestorePlan {
         try_join_all(incomplete_shards.iter().map(begin)).await?;
         let restores: Vec<_> = incomplete_shards.iter().map(|shard| target.restore_shard(shard)).collect();
         let restores = stream::iter(restores).buffer_unordered(SHARD_CONCURRENCY);
-        let mut omissions: Omissions = restores.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
+        let early_omissions = Mutex::default();
+        let on_demand_target = Target { copy_permits: Semaphore::new(COPY_CONCURRENCY), ..target };
+        let on_demand = async {
+            if let Some(first) = incomplete_shards.first().filter(|_| self.opens_on_demand) {
+                let bucket = Bucket::new(first.archive.bucket.store.clone());
+                let shards = incomplete_shards.iter().map(|plan| OnDemandShard::new(plan, bucket.clone()));
+                let tasks: Vec<_> =
+                    shards.map(|shard| on_demand_target.serve_requests(shard, &early_omissions)).collect();
+                try_join_all(tasks).await?;
+            }
+            std::future::pending().await
+        };
+        let shard_omissions: Vec<_> = tokio::select! {
+            biased;
+            result = on_demand => result,
+            result = restores.try_collect() => result,
+        }?;
+        let mut omissions = early_omissions.into_inner().unwrap_or_else(PoisonError::into_inner);
+        omissions.extend(shard_omissions.into_iter().flatten());
         report_omissions(omissions.values().cloned().collect());
         try_join_all(unfinished_shards.iter().map(|shard| target.prepare_shard(shard, &omissions))).await?;
         quirelog_faults::reach("restore.copied");
@@ -182,6 +204,11 @@ impl ShardPlan {
     fn get_id(&self) -> ShardId {
         self.archive.layout.shard
     }
+
+    /// The packs of a cut that has expired are not lost, and a later cut has their sessions.
+    async fn check_cut_after_omission(&self) -> Result<()> {
+        self.check_retention(EXPIRY_TIMEOUT, "restore").await
+    }
 }
 
 impl Target<'_> {
@@ -193,25 +220,11 @@ impl Target<'_> {
         let mut omissions = Omissions::new();
         self.add_tombstones(plan, plan.tombstones.clone().into_iter().collect()).await?;
         for chains in plan.iterate_batches() {
-            let LoadedImages { images, lost_sessions } = plan.load_unpurged_images(chains).await?;
-            if images.len() + lost_sessions.len() < chains.len() {
-                return Err(Error::Refused(
-                    "a session was purged during the restore; repeat it to continue".to_owned(),
-                ));
-            }
-            omissions
-                .extend(lost_sessions.iter().map(|(uid, session, error)| (*uid, describe_omission(session, error))));
-            // A serving process that starts now expects an object for each bulk pack that a shard has.
-            let copies: Vec<_> = images.iter().map(|image| self.copy_session_packs(plan, image)).collect();
-            omissions.extend(try_join_all(copies).await?.into_iter().flatten());
-            let images: Vec<_> = images.into_iter().filter(|image| !omissions.contains_key(&image.uid)).collect();
-            let restores = stream::iter(images).map(|image| self.restore_session(image));
-            restores.buffer_unordered(SESSION_CONCURRENCY).try_collect::<()>().await?;
+            omissions.extend(self.restore_batch(plan, chains).await?);
             (self.report_progress)(chains.iter().map(|chain| chain.get_size_bytes()).sum());
         }
-        // The packs of a cut that has expired are not lost, and a later cut has their sessions.
         if !omissions.is_empty() {
-            plan.check_retention(EXPIRY_TIMEOUT, "restore").await?;
+            plan.check_cut_after_omission().await?;
         }
         let lost_chains = plan.chains.iter().filter(|chain| omissions.contains_key(&chain.uid));
         let omitted_sessions = lost_chains.map(|chain| (&chain.uid, &chain.session)).chain(&plan.omitted_sessions);
@@ -220,6 +233,21 @@ impl Target<'_> {
             omitted_sessions.map(|(uid, session)| (session.clone(), ShardSequence::from_omitted_uid(*uid)));
         self.add_tombstones(plan, tombstones.collect()).await?;
         Ok(omissions)
+    }
+
+    async fn restore_batch(&self, plan: &ShardPlan, chains: &[Chain]) -> Result<Omissions> {
+        let LoadedImages { images, lost_sessions } = plan.load_unpurged_images(chains).await?;
+        if images.len() + lost_sessions.len() < chains.len() {
+            return Err(Error::Refused("a session was purged during the restore; repeat it to continue".to_owned()));
+        }
+        let mut omissions: Omissions =
+            lost_sessions.iter().map(|(uid, session, error)| (*uid, describe_omission(session, error))).collect();
+        // A serving process that starts now expects an object for each bulk pack that a shard has.
+        let copies: Vec<_> = images.iter().map(|image| self.copy_session_packs(plan, image)).collect();
+        omissions.extend(try_join_all(copies).await?.into_iter().flatten());
+        let images: Vec<_> = images.into_iter().filter(|image| !omissions.contains_key(&image.uid)).collect();
+        let restores = stream::iter(images).map(|image| self.restore_session(image));
+        restores.buffer_unordered(SESSION_CONCURRENCY).try_collect::<()>().await.map(|()| omissions)
     }
 
     async fn add_tombstones(&self, plan: &ShardPlan, tombstones: Vec<(SessionId, ShardSequence)>) -> Result<()> {
@@ -260,9 +288,11 @@ impl Target<'_> {
         }
         // The backup of a history of this cluster that a forced recovery lost names the packs of the sessions that it
         // created, whose uids follow the cut.
-        let is_purged = |uid: SessionUid| {
-            uid.sequence() <= plan.mark.last_sequence.0
-                && plan.chains.binary_search_by_key(&uid, |chain| chain.uid).is_err()
+        // An admitted session may have dropped a pack that was copied again afterwards.
+        let admitted_ids = self.list_admitted_ids(plan.get_id()).await?;
+        let is_purged = |uid: SessionUid| match plan.chains.binary_search_by_key(&uid, |chain| chain.uid) {
+            Ok(index) => admitted_ids.contains(&plan.chains[index].session),
+            Err(_) => uid.sequence() <= plan.mark.last_sequence.0,
         };
         delete_orphan_packs(self.store, &plan.archive.bucket, self.cluster, plan.get_id(), is_purged).await
     }
@@ -297,7 +327,16 @@ impl Target<'_> {
         }
     }
 
+    /// An admitted session may have changed in any way since it was complete, so the shard may reject its parts.
     async fn restore_session(&self, image: SessionImage) -> Result<()> {
+        let (id, shard) = (image.session.clone(), image.uid.shard());
+        match self.add_session(image).await {
+            Err(Error::Store(StoreError::Rejected(_))) if self.list_admitted_ids(shard).await?.contains(&id) => Ok(()),
+            result => result,
+        }
+    }
+
+    async fn add_session(&self, image: SessionImage) -> Result<()> {
         let SessionImage { session, uid, manifest, tail, summary, blobs, .. } = image;
         self.submit(uid.shard(), RestoreCommand::AddSession { session, uid, manifest, summary }).await?;
         for (pack, blob) in blobs.into_iter().filter(|(_, blob)| !blob.is_empty()) {

@@ -226,7 +226,7 @@ pub enum ArchiveCommand {
 /// Fills an empty shard from a backup. Applying any of them twice is safe, so an interrupted restore can be repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RestoreCommand {
-    /// No session opens until `Finish`. The shard's ids move to `generation`, above all of those of the source.
+    /// No session opens until `Finish` or its `Admit`. The shard's ids move to `generation`, above all of those of the source.
     Begin {
         point: RestorePoint,
         generation: u64,
@@ -259,6 +259,13 @@ pub enum RestoreCommand {
         first_index: u64,
         records: Vec<DeleteRecord>,
     },
+    /// Lets the id open before `Finish`. Its session must be complete at `state`, and is removed if that is `None`. Later
+    /// commands of the restore change nothing under the id, and those that would add to it may be rejected.
+    Admit {
+        session: SessionId,
+        state: Option<(SessionUid, Lsn)>,
+        tombstone: Option<ShardSequence>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -285,7 +292,7 @@ pub enum RestoreStage {
 }
 
 impl RestoreStage {
-    /// Whether the shard opens no session.
+    /// Whether the shard opens no session that is not admitted.
     pub fn is_incomplete(self) -> bool {
         matches!(self, Self::Restoring(_) | Self::Awaiting | Self::Recovered { .. })
     }
@@ -339,6 +346,10 @@ pub enum ArchiveQuery {
     /// Replies `Done` if the incarnation `uid` was deleted at version 4, so that `RetentionStatus::unarchived_deletes` covers
     /// its successors, and otherwise `NotFound`.
     CheckDeleteRecord { session: SessionId, uid: SessionUid },
+    /// Replies `SessionIds` with some of those for which the shard has refused a command during its restore.
+    ListRequestedSessions,
+    /// Replies `SessionIds` with those of each `RestoreCommand::Admit`, until the restore has finished.
+    ListAdmittedSessions,
 }
 
 /// What keeps history beyond the retention.

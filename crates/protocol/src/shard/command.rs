@@ -189,7 +189,7 @@ impl Command {
             Self::Comparison(_) => BASE_VERSION,
             Self::RecordDeleteTime { .. } | Self::DateTombstones { .. } => 5,
             Self::Edit(Edit { kind: EditKind::Offload(_) | EditKind::RestoreIndex { .. }, .. }) => 5,
-            Self::IndexWorkflows { .. } => 5,
+            Self::IndexWorkflows { .. } | Self::Archive(ArchiveCommand::Restore(RestoreCommand::Admit { .. })) => 5,
             Self::ConditionalArchive { .. } | Self::RecordDeletedKeys { .. } | Self::KeepInBulk(_) => 4,
             Self::ClaimSnapshot { .. }
             | Self::ClaimBoundSnapshot { .. }

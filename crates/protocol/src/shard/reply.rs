@@ -46,6 +46,7 @@ pub enum Reply {
     StateHash(u64),
     Coldest(ColdestSessions),
     Waking(Vec<WakingSession>),
+    SessionIds(Vec<SessionId>),
     SearchCandidates(Vec<SearchCandidate>),
     UnindexedSessions(Vec<(SessionId, SessionUid, u32)>),
 }

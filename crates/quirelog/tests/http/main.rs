@@ -42,6 +42,7 @@ mod released_workflows;
 mod request_copies;
 mod request_forms;
 mod restore;
+mod restore_on_demand;
 mod restore_plans;
 mod reused_ids;
 mod security;

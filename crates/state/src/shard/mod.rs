@@ -44,8 +44,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use quirelog_format::{PackId, PinId, SessionId, SessionUid, ShardId, SlotId};
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{
-    Command, DeleteRecord, IncarnationKeys, LeaderCommand, LocationVersion, Rejection, Reply, RetentionChange,
-    ShardSequence, StateHashes,
+    Command, DeleteRecord, IncarnationKeys, LeaderCommand, LocationVersion, OpenRequest, Rejection, Reply,
+    RetentionChange, ShardSequence, StateHashes,
 };
 use quirelog_protocol::version::VersionRange;
 use rustc_hash::FxHashMap;
@@ -232,10 +232,13 @@ impl ShardMachine {
                 return Err(Rejection::Fenced { last_lsn: None });
             }
             Command::AtLocation { command, .. } => return self.apply_command((*command).into()),
-            Command::Open(_) | Command::Pin { .. } | Command::Snapshot { .. } | Command::ClaimedSnapshot { .. }
-                if self.is_restoring() =>
+            Command::Open(OpenRequest { session, .. })
+            | Command::Pin { session, .. }
+            | Command::Snapshot { session, .. }
+            | Command::ClaimedSnapshot { session, .. }
+                if self.awaits_restore(&session) =>
             {
-                return Err(Rejection::Restoring);
+                return Err(self.request_early_open(session));
             }
             Command::Archive(command) => return self.apply_archive_command(command).map(Answer::Ready),
             Command::ConditionalArchive { precondition, command } => {

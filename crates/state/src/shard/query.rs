@@ -17,12 +17,10 @@ impl ShardMachine {
     pub fn query(&self, query: &Query) -> Result<Answer, Rejection> {
         self.require_current_history()?;
         Ok(Answer::Ready(match query {
-            Query::GetSession(_)
-            | Query::ListSessions { .. }
-            | Query::SearchWorkflows(_)
-            | Query::ListUnindexed { .. }
-            | Query::ListPins(_)
-            | Query::GetTombstone(_)
+            Query::GetSession(id) | Query::ListPins(id) | Query::GetTombstone(id) if self.awaits_restore(id) => {
+                return Err(Rejection::Restoring);
+            }
+            Query::ListSessions { .. } | Query::SearchWorkflows(_) | Query::ListUnindexed { .. }
                 if self.is_restoring() =>
             {
                 return Err(Rejection::Restoring);

@@ -41,6 +41,8 @@ pub(super) enum Rule {
     RecordColdness,
     /// Every base copied every session.
     ReuseIdleImages,
+    /// A shard kept no trace of the commands that it refused during a restore.
+    EarlyOpens,
 }
 
 impl Rule {
@@ -54,7 +56,7 @@ impl Rule {
             | Self::ImageIntervalByPages
             | Self::HoldOneSession
             | Self::RecordErasure => 4,
-            Self::DeleteTimes => 5,
+            Self::DeleteTimes | Self::EarlyOpens => 5,
             Self::ConfirmCuts | Self::QueueUsesFreeBudget | Self::RecordColdness | Self::ReuseIdleImages => 5,
         };
         protocol_version >= first_version

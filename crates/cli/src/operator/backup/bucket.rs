@@ -48,6 +48,9 @@ pub struct RestoreCommand {
     /// Addresses of some store nodes of the new cluster, separated by commas
     #[arg(long, env = "QUIRELOG_STORES", value_name = "HOST:PORT", value_delimiter = ',', required = true)]
     stores: Vec<String>,
+    /// Restore each session that a client asks for first, and open it at once. Use it only if the source has stopped
+    #[arg(long)]
+    open_on_demand: bool,
     #[command(flatten)]
     source: SourceOptions,
     #[command(flatten)]
@@ -143,7 +146,8 @@ impl RestoreCommand {
         let settings = store.watch_map().borrow().settings;
         let (bucket, source) = self.source.open_backup(Some(settings.cluster_id)).await?;
         complete_startup_verification(Arc::new(store.clone()), bucket.store.clone(), settings).await;
-        let plan = RestorePlan::create_for_cluster(&bucket, source, self.source.at, &store, settings).await?;
+        let mut plan = RestorePlan::create_for_cluster(&bucket, source, self.source.at, &store, settings).await?;
+        plan.opens_on_demand = self.open_on_demand;
         self.source.check_time(&plan)?;
         // The copies would overwrite the packs of another cluster with the same id.
         let claim = claim_bucket(Arc::new(store.clone()), bucket.store.clone(), settings).await;

@@ -5,6 +5,7 @@
 //! drops the queue, and so records a gap.
 
 mod backpressure;
+mod early_opens;
 mod erasure;
 mod idle_images;
 mod lost_backup;
@@ -25,6 +26,7 @@ use quirelog_protocol::shard::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::early_opens::EarlyOpens;
 use self::erasure::ErasureState;
 use self::idle_images::{IdleImages, ImageUpload};
 use self::queue::EventQueue;
@@ -80,6 +82,7 @@ pub struct ArchiveExtension {
     /// that history is deleted.
     discard_position: u64,
     image_uploads: BTreeMap<PackId, ImageUpload>,
+    early_opens: EarlyOpens,
 }
 
 /// An uninterrupted stream of events.
@@ -231,6 +234,12 @@ impl ShardMachine {
             ),
             ArchiveQuery::CheckDeleteRecord { ref session, uid } => {
                 self.delete_times.covers_incarnation(session, uid).then_some(Reply::Done).ok_or(Rejection::NotFound)?
+            }
+            ArchiveQuery::ListRequestedSessions => {
+                Reply::SessionIds(self.archive.extension.early_opens.requested_ids.iter().cloned().collect())
+            }
+            ArchiveQuery::ListAdmittedSessions => {
+                Reply::SessionIds(self.archive.extension.early_opens.admitted_ids.iter().cloned().collect())
             }
             ArchiveQuery::GetHold(pin) => {
                 Reply::RetentionLease(state.holds.get(&pin).ok_or(Rejection::PinExpired)?.0.clone())

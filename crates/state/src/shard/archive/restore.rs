@@ -1,4 +1,4 @@
-//! Fills an empty shard from a backup. Nothing can read it until it is complete.
+//! Fills an empty shard from a backup. Nothing can read it until it is complete, except as `early_opens` describes.
 
 use std::collections::BTreeSet;
 
@@ -17,6 +17,12 @@ use crate::shard::{ShardMachine, ensure_valid, validate_record};
 
 /// A sequence number has 8 bits for its generation.
 const MAX_GENERATION: u64 = 250;
+
+impl SessionRecord {
+    pub(super) fn has_all_blobs(&self) -> bool {
+        self.packs.values().all(|pack| pack.blob_size_bytes.is_some())
+    }
+}
 
 impl ShardMachine {
     pub(super) fn is_empty(&self) -> bool {
@@ -62,13 +68,20 @@ impl ShardMachine {
             (RestoreCommand::Finish, RestoreStage::Restoring(point)) => {
                 self.check_restored_packs()?;
                 self.archive.state.restore_stage = RestoreStage::Paused(point);
+                self.archive.extension.early_opens = Default::default();
                 self.start_recording(self.archive.state.marked.time_ms);
             }
             (RestoreCommand::Prepare { after, uids, is_last }, stage) => {
                 let is_surplus = |uid: &SessionUid| {
                     Some(*uid) > after && (is_last || Some(uid) <= uids.last()) && uids.binary_search(uid).is_err()
                 };
-                let surplus_uids: BTreeSet<_> = self.sessions.keys().copied().filter(is_surplus).collect();
+                let surplus_uids: BTreeSet<_> = self
+                    .sessions
+                    .keys()
+                    .copied()
+                    .filter(is_surplus)
+                    .filter(|uid| !self.is_admitted(&self.sessions.load(uid).id))
+                    .collect();
                 surplus_uids.into_iter().for_each(|uid| self.remove_session(uid, false));
                 if is_last {
                     self.check_restored_packs()?;
@@ -79,8 +92,13 @@ impl ShardMachine {
             }
             (RestoreCommand::AddTombstones(tombstones), _) => {
                 for (id, sequence) in tombstones {
-                    self.insert_tombstone(id, sequence);
+                    if !self.is_admitted(&id) {
+                        self.insert_tombstone(id, sequence);
+                    }
                 }
+            }
+            (RestoreCommand::Admit { session, state, tombstone }, _) => {
+                self.admit_session(session, state, tombstone)?
             }
             (RestoreCommand::AddDeletedKeys { first_index, records }, _) => {
                 self.replay_restored_keys(first_index, records)?;
@@ -103,8 +121,8 @@ impl ShardMachine {
     }
 
     fn check_restored_packs(&self) -> Result<(), Rejection> {
-        let mut packs = self.sessions.iterate_resident().flat_map(|session| session.packs.values());
-        ensure_valid!(packs.all(|pack| pack.blob_size_bytes.is_some()), "a restored pack has no blob");
+        let is_complete = |session: &SessionRecord| session.has_all_blobs() || self.is_admitted(&session.id);
+        ensure_valid!(self.sessions.iterate_resident().all(is_complete), "a restored pack has no blob");
         Ok(())
     }
 
@@ -162,6 +180,7 @@ impl ShardMachine {
         let is_free = |pack| !self.uids_by_pack.contains_key(pack) && !self.garbage.contains_key(pack);
         ensure_valid!(
             shard == self.header.shard
+                && !self.is_admitted(&id)
                 && !self.uids_by_id.contains_key(&id)
                 && !self.sessions.contains_key(&uid)
                 && uid.sequence() < self.header.last_sequence

@@ -15,8 +15,10 @@ impl ShardMachine {
         let is_stale = self.archive.state == ArchiveState { restore_stage, ..ArchiveState::default() }
             && match restore_stage {
                 RestoreStage::Awaiting => self.get_generation() > 0,
+                // The epochs of admitted sessions prove nothing.
                 RestoreStage::Restoring(_) => {
-                    self.sessions.keys().any(|uid| self.sessions.load(uid).epoch != Epoch::default())
+                    self.archive.extension.early_opens.admitted_ids.is_empty()
+                        && self.sessions.keys().any(|uid| self.sessions.load(uid).epoch != Epoch::default())
                 }
                 _ => false,
             };
