@@ -58,6 +58,8 @@ pub struct Session {
     pub assignment_version: u64,
     /// The wake time that the previous epoch left.
     pub initial_wake_at_ms: Option<u64>,
+    /// The LSN at the open, if the session was offloaded then.
+    pub(crate) offloaded_lsn: Option<Lsn>,
     /// The session table's tick at the last lookup.
     pub last_used_tick: AtomicU64,
     owned: OwnedSession,
@@ -82,6 +84,7 @@ impl Session {
         Arc::new_cyclic(|session| Self {
             assignment_version,
             initial_wake_at_ms: owned.get_summary().wake_at_ms,
+            offloaded_lsn: owned.has_cold_packs().then(|| owned.get_state().lsn),
             last_used_tick: AtomicU64::new(0),
             executor: SessionExecutor { journal_tasks: JournalTaskQueue::new(session.clone()), ..executor },
             owned,

@@ -49,6 +49,10 @@ impl OwnedSession {
             || !self.0.services.config.read.is_woken_at_once(manifest)
     }
 
+    pub fn has_cold_packs(&self) -> bool {
+        self.0.state.lock().manifest.packs.iter().any(|pack| pack.tier == Tier::Cold)
+    }
+
     pub fn get_summary(&self) -> WorkflowSummary {
         self.0.state.lock().summary
     }

@@ -269,6 +269,20 @@ async fn pages_of_many_sessions_skip_none() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn migration_leaves_an_offloaded_session_offloaded() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.create_ledger("a", 1).await;
+    let api = cluster.api(0);
+    api.run_maintenance("a", "offload").await;
+    fail_over(&mut cluster, "a").await;
+    let migrations = json!({"migrations": [{"version": 1, "sql": "CREATE TABLE added AS SELECT randomblob(100000)"}]});
+    api.send("PUT", "/v1/migrations", None, migrations.to_string()).await.expect_ok();
+    assert_eq!(api.post("/v1/sessions/a/migrate", json!({})).await.expect_ok()["schema_version"], 1);
+    wait_until(async || api.get_status("a").await["hot_bytes"] == 0).await;
+    assert_eq!(api.query_value("a", "SELECT count(*) FROM added").await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn visit_closes_only_a_session_that_it_has_opened() {
     let (mut cluster, api) = start_indexing_cluster().await;
     cluster.create_ledger("a", 1).await;

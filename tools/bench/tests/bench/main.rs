@@ -178,6 +178,31 @@ fn workflow_and_one_ledger_benchmarks_pass_their_checks_on_a_real_cluster() {
 }
 
 #[test]
+fn million_runs_every_phase_on_a_few_ledgers() {
+    let ledger_directory = tempfile::tempdir().unwrap();
+    let run_phases = |arguments: &str| {
+        let output = Command::new(env!("CARGO_BIN_EXE_quirelog-bench"))
+            .args(
+                "million --idle-ledgers 30 --small-ledgers 2 --large-ledgers 1 --large-sizes 1MiB --rate 20".split(' '),
+            )
+            .args(arguments.split_whitespace())
+            .args(["--servers=1", "--stores=1", "--server-threads=1", "--parent-dir", env!("CARGO_TARGET_TMPDIR")])
+            .current_dir(&ledger_directory)
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{arguments}: {}", String::from_utf8_lossy(&output.stderr));
+        assert!(output.stdout.ends_with(b"all checks passed\n"), "{arguments}");
+    };
+    run_phases(
+        "--phases create,idle,samples,wakes,search,restart,audit --base-interval 1s --idle-periods 1 --samples 10
+        --sample-sizes 64KiB:1 --wake-rate 10 --baseline 0s --index-delay 0s --search-duration 1s",
+    );
+    run_phases(
+        "--phases create,timers,month-end,audit --timers 20 --due-in 30s --due-period 1s --peak-rate 20 --peak-margin 1s",
+    );
+}
+
+#[test]
 fn overload_checks_every_ledger_of_a_real_cluster() {
     let output = Command::new(env!("CARGO_BIN_EXE_quirelog-bench"))
         .args(
