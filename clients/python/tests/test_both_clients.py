@@ -183,6 +183,23 @@ def test_snapshot_outlives_its_session(session: Any, resolve: Resolve) -> None:
     assert resolve(session.list_snapshots()) == []
 
 
+def test_session_is_restored_and_released(client: Any, session: Any, resolve: Resolve) -> None:
+    resolve(client.set_backup_retention(3600))
+    lsn = resolve(session.transact("CREATE TABLE t AS SELECT 1")).lsn
+    resolve(session.transact("DELETE FROM t"))
+    resolve(session.start_workflow("later", "sql_script", {"steps": [{"signal": "paid"}]}))
+    # The second call follows the first within the lag of the servers' sequences.
+    for _ in range(2):
+        reply = resolve(session.restore(lsn=lsn))
+        assert (reply["restored_lsn"], reply["is_held"]) == (lsn, True)
+    assert resolve(session.query("SELECT * FROM t")).results[0].rows == [(1,)]
+    assert resolve(session.get_held_work())["undone"]["requested_count"] == 1
+    assert get_error(resolve, session.release_workflows) == ("invalid_request", "not_committed")
+    resolve(session.release_workflows(requested="cancel"))
+    assert resolve(session.get_workflow("later")).status == "cancelled"
+    resolve(client.set_backup_retention(0))
+
+
 def test_past_state_is_read_cloned_and_purged(client: Any, session: Any, resolve: Resolve) -> None:
     assert resolve(client.set_backup_retention(3600))["retention_ms"] == 3_600_000
     lsn = resolve(session.transact("CREATE TABLE t AS SELECT 1")).lsn

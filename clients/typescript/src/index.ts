@@ -3,7 +3,17 @@ export { type Outcome, QuirelogError } from "./errors.js";
 export { ExactNumber, parseJson, stringifyJson } from "./json.js";
 export type { CallOptions } from "./operations.js";
 export type * from "./replies.js";
-export type { ImportOptions, KeyOptions, PastPoint, Statements, TransactOptions, WorkflowFilter } from "./session.js";
+export type {
+  ImportOptions,
+  KeyOptions,
+  PastPoint,
+  ReleaseChoices,
+  RestoreOptions,
+  Statements,
+  TransactOptions,
+  UndoneAction,
+  WorkflowFilter,
+} from "./session.js";
 export { Session } from "./session.js";
 export type { SlotMap } from "./slots.js";
 export type { StatementRunner } from "./statement-runner.js";

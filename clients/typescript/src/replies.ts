@@ -99,6 +99,40 @@ export interface HeldWork {
   isHeld: boolean;
   workflowCount: number;
   targets: { session: string; state: "present" | "missing" | "unconfirmed"; messageCount: number; callCount: number }[];
+  /** Present if a restore has undone steps of workflows. */
+  undone?: UndoneWork;
+}
+
+/** A release needs a decision for each count that is not 0. */
+export interface UndoneWork {
+  rewoundCount: number;
+  requestedCount: number;
+  receivedCount: number;
+  signalCount: number;
+  /** The first 1,000, oldest first. */
+  workflows: UndoneWorkflow[];
+}
+
+export interface UndoneWorkflow {
+  id: string;
+  name: string;
+  kind: "rewound" | "requested" | "received";
+  /** Its status before the restore, or null if it had been pruned. */
+  replacedStatus: WorkflowStatus | null;
+  stepCount: number;
+  externalCallCount: number;
+  messageCount: number;
+  signalCount: number;
+  hasContinuedAsNew: boolean;
+}
+
+export interface RestoreReply {
+  lsn: number;
+  restoredLsn: number;
+  /** A restore to it undoes this one. */
+  replacedLsn: number;
+  undoneStepCount: number;
+  isHeld: boolean;
 }
 
 export interface MigrationList {

@@ -15,6 +15,7 @@ import {
 import type {
   HeldWork,
   Reply,
+  RestoreReply,
   SessionStatus,
   SessionVersion,
   Snapshot,
@@ -48,6 +49,28 @@ export interface PastPoint {
   /** A string must be in RFC 3339. */
   at?: Date | string;
   lsn?: number;
+}
+
+export interface RestoreOptions extends PastPoint, CallOptions {
+  /** Allows undoing steps that are older than the servers' `--retention`. */
+  acceptUnlisted?: boolean;
+}
+
+export type UndoneAction = "rerun" | "pause" | "cancel";
+
+export interface ReleaseChoices {
+  /** Unconfirmed targets that get their messages. */
+  deliverTo?: readonly string[];
+  /** Missing or unconfirmed targets whose messages are dropped. */
+  abandon?: readonly string[];
+  /** For the workflows that existed in the restored state, and have taken steps since. */
+  rewound?: UndoneAction;
+  /** For the workflows that clients started after the restored state. */
+  requested?: UndoneAction;
+  /** For the workflows that messages started after the restored state. */
+  received?: UndoneAction;
+  /** For the signals that arrived after the restored state. */
+  signals?: "redeliver" | "discard";
 }
 
 export interface ImportOptions extends CallOptions {
@@ -161,23 +184,26 @@ export class Session {
     });
   }
 
+  /** Replaces the session, which may have been deleted, with a past state, and holds its workflows. */
+  async restore({ at, lsn, acceptUnlisted, signal }: RestoreOptions): Promise<RestoreReply> {
+    return await this.#run("POST", "/restore", {
+      decode: decodeObject<RestoreReply>,
+      body: stringifyJson({ at: encodeTime(at), lsn, accept_unlisted: acceptUnlisted }),
+      key: generateKey(),
+      isLongRunning: true,
+      readsSequence: true,
+      signal,
+    });
+  }
+
   /** Returns what `releaseWorkflows` would let run. */
   getHeldWork(): Promise<HeldWork> {
     return this.#run("GET", "/held_work", { decode: decodeObject<HeldWork> });
   }
 
-  /**
-   * Lets the workflows and messages of an imported session run. Each missing target must be in `abandon`, and each
-   * unconfirmed one in `deliverTo` or `abandon`.
-   */
-  releaseWorkflows({
-    deliverTo,
-    abandon,
-  }: {
-    deliverTo?: readonly string[];
-    abandon?: readonly string[];
-  } = {}): Promise<void> {
-    const body = JSON.stringify({ deliver_to: deliverTo, abandon });
+  /** Lets the workflows and messages of a restored or imported session run. `getHeldWork` shows what needs a choice. */
+  releaseWorkflows({ deliverTo, abandon, rewound, requested, received, signals }: ReleaseChoices = {}): Promise<void> {
+    const body = JSON.stringify({ deliver_to: deliverTo, abandon, rewound, requested, received, signals });
     return this.#run("POST", "/release_workflows", { decode: ignoreReply, body, readsSequence: true });
   }
 

@@ -108,6 +108,26 @@ test("a past state is read, cloned and purged", async () => {
   assert.equal((await client.getBackupStatus()).state, "off");
 });
 
+test("a session is restored and released", async () => {
+  const session = client.getSession("restored");
+  await client.setBackupRetention(3_600_000);
+  const { lsn } = await session.transact("CREATE TABLE t AS SELECT 1");
+  const { results } = await session.query("SELECT * FROM t");
+  await session.transact("DELETE FROM t");
+  await session.startWorkflow("later", "sql_script", { steps: [{ signal: "paid" }] });
+  // The second call follows the first within the lag of the servers' sequences.
+  for (let index = 0; index < 2; index++) {
+    const { restoredLsn, isHeld } = await session.restore({ lsn });
+    assert.deepEqual([restoredLsn, isHeld], [lsn, true]);
+  }
+  assert.deepEqual((await session.query("SELECT * FROM t")).results, results);
+  assert.equal((await session.getHeldWork()).undone?.requestedCount, 1);
+  await assert.rejects(session.releaseWorkflows(), { code: "invalid_request" });
+  await session.releaseWorkflows({ requested: "cancel" });
+  assert.equal((await session.getWorkflow("later")).status, "cancelled");
+  await client.setBackupRetention(0);
+});
+
 test("an export is imported from its path or its contents", async () => {
   const session = client.getSession("export");
   const path = join(await createDirectory(), "ledger.db");

@@ -129,6 +129,34 @@ impl From<EngineState> for ImportOptions {
     }
 }
 
+/// It needs `at` or `lsn`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct RestoreOptions {
+    /// A past time in RFC 3339.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub at: Option<String>,
+    /// A past LSN, instead of `at`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lsn: Option<u64>,
+    /// Also undoes steps that are older than `--retention`, although their keys and workflows may be unlisted.
+    pub accept_unlisted: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct RestoreReply {
+    /// Of the restore, which is a step.
+    pub lsn: u64,
+    /// Of the past state.
+    pub restored_lsn: u64,
+    /// Of the last state before the restore. A restore to it undoes this one.
+    pub replaced_lsn: u64,
+    /// The entries of the session's journal that the restore has undone.
+    pub undone_step_count: u64,
+    /// False if the session has no workflow and no message, so that it needs no release.
+    pub is_held: bool,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CloneOptions {

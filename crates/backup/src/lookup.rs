@@ -126,6 +126,18 @@ impl SessionHistory<'_> {
         Ok(Lookup::Absent(seen_lsns.first().zip(seen_lsns.last()).map(|(first, last)| *first..=*last)))
     }
 
+    /// Finds the state in which the incarnation `uid` was deleted. Returns `None` if a gap hides its delete.
+    pub async fn find_deleted_state(&mut self, uid: SessionUid) -> Result<Option<PastState>> {
+        for index in (0..self.bases.len()).rev() {
+            match self.list_incarnations(index, Lsn(0), 0, &mut BTreeSet::new()).await?.remove(&uid) {
+                Some(Incarnation { is_deleted: true, last_lsn, .. }) => return self.find_state(uid, last_lsn).await,
+                Some(_) => break,
+                None => {}
+            }
+        }
+        Ok(None)
+    }
+
     /// Finds the state of the incarnation `uid` at `lsn`.
     pub async fn find_state(&mut self, uid: SessionUid, lsn: Lsn) -> Result<Option<PastState>> {
         let (mut end_index, mut next) = (self.bases.len(), Listing::default());

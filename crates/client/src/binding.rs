@@ -32,7 +32,9 @@ impl Binding {
             | ["v1", "sessions", _, "move"] => Self::Change,
             ["v1", "sessions", _, "query", ..] | ["v1", "sessions", _, "snapshots", _, ..] => Self::None,
             ["v1", "sessions", _, "clone"] => parse_clone_target(request).map_or(Self::None, Self::Incarnation),
-            ["v1", "sessions", _, "database" | "purge" | "snapshots" | "vacuum"] => bind(Self::Incarnation),
+            ["v1", "sessions", _, "database" | "purge" | "release_workflows" | "restore" | "snapshots" | "vacuum"] => {
+                bind(Self::Incarnation)
+            }
             _ => bind(Self::CachedIncarnation),
         }
     }

@@ -120,7 +120,8 @@ impl Request {
     /// Whether the server needs an idempotency key to recognize a second attempt of this request.
     fn needs_key(&self) -> bool {
         let route = self.path.strip_prefix("/v1/sessions/").and_then(|path| path.split(['/', '?']).nth(1));
-        matches!(self.method, Method::POST | Method::PUT) && matches!(route, Some("transactions" | "workflows"))
+        matches!(self.method, Method::POST | Method::PUT)
+            && matches!(route, Some("transactions" | "workflows" | "restore"))
     }
 
     /// Whether the server recognizes the attempts of one call by their request id: a refused signal's key may be used

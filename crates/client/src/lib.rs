@@ -47,9 +47,13 @@ pub use error::{Error, Outcome, Problem, TransportError};
 pub use parameter::IntoParameter;
 pub use quirelog_api as api;
 pub use quirelog_api::cluster::SlotMap;
-pub use quirelog_api::hold::{HeldTarget, HeldWork, ReleaseChoices, TargetState};
+pub use quirelog_api::hold::{
+    HeldTarget, HeldWork, ReleaseChoices, SignalAction, TargetState, UndoneAction, UndoneKind, UndoneWork,
+    UndoneWorkflow,
+};
 pub use quirelog_api::migration::{MigrationList, MigrationRegistration, NewMigration, RegisteredMigration};
 pub use quirelog_api::session::{EngineState, ImportOptions, SessionStatus, Verification};
+pub use quirelog_api::session::{RestoreOptions, RestoreReply};
 pub use quirelog_api::snapshot::{Snapshot, SnapshotList, SnapshotStatus};
 pub use quirelog_api::sql::{SessionVersion, StatementResult, StepReply};
 pub use reqwest::{Body, Method, Response};

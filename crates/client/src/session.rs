@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use quirelog_api::session::{CloneOptions, LsnReply, MigrationReply, MoveOptions};
+use quirelog_api::session::{CloneOptions, LsnReply, MigrationReply, MoveOptions, RestoreOptions, RestoreReply};
 use quirelog_api::snapshot::SnapshotOptions;
 use quirelog_api::workflow::NewWorkflow;
 use reqwest::{Body, Method, Response};
@@ -147,6 +147,14 @@ impl Session {
         self.send_clone(CloneOptions { target: target_id.into(), at, lsn }).await
     }
 
+    /// Replaces the session, which may have been deleted, with a past state from the backup. Its workflows are then held until
+    /// `release_workflows`. `options` can be a `PastPoint`.
+    pub async fn restore(&self, options: impl Into<RestoreOptions>) -> Result<RestoreReply, Error> {
+        self.client
+            .call(self.build_request(Method::POST, "/restore")?.with_json(&options.into()).without_timeout())
+            .await
+    }
+
     /// Starts to erase the deleted session from the backup. `Client::get_cluster` counts the purges that are pending.
     pub async fn purge(&self) -> Result<(), Error> {
         self.client.call_without_result(self.build_request(Method::POST, "/purge")?).await
@@ -184,8 +192,8 @@ impl Session {
         self.client.call(self.build_request(Method::GET, "/held_work")?).await
     }
 
-    /// Lets the workflows and messages of an imported session run. It is refused unless `choices` decides on each target
-    /// that is missing or unconfirmed.
+    /// Lets the workflows and messages of a restored or imported session run. It is refused unless `choices` decides on each
+    /// target that is missing or unconfirmed, and on what a restore has undone.
     pub async fn release_workflows(&self, choices: &ReleaseChoices) -> Result<(), Error> {
         let request = self.build_request(Method::POST, "/release_workflows")?.with_json(choices);
         self.client.call_without_result(request).await
@@ -285,5 +293,12 @@ impl Session {
     async fn query_path(&self, path: &str, statements: &[Statement]) -> Result<StepReply, Error> {
         let body = StatementsBody::new(statements, None)?;
         self.client.call_with_statements(self.build_request(Method::POST, path)?, &body).await
+    }
+}
+
+impl From<PastPoint> for RestoreOptions {
+    fn from(point: PastPoint) -> Self {
+        let (at, lsn) = point.split_fields();
+        Self { at, lsn, accept_unlisted: false }
     }
 }

@@ -6,6 +6,7 @@
 
 mod commit_times;
 mod key_filters;
+mod undone;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -14,6 +15,7 @@ use key_filters::{FilterId, Insertion};
 use quirelog_api::session::StepEntry;
 use quirelog_format::Lsn;
 use rusqlite::{Connection, OptionalExtension, params};
+pub use undone::{copy_undone_entries, has_expired_entries};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -101,7 +103,10 @@ impl Journal {
         if row.is_none() && canonical_key != key {
             row = find_keyed_row(connection, &canonical_key)?;
         }
-        let Some((lsn, recorded_hash, reply)) = row else { return Ok(None) };
+        let Some((lsn, recorded_hash, reply, is_undone)) = row else { return Ok(None) };
+        if is_undone {
+            return Err(undone::build_refusal(key, lsn));
+        }
         if recorded_hash as u64 != request_hash {
             let detail = format!("idempotency key {key:?} was used at LSN {lsn} for a different request");
             return Err(Error::new(ErrorCode::IdempotencyConflict, detail));
@@ -204,8 +209,10 @@ impl Journal {
     }
 }
 
-/// Returns the LSN, the request hash and the reply of the row that has `key`.
-fn find_keyed_row(connection: &Connection, key: &str) -> Result<Option<(i64, i64, Vec<u8>)>> {
+/// The LSN, the request hash, the reply, and whether a restore has undone the step.
+type KeyedRow = (i64, i64, Vec<u8>, bool);
+
+fn find_keyed_row(connection: &Connection, key: &str) -> Result<Option<KeyedRow>> {
     let position = compute_position(key);
     let find_row = |sql, number: i64| {
         connection.prepare_cached(sql)?.query_row(params![number, key], |row| row.try_into()).optional()
@@ -213,14 +220,15 @@ fn find_keyed_row(connection: &Connection, key: &str) -> Result<Option<(i64, i64
     if may_have_filter(connection, position)?
         && let Some(candidates) = key_filters::find_candidates(connection, position)?
     {
-        let sql = "SELECT lsn, request_hash, reply FROM _quirelog_journal WHERE lsn = ?1 AND name = ?2";
+        let sql = "SELECT lsn, request_hash, reply, substr(kind, 1, 7) = 'undone_' FROM _quirelog_journal \
+            WHERE lsn = ?1 AND name = ?2";
         let row = candidates.pending_lsns.into_iter().find_map(|lsn| find_row(sql, lsn).transpose()).transpose()?;
         if row.is_some() || !candidates.may_be_indexed {
             return Ok(row);
         }
     }
-    let sql = "SELECT lsn, request_hash, reply FROM _quirelog_keys CROSS JOIN _quirelog_journal USING (lsn) \
-        WHERE position = ?1 AND name = ?2 AND request_hash IS NOT NULL";
+    let sql = "SELECT lsn, request_hash, reply, substr(kind, 1, 7) = 'undone_' \
+        FROM _quirelog_keys CROSS JOIN _quirelog_journal USING (lsn) WHERE position = ?1 AND name = ?2 AND request_hash IS NOT NULL";
     Ok(find_row(sql, position)?)
 }
 

@@ -13,13 +13,14 @@ use metrics::{Counter, counter};
 use quirelog_api::workflow::NewWorkflow;
 use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, Outcome, Result};
+use quirelog_protocol::shard::ShardSequence;
 use quirelog_protocol::version::VersionRange;
 use quirelog_service::{OwnerRequest, PeerLink, ProcessDescription, RequestContext};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster_identity::{ClusterTransport, IdentityHeader};
-use crate::headers::write_forwarding_headers;
+use crate::headers::{BOUND_SEQUENCE, write_forwarding_headers};
 use crate::route::Route;
 use crate::session_routes::{encode_body, encode_request};
 use crate::transport::{Transport, TransportError};
@@ -125,7 +126,9 @@ impl HttpLink {
         reservation.map_err(|error| error.with_outcome(Outcome::Unknown))?;
         let body = to_bytes(body, MAX_REPLY_BYTES).await.map_err(|error| fail(&error, Outcome::Unknown))?;
         if !parts.status.is_success() {
-            return Err(serde_json::from_slice(&body).unwrap_or_else(|error| fail(&error, Outcome::Unknown)));
+            let error = serde_json::from_slice(&body).unwrap_or_else(|error| fail(&error, Outcome::Unknown));
+            let sequence = parts.headers.get(BOUND_SEQUENCE).and_then(|value| value.to_str().ok()?.parse().ok());
+            return Err(Error { current_sequence: sequence.map(ShardSequence), ..error });
         }
         // A proxy may answer by itself, or mark the end of a body only by closing the connection.
         if parts

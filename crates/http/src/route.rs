@@ -69,6 +69,7 @@ declare_routes! {
     ExportDatabase: GET "/v1/sessions/{session}/database";
     CloneSession: POST "/v1/sessions/{session}/clone";
     CopyDatabase: PUT "/v1/sessions/{session}/_copy";
+    RestoreSession: POST "/v1/sessions/{session}/restore";
     GetHeldWork: GET "/v1/sessions/{session}/held_work";
     ReleaseSessionWorkflows: POST "/v1/sessions/{session}/release_workflows";
     MigrateSession: POST "/v1/sessions/{session}/migrate";

@@ -150,6 +150,9 @@ fn dispatch_boxed<'a>(
         }
         Route::CloneSession => encode_reply(async move { service.clone_session(context, &parse_json(body)?).await }),
         Route::CopyDatabase => encode_reply(async move { service.copy_database(context, &parse_json(body)?).await }),
+        Route::RestoreSession => {
+            encode_reply(async move { service.restore_session(context, &parse_json(body)?).await })
+        }
         Route::GetHeldWork => encode_reply(service.get_held_work(context)),
         Route::ReleaseSessionWorkflows => {
             encode_reply(
@@ -234,6 +237,7 @@ pub fn encode_request(session: &SessionId, request: OwnerRequest<'_>) -> Result<
         DeliverMessages(batch) => (String::new(), encode_body(batch)),
         CopyDatabase(source) => (String::new(), encode_body(source)),
         ImportDatabase { upload, options } => (encode_query(options), convert_to_body(upload.take_upload()?)),
+        RestoreSession(options) => (String::new(), encode_body(options)),
         ReleaseSessionWorkflows(choices) => (String::new(), encode_body(choices)),
         ResumeWorkflow { .. }
         | GetHeldWork

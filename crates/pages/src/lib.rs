@@ -32,5 +32,5 @@ pub use damage::Damage;
 pub use error::{CommitError, Error, Outcome, Result};
 pub use pages::Pages;
 pub use pin::PinLease;
-pub use session::{Gate, ImportWriter, OwnedSession, StagedImport, Verification};
+pub use session::{Gate, ImportWriter, OwnedSession, StagedCopy, StagedImport, Verification};
 pub use view::{BlockingSource, SpeculativeSource, View};

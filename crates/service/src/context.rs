@@ -85,6 +85,11 @@ impl RequestContext {
         self.fixed_sequence.unwrap_or_else(|| ShardSequence(self.current_sequence.load(Ordering::Relaxed)))
     }
 
+    /// The sequence that the client has bound the request to. A forwarding process binds the others itself.
+    pub(crate) fn get_client_sequence(&self) -> Option<ShardSequence> {
+        self.fixed_sequence.filter(|_| !self.is_unbound)
+    }
+
     /// Has no effect if the sender chose the sequence.
     pub(crate) fn bind_to_sequence(&self, sequence: ShardSequence) {
         self.current_sequence.store(sequence.0, Ordering::Relaxed);

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
+use quirelog_admission::Permit;
 use quirelog_api::session::{CloneOptions, EngineState, ImportOptions, LsnReply};
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::SMALL_IMPORT_BYTES;
 use quirelog_engine::task::run_to_completion;
 use quirelog_engine::{BoundSession, Engine};
-use quirelog_format::{Lsn, Page, PageSource};
+use quirelog_format::{Lsn, Page, PageSource, SessionId};
 use quirelog_workflow::import_engine_state;
 use tokio::time::timeout;
 
@@ -29,7 +30,7 @@ const CHUNK_BYTES: usize = 1 << 20;
 /// A clone holds its source's hot bytes as the shard sent them, as pages, and as the packs of the copy.
 const CLONE_MEMORY_FACTOR: u64 = 3;
 /// Stands for the hot bytes of a past state, which are unknown until it has been loaded.
-const PAST_STATE_HOT_BYTES: u64 = 16 << 20;
+pub const PAST_STATE_HOT_BYTES: u64 = 16 << 20;
 /// How far a file for `engine_state=keep` may exceed the size limit. It covers the workflow tables that an earlier import
 /// has added, at the largest page size.
 const RESTORE_SIZE_MARGIN_BYTES: u64 = 2 << 20;
@@ -183,10 +184,7 @@ async fn copy_on_owner(
             status.tail_bytes + status.manifest.packs.iter().map(|info| info.hot_size_bytes()).sum::<u64>()
         }
     };
-    let pool = &engine.resources.admission.work_memory;
-    // A larger permit could wait for an empty pool, and then exclude all others. Two of this size do not fit together.
-    let size_bytes = (CHUNK_BYTES + (CLONE_MEMORY_FACTOR * hot_bytes) as usize).min(pool.capacity() / 2);
-    let permit = pool.acquire((&context.session).into(), size_bytes).await;
+    let permit = acquire_copy_memory(engine, &context.session, hot_bytes).await;
     let source = match point {
         Some(point) => TemporaryPin::create_past(engine, source, point).await?,
         None => TemporaryPin::create(engine, source).await?,
@@ -199,4 +197,12 @@ async fn copy_on_owner(
     };
     let Lsn(lsn) = run_to_completion(copy).await??;
     Ok(Reply::Value(LsnReply { lsn }))
+}
+
+/// For a copy of a state with `hot_bytes` into `target`.
+pub async fn acquire_copy_memory(engine: &Engine, target: &SessionId, hot_bytes: u64) -> Permit {
+    let pool = &engine.resources.admission.work_memory;
+    // A larger permit could wait for an empty pool, and then exclude all others. Two of this size do not fit together.
+    let size_bytes = (CHUNK_BYTES + (CLONE_MEMORY_FACTOR * hot_bytes) as usize).min(pool.capacity() / 2);
+    pool.acquire(target.into(), size_bytes).await
 }

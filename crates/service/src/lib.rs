@@ -27,6 +27,7 @@ mod operation;
 mod paging;
 mod peers;
 mod reply;
+mod restore;
 mod routing;
 mod running_requests;
 mod service;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use quirelog_api::PageOptions;
 use quirelog_api::hold::ReleaseChoices;
-use quirelog_api::session::ImportOptions;
+use quirelog_api::session::{ImportOptions, RestoreOptions};
 use quirelog_api::worker::WorkerInfo;
 use quirelog_api::workflow::{CancelOptions, NewWorkflow, WaitOptions, WorkflowListOptions};
 use quirelog_engine::PastPoint;
@@ -60,6 +60,7 @@ pub enum OwnerRequest<'a> {
     DeliverMessages(&'a MessageBatch),
     ImportDatabase { upload: &'a UploadSlot, options: &'a ImportOptions },
     CopyDatabase(&'a CopySource),
+    RestoreSession(&'a RestoreOptions),
     GetHeldWork,
     ReleaseSessionWorkflows(&'a ReleaseChoices),
     MigrateSession,
@@ -119,6 +120,7 @@ impl OwnerRequest<'_> {
             Self::DeliverMessages(_) => Operation::DeliverMessages,
             Self::ImportDatabase { .. } => Operation::ImportDatabase,
             Self::CopyDatabase(_) => Operation::CopyDatabase,
+            Self::RestoreSession(_) => Operation::RestoreSession,
             Self::GetHeldWork => Operation::GetHeldWork,
             Self::ReleaseSessionWorkflows(_) => Operation::ReleaseSessionWorkflows,
             Self::MigrateSession => Operation::MigrateSession,

@@ -53,6 +53,8 @@ declare_operations! {
     CloneSession: Session(Write), Writes, Receiver;
     // The part of a clone that runs on the owner of its target.
     CopyDatabase: Peer, Writes, Owner;
+    // Only a token without a prefix can release the session afterwards.
+    RestoreSession: Cluster(Admin), Writes, Owner;
     // They show other sessions, and send messages to them.
     GetHeldWork: Cluster(Read), Reads, Owner;
     ReleaseSessionWorkflows: Cluster(Write), Writes, Owner;

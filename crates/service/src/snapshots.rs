@@ -10,7 +10,7 @@ use quirelog_engine::clock::{format_time, parse_time};
 use quirelog_engine::error::{Error, ErrorCode, Outcome, Result};
 use quirelog_engine::session::{SessionExecutor, Step};
 use quirelog_engine::{Engine, NeighborTimes, PastPoint};
-use quirelog_format::{Epoch, Lsn, PageSource, PinId, SessionId, WorkflowSummary};
+use quirelog_format::{Epoch, Lsn, PageSource, PinId, SessionId, SessionUid, WorkflowSummary};
 use quirelog_pages::View;
 use quirelog_protocol::shard::{self, PinList, PinStatus, Query};
 
@@ -210,6 +210,17 @@ impl TemporaryPin {
         wait_for_current_history(engine, session).await?;
         let (pin, view, _) = engine.create_past_snapshot(session, point, DEFAULT_TTL_MS).await?;
         Ok(Self { view, pin, engine: engine.clone() })
+    }
+
+    /// Pins the last state of the deleted incarnation `uid`.
+    pub async fn create_deleted(engine: &Arc<Engine>, session: &SessionId, uid: SessionUid) -> Result<Self> {
+        let (pin, view) = engine.create_deleted_snapshot(session, uid, DEFAULT_TTL_MS).await?;
+        Ok(Self { view, pin, engine: engine.clone() })
+    }
+
+    /// The sequence that the shard allocated for the pin.
+    pub fn get_sequence(&self) -> shard::ShardSequence {
+        shard::ShardSequence(self.pin.sequence())
     }
 
     /// For the errors of reading `view`. The pin expires if the process is paused, and the request can then be repeated.

@@ -135,14 +135,16 @@ impl SessionService {
         self.router.route_to_owner(context, OwnerRequest::GetHeldWork, serve).await
     }
 
-    /// Ends the hold that follows an import with the engine state.
+    /// Ends the hold that follows a restore, or an import with the engine state.
     pub async fn release_session_workflows(
         &self,
         context: &RequestContext,
         choices: &ReleaseChoices,
     ) -> Result<Reply<EmptyReply>> {
         let serve = || async {
-            self.workflows.release_workflows(context.get_write_target(), choices).await?;
+            self.workflows
+                .release_workflows(context.get_write_target(), context.get_client_sequence(), choices)
+                .await?;
             Ok(Reply::Value(EmptyReply {}))
         };
         self.router.route_to_owner(context, OwnerRequest::ReleaseSessionWorkflows(choices), serve).await

@@ -7,16 +7,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use quirelog_api::hold::{HeldTarget, HeldWork, ReleaseChoices, TargetState};
+use quirelog_api::hold::{HeldTarget, HeldWork, ReleaseChoices, TargetState, UndoneWork};
 use quirelog_engine::BoundSession;
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::Session;
 use quirelog_format::SessionId;
+use quirelog_protocol::shard::ShardSequence;
 
 use crate::message::Binding;
 use crate::runtime::{Runtime, fetch_binding, wake_session};
+use crate::session_restore::check_no_later_restore;
 use crate::tables::holds::{self, PendingWork};
-use crate::tables::outbox;
+use crate::tables::{outbox, undone};
+use crate::time::convert_to_ms;
 
 const LOOKUP_CONCURRENCY: usize = 16;
 /// How many targets a refusal names.
@@ -27,6 +30,13 @@ struct Target {
     work: PendingWork,
     /// The binding of a message that is sent now. `None` if the session does not exist.
     current_binding: Option<Binding>,
+}
+
+struct Hold {
+    /// The number of active workflows.
+    workflow_count: u64,
+    targets: Vec<Target>,
+    undone: Option<UndoneWork>,
 }
 
 impl Target {
@@ -44,8 +54,8 @@ impl Target {
 impl Runtime {
     pub async fn get_held_work(&self, target: BoundSession<'_>) -> Result<HeldWork> {
         let session = self.engine.open_bound_session(target, false).await?;
-        let Some((workflow_count, targets)) = self.fetch_held_work(&session).await? else {
-            return Ok(HeldWork { is_held: false, workflow_count: 0, targets: Vec::new() });
+        let Some(Hold { workflow_count, targets, undone }) = self.fetch_hold(&session, None).await? else {
+            return Ok(HeldWork { is_held: false, workflow_count: 0, targets: Vec::new(), undone: None });
         };
         let describe_target = |target: &Target| HeldTarget {
             session: target.id.as_str().to_owned(),
@@ -53,14 +63,20 @@ impl Runtime {
             message_count: target.work.message_count,
             call_count: target.work.call_count,
         };
-        Ok(HeldWork { is_held: true, workflow_count, targets: targets.iter().map(describe_target).collect() })
+        Ok(HeldWork { is_held: true, workflow_count, targets: targets.iter().map(describe_target).collect(), undone })
     }
 
-    /// Succeeds without a change if the session is not held.
-    pub async fn release_workflows(self: &Arc<Self>, target: BoundSession<'_>, choices: &ReleaseChoices) -> Result<()> {
+    /// Succeeds without a change if the session is not held. `client_sequence` is that of `RestoreRequest`.
+    pub async fn release_workflows(
+        self: &Arc<Self>,
+        target: BoundSession<'_>,
+        client_sequence: Option<ShardSequence>,
+        choices: &ReleaseChoices,
+    ) -> Result<()> {
         let session = self.engine.open_bound_session(target, false).await?;
-        let held_work = self.fetch_held_work(&session).await.map_err(Error::mark_not_committed)?;
-        let Some((_, targets)) = held_work else { return Ok(()) };
+        let hold = self.fetch_hold(&session, client_sequence).await.map_err(Error::mark_not_committed)?;
+        let Some(Hold { targets, undone, .. }) = hold else { return Ok(()) };
+        check_undone_choices(session.id(), &undone.unwrap_or_default(), choices)?;
         check_choices(session.id(), &targets, choices)?;
         let write = session.write(|step| {
             if !step.summary().is_held() {
@@ -75,6 +91,7 @@ impl Runtime {
                     None => outbox::delete_messages(db, id, i64::MAX)?,
                 }
             }
+            undone::apply_choices(step, choices, convert_to_ms(self.engine.config.limits.retention))?;
             holds::release_workflows(step)
         });
         write.await?.wait().await??;
@@ -83,16 +100,23 @@ impl Runtime {
         Ok(())
     }
 
-    /// Returns the number of active workflows and the targets, or `None` if `session` is not held.
-    async fn fetch_held_work(&self, session: &Session) -> Result<Option<(u64, Vec<Target>)>> {
+    /// Returns `None` if `session` is not held.
+    async fn fetch_hold(&self, session: &Session, client_sequence: Option<ShardSequence>) -> Result<Option<Hold>> {
         let read = session.read(|step| {
             let db = step.get_engine_connection();
-            let read_work = || Ok::<_, Error>((holds::count_active_workflows(db)?, holds::list_pending_work(db)?));
+            let read_work = || {
+                check_no_later_restore(step, client_sequence)?;
+                Ok::<_, Error>((
+                    holds::count_active_workflows(db)?,
+                    holds::list_pending_work(db)?,
+                    undone::read_undone_work(db)?,
+                ))
+            };
             step.summary().is_held().then(read_work).transpose()
         });
-        let Some((workflow_count, work_by_target)) = read.await?.wait().await?? else { return Ok(None) };
+        let Some((workflow_count, work_by_target, undone)) = read.await?.wait().await?? else { return Ok(None) };
         let lookups = stream::iter(work_by_target).map(|(id, work)| self.fetch_target(session, id, work));
-        Ok(Some((workflow_count, lookups.buffered(LOOKUP_CONCURRENCY).try_collect().await?)))
+        Ok(Some(Hold { workflow_count, targets: lookups.buffered(LOOKUP_CONCURRENCY).try_collect().await?, undone }))
     }
 
     async fn fetch_target(&self, sender: &Session, id: SessionId, work: PendingWork) -> Result<Target> {
@@ -105,6 +129,41 @@ impl Runtime {
         }
         Ok(Target { id, work, current_binding })
     }
+}
+
+fn check_undone_choices(session: &SessionId, work: &UndoneWork, choices: &ReleaseChoices) -> Result<()> {
+    let groups = [
+        (
+            work.rewound_count,
+            choices.rewound.is_some(),
+            "workflows have taken steps since",
+            "rewound to rerun, pause or cancel",
+        ),
+        (
+            work.requested_count,
+            choices.requested.is_some(),
+            "workflows were started by clients since",
+            "requested to rerun, pause or cancel",
+        ),
+        (
+            work.received_count,
+            choices.received.is_some(),
+            "workflows were started by messages since",
+            "received to rerun, pause or cancel",
+        ),
+        (work.signal_count, choices.signals.is_some(), "signals have arrived since", "signals to redeliver or discard"),
+    ];
+    let undecided = groups.into_iter().filter(|&(count, is_decided, ..)| count > 0 && !is_decided);
+    let problems: Vec<_> =
+        undecided.map(|(count, _, event, choice)| format!("{count} {event}, so set {choice}")).collect();
+    if problems.is_empty() {
+        return Ok(());
+    }
+    Err(Error::invalid_request(format!(
+        "session {:?} stays held, because it was restored to an earlier state: {}",
+        session.as_str(),
+        problems.join("; ")
+    )))
 }
 
 fn check_choices(session: &SessionId, targets: &[Target], choices: &ReleaseChoices) -> Result<()> {

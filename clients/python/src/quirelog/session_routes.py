@@ -26,6 +26,8 @@ from .values import (
     encode_workflow_input,
 )
 
+UndoneAction = Literal["rerun", "pause", "cancel"]
+
 
 def encode_past_point(at: datetime | str | None, lsn: int | None) -> dict[str, Any]:
     """The server refuses a time without a UTC offset, and `at` together with `lsn`."""
@@ -130,17 +132,46 @@ class SessionRoutes:
         )
 
     @declare_operation
+    def restore(
+        self, *, at: datetime | str | None = None, lsn: int | None = None, accept_unlisted: bool = False
+    ) -> Operation[dict[str, Any]]:
+        """Replaces the session, which may have been deleted, with a past state, and holds its workflows.
+
+        Returns `lsn`, `restored_lsn`, `replaced_lsn`, `undone_step_count` and `is_held`. `accept_unlisted` allows
+        undoing steps that are older than the servers' `--retention`.
+        """
+        body = encode_json({**encode_past_point(at, lsn), "accept_unlisted": accept_unlisted})
+        path = f"{self._path}/restore"
+        return Operation(
+            "POST", path, Response.parse_json, body, generate_key(), is_long_running=True, reads_sequence=True
+        )
+
+    @declare_operation
     def get_held_work(self) -> Operation[dict[str, Any]]:
-        """What `release_workflows` would let run: `is_held`, `workflow_count` and the `targets` of messages and calls."""
+        """What `release_workflows` would let run: `is_held`, `workflow_count` and the `targets` of messages and calls.
+
+        If a restore has undone steps of workflows, `undone` lists them.
+        """
         return Operation("GET", f"{self._path}/held_work", Response.parse_json)
 
     @declare_operation
-    def release_workflows(self, *, deliver_to: Sequence[str] = (), abandon: Sequence[str] = ()) -> Operation[None]:
-        """Lets the workflows and messages of an imported session run.
+    def release_workflows(
+        self,
+        *,
+        deliver_to: Sequence[str] = (),
+        abandon: Sequence[str] = (),
+        rewound: UndoneAction | None = None,
+        requested: UndoneAction | None = None,
+        received: UndoneAction | None = None,
+        signals: Literal["redeliver", "discard"] | None = None,
+    ) -> Operation[None]:
+        """Lets the workflows and messages of a restored or imported session run.
 
-        Each missing target must be in `abandon`, and each unconfirmed one in `deliver_to` or `abandon`.
+        Each missing target must be in `abandon`, and each unconfirmed one in `deliver_to` or `abandon`. Each of the
+        other arguments is required if its count in `get_held_work()["undone"]` is not 0.
         """
-        body = encode_json({"deliver_to": deliver_to, "abandon": abandon})
+        actions = {"rewound": rewound, "requested": requested, "received": received, "signals": signals}
+        body = encode_json({"deliver_to": deliver_to, "abandon": abandon, **actions})
         return Operation("POST", f"{self._path}/release_workflows", ignore_reply, body=body, reads_sequence=True)
 
     @declare_operation

@@ -1,6 +1,7 @@
 //! `quirelog session`.
 
 mod fleet;
+mod hold;
 mod import_source;
 
 use std::fs::File;
@@ -12,7 +13,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use futures::{StreamExt, TryStreamExt, stream};
 use import_source::ImportSource;
 use quirelog_client::{
-    Body, EngineState, HeldWork, ImportOptions, Method, ReleaseChoices, Request, Session, encode_path_segment,
+    Body, EngineState, ImportOptions, Method, Request, RestoreOptions, Session, encode_path_segment,
 };
 use serde_json::{Value, json};
 use tokio_util::io::ReaderStream;
@@ -64,17 +65,22 @@ pub enum SessionCommand {
         #[arg(long)]
         accept_repeats: bool,
     },
-    /// Show the workflows, messages and calls that the release of an imported session would let run
+    /// Return a session, also a deleted one, to a past state, and hold its workflows until a release
+    Restore {
+        session: String,
+        #[command(flatten)]
+        past: super::snapshot::PastOptions,
+        /// Also undo steps that are older than the servers' --retention, whose keys and workflows may be unlisted
+        #[arg(long)]
+        accept_unlisted: bool,
+    },
+    /// Show the workflows, messages and calls that the release of a restored or imported session would let run
     HeldWork { session: String },
-    /// Let the workflows and messages of an imported session run
+    /// Let the workflows and messages of a restored or imported session run
     ReleaseWorkflows {
         session: String,
-        /// Confirm that this target is the session that its undelivered messages were sent to; may be repeated
-        #[arg(long, value_name = "SESSION")]
-        deliver_to: Vec<String>,
-        /// Drop the messages for this target; may be repeated
-        #[arg(long, value_name = "SESSION")]
-        abandon: Vec<String>,
+        #[command(flatten)]
+        options: hold::ReleaseOptions,
     },
     /// Release every held session at a limited rate, and list those that need a decision
     ReleaseAll {
@@ -149,12 +155,16 @@ pub async fn run_command(command: SessionCommand, connection: &Connection) -> an
         }
         SessionCommand::HeldWork { session } => {
             let work = client.session(&session).get_held_work().await?;
-            output.print_message(&json!(work), format_held_work(&session, &work))
+            output.print_message(&json!(work), hold::format_held_work(&session, &work))
         }
-        SessionCommand::ReleaseWorkflows { session, deliver_to, abandon } => {
-            let choices =
-                ReleaseChoices { deliver_to: deliver_to.into_iter().collect(), abandon: abandon.into_iter().collect() };
-            client.session(&session).release_workflows(&choices).await?;
+        SessionCommand::Restore { session, past, accept_unlisted } => {
+            let point = past.into_point().context("a restore needs --at or --lsn")?;
+            let options = RestoreOptions { accept_unlisted, ..point.into() };
+            let reply = run_with_spinner("restoring", client.session(&session).restore(options)).await?;
+            output.print_message(&json!(reply), hold::format_restore(&session, &reply))
+        }
+        SessionCommand::ReleaseWorkflows { session, options } => {
+            client.session(&session).release_workflows(&options.into_choices()).await?;
             output.print_message(&json!({}), format!("released the workflows of {session}"))
         }
         SessionCommand::ReleaseAll { options } => fleet::release_sessions(connection, options).await,
@@ -204,19 +214,6 @@ fn format_tiers(status: &Value) -> String {
         json!({"tier": "bulk", "packs": status["bulk_pack_count"], "bytes": status["bulk_bytes"]}),
     ];
     format_items(&tiers, &["tier", "packs", "bytes", "tail_bytes"])
-}
-
-fn format_held_work(session: &str, work: &HeldWork) -> String {
-    if !work.is_held {
-        return format!("{session} is not held");
-    }
-    let text =
-        format!("{session} holds {} workflows, and has work for {} targets", work.workflow_count, work.targets.len());
-    if work.targets.is_empty() {
-        return text;
-    }
-    let targets: Vec<_> = work.targets.iter().map(|target| json!(target)).collect();
-    format!("{text}\n{}", format_items(&targets, &["session", "state", "message_count", "call_count"]))
 }
 
 fn parse_engine_state(name: String) -> EngineState {

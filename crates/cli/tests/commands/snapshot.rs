@@ -40,3 +40,23 @@ async fn past_state_is_queried_cloned_and_purged() {
     cli.expect_error(&["sql", "acme", "--snapshot", snapshot_id, "SELECT 1"], "snapshot_expired");
     assert_eq!(cli.expect_json(&["backup", "status"])["state"], "on");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn session_is_restored_and_released() {
+    let (cluster, cli) = start_cluster(1).await;
+    cli.expect_text(&["backup", "retention", "2days"]);
+    cli.expect_text(&["sql", "acme", "CREATE TABLE item AS SELECT 'first' AS name"]);
+    cli.expect_text(&["sql", "acme", "UPDATE item SET name = 'second'"]);
+    let script = json!({"steps": [{"signal": "paid"}]});
+    cluster.client.session("acme").start_workflow("dunning", "sql_script", script).await.unwrap();
+
+    cli.expect_error(&["session", "restore", "acme"], "--at or --lsn");
+    let text = cli.expect_text(&["session", "restore", "acme", "--lsn", "1"]);
+    assert!(text.starts_with("restored acme to LSN 1 ") && text.contains("its workflows are held"), "{text}");
+    assert_eq!(cli.expect_text(&["sql", "acme", "SELECT * FROM item"]), "name\nfirst");
+    let text = cli.expect_text(&["session", "held-work", "acme"]);
+    assert!(text.contains("\ndunning sql_script requested "), "{text}");
+    cli.expect_error(&["session", "release-workflows", "acme"], "set requested");
+    cli.expect_text(&["session", "release-workflows", "acme", "--requested", "pause"]);
+    assert_eq!(cli.expect_json(&["session", "status", "acme"])["paused_workflow_count"], 1);
+}

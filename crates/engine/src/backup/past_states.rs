@@ -134,19 +134,43 @@ impl Engine {
         ttl_ms: u64,
     ) -> Result<(PinId, View, NeighborTimes)> {
         let _permit = self.backup.images.search_permits.acquire().await;
-        let shard = self.find_shard(session);
-        let status = fetch_status(&*self.store, shard).await?;
-        let archive = self.get_shard_archive(shard).skip_to(status.expired_position);
-        let cutoff_ms = get_cutoff_ms(&status, self.clock.read_time().earliest_ms());
-        let search = Search { engine: self, session, shard, archive, ttl_ms, cutoff_ms };
-        if status.retention_ms == 0 {
-            let advice = "turn it on with `quirelog backup retention`";
-            return Err(Error::invalid_request(format!("no history is retained, because the backup is off; {advice}")));
-        }
+        let search = self.start_search(session, ttl_ms).await?;
         match point {
             PastPoint::Lsn(lsn) => search.hold_lsn(lsn).await.map(|(pin, view)| (pin, view, NeighborTimes::default())),
             PastPoint::Time(time_ms) => search.hold_time(time_ms).await,
         }
+    }
+
+    /// Holds the last state of the deleted incarnation `uid` of `session`.
+    pub async fn create_deleted_snapshot(
+        &self,
+        session: &SessionId,
+        uid: SessionUid,
+        ttl_ms: u64,
+    ) -> Result<(PinId, View)> {
+        let _permit = self.backup.images.search_permits.acquire().await;
+        let search = self.start_search(session, ttl_ms).await?;
+        let status = fetch_status(&*self.store, search.shard).await?;
+        search.wait_for_events(&status).await?;
+        match search.archive.open_history(session, status.generation).await?.find_deleted_state(uid).await? {
+            Some(state) => search.hold_state(&state).await,
+            None => {
+                let cause = "Without it, a restore cannot list what it undoes; clone the earlier state instead. ";
+                Err(search.describe_absence("its delete", cause).await)
+            }
+        }
+    }
+
+    async fn start_search<'a>(&'a self, session: &'a SessionId, ttl_ms: u64) -> Result<Search<'a>> {
+        let shard = self.find_shard(session);
+        let status = fetch_status(&*self.store, shard).await?;
+        let archive = self.get_shard_archive(shard).skip_to(status.expired_position);
+        let cutoff_ms = get_cutoff_ms(&status, self.clock.read_time().earliest_ms());
+        if status.retention_ms == 0 {
+            let advice = "turn it on with `quirelog backup retention`";
+            return Err(Error::invalid_request(format!("no history is retained, because the backup is off; {advice}")));
+        }
+        Ok(Search { engine: self, session, shard, archive, ttl_ms, cutoff_ms })
     }
 
     /// Renews the hold `pin` and returns its state. `SnapshotExpired` if it is gone or belongs to another session.

@@ -184,7 +184,7 @@ impl Session {
         self.confirm().await?.wait().await.map_err(|error| error.with_outcome(Outcome::NotCommitted))
     }
 
-    async fn run_blocking<T: Send + 'static, E: Into<Error> + Send + 'static>(
+    pub(super) async fn run_blocking<T: Send + 'static, E: Into<Error> + Send + 'static>(
         self: &Arc<Self>,
         source: &BlockingSource,
         operation: impl FnOnce(&Self, &Limits) -> Result<T, SqliteError<E>> + Send + 'static,
@@ -199,7 +199,7 @@ impl Session {
         self.convert_blocking_result(result, Some(source))
     }
 
-    fn convert_blocking_result<T, E: Into<Error>>(
+    pub(super) fn convert_blocking_result<T, E: Into<Error>>(
         &self,
         result: Result<T, SqliteError<E>>,
         source: Option<&BlockingSource>,

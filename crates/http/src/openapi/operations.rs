@@ -8,8 +8,8 @@ use quirelog_api::cluster::{
 use quirelog_api::hold::{HeldWork, ReleaseChoices};
 use quirelog_api::migration::{MigrationList, MigrationRegistration};
 use quirelog_api::session::{
-    CloneOptions, ImportOptions, LsnReply, MigrationReply, MoveOptions, SessionListOptions, SessionPage, SessionStatus,
-    StepPage, Verification,
+    CloneOptions, ImportOptions, LsnReply, MigrationReply, MoveOptions, RestoreOptions, RestoreReply,
+    SessionListOptions, SessionPage, SessionStatus, StepPage, Verification,
 };
 use quirelog_api::snapshot::{Snapshot, SnapshotList, SnapshotOptions};
 use quirelog_api::sql::{MigrationOptions, StatementList, StepReply};
@@ -102,8 +102,10 @@ pub fn get_operation(route: Route) -> Option<Operation> {
             body: Some(Body::Database),
             ..define_operation::<LsnReply>("Create the session from a SQLite file").with_query::<ImportOptions>()
         },
-        Route::GetHeldWork => define_operation::<HeldWork>("Show what the release of an imported session would let run"),
-        Route::ReleaseSessionWorkflows => define_operation::<EmptyReply>("Let the workflows and messages of an imported session run")
+        Route::RestoreSession => define_operation::<RestoreReply>("Restore the session to a past state, and hold its workflows")
+            .with_body::<RestoreOptions>().with_key(),
+        Route::GetHeldWork => define_operation::<HeldWork>("Show what the release of a restored or imported session would let run"),
+        Route::ReleaseSessionWorkflows => define_operation::<EmptyReply>("Let the workflows and messages of a restored or imported session run")
             .with_optional_body(SchemaGenerator::subschema_for::<ReleaseChoices>),
         Route::ExportDatabase => define_raw_operation("Download one committed state", Body::Database),
         Route::CloneSession => define_operation::<LsnReply>("Create a copy of the current state, or of a past one").with_body::<CloneOptions>(),

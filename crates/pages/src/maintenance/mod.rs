@@ -18,7 +18,7 @@ mod warm_set;
 pub(crate) use checkpoint::{load_tail_pages, reserve_rebuilt_pages};
 pub(crate) use pack_builder::{BuiltPack, PackBuilder};
 pub(crate) use plan::Lane;
-pub(crate) use publish::{publish_edit, reserve_pack, stage_pack};
+pub(crate) use publish::{Removal, publish_edit, publish_with_removal, reserve_pack, stage_pack};
 pub(crate) use requests::{
     request_bulk_residency, request_checkpoint, request_listed_jobs, run_listed_jobs, run_requested_job,
 };

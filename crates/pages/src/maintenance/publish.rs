@@ -54,6 +54,15 @@ pub(crate) async fn stage_pack(session: &PageSession, pack: &mut BuiltPack) -> R
     Ok(())
 }
 
+/// The packs that an edit removes.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Removal<'a> {
+    Packs(&'a [PackId]),
+    /// The edit commits a state that does not follow from the current one. It loses the session before any view has that
+    /// state, because the layers above cache what they have read in this epoch.
+    WholeDatabase,
+}
+
 /// A failure is `NotCommitted` if the edit was never sent.
 pub(crate) async fn publish_edit(
     session: &Arc<PageSession>,
@@ -61,10 +70,19 @@ pub(crate) async fn publish_edit(
     remove: &[PackId],
     packs: &mut [BuiltPack],
 ) -> Result<(), CommitError> {
+    publish_with_removal(session, kind, Removal::Packs(remove), packs).await
+}
+
+pub(crate) async fn publish_with_removal(
+    session: &Arc<PageSession>,
+    kind: EditKind,
+    removal: Removal<'_>,
+    packs: &mut [BuiltPack],
+) -> Result<(), CommitError> {
     let add = prepare_packs(session, packs).await.map_err(CommitError::not_committed)?;
     let edit_guard = session.edit_lock.lock().await;
     let is_commit = matches!(kind, EditKind::Commit { .. });
-    let manifest_version = {
+    let (manifest_version, remove) = {
         let mut state = session.state.lock();
         state.check_not_lost().map_err(CommitError::not_committed)?;
         if let EditKind::Commit { base, .. } = kind {
@@ -77,13 +95,17 @@ pub(crate) async fn publish_edit(
         if matches!(kind, EditKind::Offload(offloaded) if offloaded.lsn < state.manifest.state.lsn) {
             return Err(CommitError::not_committed(Error::StaleView));
         }
-        state.manifest.version
+        let remove = match removal {
+            Removal::Packs(ids) => ids.to_vec(),
+            Removal::WholeDatabase => state.manifest.packs.iter().map(|info| info.id).collect(),
+        };
+        (state.manifest.version, remove)
     };
-    let edit = Edit { ownership: session.ownership, manifest_version, kind, remove: remove.to_vec(), add };
+    let edit = Edit { ownership: session.ownership, manifest_version, kind, remove, add };
     let in_flight = EditInFlight(session);
     let reply = send_edit(session, &edit).await;
     std::mem::forget(in_flight);
-    let result = reply.and_then(|manifest| install_manifest(session, &edit_guard, &edit, manifest, packs));
+    let result = reply.and_then(|manifest| install_manifest(session, &edit_guard, &edit, removal, manifest, packs));
     result.map_err(|error| {
         // A late copy of a refused edit may still be accepted. That is harmless unless it commits: the contents
         // are the same, and the next edit or reload finds the other version and ends the epoch.
@@ -156,6 +178,7 @@ fn install_manifest(
     session: &Arc<PageSession>,
     _edit_guard: &MutexGuard<'_, ()>,
     edit: &Edit,
+    removal: Removal<'_>,
     manifest: Manifest,
     packs: &mut [BuiltPack],
 ) -> Result<()> {
@@ -184,10 +207,10 @@ fn install_manifest(
     let retention = Arc::new(Retention::Owner { session: Arc::downgrade(session), holds });
     let pack_set = old_packs.map(|packs| packs.with_manifest(manifest.clone(), &blobs));
 
-    let mut wakers = Vec::new();
+    let (mut wakers, ends_epoch) = (Vec::new(), removal == Removal::WholeDatabase);
     let mut state = session.state.lock();
     if let EditKind::Commit { state: committed, summary, .. } = edit.kind {
-        (state.current, state.summary, state.is_publishing_commit) = (committed, summary, false);
+        (state.current, state.summary, state.is_publishing_commit) = (committed, summary, ends_epoch);
         state.pipeline.acknowledge(committed.lsn, &mut wakers);
     }
     let old_snapshot = state.snapshot.take();
@@ -202,8 +225,14 @@ fn install_manifest(
     state.manifest = manifest;
     note_new_packs(&mut state, packs);
     session.update_memory_charge(&mut state);
-    dispatch_jobs(session, &mut state);
+    if !ends_epoch {
+        dispatch_jobs(session, &mut state);
+    }
+    let last_lsn = state.current.lsn;
     drop(state);
+    if ends_epoch {
+        session.mark_lost(Error::Fenced, Some(last_lsn));
+    }
     wakers.into_iter().for_each(std::task::Waker::wake);
     Ok(())
 }

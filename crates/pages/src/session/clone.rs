@@ -1,5 +1,5 @@
 //! Cloning: every pack of a pinned source is copied under a new id, so the two sessions share none, and the copy
-//! appears in one edit.
+//! appears in one edit. A restore replaces the session's own database with such a copy.
 
 use std::sync::Arc;
 
@@ -8,11 +8,17 @@ use quirelog_format::{DatabaseState, Lsn, PackInfo, Tier, WorkflowSummary, Write
 
 use super::PageSession;
 use crate::bulk::Priority;
-use crate::maintenance::{BuiltPack, PackBuilder, load_tail_pages, reserve_pack, reserve_rebuilt_pages};
+use crate::maintenance::{BuiltPack, PackBuilder, Removal, load_tail_pages, reserve_pack, reserve_rebuilt_pages};
 use crate::read::PackError;
 use crate::{CommitError, Error, Result, View};
 
 const MAX_CONCURRENT_COPIES: usize = 8;
+
+/// The pages of a view in packs of another session, which no manifest names yet.
+pub struct StagedCopy {
+    state: DatabaseState,
+    packs: Vec<BuiltPack>,
+}
 
 impl PageSession {
     pub(super) async fn commit_clone(
@@ -21,10 +27,7 @@ impl PageSession {
         write_set: Option<WriteSet>,
         summary: WorkflowSummary,
     ) -> Result<Lsn, CommitError> {
-        let infos = source.0.packs.manifest().packs.clone();
-        let copies = stream::iter(infos).map(|info| self.copy_pack(source, info));
-        let base_packs = copies.buffered(MAX_CONCURRENT_COPIES).try_collect();
-        self.commit_first_state(source, base_packs, write_set, summary, Lsn(1)).await
+        self.commit_first_state(source, self.copy_packs(source), write_set, summary, Lsn(1)).await
     }
 
     /// Commits `source` with `write_set` on top at `lsn`. `base_packs` hold the pages of its manifest.
@@ -40,24 +43,61 @@ impl PageSession {
         if self.state.lock().current != base {
             return Err(CommitError::not_committed(Error::AlreadyExists));
         }
-        let mut state = DatabaseState { lsn, ..source.0.state };
-        if let Some(write_set) = &write_set {
-            (state.page_count, state.checksum) = (write_set.page_count, write_set.checksum);
-        }
-        let packs = async {
-            let mut packs = base_packs.await?;
-            let _rebuilt_page_memory = reserve_rebuilt_pages(self, source).await?;
-            let tail_pages = load_tail_pages(source).await?;
-            packs.extend(PackBuilder::new(self, Tier::Hot, state.page_size).pack_pages(tail_pages).await?);
-            let (written_packs, memory) = match write_set {
-                Some(write_set) => self.write_packs(&state, write_set.pages).await?,
-                None => Default::default(),
-            };
-            packs.extend(written_packs);
-            Ok((packs, memory))
+        let copy = async { self.add_tail_packs(source, base_packs.await?).await };
+        let copy = copy.await.map_err(CommitError::not_committed)?;
+        self.commit_copy(base, copy, write_set, summary, lsn, Removal::Packs(&[])).await
+    }
+
+    pub(super) async fn stage_copy(self: &Arc<Self>, source: &View) -> Result<StagedCopy> {
+        self.add_tail_packs(source, self.copy_packs(source).await?).await
+    }
+
+    pub(super) async fn commit_replacement(
+        self: &Arc<Self>,
+        base: DatabaseState,
+        copy: StagedCopy,
+        write_set: Option<WriteSet>,
+        summary: WorkflowSummary,
+        lsn: Lsn,
+    ) -> Result<Lsn, CommitError> {
+        self.checkpoint_before_commit().await.map_err(CommitError::not_committed)?;
+        self.commit_copy(base, copy, write_set, summary, lsn, Removal::WholeDatabase).await
+    }
+
+    async fn commit_copy(
+        self: &Arc<Self>,
+        base: DatabaseState,
+        StagedCopy { state, mut packs }: StagedCopy,
+        write_set: Option<WriteSet>,
+        summary: WorkflowSummary,
+        lsn: Lsn,
+        removal: Removal<'_>,
+    ) -> Result<Lsn, CommitError> {
+        let mut state = DatabaseState { lsn, ..state };
+        let (written_packs, _memory) = match write_set {
+            Some(write_set) => {
+                (state.page_count, state.checksum) = (write_set.page_count, write_set.checksum);
+                self.write_packs(&state, write_set.pages).await.map_err(CommitError::not_committed)?
+            }
+            None => Default::default(),
         };
-        let (packs, _memory) = packs.await.map_err(CommitError::not_committed)?;
-        Ok(self.publish_commit(base, state, summary, packs).await?.lsn())
+        packs.extend(written_packs);
+        Ok(self.publish_commit(base, state, summary, removal, packs).await?.lsn())
+    }
+
+    /// `packs` hold the pages of the manifest of `source`.
+    async fn add_tail_packs(self: &Arc<Self>, source: &View, mut packs: Vec<BuiltPack>) -> Result<StagedCopy> {
+        let state = source.0.state;
+        let _rebuilt_page_memory = reserve_rebuilt_pages(self, source).await?;
+        let tail_pages = load_tail_pages(source).await?;
+        packs.extend(PackBuilder::new(self, Tier::Hot, state.page_size).pack_pages(tail_pages).await?);
+        Ok(StagedCopy { state, packs })
+    }
+
+    async fn copy_packs(&self, source: &View) -> Result<Vec<BuiltPack>> {
+        let infos = source.0.packs.manifest().packs.clone();
+        let copies = stream::iter(infos).map(|info| self.copy_pack(source, info));
+        copies.buffered(MAX_CONCURRENT_COPIES).try_collect().await
     }
 
     async fn copy_pack(&self, source: &View, info: PackInfo) -> Result<BuiltPack> {

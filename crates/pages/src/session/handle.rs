@@ -5,7 +5,7 @@ use std::sync::Arc;
 use quirelog_format::{DatabaseState, Epoch, Lsn, SessionId, SessionUid, Tier, WorkflowSummary, WriteSet};
 use quirelog_protocol::shard::{Command, ShardSequence};
 
-use super::{Gate, ImportWriter, PageSession, StagedImport, Verification};
+use super::{Gate, ImportWriter, PageSession, StagedCopy, StagedImport, Verification};
 use crate::maintenance::{Lane, request_bulk_residency, request_listed_jobs, run_listed_jobs, run_requested_job};
 use crate::{CommitError, Error, Result, View};
 
@@ -124,6 +124,24 @@ impl OwnedSession {
         summary: WorkflowSummary,
     ) -> Result<Lsn, CommitError> {
         self.0.commit_clone(source, write_set, summary).await
+    }
+
+    /// Copies the pinned view `source` for `commit_replacement`, while steps continue.
+    pub async fn stage_copy(&self, source: &View) -> Result<StagedCopy> {
+        self.0.stage_copy(source).await
+    }
+
+    /// Replaces the database, which must be in the state `base`, by `copy` with `write_set` on top. `lsn` must follow
+    /// that of `base`, unless the session is at LSN 0. The commit is durable on return, and the session is lost.
+    pub async fn commit_replacement(
+        &self,
+        base: DatabaseState,
+        copy: StagedCopy,
+        write_set: Option<WriteSet>,
+        summary: WorkflowSummary,
+        lsn: Lsn,
+    ) -> Result<Lsn, CommitError> {
+        self.0.commit_replacement(base, copy, write_set, summary, lsn).await
     }
 
     pub fn start_import(&self) -> ImportWriter<'_> {

@@ -18,6 +18,7 @@ mod verify;
 
 use std::sync::Arc;
 
+pub use clone::StagedCopy;
 pub use gate::Gate;
 pub use handle::OwnedSession;
 pub use import::{ImportWriter, StagedImport};

@@ -8,7 +8,9 @@ use quirelog_format::{DatabaseState, Page, SpilledPages, Tier, WorkflowSummary, 
 use quirelog_protocol::shard::EditKind;
 
 use super::{Gate, PageSession};
-use crate::maintenance::{BuiltPack, Lane, PackBuilder, WarmSetBuilder, publish_edit, run_requested_job, stage_pack};
+use crate::maintenance::{
+    BuiltPack, Lane, PackBuilder, Removal, WarmSetBuilder, publish_with_removal, run_requested_job, stage_pack,
+};
 use crate::memory_pool::ChargedReservation;
 use crate::{CommitError, Error, Result};
 
@@ -29,12 +31,17 @@ impl PageSession {
             }
             // The session's other steps wait for this one.
             let _step_wait = self.services.pack_store.0.bulk.register_step_wait(self.ownership.uid);
-            self.require_quorum().await?;
-            run_requested_job(self, Lane::Hot).await?;
+            self.checkpoint_before_commit().await?;
             self.write_packs(&state, pages).await
         };
         let (packs, _memory) = packs.await.map_err(CommitError::not_committed)?;
-        self.publish_commit(base, state, summary, packs).await
+        self.publish_commit(base, state, summary, Removal::Packs(&[]), packs).await
+    }
+
+    /// An edit that commits needs an empty tail.
+    pub(super) async fn checkpoint_before_commit(self: &Arc<Self>) -> Result<()> {
+        self.require_quorum().await?;
+        run_requested_job(self, Lane::Hot).await
     }
 
     /// Loses the session after one timeout of the store, as an ordinary commit does. A checkpoint's edit waits for several.
@@ -111,6 +118,7 @@ impl PageSession {
         base: DatabaseState,
         state: DatabaseState,
         summary: WorkflowSummary,
+        removal: Removal<'_>,
         packs: Vec<BuiltPack>,
     ) -> Result<Gate, CommitError> {
         // The backup takes an image, with every hot blob of the session.
@@ -127,7 +135,8 @@ impl PageSession {
             }
         }
         quirelog_faults::reach("staged_commit.uploaded");
-        let result = publish_edit(self, EditKind::Commit { base, state, summary }, &[], &mut staged_packs).await;
+        let result =
+            publish_with_removal(self, EditKind::Commit { base, state, summary }, removal, &mut staged_packs).await;
         quirelog_faults::reach("staged_commit.published");
         // A failure either came before the edit was sent, or lost the session, in which case the gate has the outcome.
         match result {

@@ -116,6 +116,11 @@ impl PageSource for View {
 }
 
 impl View {
+    /// The incarnation whose state this is.
+    pub fn get_uid(&self) -> SessionUid {
+        self.0.uid
+    }
+
     /// The same non-blocking source, without an allocation, for a transaction that is about to run.
     pub fn to_source(&self) -> Arc<dyn PageSource> {
         self.0.tail.prefetch_pages(self.0.state.lsn);

@@ -1,4 +1,4 @@
-//! A cluster of one server whose backup is on, and the faults of its archiver.
+//! A cluster whose backup is on, and the faults of its archiver.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,7 +35,15 @@ impl BackupCluster {
 
     /// The retention is 8 days.
     pub async fn start_with(configure: impl Fn(&mut EngineConfig)) -> Self {
-        let cluster = Cluster::start_app(1, App::new, |config| {
+        Self::start_app(1, App::new, configure).await
+    }
+
+    pub async fn start_app(
+        server_count: usize,
+        create_app: impl Fn() -> App,
+        configure: impl Fn(&mut EngineConfig),
+    ) -> Self {
+        let cluster = Cluster::start_app(server_count, create_app, |config| {
             config.backup_interval = Duration::from_millis(25);
             config.garbage_collection_interval = Duration::from_millis(25);
             configure(config);

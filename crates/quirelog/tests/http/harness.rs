@@ -237,7 +237,7 @@ impl Cluster {
 
     pub async fn start_app(
         server_count: usize,
-        create_app: fn() -> App,
+        create_app: impl Fn() -> App,
         configure: impl Fn(&mut EngineConfig),
     ) -> Self {
         let bulk = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));

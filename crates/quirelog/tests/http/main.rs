@@ -48,6 +48,7 @@ mod reused_ids;
 mod security;
 mod sent_signals;
 mod serializability;
+mod session_restore;
 mod slow_clients;
 mod slow_uploads;
 mod snapshots;

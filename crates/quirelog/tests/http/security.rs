@@ -69,6 +69,7 @@ const CLUSTER_ROUTES: &[Route] = &[
     ("GET", "/v1/cluster", "", Scope::Read, 200),
     ("GET", "/v1/%63luster/stores/absent", "", Scope::Admin, 404),
     ("POST", "/v1/sessions/acme%2Fbooks/move", r#"{"server": "server-0"}"#, Scope::Admin, 200),
+    ("POST", "/v1/sessions/acme%2Fbooks/restore", r#"{"lsn": 1}"#, Scope::Admin, 400),
     ("GET", "/v1/sessions/acme%2Fbooks/held_work", "", Scope::Read, 200),
     ("POST", "/v1/sessions/acme%2Fbooks/release_workflows", "", Scope::Write, 200),
     ("PUT", "/v1/cluster/version", r#"{"cluster_version": 5}"#, Scope::Admin, 200),

@@ -167,6 +167,11 @@ async fn prepare_write(api: &Api, route: &WriteRoute) -> (String, Bytes) {
             path = "/v1/sessions/source/clone".into();
             json!({"target": "a"})
         }
+        "restore_session" => {
+            put(api, "/v1/cluster/backup", json!({"retention_ms": 60_000})).await;
+            wait_until(async || api.get("/v1/cluster").await.json()["backup"]["state"] == "on").await;
+            json!({"lsn": api.get_status("a").await["lsn"]})
+        }
         "purge_session" => {
             api.send("DELETE", SESSION_PATH, None, "").await.expect_ok();
             Value::Null

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use quirelog_engine::error::Result;
 use quirelog_engine::session::Step;
 use quirelog_format::{SessionId, WorkflowSummary};
+use quirelog_protocol::shard::ShardSequence;
 use rusqlite::Connection;
 
 use super::{Json, execute, lifecycle, query_value, schema, update_summary};
@@ -91,4 +92,26 @@ pub fn rebind_pending_work(db: &Connection, target: &SessionId, binding: Binding
         execute(db, sql, (target, binding, deleted))?;
     }
     Ok(())
+}
+
+/// Whether the session has a workflow or a message. The workflow tables must exist.
+pub fn has_work(db: &Connection) -> Result<bool> {
+    query_value(
+        db,
+        "SELECT EXISTS (SELECT 1 FROM _quirelog_workflows) OR EXISTS (SELECT 1 FROM _quirelog_workflow_outbox)",
+        [],
+    )
+}
+
+/// The row `restore:` among the senders has a sequence that the shard allocated during the session's last restore.
+pub fn record_restore_sequence(db: &Connection, sequence: ShardSequence) -> Result<()> {
+    execute(db, "REPLACE INTO _quirelog_workflow_senders VALUES ('restore:', ?1)", [sequence.0 as i64]).map(drop)
+}
+
+pub fn find_restore_sequence(db: &Connection) -> Result<Option<ShardSequence>> {
+    if !super::has_tables(db)? {
+        return Ok(None);
+    }
+    let sql = "SELECT (SELECT sequence FROM _quirelog_workflow_senders WHERE origin = 'restore:')";
+    Ok(query_value::<Option<i64>>(db, sql, [])?.map(|sequence| ShardSequence(sequence as u64)))
 }

@@ -61,3 +61,20 @@ pub fn delete_rows(db: &Connection, key: i64, limit: u32) -> Result<u32> {
         WHERE sequence IN (SELECT sequence FROM _quirelog_workflow_inbox WHERE key = ?1 LIMIT ?2)";
     Ok(execute(db, sql, (key, limit))? as u32)
 }
+
+/// Inserts a signal at the position of an earlier arrival, but after the row `previous_sequence`. Returns its sequence number.
+pub fn insert_past_row(
+    db: &Connection,
+    key: i64,
+    name: &str,
+    payload: &str,
+    arrival_ms: u64,
+    previous_sequence: i64,
+) -> Result<i64> {
+    let mut sequence = ((arrival_ms << COUNTER_BITS) as i64).max(previous_sequence + 1);
+    let sql = "INSERT OR IGNORE INTO _quirelog_workflow_inbox VALUES (?1, ?2, ?3, NULL, ?4)";
+    while execute(db, sql, (sequence, key, name, payload))? == 0 {
+        sequence += 1;
+    }
+    Ok(sequence)
+}

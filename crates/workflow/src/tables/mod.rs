@@ -19,6 +19,7 @@ pub mod progress;
 pub mod restore;
 pub mod schema;
 pub mod signals;
+pub mod undone;
 
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::Step;

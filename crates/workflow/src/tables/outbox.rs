@@ -102,6 +102,20 @@ pub(super) fn replace_origin(db: &Connection) -> Result<()> {
     execute(db, "UPDATE _quirelog_workflow_state SET origin = ?1", [generate_origin()]).map(drop)
 }
 
+/// Makes `db`, an earlier state of `replaced`, treat the keys that `replaced` has allocated as its own. So no key is used twice,
+/// and a workflow that is copied from `replaced` keeps its identity. Call it before `replace_origin`.
+pub(super) fn adopt_keys(db: &Connection, replaced: &Connection) -> Result<()> {
+    let sql = "SELECT origin, sequence FROM _quirelog_workflow_senders WHERE origin GLOB 'keys:*' \
+        UNION ALL SELECT 'keys:' || origin, last_key FROM _quirelog_workflow_state \
+        WHERE NOT EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin GLOB 'keys:*' AND sequence >= last_key)";
+    for row in replaced.prepare(sql)?.query_map([], |row| <(String, i64)>::try_from(row))? {
+        let (origin, last_key) = row?;
+        execute(db, "REPLACE INTO _quirelog_workflow_senders VALUES (?1, ?2)", (origin, last_key))?;
+        execute(db, "UPDATE _quirelog_workflow_state SET last_key = max(last_key, ?1)", [last_key])?;
+    }
+    Ok(())
+}
+
 /// The origin that the session had when it allocated `journal_key`. A restore stores the former origin among the senders,
 /// with the prefix `keys:` and its last key.
 pub(super) fn find_key_origin(db: &Connection, journal_key: i64) -> Result<String> {

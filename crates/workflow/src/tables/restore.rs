@@ -8,7 +8,7 @@ use rusqlite::{Connection, Row};
 use serde::de::IgnoredAny;
 
 use super::schema::{self, SchemaVersion};
-use super::{Json, Millis, calls, copies, holds, outbox, query_value};
+use super::{Json, Millis, calls, copies, execute, holds, outbox, query_value, undone};
 use crate::message::{Binding, Caller, Message};
 use crate::{EntryKind, Status};
 
@@ -58,16 +58,17 @@ const INVARIANTS: [(&str, &str); 6] = [
 pub fn list_schemas<'a>(find_definition: impl Fn(&str) -> Option<&'a str>) -> Vec<&'static str> {
     find_definition("_quirelog_workflows").map_or_else(Vec::new, |definition| {
         let has_calls_table = find_definition("_quirelog_workflow_calls").is_some();
-        schema::list_definitions(SchemaVersion {
-            has_calls_table,
-            has_added_columns: definition.contains("run_number"),
-        })
+        let version = SchemaVersion { has_calls_table, has_added_columns: definition.contains("run_number") };
+        let mut schemas = schema::list_definitions(version);
+        schemas.extend(find_definition(undone::TABLE_NAME).map(|_| undone::SCHEMA));
+        schemas
     })
 }
 
 /// The tables must match `list_schemas`.
 pub fn check_tables(db: &Connection) -> Result<()> {
     check_columns(db)?;
+    undone::check_rows(db)?;
     for (rule, sql) in INVARIANTS {
         if db.query_row(sql, [], |row| row.get(0)).ok() != Some(true) {
             return Err(Error::invalid_request(format!("the workflow tables break the rule that {rule}")));
@@ -83,6 +84,8 @@ pub fn restore_workflows(session: &Session, step: &Step<'_>) -> Result<()> {
     outbox::record_first_origin(db, is_copy)?;
     outbox::replace_origin(db)?;
     copies::adopt_tables(db, session.id(), is_copy)?;
+    // The source may be another cluster, with other sequences.
+    execute(db, "DELETE FROM _quirelog_workflow_senders WHERE origin = 'restore:'", [])?;
     // Both ends of a message or call within the session were restored together, so it continues in the new incarnation.
     holds::rebind_pending_work(db, session.id(), Binding::After(session.pages().last_delete().unwrap_or_default()))?;
     if has_calls_table(db)? {

@@ -9,5 +9,6 @@ mod planned_stops;
 mod processes;
 mod released_cluster;
 mod restore;
+mod session_restore;
 mod store_faults;
 mod workflows;

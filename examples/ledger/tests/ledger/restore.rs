@@ -15,7 +15,7 @@ use crate::cluster::*;
 /// Long enough for the load and the restore on an idle machine. If it ends sooner, the reminder is due at the release.
 const PAYMENT_TERM: Duration = Duration::from_secs(15);
 
-fn configure_cluster(options: &mut DevOptions) {
+pub fn configure_cluster(options: &mut DevOptions) {
     configure_application(options);
     TestCluster::enable_backup(options);
     options.promotion_threshold = Some(128 << 10);
@@ -59,7 +59,7 @@ async fn count_workflows(cluster: &TestCluster, name: &str, status: &str) -> Res
 }
 
 /// Waits for the transfers in flight, and checks that each was withdrawn once and deposited once.
-async fn assert_money_conserved(cluster: &TestCluster) -> Result<()> {
+pub async fn assert_money_conserved(cluster: &TestCluster) -> Result<()> {
     let has_settled = async || {
         let counts =
             try_join_all(["running", "waiting"].map(|status| count_workflows(cluster, "transfer", status))).await;

@@ -1,0 +1,415 @@
+//! A session is restored in place, and nothing that happened since is lost or repeated without a decision.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quirelog::{App, Context};
+use quirelog_engine::clock::format_time;
+use serde_json::{Value, json};
+
+use crate::backup_fixture::{BackupCluster, DAY_MS, LIST_SQL};
+use crate::harness::{HttpReply, build_bulk_insert, wait_until};
+use crate::restore::{KEEP, export_session, import_session};
+
+const HOUR_MS: u64 = 3_600_000;
+const RESTORE_PATH: &str = "/v1/sessions/a/restore";
+const RELEASE_PATH: &str = "/v1/sessions/a/release_workflows";
+
+struct Fixture {
+    backup: BackupCluster,
+    /// The idempotency key of each external call.
+    call_keys: Arc<Mutex<Vec<String>>>,
+}
+
+async fn post_item(context: &Context, item: &str) -> quirelog::Result<usize> {
+    context.transact("post", |db| Ok(db.execute("INSERT INTO items VALUES (?1)", [item])?)).await
+}
+
+fn create_app(call_keys: Arc<Mutex<Vec<String>>>) -> App {
+    let dun = async |context: Context, (): ()| {
+        let payment = context.wait_for_signal_with_timeout::<String>("paid", Duration::from_millis(HOUR_MS)).await?;
+        post_item(&context, payment.as_deref().unwrap_or("overdue")).await
+    };
+    let pay = move |context: Context, (target, needs_approval): (String, bool)| {
+        let call_keys = call_keys.clone();
+        async move {
+            if needs_approval {
+                context.wait_for_signal::<()>("approval").await?;
+            }
+            post_item(&context, "debit").await?;
+            let call_keys = &call_keys;
+            context
+                .run("notify", |attempt| async move {
+                    call_keys.lock().push(attempt.idempotency_key().to_owned());
+                    Ok(())
+                })
+                .await?;
+            context.call::<usize>(&target, "post", &"credit").await
+        }
+    };
+    let tick = async |context: Context, number: u32| {
+        context.sleep("tick", Duration::from_millis(HOUR_MS)).await?;
+        post_item(&context, &format!("tick {number}")).await?;
+        context.continue_as_new::<()>(&(number + 1)).await
+    };
+    let post = async |context: Context, item: String| post_item(&context, &item).await;
+    let fail = async |_: Context, (): ()| Err::<(), _>(quirelog::Error::new("declined"));
+    App::new()
+        .workflow("dun", dun)
+        .workflow("pay", pay)
+        .workflow("tick", tick)
+        .workflow("post", post)
+        .workflow("fail", fail)
+}
+
+impl Fixture {
+    /// Requests go to server 0, and server 1 owns the session `a`.
+    async fn start() -> Self {
+        let call_keys = Arc::<Mutex<_>>::default();
+        let backup = BackupCluster::start_app(2, || create_app(call_keys.clone()), |_| {}).await;
+        backup.cluster.create_ledger("a", 1).await;
+        backup.cluster.create_ledger("b", 0).await;
+        Self { backup, call_keys }
+    }
+
+    async fn start_workflow(&self, session: &str, id: &str, name: &str, input: Value, expected_status: &str) {
+        let (path, body) = (format!("/v1/sessions/{session}/workflows/{id}"), json!({"name": name, "input": input}));
+        self.backup.api.send_bound(session, "PUT", &path, None, body.to_string()).await.expect_ok();
+        self.wait_for_status(session, id, expected_status).await;
+    }
+
+    async fn get_workflow_status(&self, session: &str, id: &str) -> Value {
+        self.backup.api.get(&format!("/v1/sessions/{session}/workflows/{id}")).await.expect_ok()["status"].take()
+    }
+
+    async fn wait_for_status(&self, session: &str, id: &str, status: &str) {
+        wait_until(async || self.get_workflow_status(session, id).await == status).await;
+    }
+
+    async fn send_signal(&self, id: &str, name: &str, payload: Value) {
+        let path = format!("/v1/sessions/a/workflows/{id}/signals/{name}");
+        self.backup.api.send("POST", &path, Some(&format!("{id}-{name}")), payload.to_string()).await.expect_ok();
+    }
+
+    async fn get_lsn(&self) -> u64 {
+        self.backup.api.get_status("a").await["lsn"].as_u64().unwrap()
+    }
+
+    async fn restore(&self, lsn: u64) -> Value {
+        self.backup.api.post(RESTORE_PATH, json!({"lsn": lsn})).await.expect_ok()
+    }
+
+    async fn release(&self, choices: Value) -> HttpReply {
+        self.backup.api.post(RELEASE_PATH, choices).await
+    }
+
+    async fn get_undone_work(&self) -> Value {
+        self.backup.api.get("/v1/sessions/a/held_work").await.expect_ok()["undone"].take()
+    }
+
+    async fn list_items(&self, session: &str) -> Value {
+        self.backup.api.query_value(session, LIST_SQL).await
+    }
+
+    async fn wait_for_items(&self, expected: &str) {
+        wait_until(async || self.list_items("a").await == expected).await;
+    }
+
+    fn advance_clock(&self, duration_ms: u64) {
+        self.backup.cluster.clock.offset_ms.fetch_add(duration_ms, Ordering::Relaxed);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn workflow_that_slept_throughout_continues_without_a_decision() {
+    let fixture = Fixture::start().await;
+    let (backup, api) = (&fixture.backup, &fixture.backup.api);
+    backup.insert_values(&["invoice"]).await;
+    fixture.start_workflow("a", "dunning", "dun", Value::Null, "waiting").await;
+    let (lsn, time_ms) = (fixture.get_lsn().await, backup.take_time_ms().await);
+    api.transact("a", &["DROP TABLE items"]).await.expect_ok();
+
+    let reply = api.post(RESTORE_PATH, json!({"at": format_time(time_ms)})).await.expect_ok();
+    assert_eq!(
+        reply,
+        json!({"lsn": lsn + 2, "restored_lsn": lsn, "replaced_lsn": lsn + 1, "undone_step_count": 1, "is_held": true})
+    );
+    assert_eq!(
+        api.get("/v1/sessions/a/held_work").await.json(),
+        json!({"is_held": true, "workflow_count": 1, "targets": []})
+    );
+    fixture.advance_clock(2 * HOUR_MS);
+    backup.wait_for_backup().await;
+    assert_eq!(fixture.list_items("a").await, "invoice");
+    fixture.release(json!({})).await.expect_ok();
+    fixture.wait_for_items("invoice,overdue").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_of_an_undone_step_is_refused_until_the_restore_is_undone() {
+    let backup = BackupCluster::start().await;
+    let api = &backup.api;
+    let lsn = backup.insert_values(&["first"]).await;
+    let insert =
+        async |key: &str| api.transact_with_key("a", key, &[&format!("INSERT INTO items VALUES ('{key}')")]).await;
+    let (kept_reply, undone_reply) = (insert("kept").await.expect_ok(), insert("undone").await.expect_ok());
+    let restore = async |lsn: u64| api.post(RESTORE_PATH, json!({"lsn": lsn})).await.expect_ok();
+    assert_eq!(restore(lsn + 1).await["is_held"], false);
+
+    assert_eq!(insert("kept").await.expect_ok(), kept_reply);
+    let refusal = insert("undone").await.expect_error(409, "idempotency_conflict");
+    assert!(refusal["detail"].as_str().unwrap().contains("has undone that step"), "{refusal}");
+    assert_eq!(insert("next").await.expect_ok()["lsn"], lsn + 4);
+    assert_eq!(api.query_value("a", LIST_SQL).await, "first,kept,next");
+
+    restore(lsn + 2).await;
+    assert_eq!(insert("undone").await.expect_ok(), undone_reply);
+    insert("next").await.expect_error(409, "idempotency_conflict");
+    assert_eq!(api.query_value("a", LIST_SQL).await, "first,kept,undone");
+    let kinds =
+        api.query_value("a", &format!("SELECT group_concat(kind) FROM _quirelog_journal WHERE lsn > {lsn}")).await;
+    assert_eq!(kinds, "transaction,transaction,restore,undone_transaction,restore");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_state_around_a_restore_stays_in_the_backup() {
+    let backup = BackupCluster::start().await;
+    let (first_lsn, first_ms) = (backup.insert_values(&["1"]).await, backup.take_time_ms().await);
+    let (second_lsn, second_ms) = (backup.insert_values(&["2"]).await, backup.take_time_ms().await);
+    backup.api.post(RESTORE_PATH, json!({"lsn": first_lsn})).await.expect_ok();
+    let restored_ms = backup.take_time_ms().await;
+    let (last_lsn, last_ms) = (backup.insert_values(&["3"]).await, backup.take_time_ms().await);
+    backup.wait_for_backup().await;
+    let states = [
+        (first_lsn, first_ms, "1"),
+        (second_lsn, second_ms, "1,2"),
+        (last_lsn - 1, restored_ms, "1"),
+        (last_lsn, last_ms, "1,3"),
+    ];
+    for (lsn, time_ms, expected) in states {
+        assert_eq!(backup.list_values_at_lsn(lsn).await, expected);
+        assert_eq!(backup.list_values_at_time(time_ms).await, expected);
+    }
+    assert_eq!(backup.list_problems().await, [""; 0]);
+    assert_eq!(backup.restore_into_new_cluster(u64::MAX).await.api.query_value("a", LIST_SQL).await, "1,3");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_copy_of_a_restore_or_a_release_changes_nothing() {
+    let fixture = Fixture::start().await;
+    let api = &fixture.backup.api;
+    fixture.start_workflow("a", "dunning", "dun", Value::Null, "waiting").await;
+    let (body, old_sequence) = (json!({"lsn": fixture.get_lsn().await}).to_string(), "0");
+    let send = async |path, key, sequence: &str, body: &str| {
+        let headers = [("idempotency-key", key), ("quirelog-bound-sequence", sequence)];
+        api.send_with_headers("POST", path, &headers, body.to_owned()).await
+    };
+    let (first, second) =
+        tokio::join!(send(RESTORE_PATH, "sent", old_sequence, &body), send(RESTORE_PATH, "sent", old_sequence, &body));
+    assert_eq!(first.expect_ok(), second.expect_ok());
+    fixture.backup.insert_values(&["later"]).await;
+    assert_eq!(send(RESTORE_PATH, "sent", old_sequence, &body).await.expect_ok(), first.json());
+    send(RESTORE_PATH, "sent", old_sequence, r#"{"lsn": 1}"#).await.expect_error(409, "idempotency_conflict");
+
+    // Their calls ended without a reply before that restore began.
+    send(RESTORE_PATH, "delayed", old_sequence, &body).await.expect_error(409, "superseded");
+    let refusal = send(RELEASE_PATH, "release", old_sequence, "").await;
+    refusal.expect_error(409, "superseded");
+    assert_eq!(
+        (fixture.list_items("a").await, api.get_status("a").await["is_held"].take()),
+        (json!("later"), json!(true))
+    );
+    send(RELEASE_PATH, "release", refusal.headers["quirelog-bound-sequence"].to_str().unwrap(), "").await.expect_ok();
+    assert_eq!(api.get_status("a").await["is_held"], false);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rerun_repeats_no_message_and_keeps_the_keys_of_external_calls() {
+    for kind in ["rewound", "requested"] {
+        let fixture = Fixture::start().await;
+        let mut lsn = fixture.get_lsn().await;
+        fixture.start_workflow("a", "payment", "pay", json!(["b", true]), "waiting").await;
+        if kind == "rewound" {
+            lsn = fixture.get_lsn().await;
+        }
+        fixture.send_signal("payment", "approval", Value::Null).await;
+        fixture.wait_for_status("a", "payment", "completed").await;
+        for _ in 0..2 {
+            fixture.restore(lsn).await;
+            assert_eq!(fixture.list_items("a").await, Value::Null);
+            let mut workflow = fixture.get_undone_work().await["workflows"][0].take();
+            assert!(workflow["step_count"].take().as_u64() >= Some(5));
+            let expected = json!({
+                "id": "payment", "name": "pay", "kind": kind, "replaced_status": "completed", "step_count": null,
+                "external_call_count": 1, "message_count": 1, "signal_count": 1, "has_continued_as_new": false,
+            });
+            assert_eq!(workflow, expected);
+            fixture.release(json!({kind: "rerun"})).await.expect_error(400, "invalid_request");
+            fixture.release(json!({"signals": "redeliver"})).await.expect_error(400, "invalid_request");
+            fixture.release(json!({kind: "rerun", "signals": "redeliver"})).await.expect_ok();
+            fixture.wait_for_status("a", "payment", "completed").await;
+            assert_eq!([fixture.list_items("a").await, fixture.list_items("b").await], ["debit", "credit"]);
+        }
+        let keys = fixture.call_keys.lock().clone();
+        assert_eq!(keys, [keys[0].as_str(); 3]);
+
+        // The target has seen the outbox's next sequence numbers, and the workflow's key, in the undone steps.
+        fixture.start_workflow("a", "next", "pay", json!(["b", false]), "completed").await;
+        assert_eq!(fixture.list_items("b").await, "credit,credit");
+        assert_ne!(fixture.call_keys.lock()[3], keys[0]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn message_that_arrived_after_the_restored_state_runs_again_in_order_or_is_cancelled() {
+    for (action, expected_items) in
+        [("rerun", json!("credit,1,2,3")), ("cancel", json!("1,2,3")), ("pause", json!("1,2,3"))]
+    {
+        let fixture = Fixture::start().await;
+        let lsn = fixture.get_lsn().await;
+        fixture.start_workflow("b", "payment", "pay", json!(["a", false]), "completed").await;
+        for id in ["1", "2", "3"] {
+            fixture.start_workflow("a", id, "post", json!(id), "completed").await;
+        }
+        fixture.start_workflow("a", "declined", "fail", Value::Null, "failed").await;
+        fixture.restore(lsn).await;
+        let work = fixture.get_undone_work().await;
+        assert_eq!([&work["rewound_count"], &work["requested_count"], &work["received_count"]], [0, 4, 1]);
+        // A late copy of a start finds its workflow.
+        fixture.start_workflow("a", "1", "post", json!("1"), "paused").await;
+
+        let targets = fixture.backup.api.get("/v1/sessions/a/held_work").await.json()["targets"].take();
+        assert_eq!(targets, json!([]));
+        fixture.release(json!({"requested": "rerun", "received": action})).await.expect_ok();
+        fixture.wait_for_status("a", "3", "completed").await;
+        assert_eq!((fixture.list_items("a").await, fixture.list_items("b").await), (expected_items, json!("debit")));
+        let expected_status = match action {
+            "rerun" => "completed",
+            "cancel" => "cancelled",
+            _ => "paused",
+        };
+        let received_id = work["workflows"][0]["id"].as_str().unwrap();
+        assert_eq!(fixture.get_workflow_status("a", received_id).await, expected_status);
+        assert_eq!(fixture.get_workflow_status("a", "declined").await, "paused");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn redelivered_signal_precedes_a_timeout_that_has_passed_since() {
+    for (action, expected_item) in [("redeliver", "paid"), ("discard", "overdue")] {
+        let fixture = Fixture::start().await;
+        fixture.start_workflow("a", "dunning", "dun", Value::Null, "waiting").await;
+        let lsn = fixture.get_lsn().await;
+        fixture.send_signal("dunning", "paid", json!("paid")).await;
+        fixture.wait_for_items("paid").await;
+        fixture.backup.wait_for_backup().await;
+        fixture.advance_clock(2 * HOUR_MS);
+        // The second restore replaces a held state, in which the workflow has taken no step.
+        fixture.restore(lsn).await;
+        fixture.restore(lsn).await;
+        fixture.send_signal("dunning", "paid", json!("paid")).await;
+        let work = fixture.get_undone_work().await;
+        assert_eq!([&work["rewound_count"], &work["signal_count"], &work["workflows"][0]["step_count"]], [1, 1, 2]);
+        assert_eq!(work["workflows"][0]["replaced_status"], "completed");
+        fixture.release(json!({"rewound": "rerun", "signals": action})).await.expect_ok();
+        fixture.wait_for_status("a", "dunning", "completed").await;
+        assert_eq!(fixture.list_items("a").await, expected_item);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn schedule_repeats_its_undone_runs_and_a_restore_of_the_replaced_state_needs_no_decision() {
+    let fixture = Fixture::start().await;
+    fixture.start_workflow("a", "nightly", "tick", json!(1), "waiting").await;
+    let lsn = fixture.get_lsn().await;
+    fixture.backup.wait_for_backup().await;
+    fixture.advance_clock(HOUR_MS + HOUR_MS / 2);
+    fixture.wait_for_items("tick 1").await;
+    fixture.wait_for_status("a", "nightly", "waiting").await;
+    let replaced_lsn = fixture.restore(lsn).await["replaced_lsn"].as_u64().unwrap();
+    assert_eq!(fixture.get_undone_work().await["workflows"][0]["has_continued_as_new"], true);
+
+    fixture.restore(replaced_lsn).await;
+    assert_eq!((fixture.get_undone_work().await, fixture.list_items("a").await), (Value::Null, json!("tick 1")));
+    fixture.restore(lsn).await;
+    fixture.release(json!({"rewound": "pause"})).await.expect_ok();
+    assert_eq!(fixture.get_workflow_status("a", "nightly").await, "paused");
+    fixture.backup.api.post("/v1/sessions/a/workflows/nightly/resume", json!({})).await.expect_ok();
+    fixture.wait_for_items("tick 1").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deleted_session_returns_with_its_workflows_and_lists_its_later_ones() {
+    let fixture = Fixture::start().await;
+    let (backup, api) = (&fixture.backup, &fixture.backup.api);
+    fixture.start_workflow("a", "dunning", "dun", Value::Null, "waiting").await;
+    let point = json!({"at": format_time(backup.take_time_ms().await)});
+    fixture.start_workflow("b", "payment", "pay", json!(["a", false]), "completed").await;
+    backup.delete_session().await;
+    backup.insert_values(&["successor"]).await;
+    api.post(RESTORE_PATH, point.clone()).await.expect_error(409, "already_exists");
+    backup.delete_session().await;
+
+    api.post(RESTORE_PATH, point).await.expect_ok();
+    assert_eq!(fixture.get_undone_work().await["received_count"], 1);
+    fixture.release(json!({"received": "rerun"})).await.expect_ok();
+    fixture.wait_for_items("credit").await;
+    fixture.advance_clock(2 * HOUR_MS);
+    fixture.wait_for_items("credit,overdue").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn export_of_a_held_session_keeps_what_the_restore_has_undone() {
+    let fixture = Fixture::start().await;
+    let (api, lsn) = (&fixture.backup.api, fixture.get_lsn().await);
+    fixture.start_workflow("a", "later", "post", json!("later"), "completed").await;
+    fixture.restore(lsn).await;
+    let (work, file) = (fixture.get_undone_work().await, export_session(api, "a").await);
+    fixture.backup.delete_session().await;
+    import_session(api, "a", KEEP, file).await.expect_ok();
+    assert_eq!(fixture.get_undone_work().await, work);
+    fixture.release(json!({"requested": "rerun"})).await.expect_ok();
+    fixture.wait_for_items("later").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn state_in_any_tier_replaces_a_state_in_any_other() {
+    const OPERATIONS: [&str; 3] = ["checkpoint", "promote", "offload"];
+    let backup = BackupCluster::start().await;
+    let (api, sum_sql) = (&backup.api, "SELECT json_array(count(*), max(hex(value))) FROM items");
+    backup.insert_values(&["first"]).await;
+    for (past_operation, current_operation) in
+        OPERATIONS.into_iter().flat_map(|past| OPERATIONS.map(|current| (past, current)))
+    {
+        let lsn = api.transact("a", &[&build_bulk_insert(300)]).await.expect_ok()["lsn"].take();
+        api.run_maintenance("a", past_operation).await;
+        let expected = api.query_value("a", sum_sql).await;
+        api.transact("a", &["DELETE FROM items", &build_bulk_insert(3_000)]).await.expect_ok();
+        api.run_maintenance("a", current_operation).await;
+        api.post(RESTORE_PATH, json!({"lsn": lsn})).await.expect_ok();
+        assert_eq!(api.query_value("a", sum_sql).await, expected, "{past_operation}, {current_operation}");
+        assert_eq!(api.query_value("a", "PRAGMA integrity_check").await, "ok");
+        api.run_maintenance("a", "cleanup").await;
+        assert_eq!(api.run_maintenance("a", "verify").await["ok"], true);
+    }
+    backup.wait_for_backup().await;
+    assert_eq!(backup.list_problems().await, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_that_cannot_list_what_it_undoes_is_refused() {
+    let backup = BackupCluster::start_with(|config| config.limits.retention = Duration::from_millis(HOUR_MS)).await;
+    let lsn = backup.insert_values(&["1", "2"]).await - 1;
+    backup.api.post(RESTORE_PATH, json!({})).await.expect_error(400, "invalid_request");
+    backup.api.post(RESTORE_PATH, json!({"lsn": lsn + 9})).await.expect_error(404, "not_found");
+    backup.advance_to_next_base(3 * DAY_MS).await;
+    backup.api.post(RESTORE_PATH, json!({"lsn": lsn})).await.expect_error(400, "invalid_request");
+    assert_eq!(backup.api.query_value("a", LIST_SQL).await, "1,2");
+    backup.api.post(RESTORE_PATH, json!({"lsn": lsn, "accept_unlisted": true})).await.expect_ok();
+    assert_eq!(backup.api.query_value("a", LIST_SQL).await, "1");
+
+    backup.run_in_gap(backup.delete_session()).await;
+    backup.api.post(RESTORE_PATH, json!({"lsn": lsn})).await.expect_error(404, "not_found");
+}

@@ -1,0 +1,107 @@
+//! The step that restores a session to one of its past states. See journal/session-restore.md.
+
+use std::time::Duration;
+
+use quirelog_api::session::RestoreReply;
+use quirelog_engine::error::{Error, ErrorCode, Result};
+use quirelog_engine::journal::{copy_undone_entries, has_expired_entries};
+use quirelog_engine::session::{ReplacedState, Session, Step};
+use quirelog_format::Lsn;
+use quirelog_protocol::shard::ShardSequence;
+
+use crate::tables::{self, holds, restore, signals, undone};
+use crate::time::convert_to_ms;
+
+const JOURNAL_KIND: &str = "restore";
+/// A signal stays accepted, because the restore copies it. The others changed nothing that a repeat could miss.
+const LASTING_KINDS: [&str; 3] = [JOURNAL_KIND, signals::JOURNAL_KIND, "workflow_refusal"];
+
+pub struct RestoreRequest {
+    pub idempotency_key: String,
+    pub hash: u64,
+    /// The shard's sequence at the start of the client's call, if the client has sent it.
+    pub client_sequence: Option<ShardSequence>,
+    pub accepts_unlisted: bool,
+    /// Of keys and finished workflows.
+    pub retention: Duration,
+}
+
+impl RestoreRequest {
+    /// Returns the reply to an earlier copy of the request. A restore ends the epoch, so no copy commits between this check and
+    /// a restore in the same epoch.
+    pub async fn find_first_reply(&self, session: &Session) -> Result<Option<RestoreReply>> {
+        let read = session.read(|step| match step.find_keyed_step(&self.idempotency_key, self.hash)? {
+            Some(recorded) => serde_json::from_slice(&recorded.reply)
+                .map_err(|error| Error::internal(format!("invalid reply at LSN {}: {error}", recorded.lsn))),
+            None => check_no_later_restore(step, self.client_sequence).map(|()| None),
+        });
+        read.await?.wait().await?
+    }
+
+    /// Runs on the past state at `restored_lsn`. The shard must have allocated `sequence` after the request arrived.
+    pub fn merge_tables(
+        &self,
+        session: &Session,
+        step: &mut Step<'_>,
+        replaced: &ReplacedState<'_>,
+        restored_lsn: Lsn,
+        sequence: ShardSequence,
+    ) -> Result<RestoreReply> {
+        self.check_retention(step, replaced, restored_lsn)?;
+        step.remove_size_limit();
+        let db = step.get_engine_connection();
+        let undone_step_count = copy_undone_entries(replaced.connection, db, restored_lsn, &LASTING_KINDS)?;
+        tables::ensure_tables(db, session.id())?;
+        if tables::has_tables(replaced.connection)? {
+            undone::record_undone_workflows(db, restored_lsn, replaced)?;
+        }
+        restore::restore_workflows(session, step)?;
+        holds::record_restore_sequence(db, sequence)?;
+        let is_held = step.summary().is_held() || holds::has_work(db)?;
+        if is_held { holds::hold_workflows(step) } else { tables::update_summary(step) }?;
+
+        let (key, lsn) = (&self.idempotency_key, step.lsn().0);
+        if let Some(recorded) = step.find_keyed_step(key, self.hash)? {
+            let detail =
+                format!("idempotency key {key:?} was used at LSN {}, before the session's delete", recorded.lsn);
+            return Err(Error::new(ErrorCode::IdempotencyConflict, detail));
+        }
+        let reply = RestoreReply {
+            lsn,
+            restored_lsn: restored_lsn.0,
+            replaced_lsn: replaced.lsn.0,
+            undone_step_count,
+            is_held,
+        };
+        let json = serde_json::to_vec(&reply).expect("a reply serializes to JSON");
+        step.append_keyed_journal(JOURNAL_KIND, key, self.hash, &json).map(|()| reply)
+    }
+
+    fn check_retention(&self, step: &Step<'_>, replaced: &ReplacedState<'_>, restored_lsn: Lsn) -> Result<()> {
+        let cutoff_ms = step.read_time().earliest_ms().saturating_sub(convert_to_ms(self.retention));
+        if self.accepts_unlisted || !has_expired_entries(replaced.connection, restored_lsn, cutoff_ms)? {
+            return Ok(());
+        }
+        Err(Error::invalid_request(format!(
+            "steps after LSN {restored_lsn} may be older than the --retention of {:?}, so the restore may undo keys and \
+             workflows that it cannot list; pass accept_unlisted=true to restore anyway",
+            self.retention
+        )))
+    }
+}
+
+/// Refuses a restore or a release that was sent before the session's last restore. A client that still waits for the reply sends
+/// it again with the sequence of the refusal.
+pub(crate) fn check_no_later_restore(step: &Step<'_>, client_sequence: Option<ShardSequence>) -> Result<()> {
+    let Some(client_sequence) = client_sequence else { return Ok(()) };
+    match holds::find_restore_sequence(step.get_engine_connection())? {
+        Some(sequence) if sequence > client_sequence => {
+            let detail = "the session was restored after the request's Quirelog-Bound-Sequence";
+            Err(Error {
+                current_sequence: Some(sequence),
+                ..Error::new(ErrorCode::Superseded, detail).mark_not_committed()
+            })
+        }
+        _ => Ok(()),
+    }
+}

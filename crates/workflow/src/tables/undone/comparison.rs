@@ -1,0 +1,227 @@
+//! Compares a restored state with the one that it replaces, and takes over what arrived from outside in between: starts and
+//! signals. Their senders were told that they are durable, so only the release may drop them.
+//!
+//! After an earlier restore, the restored state need not be an ancestor of the replaced one.
+
+use std::collections::BTreeMap;
+
+use quirelog_api::hold::UndoneKind;
+use quirelog_engine::error::Result;
+use quirelog_engine::session::ReplacedState;
+use quirelog_format::Lsn;
+use rusqlite::types::Value;
+use rusqlite::{Connection, params_from_iter};
+
+use super::{Mark, SCHEMA, StepCounts, find_mark, has_table};
+use crate::message::format_signal_inbox_name;
+use crate::tables::journal::{MAX_ENTRY_COUNT, compute_position};
+use crate::tables::lifecycle::{self, Cancellation, MESSAGE_START_HASH, WorkflowRow};
+use crate::tables::{Millis, build_corruption_error, execute, inbox, outbox, query_value, schema};
+use crate::{EntryKind, Status};
+
+const PAUSE_REASON: &str = "the workflow was started after the state to which its session was restored, so its steps are \
+    undone; resume it to take them again, or cancel it by force";
+
+struct Signal {
+    inbox_name: String,
+    payload: String,
+    /// For a consumed signal, the time of its journal entry.
+    arrival_ms: u64,
+}
+
+struct Comparison<'a> {
+    restored: &'a Connection,
+    restored_lsn: Lsn,
+    replaced: &'a ReplacedState<'a>,
+    has_replaced_marks: bool,
+    has_restored_marks: bool,
+}
+
+/// Both states must have the workflow tables.
+pub fn record_undone_workflows(restored: &Connection, restored_lsn: Lsn, replaced: &ReplacedState<'_>) -> Result<()> {
+    schema::ensure_added_columns(restored)?;
+    let last_key: i64 = query_value(restored, "SELECT last_key FROM _quirelog_workflow_state", [])?;
+    outbox::adopt_keys(restored, replaced.connection)?;
+    let (has_replaced_marks, has_restored_marks) = (has_table(replaced.connection)?, has_table(restored)?);
+    let mut comparison = Comparison { restored, restored_lsn, replaced, has_replaced_marks, has_restored_marks };
+    let sql = "SELECT key FROM _quirelog_workflows WHERE status != 'completed' AND status != 'cancelled' AND key > ?1";
+    for key in list_keys(restored, sql, 0)? {
+        comparison.compare_workflow(&read_row(restored, key)?, UndoneKind::Rewound)?;
+    }
+    let sql = "SELECT key FROM _quirelog_workflows WHERE key > ?1 AND +id IS NOT NULL ORDER BY key";
+    for key in list_keys(replaced.connection, sql, last_key)? {
+        if let Some(row) = copy_start(replaced.connection, restored, key)? {
+            let kind = if row.start_hash == MESSAGE_START_HASH { UndoneKind::Received } else { UndoneKind::Requested };
+            comparison.compare_workflow(&row, kind)?;
+        }
+    }
+    Ok(())
+}
+
+impl Comparison<'_> {
+    /// Marks the workflow `row` of the restored state, unless the replaced one has nothing more of it.
+    fn compare_workflow(&mut self, row: &WorkflowRow, kind: UndoneKind) -> Result<()> {
+        let (key, replaced_lsn) = (row.key, self.replaced.lsn.0 as i64);
+        let mut mark = Mark {
+            key,
+            kind,
+            replaced_status: None,
+            replaced_lsn,
+            counts: StepCounts::default(),
+            signal_sequences: Vec::new(),
+        };
+        let Some(replaced_row) = lifecycle::find_by_key(self.replaced.connection, key)? else {
+            return if row.status.is_finished() { Ok(()) } else { self.write_mark(&mark) };
+        };
+        mark.counts = self.count_undone_steps(row, &replaced_row, kind)?;
+        mark.signal_sequences = self.copy_signals(row, &replaced_row)?;
+        let is_newly_cancelled =
+            row.cancellation == Cancellation::None && replaced_row.cancellation != Cancellation::None;
+        let is_cancelling = is_newly_cancelled && !replaced_row.status.is_finished();
+        mark.replaced_status = Some(if is_cancelling { Status::Cancelled } else { replaced_row.status });
+        let has_progressed = mark.counts != StepCounts::default()
+            || is_newly_cancelled
+            || (replaced_row.status.is_finished() && replaced_row.status != row.status);
+
+        // No workflow runs during a hold, so an earlier restore's mark still describes steps that nobody has decided on.
+        let earlier_mark = if self.has_replaced_marks { find_mark(self.replaced.connection, key)? } else { None };
+        let earlier_mark = earlier_mark.filter(|earlier| (self.restored_lsn.0 as i64) < earlier.replaced_lsn);
+        if let Some(earlier) = &earlier_mark {
+            mark.replaced_lsn = earlier.replaced_lsn;
+            mark.replaced_status = if is_newly_cancelled { mark.replaced_status } else { earlier.replaced_status };
+            mark.counts.step_count += earlier.counts.step_count;
+            mark.counts.external_call_count += earlier.counts.external_call_count;
+            mark.counts.message_count += earlier.counts.message_count;
+            mark.counts.has_continued_as_new |= earlier.counts.has_continued_as_new;
+        }
+        if kind != UndoneKind::Rewound || has_progressed || earlier_mark.is_some() || !mark.signal_sequences.is_empty()
+        {
+            self.write_mark(&mark)?;
+        }
+        Ok(())
+    }
+
+    fn write_mark(&mut self, mark: &Mark) -> Result<()> {
+        if !std::mem::replace(&mut self.has_restored_marks, true) {
+            self.restored.execute_batch(SCHEMA)?;
+        }
+        mark.write_row(self.restored)
+    }
+
+    /// Counts the entries of `replaced_row` from the first one that `row` lacks.
+    fn count_undone_steps(
+        &self,
+        row: &WorkflowRow,
+        replaced_row: &WorkflowRow,
+        kind: UndoneKind,
+    ) -> Result<StepCounts> {
+        let first_journal_key = if kind == UndoneKind::Rewound { row.journal_key } else { row.key };
+        let has_continued_as_new = replaced_row.journal_key > first_journal_key;
+        let mut counts = StepCounts { has_continued_as_new, ..StepCounts::default() };
+        let sql = "SELECT kind, committed_at_ms FROM _quirelog_workflow_journal WHERE position BETWEEN ?1 AND ?2 ORDER BY position";
+        let range = compute_journal_range(replaced_row.journal_key);
+        let (mut restored_statement, mut replaced_statement) =
+            (self.restored.prepare_cached(sql)?, self.replaced.connection.prepare_cached(sql)?);
+        let mut restored_entries = restored_statement.query_map(range, |row| <(EntryKind, i64)>::try_from(row))?;
+        for entry in replaced_statement.query_map(range, |row| <(EntryKind, i64)>::try_from(row))? {
+            let entry @ (kind, _) = entry?;
+            if counts.step_count > 0 || restored_entries.next().transpose()? != Some(entry) {
+                counts.step_count += 1;
+                counts.external_call_count += u32::from(kind == EntryKind::Run);
+                counts.message_count +=
+                    u32::from(matches!(kind, EntryKind::Send | EntryKind::Call | EntryKind::SendSignal));
+            }
+        }
+        Ok(counts)
+    }
+
+    /// Adds the signals that only `replaced_row` has received to the inbox of `row`, and returns their sequence numbers. They
+    /// keep their arrival times, so a timeout that has passed since does not overtake them.
+    fn copy_signals(&self, row: &WorkflowRow, replaced_row: &WorkflowRow) -> Result<Vec<i64>> {
+        let mut signals = list_signals(self.replaced.connection, replaced_row, true)?;
+        let mut known_counts = BTreeMap::<_, u32>::new();
+        // The replaced state has no record of what an earlier run consumed.
+        for signal in list_signals(self.restored, row, row.journal_key >= replaced_row.journal_key)? {
+            *known_counts.entry((signal.inbox_name, signal.payload)).or_default() += 1;
+        }
+        signals.retain(|signal| {
+            let count = known_counts.get_mut(&(signal.inbox_name.clone(), signal.payload.clone()));
+            count.filter(|count| **count > 0).map(|count| *count -= 1).is_none()
+        });
+        // A consumed signal arrived before the later ones of its name.
+        let mut next_arrivals_ms = BTreeMap::new();
+        for signal in signals.iter_mut().rev() {
+            let next_arrival_ms = next_arrivals_ms.entry(signal.inbox_name.clone()).or_insert(u64::MAX);
+            *next_arrival_ms = signal.arrival_ms.min(*next_arrival_ms);
+            signal.arrival_ms = *next_arrival_ms;
+        }
+        signals.sort_by_key(|signal| signal.arrival_ms);
+        let sql = "SELECT coalesce(max(sequence), 0) FROM _quirelog_workflow_inbox WHERE key = ?1";
+        let mut sequence = query_value(self.restored, sql, [row.key])?;
+        let insert_signal = |Signal { inbox_name, payload, arrival_ms }| {
+            sequence = inbox::insert_past_row(self.restored, row.key, &inbox_name, &payload, arrival_ms, sequence)?;
+            Ok(sequence)
+        };
+        signals.into_iter().map(insert_signal).collect()
+    }
+}
+
+/// The signals of the workflow's inbox, after those that its current run has consumed if `includes_consumed`.
+fn list_signals(db: &Connection, row: &WorkflowRow, includes_consumed: bool) -> Result<Vec<Signal>> {
+    let mut signals = Vec::new();
+    if includes_consumed {
+        let sql = "SELECT name, iif(kind = 'signal', output, substr(output, 2, length(output) - 2)), committed_at_ms \
+            FROM _quirelog_workflow_journal WHERE position BETWEEN ?1 AND ?2 AND error IS NULL \
+            AND (kind = 'signal' OR kind = 'signal_check' AND output != '[]') ORDER BY position";
+        for entry in db.prepare_cached(sql)?.query_map(compute_journal_range(row.journal_key), |row| row.try_into())? {
+            let (name, payload, Millis(arrival_ms)): (String, _, _) = entry?;
+            signals.push(Signal { inbox_name: format_signal_inbox_name(&name), payload, arrival_ms });
+        }
+    }
+    let sql = "SELECT name, output, sequence FROM _quirelog_workflow_inbox WHERE key = ?1 AND name GLOB 'signal:*' ORDER BY sequence";
+    for inbox_row in db.prepare_cached(sql)?.query_map([row.key], |row| row.try_into())? {
+        let (inbox_name, payload, sequence) = inbox_row?;
+        signals.push(Signal { inbox_name, payload, arrival_ms: inbox::extract_arrival_ms(sequence) });
+    }
+    Ok(signals)
+}
+
+/// Inserts the workflow `key` of `replaced` as it was at the start of its current run, and pauses it. Returns `None` if an
+/// unfinished workflow of `restored` has its id. That one has been pruned in `replaced`, and is marked for it.
+fn copy_start(replaced: &Connection, restored: &Connection, key: i64) -> Result<Option<WorkflowRow>> {
+    let id: String = query_value(replaced, "SELECT id FROM _quirelog_workflows WHERE key = ?1", [key])?;
+    match lifecycle::find_by_id(restored, &id)? {
+        Some(earlier) if earlier.status.is_finished() => {
+            lifecycle::prune_workflows(restored, &[earlier.key], u32::MAX)?
+        }
+        Some(_) => return Ok(None),
+        None => {}
+    }
+    copy_row(replaced, restored, "_quirelog_workflows", key)?;
+    copy_row(replaced, restored, "_quirelog_workflow_inputs", key)?;
+    let sql = "UPDATE _quirelog_workflows SET status = 'running', cancellation = 0, sender = NULL WHERE key = ?1";
+    execute(restored, sql, [key])?;
+    read_row(restored, key)?.mark_paused(restored, PAUSE_REASON, None)?;
+    read_row(restored, key).map(Some)
+}
+
+fn copy_row(source: &Connection, target: &Connection, table: &str, key: i64) -> Result<()> {
+    let mut statement = source.prepare_cached(&format!("SELECT * FROM {table} WHERE key = ?1"))?;
+    let (columns, column_count) = (Vec::from_iter(statement.column_names()).join(", "), statement.column_count());
+    let values: Vec<Value> =
+        statement.query_row([key], |row| (0..column_count).map(|index| row.get(index)).collect())?;
+    let sql = format!("INSERT INTO {table}({columns}) VALUES ({})", vec!["?"; column_count].join(", "));
+    execute(target, &sql, params_from_iter(values)).map(drop)
+}
+
+fn compute_journal_range(journal_key: i64) -> (i64, i64) {
+    (compute_position(journal_key, 0), compute_position(journal_key, MAX_ENTRY_COUNT))
+}
+
+fn list_keys(db: &Connection, sql: &str, after_key: i64) -> Result<Vec<i64>> {
+    Ok(db.prepare(sql)?.query_map([after_key], |row| row.get(0))?.collect::<rusqlite::Result<_>>()?)
+}
+
+pub(super) fn read_row(db: &Connection, key: i64) -> Result<WorkflowRow> {
+    lifecycle::find_by_key(db, key)?.ok_or_else(|| build_corruption_error(format!("workflow {key} has no row")))
+}
