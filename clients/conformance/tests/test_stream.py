@@ -50,6 +50,16 @@ def test_requests_use_http_while_the_upgrade_is_refused(
     assert 1 <= proxy.handshake_count < 15
 
 
+def test_requests_use_http_if_an_accepted_upgrade_carries_no_frames(
+    proxy: Proxy, connect: Connect, session_id: str
+) -> None:
+    proxy.silenced_stream_count = 1_000
+    session = connect(proxy.url, retry_timeout_s=0).get_session(session_id)
+    assert [session.transact("SELECT 1").lsn for _ in range(3)] == [1, 2, 3]
+    assert {attempt.transport for attempt in proxy.attempts} == {"http"}
+    assert proxy.handshake_count >= 1
+
+
 def test_stream_is_used_again_once_the_upgrade_passes(proxy: Proxy, connect: Connect, session_id: str) -> None:
     proxy.handshake_refusal = 502
     session = connect(proxy.url).get_session(session_id)

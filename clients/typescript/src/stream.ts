@@ -79,16 +79,29 @@ export class StreamConnection {
         ca,
         perMessageDeflate: false,
         maxPayload: 2 * MAX_FRAME_BYTES,
-        handshakeTimeout: CONNECT_TIMEOUT_MS,
       };
       const socket = new WebSocket(`${url}/v1/stream`, options);
-      socket.on("error", (error) => reject(new TransportError(url, error, false)));
+      const fail = (cause: Error) => {
+        clearTimeout(timer);
+        reject(new TransportError(url, cause, false));
+        socket.terminate();
+      };
+      const timer = setTimeout(() => fail(new Error(`no pong within ${CONNECT_TIMEOUT_MS} ms`)), CONNECT_TIMEOUT_MS);
+      socket.on("error", fail);
       socket.once("upgrade", (response) => {
         socket.once("open", () => {
-          if (!worker) {
-            (response.socket as Socket).unref();
-          }
-          resolve(new StreamConnection(url, response.headers[IDENTITY_HEADER] as string | undefined, socket, worker));
+          const identity = response.headers[IDENTITY_HEADER] as string | undefined;
+          const stream = new StreamConnection(url, identity, socket, worker);
+          void stream.closed.then(fail);
+          // A proxy can accept the upgrade and then carry no frames.
+          stream.#sendMessage('{"type":"ping"}');
+          socket.once("message", () => {
+            clearTimeout(timer);
+            if (!worker) {
+              (response.socket as Socket).unref();
+            }
+            resolve(stream);
+          });
         });
       });
     });

@@ -99,8 +99,8 @@ class Stream(Connection):
         self._request_id = -1
         self._deadline = time.monotonic() + min(request.timeout_s, CONNECT_TIMEOUT_S)
         with self.close_on_error():
-            self._flush()
             while not self.protocol.has_opened:
+                self._flush()
                 self._receive_data(TICK_S)
 
     def write_request(self, request: Request) -> None:

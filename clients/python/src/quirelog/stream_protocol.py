@@ -84,6 +84,7 @@ class StreamProtocol:
     def __init__(self, url: str, headers: Mapping[str, bytes]) -> None:
         """The first output is the handshake, with the token and the cluster identity in `headers`."""
         self.url = url
+        # True from the first message, since a proxy can accept the upgrade and then carry no frames.
         self.has_opened = False
         # The cluster that the handshake's reply has named.
         self.identity: str | None = None
@@ -157,13 +158,15 @@ class StreamProtocol:
         try:
             for event in self._websocket.events_received():
                 if not isinstance(event, Frame):
-                    self.has_opened = self._websocket.handshake_exc is None
+                    if self._websocket.state is State.OPEN:
+                        self.add_ping()
                     self.identity = next(iter(event.headers.get_all(IDENTITY_HEADER)), None)
                 elif event.opcode in (Opcode.TEXT, Opcode.BINARY, Opcode.CONT):
                     messages += self._receive_frame(event)
         except (msgspec.DecodeError, UnicodeDecodeError, IndexError) as cause:
             self.end(cause)
         for message in messages:
+            self.has_opened = True
             if message.type == "drain":
                 self.is_draining = True
             elif message.type == "close":
@@ -171,7 +174,7 @@ class StreamProtocol:
                 self.end(decode_problem(message.error) or ConnectionError("the server has closed the stream"))
         if cause_of_end := self._websocket.handshake_exc or self._websocket.parser_exc:
             self.end(cause_of_end)
-        elif self.has_opened and self._websocket.state is not State.OPEN:
+        elif self._websocket.state not in (State.CONNECTING, State.OPEN):
             self.end(ConnectionError("the stream has ended"))
         return messages
 

@@ -102,5 +102,7 @@ async fn open_stream(router: &Router, endpoint: &Endpoint) -> Result<Arc<Stream>
         return Err(REFUSAL_RETRY_DELAY);
     }
     let connection = response.upgrade().await.map_err(|_| RETRY_DELAY)?;
-    Ok(Stream::start(create_socket(connection, Role::Client).await))
+    let stream = Stream::start(create_socket(connection, Role::Client).await);
+    // A proxy can accept the upgrade and then carry no frames.
+    if stream.probe().await { Ok(stream) } else { Err(RETRY_DELAY) }
 }

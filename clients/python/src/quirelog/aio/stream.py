@@ -130,6 +130,8 @@ class AsyncStream(asyncio.BufferedProtocol):
             self._finish(self.protocol.end_cause)
         elif self.protocol.has_opened:
             self._has_opened_or_ended.set()
+        else:
+            self._flush()
 
     def connection_lost(self, cause: Exception | None) -> None:
         self._finish(cause or ConnectionError("the stream has ended"))
