@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::process::{Command, ExitCode};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use clap::Parser;
 use quirelog::workflow::{Attempt, try_join_all};
@@ -115,6 +115,24 @@ async fn wait_for_file(context: Context, path: std::path::PathBuf) -> Result<()>
     context.run("wait", poll_file).await
 }
 
+async fn make_marked_call(context: Context, call_marker: std::path::PathBuf) -> Result<()> {
+    let call = async |_| {
+        std::fs::write(&call_marker, "")?;
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        Ok(())
+    };
+    context.run("call", call).await
+}
+
+/// Waits until `make_marked_call` has created `call_marker`, and removes it. It gives up after 5 s, since the engine runs
+/// the suspects of a crash one at a time.
+fn wait_for_call(call_marker: &str) {
+    let deadline = Instant::now() + Duration::from_secs(5);
+    while std::fs::remove_file(call_marker).is_err() && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
 async fn make_slow_call(context: Context, duration_ms: u64) -> Result<()> {
     let call = async |_| {
         tokio::time::sleep(Duration::from_millis(duration_ms)).await;
@@ -176,6 +194,10 @@ fn main() -> ExitCode {
             end_process(Fault::StackOverflow);
         }
         if db.prepare("SELECT 1 FROM sqlite_schema WHERE name = 'fatal_to_thread'")?.exists([])? {
+            let mut statement = db.prepare("SELECT call_marker FROM fatal_to_thread")?;
+            for call_marker in statement.query_map([], |row| row.get::<_, String>(0))? {
+                wait_for_call(&call_marker?);
+            }
             _ = std::thread::spawn(|| end_process(Fault::Abort)).join();
         }
         Ok(())
@@ -187,6 +209,7 @@ fn main() -> ExitCode {
         .workflow("run_faulty_step", run_faulty_step)
         .workflow("wait_for_file", wait_for_file)
         .workflow("log_calls", log_calls)
+        .workflow("make_marked_call", make_marked_call)
         .workflow("make_slow_call", make_slow_call)
         .workflow("fail_in_replay", fail_in_replay)
         .workflow("decode_input", async |_: Context, _: FaultyInput| Result::<()>::Ok(()))

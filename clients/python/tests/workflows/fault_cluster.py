@@ -13,7 +13,7 @@ from pathlib import Path
 
 # Each node has a loopback address of its own, so a restart finds its ports free.
 RELAY_PORT, NODE_PORT, STATUS_PORT = 7391, 7392, 7393
-NODE_COUNT = 3
+NODES_PER_ROLE = 3
 
 
 @dataclass(eq=False)
@@ -62,7 +62,7 @@ class FaultCluster:
 
     async def start_cluster(self, binary: str) -> None:
         network = f"127.{1 + secrets.randbelow(254)}.{secrets.randbelow(256)}"
-        store_hosts = [f"{network}.{10 + index}" for index in range(NODE_COUNT)]
+        store_hosts = [f"{network}.{10 + index}" for index in range(NODES_PER_ROLE)]
         store_addresses, s3_address = (
             ",".join(f"{host}:{RELAY_PORT}" for host in store_hosts),
             f"{network}.1:{NODE_PORT}",
@@ -76,7 +76,7 @@ class FaultCluster:
             command = [binary, "store", *identity, f"--peers={store_addresses}", f"--runtime-dir={directory}-run"]
             command += [f"--advertise={host}:{RELAY_PORT}", f"--http-listen={host}:{STATUS_PORT}"]
             await self._add_relayed_node("store", host, command)
-        for index in range(NODE_COUNT):
+        for index in range(NODES_PER_ROLE):
             host = f"{network}.{20 + index}"
             self.urls.append(f"http://{host}:{RELAY_PORT}")
             command = [binary, "serve", f"--name=server-{index}", f"--advertise-url={self.urls[-1]}", "--threads=4"]

@@ -193,7 +193,8 @@ async fn attempt_that_times_out_is_cancelled_and_its_late_reply_is_ignored() {
 async fn half_open_stream_fails_its_request_and_is_replaced() {
     let mut server = Server::start_without_retries().await;
     let step = server.start_step(Vec::new());
-    let _silent_stream = server.accept_stream().await;
+    let mut silent_stream = server.accept_stream().await;
+    assert_eq!(silent_stream.receive().await["type"], "request");
     let error = step.await.unwrap().unwrap_err();
     assert!(error.outcome() == Outcome::Unknown && format!("{error:?}").contains("nothing has arrived"), "{error}");
     server.start_step(Vec::new());

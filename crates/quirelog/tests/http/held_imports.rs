@@ -170,7 +170,7 @@ fn list_expected_items(kinds: &[&str]) -> Vec<String> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn exports_of_an_idle_cluster_run_nothing_before_their_release_and_each_step_once_after_it() {
+async fn idle_exports_run_nothing_before_their_release_and_each_step_once_after_it() {
     let runs = (0..12).map(|seed| async move { (seed, move_random_ledgers(seed, true).await) });
     for (seed, items) in futures::future::join_all(runs).await {
         assert_eq!(items, list_expected_items(&["credit", "debit"]), "seed {seed}");

@@ -239,9 +239,13 @@ async fn crash_in_thread_of_migration(has_bystander: bool) -> Result<usize> {
     let mut cluster = start_faulty_servers(1).await?;
     let ([session, other], path) =
         (["acme", "other"].map(|id| cluster.client.session(id)), cluster.directory().join("release"));
-    execute_without_migration(&cluster, &session, "CREATE TABLE fatal_to_thread (id)").await?;
+    execute_without_migration(&cluster, &session, "CREATE TABLE fatal_to_thread (call_marker)").await?;
     if has_bystander {
-        other.start_workflow("bystander", "make_slow_call", json!(5_000)).await?;
+        let call_marker = cluster.directory().join("call-marker");
+        // The migration aborts only once the bystander's call is in progress, also after a restart.
+        let sql = format!("INSERT INTO fatal_to_thread VALUES ('{}')", call_marker.display());
+        execute_without_migration(&cluster, &session, &sql).await?;
+        other.start_workflow("bystander", "make_marked_call", json!(call_marker)).await?;
     }
     let run = async {
         session.start_workflow("waiting", "wait_for_file", json!(path)).await?;
@@ -265,9 +269,7 @@ async fn migration_whose_thread_aborts_is_told_from_the_workflow_that_waits_for_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn migration_whose_thread_aborts_is_told_from_a_workflow_of_another_session() -> Result<()> {
-    // Two suffice if the migration crashes again before the restarted process has resumed the bystander.
-    let crash_count = crash_in_thread_of_migration(true).await?;
-    assert!((2..=3).contains(&crash_count), "the migration failed after {crash_count} crashes");
+    assert_eq!(crash_in_thread_of_migration(true).await?, 3);
     Ok(())
 }
 
@@ -320,7 +322,7 @@ async fn third_kill_during_one_external_call_pauses_its_workflow_until_it_is_res
 #[tokio::test(flavor = "multi_thread")]
 async fn migration_whose_thread_aborts_fails_although_its_requests_come_late() {
     let mut cluster = start_faulty_servers(1).await.unwrap();
-    execute_without_migration(&cluster, &cluster.client.session("acme"), "CREATE TABLE fatal_to_thread (id)")
+    execute_without_migration(&cluster, &cluster.client.session("acme"), "CREATE TABLE fatal_to_thread (call_marker)")
         .await
         .unwrap();
     let options = ClientOptions { retry_timeout: Duration::ZERO, ..ClientOptions::default() };
