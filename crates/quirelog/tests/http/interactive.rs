@@ -28,6 +28,10 @@ impl Transaction {
         Self { api: api.clone(), key: None, path, position: json!({"conflict_count": conflict_count}) }
     }
 
+    pub fn new_provisional(api: &Api, session: &str) -> Self {
+        Self { position: json!({"conflict_count": 0, "is_provisional": true}), ..Self::new(api, session, None) }
+    }
+
     pub fn new_read_only(api: &Api, session: &str) -> Self {
         Self { path: format!("/v1/sessions/{session}/query/interactive"), ..Self::new(api, session, None) }
     }
@@ -345,6 +349,33 @@ async fn rows_and_errors_wait_until_their_state_is_durable() {
     let requests = transactions.iter().flat_map(|transaction| {
         [COUNT, "SELECT * FROM absent"].map(async |sql| transaction.clone().execute(&[sql]).await).map(Box::pin)
     });
+    let mut first_reply = futures::future::select_all(requests);
+    assert!(timeout(Duration::from_millis(300), &mut first_reply).await.is_err());
+    cluster.nodes[1].link.are_replies_held.send_replace(false);
+    join_all(first_reply.await.2).await;
+    write.await.unwrap().expect_ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn provisional_rows_precede_their_durability_but_no_end_of_the_transaction_does() {
+    let endings = [
+        json!({"end": "commit"}),
+        json!({"end": "commit", "statements": [{"sql": COUNT}]}),
+        json!({"end": "commit", "statements": [{"sql": "SELECT * FROM absent"}]}),
+        json!({"end": "rollback", "is_provisional": true}),
+        json!({"deferred_count": 1, "statements": [{"sql": "SELECT * FROM absent"}]}),
+    ];
+    let (cluster, api) = start_cluster().await;
+    cluster.nodes[1].link.are_replies_held.send_replace(true);
+    let writer = api.clone();
+    let write = tokio::spawn(async move { writer.transact("a", &[INSERT]).await });
+    wait_until(async || api.get("/v1/sessions").await.json()["sessions"][0]["lsn"] == 2).await;
+    let mut requests = Vec::new();
+    for ending in endings {
+        let mut transaction = Transaction::new_provisional(&api, "a");
+        assert_eq!(transaction.query_value(COUNT).await, 1);
+        requests.push(Box::pin(async move { transaction.send(ending).await }));
+    }
     let mut first_reply = futures::future::select_all(requests);
     assert!(timeout(Duration::from_millis(300), &mut first_reply).await.is_err());
     cluster.nodes[1].link.are_replies_held.send_replace(false);

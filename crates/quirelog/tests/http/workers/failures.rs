@@ -7,7 +7,7 @@ use futures::FutureExt;
 
 use super::*;
 
-async fn wait_for_name_record(api: &Api) {
+pub(super) async fn wait_for_name_record(api: &Api) {
     let start_typo = async || api.send("PUT", &format_path("typo"), None, r#"{"name": "scirpt"}"#).await;
     wait_until(async || {
         start_typo().await.expect_error(400, "invalid_request")["detail"]

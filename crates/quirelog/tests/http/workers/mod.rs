@@ -3,6 +3,7 @@
 mod deploys;
 mod failures;
 mod invalid_messages;
+mod short_runs;
 mod steps;
 
 use std::time::Duration;
