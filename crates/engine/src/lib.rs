@@ -8,6 +8,7 @@ pub mod cancellation;
 pub mod clock;
 mod cluster_metadata;
 pub mod crash_monitor;
+mod delay_queue;
 mod engine;
 pub mod error;
 mod forced_recovery;
@@ -22,6 +23,7 @@ pub mod sql;
 pub mod task;
 
 pub use backup::{NeighborTimes, PastPoint};
+pub use delay_queue::DelayQueue;
 pub use engine::{BoundSession, Engine, EngineConfig, Limits, SessionWaker};
 pub use forced_recovery::RecoveryBucket;
 pub use rollback_detection::{claim_bucket, complete_startup_verification};

@@ -19,12 +19,14 @@ use quirelog_watchdog::{run_blocking, run_watched};
 use tokio_util::sync::CancellationToken;
 
 use super::blocking_pages::BlockingPages;
+use super::interactive::{ChargeableView, create_charge_queue};
 use super::journal_tasks::JournalTaskQueue;
 use super::migration_hang::HungMigrations;
 use super::step_error::{Attempt, BodyError, Rerun, WriteAttempt, classify_result};
 use super::warm_up::DecompressionMeter;
 use super::write_lock::ReleasableLock;
 use super::{StartPrefetch, Step};
+use crate::DelayQueue;
 use crate::cancellation::prepare_cancellation;
 use crate::clock::Clock;
 use crate::crash_monitor::CrashMonitor;
@@ -53,6 +55,7 @@ pub struct TransactionResources {
     pub(super) pool: ConnectionPool,
     pub(super) transaction_memory: Pool,
     pub(super) retained_view_memory: Pool,
+    pub(super) uncharged_views: DelayQueue<ChargeableView>,
     pub(super) hung_migrations: HungMigrations,
     /// Their map has the registered migrations.
     pub(super) routes: Arc<ArcSwap<Routes>>,
@@ -81,6 +84,7 @@ impl TransactionResources {
                 limits.retained_view_memory_bytes,
                 limits.retained_view_memory_bytes / 2,
             ),
+            uncharged_views: create_charge_queue(),
             routes,
             hung_migrations: HungMigrations::default(),
             crash_monitor: OnceLock::new(),

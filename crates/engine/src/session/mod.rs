@@ -70,7 +70,7 @@ pub struct Session {
     write_lock: Arc<Mutex<()>>,
     /// Held by the interactive transaction that has the write lock, or is the next to get it.
     transaction_turn: Arc<Mutex<()>>,
-    /// The first runs of functions without the lock. One counts only if a step has overtaken it, and fails by a conflict.
+    /// The runs of transaction functions without the lock. One counts only if a step has overtaken it, and fails by a conflict.
     optimistic_runs: SkipBackoff,
     step_queue: StepQueue,
     /// The total time for which holders of the write lock have waited for the page layer to admit them.

@@ -1,11 +1,12 @@
 //! The open transactions of this process's clients. A transaction that has left the table never returns to it.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use quirelog_engine::DelayQueue;
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::{InteractiveTransaction, Session};
 use quirelog_format::SessionId;
@@ -13,6 +14,9 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::id::TransactionId;
+
+/// No transaction expires earlier, and most have ended by then.
+const EXPIRY_TASK_DELAY: Duration = Duration::from_millis(50);
 
 pub(super) struct OpenTransaction {
     pub id: TransactionId,
@@ -43,21 +47,46 @@ pub(super) struct Caller {
 struct Entry {
     slot: TransactionSlot,
     caller: Caller,
-    _expiry: AbortOnDropHandle<()>,
+    _expiry: Arc<Expiry>,
+}
+
+/// What `expire_transaction` needs.
+struct Expiry {
+    entries: Weak<Entries>,
+    session: Arc<Session>,
+    id: TransactionId,
+    slot: TransactionSlot,
+    idle_timeout: Duration,
+    task: OnceLock<AbortOnDropHandle<()>>,
 }
 
 type Entries = Mutex<HashMap<(SessionId, TransactionId), Entry>>;
 
-#[derive(Default)]
-pub(crate) struct TransactionTable(Arc<Entries>);
+pub(crate) struct TransactionTable {
+    entries: Arc<Entries>,
+    /// Starts the task that expires a transaction.
+    young_transactions: DelayQueue<Expiry>,
+}
+
+impl Default for TransactionTable {
+    fn default() -> Self {
+        let young_transactions = DelayQueue::new(EXPIRY_TASK_DELAY, |expiry: Arc<Expiry>| {
+            let Expiry { entries, session, id, slot, idle_timeout, task } = &*expiry;
+            let expire = expire_transaction(entries.clone(), session.clone(), *id, slot.clone(), *idle_timeout);
+            _ = task.set(AbortOnDropHandle::new(tokio::spawn(expire)));
+        });
+        Self { entries: Arc::default(), young_transactions }
+    }
+}
 
 impl TransactionTable {
     pub(super) fn insert_transaction(&self, open: OpenTransaction, caller: Caller, idle_timeout: Duration) {
         let (session, id) = (open.transaction.get_session().clone(), open.id);
         let (key, slot) = ((session.id().clone(), id), Arc::new(tokio::sync::Mutex::new(Some(open))));
-        let mut entries = self.0.lock();
-        let expiry = tokio::spawn(expire_transaction(Arc::downgrade(&self.0), session, id, slot.clone(), idle_timeout));
-        entries.insert(key, Entry { slot, caller, _expiry: AbortOnDropHandle::new(expiry) });
+        let (entries, task) = (Arc::downgrade(&self.entries), OnceLock::new());
+        let expiry = Arc::new(Expiry { entries, session, id, slot: slot.clone(), idle_timeout, task });
+        self.entries.lock().insert(key, Entry { slot, caller, _expiry: expiry.clone() });
+        self.young_transactions.push_value(&expiry);
     }
 
     pub(super) fn find_slot(
@@ -66,7 +95,7 @@ impl TransactionTable {
         id: TransactionId,
         caller: Caller,
     ) -> Result<Option<TransactionSlot>> {
-        match self.0.lock().get(&(session.clone(), id)) {
+        match self.entries.lock().get(&(session.clone(), id)) {
             Some(entry) if entry.caller.token_id != caller.token_id => {
                 Err(Error::forbidden(format!("transaction {id} began with another token")))
             }
@@ -79,7 +108,7 @@ impl TransactionTable {
 
     /// The caller has emptied the transaction's slot.
     pub(super) fn remove_entry(&self, session: &SessionId, id: TransactionId) {
-        remove_entry(&self.0, session, id);
+        remove_entry(&self.entries, session, id);
     }
 }
 

@@ -154,6 +154,8 @@ pub struct SessionState {
     pub(crate) retry_lock: tokio::sync::Mutex<()>,
     /// The hashes of the requests that were refused before the session existed, once they have been read from the shard.
     pub(crate) refusals: std::sync::OnceLock<Vec<u64>>,
+    /// Whether a short run has committed in this epoch, after which `tables::ensure_tables` has nothing to do.
+    has_current_tables: AtomicBool,
     /// Whether a task was refused for lack of room.
     has_backlog: AtomicBool,
     /// By workflow key, with the number of watchers. Unlike a `watch` channel, `Notify` wakes them in a fixed order.
@@ -186,6 +188,7 @@ impl Default for SessionState {
             tasks: Mutex::default(),
             retry_lock: Default::default(),
             refusals: Default::default(),
+            has_current_tables: AtomicBool::new(false),
             has_backlog: AtomicBool::new(false),
             watchers: Mutex::default(),
         }

@@ -214,9 +214,10 @@ pub fn insert_workflow(db: &Connection, workflow: &NewWorkflow<'_>, now_ms: u64)
     Ok(is_runnable.then_some(Task::Execute(key)))
 }
 
-/// For a workflow without a sender or a caller that has returned `output` already. Returns its empty journal.
+/// For a workflow without a sender or a caller that has returned `output` already. Updates the summary, and returns the
+/// workflow's empty journal.
 pub fn insert_completed_workflow(
-    step: &Step<'_>,
+    step: &mut Step<'_>,
     workflow: &NewWorkflow<'_>,
     output: &str,
     now_ms: u64,
@@ -224,6 +225,7 @@ pub fn insert_completed_workflow(
 ) -> Result<Journal> {
     let expires_at_ms = compute_expiry_ms(step, retention_ms);
     let key = insert_row(step.get_engine_connection(), workflow, now_ms, expires_at_ms, Some(output))?;
+    super::update_summary_after_short_run(step, workflow.name, expires_at_ms);
     Ok(Journal { key, version: JournalVersion::Two })
 }
 

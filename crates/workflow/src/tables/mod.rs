@@ -62,8 +62,7 @@ pub fn update_summary(step: &mut Step<'_>) -> Result<()> {
     ) = step.get_engine_connection().prepare_cached(sql)?.query_row([], |row| row.try_into())?;
     let workflow_wake = workflow_wake.filter(|time| time.0 != lifecycle::WORKER_WAKE_AT_MS);
     let paused_count = paused_count | if awaits_worker { WorkflowSummary::AWAITS_WORKER_FLAG } else { 0 };
-    // Wake times are by this process's clock, and expiry also waits for the store nodes' clocks.
-    let expiry = expiry.map(|time| Millis(time.0.saturating_add_signed(step.read_time().lead_ms.max(0))));
+    let expiry = expiry.map(|time| Millis(compute_expiry_wake_ms(step, time.0)));
     let has_calls_table = schema::SchemaVersion::decode(version)?.has_calls_table;
     let call_check = if has_calls_table { calls::find_next_check(step.get_engine_connection())? } else { None };
     let wake_at_ms = [workflow_wake, expiry, outbox_wake, call_check].into_iter().flatten().map(|time| time.0).min();
@@ -77,13 +76,19 @@ pub fn update_summary(step: &mut Step<'_>) -> Result<()> {
     Ok(())
 }
 
-/// As `update_summary`, if the step's only change to the workflows is a completed one of `name`. The index stays valid.
-pub fn update_summary_after_short_run(step: &mut Step<'_>, name: &str) -> Result<()> {
-    let mut listing = step.summary().listing;
-    listing.short_run_names |= crate::search_index::hash_completed_name(name);
-    update_summary(step)?;
-    step.set_summary(WorkflowSummary { listing, ..step.summary() });
-    Ok(())
+/// As `update_summary`, if the session is not held and the step's only change to the workflows is a completed one of `name`.
+/// The index stays valid.
+fn update_summary_after_short_run(step: &mut Step<'_>, name: &str, expires_at_ms: Option<u64>) {
+    let mut summary = step.summary();
+    summary.listing.short_run_names |= crate::search_index::hash_completed_name(name);
+    let expiry_wake_ms = expires_at_ms.map(|time_ms| compute_expiry_wake_ms(step, time_ms.min(i64::MAX as u64)));
+    summary.wake_at_ms = summary.wake_at_ms.into_iter().chain(expiry_wake_ms).min();
+    step.set_summary(summary);
+}
+
+/// Wake times are by this process's clock, and expiry also waits for the store nodes' clocks.
+fn compute_expiry_wake_ms(step: &Step<'_>, expires_at_ms: u64) -> u64 {
+    expires_at_ms.saturating_add_signed(step.read_time().lead_ms.max(0))
 }
 
 /// Returns the number of changed rows.

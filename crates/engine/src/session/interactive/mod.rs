@@ -21,6 +21,7 @@ use quirelog_format::{Lsn, PageSource};
 use quirelog_pages::View;
 use quirelog_sqlite::{Error as SqliteError, Limits as SqliteLimits, SuspendedTransaction};
 use retained_view::RetainedView;
+pub(super) use retained_view::{ChargeableView, create_charge_queue};
 use tokio::time::Instant;
 
 use super::Session;
@@ -48,8 +49,8 @@ pub enum TransactionAccess {
 }
 
 impl TransactionAccess {
-    fn is_first_run(self) -> bool {
-        self == Self::Rerunnable { conflict_count: 0 }
+    fn is_rerunnable(self) -> bool {
+        matches!(self, Self::Rerunnable { .. })
     }
 
     /// `None` if the transaction takes the lock only to commit.
@@ -100,7 +101,7 @@ pub struct InteractiveTransaction {
     /// Why the transaction has rolled back.
     fatal_error: Option<Error>,
     lock: Option<IdleLock>,
-    /// Whether this first run of a function takes the lock, because the session's last overtaken ones had conflicts.
+    /// Whether the transaction takes the lock with the longest idle timeout, because the session's last overtaken ones had conflicts.
     expects_conflict: bool,
     memory: Permit,
 }
@@ -110,7 +111,7 @@ impl Session {
     pub fn begin_transaction(self: &Arc<Self>, options: TransactionOptions) -> Result<InteractiveTransaction> {
         let resources = &self.executor.resources;
         // A gated transaction would hold the lock while it waits for the quorum.
-        let expects_conflict = options.access.is_first_run() && !options.is_gated && self.optimistic_runs.take_skip();
+        let expects_conflict = options.access.is_rerunnable() && !options.is_gated && self.optimistic_runs.take_skip();
         Ok(InteractiveTransaction {
             memory: resources.transaction_memory.try_acquire(self.get_key(), MIN_CHARGED_BYTES)?,
             session: self.clone(),
@@ -223,12 +224,12 @@ impl InteractiveTransaction {
     }
 
     fn get_lock_idle_timeout(&self) -> Option<Duration> {
-        let access = if self.expects_conflict {
-            TransactionAccess::Rerunnable { conflict_count: 1 }
+        let limits = &self.session.executor.resources.limits;
+        if self.expects_conflict {
+            Some(limits.rerun_lock_timeout)
         } else {
-            self.options.access
-        };
-        access.get_lock_idle_timeout(&self.session.executor.resources.limits)
+            self.options.access.get_lock_idle_timeout(limits)
+        }
     }
 
     fn is_overtaken(&self) -> bool {

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use quirelog_admission::Permit;
 use quirelog_format::{Lsn, PageSource};
 use quirelog_pages::View;
-use tokio_util::task::AbortOnDropHandle;
 
+use crate::DelayQueue;
 use crate::session::Session;
 
 /// Younger views keep only the pages that were replaced within this time, and share them. A permit for each would release the
@@ -19,29 +20,35 @@ const UNCHARGED_DURATION: Duration = Duration::from_secs(1);
 
 pub(super) struct RetainedView {
     pub lsn: Lsn,
-    view: Arc<Mutex<Option<View>>>,
-    _permit_holder: AbortOnDropHandle<()>,
+    view: Arc<ChargeableView>,
+}
+
+/// `None` once the view has been released.
+pub(in crate::session) struct ChargeableView(Mutex<Option<(View, Permit)>>);
+
+/// For the views of all sessions.
+pub(in crate::session) fn create_charge_queue() -> DelayQueue<ChargeableView> {
+    DelayQueue::new(UNCHARGED_DURATION, |view: Arc<ChargeableView>| {
+        let is_refused =
+            |(view, permit): &mut (View, Permit)| permit.try_resize(view.get_tail_memory_bytes() as usize).is_err();
+        let released_view = view.0.lock().take_if(is_refused);
+        if released_view.is_some() {
+            metrics::counter!("quirelog_interactive_released_views_total").increment(1);
+        }
+    })
 }
 
 impl RetainedView {
     pub fn new(session: &Session, view: View) -> Self {
-        let (lsn, size_bytes) = (view.state().lsn, view.get_tail_memory_bytes() as usize);
-        let mut permit = session.executor.resources.retained_view_memory.create_permit(session.get_key());
-        let view = Arc::new(Mutex::new(Some(view)));
-        let charged_view = Arc::downgrade(&view);
-        let permit_holder = tokio::spawn(async move {
-            tokio::time::sleep(UNCHARGED_DURATION).await;
-            if permit.try_resize(size_bytes).is_ok() {
-                return std::future::pending().await;
-            }
-            drop(charged_view.upgrade().and_then(|view| view.lock().take()));
-            metrics::counter!("quirelog_interactive_released_views_total").increment(1);
-        });
-        Self { lsn, view, _permit_holder: AbortOnDropHandle::new(permit_holder) }
+        let (lsn, resources) = (view.state().lsn, &session.executor.resources);
+        let permit = resources.retained_view_memory.create_permit(session.get_key());
+        let view = Arc::new(ChargeableView(Mutex::new(Some((view, permit)))));
+        resources.uncharged_views.push_value(&view);
+        Self { lsn, view }
     }
 
     /// Returns `None` if the view has been released.
     pub fn get_view(&self) -> Option<View> {
-        self.view.lock().clone()
+        self.view.0.lock().as_ref().map(|(view, _)| view.clone())
     }
 }

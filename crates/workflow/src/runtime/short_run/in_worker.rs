@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use quirelog_admission::Class;
 use quirelog_engine::clock::wait_for_clock_check;
-use quirelog_engine::error::{ErrorCode, Result};
+use quirelog_engine::error::Result;
 use quirelog_engine::session::{Ending, InteractiveTransaction, TransactionAccess, TransactionOptions};
 use quirelog_engine::sql::Statement;
 use tokio::time::{Instant, timeout_at};
@@ -17,10 +17,10 @@ use tokio::time::{Instant, timeout_at};
 use super::{Commit, CommittedRun, CompletedRun, Rollback, ShortRun, TransactRunner, run_code};
 use crate::entry::MAX_VALUE_BYTES;
 use crate::operations::{OperationId, Operations};
-use crate::requests::find_workflow;
 use crate::run::Run;
 use crate::runtime::worker_transaction::{FunctionEnd, RESTART_COUNTER, serve_request};
 use crate::sdk_run::SdkRun;
+use crate::tables::{self, lifecycle};
 use crate::work::{Queue, Work};
 use crate::workers::{Assignment, Failure, Placement, RunMode, RunRequest, WorkerInstance};
 
@@ -88,8 +88,13 @@ impl ShortRun {
 
     /// The repeat of a start must not run the code, which may have been paused for ending workers.
     async fn is_new_workflow(&self) -> bool {
-        let read = self.session.read_ungated(|step| find_workflow(step.get_engine_connection(), &self.request.id));
-        !self.session.summary().is_held() && read.await.is_err_and(|error| error.code == ErrorCode::NotFound)
+        let has_current_tables = self.has_current_tables();
+        let read = self.session.read_ungated(|step| {
+            let db = step.get_engine_connection();
+            Ok((has_current_tables || tables::has_tables(db)?)
+                && lifecycle::find_by_id(db, &self.request.id)?.is_some())
+        });
+        !self.session.summary().is_held() && (!self.session.exists() || matches!(read.await, Ok(false)))
     }
 
     async fn commit_one_run(&self, assignment: Assignment, conflict_count: u32, deadline: Instant) -> Result<Commit> {
@@ -99,7 +104,8 @@ impl ShortRun {
             let (access, time_ms) = (TransactionAccess::Rerunnable { conflict_count }, runtime.engine.clock.now_ms());
             let options = TransactionOptions { access, time_ms: Some(time_ms), is_gated: false };
             let mut transaction = WorkerTransaction { short_run: self, options, deadline, ended: None };
-            let instance = WorkerInstance::new(runtime, session, assignment, self.build_input(), time_ms, RunMode::Short);
+            let instance =
+                WorkerInstance::new(runtime, session, assignment, self.build_input(), time_ms, RunMode::Short);
             let run = run_code(SdkRun::new(Box::new(instance), time_ms), time_ms, &mut transaction).await?;
             Ok((run, transaction.ended))
         };

@@ -19,9 +19,9 @@ use quirelog_faults::{Switch, has_switch};
 use quirelog_workflow_protocol::RunInput;
 use tokio::time::{Instant, timeout_at};
 
-use super::Runtime;
 use super::executor::{STEP_COUNTER, build_entry};
 use super::recorder::record_value;
+use super::{Runtime, WorkflowSession};
 use crate::actions::StartRequest;
 use crate::entry::Entry;
 use crate::operations::{Exit, OperationId, Operations};
@@ -140,6 +140,11 @@ impl ShortRun {
         }
     }
 
+    /// If so, every view that is taken afterwards has them.
+    fn has_current_tables(&self) -> bool {
+        self.session.workflows().has_current_tables.load(Ordering::Acquire)
+    }
+
     /// Inserts the rows of the run that `get_run` returns, in the step that ends `interactive` if there is one.
     async fn commit_run<R: AsRef<CompletedRun>>(
         &self,
@@ -147,13 +152,15 @@ impl ShortRun {
         mut get_run: impl FnMut(&mut Step<'_>) -> Result<R, Rollback> + Send,
     ) -> Result<Commit> {
         let Self { session, request, .. } = self;
-        let mut may_have_committed = false;
+        let (mut may_have_committed, has_current_tables) = (false, self.has_current_tables());
         let write_rows = |step: &mut Step<'_>| {
             may_have_committed = false;
             if step.summary().is_held() {
                 return Err(Rollback::NotShort);
             }
-            tables::ensure_tables(step.get_engine_connection(), session.id())?;
+            if !has_current_tables {
+                tables::ensure_tables(step.get_engine_connection(), session.id())?;
+            }
             let run = get_run(step)?;
             let workflow = self.insert_rows(step, run.as_ref())?;
             may_have_committed = true;
@@ -171,6 +178,7 @@ impl ShortRun {
         };
         match result.map(|result| result.map(Gated::split)) {
             Ok(Ok((Ok((workflow, entry_count)), gate))) => {
+                session.workflows().has_current_tables.store(true, Ordering::Release);
                 events::report_start(session.id(), &request.id, &request.name);
                 STEP_COUNTER.increment(entry_count as u64);
                 events::report_finish(session.id(), &request.id, None);
@@ -196,7 +204,6 @@ impl ShortRun {
             journal::append_entry(step.get_engine_connection(), journal, index, entry, *time_ms)?;
         }
         step.append_journal("workflow_start", &request.id)?;
-        tables::update_summary_after_short_run(step, &request.name)?;
         Ok(WorkflowInfo {
             id: request.id.clone(),
             name: request.name.clone(),
