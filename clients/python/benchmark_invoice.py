@@ -1,12 +1,15 @@
-"""The worker for `quirelog-bench post-invoice --step workflow`, which creates the tables and checks them.
+"""The worker for `quirelog-bench post-invoice --step workflow`, which creates the tables and checks them, and for
+`quirelog-bench workers`.
 
 Usage: python benchmark_invoice.py URL...
 """
 
+import asyncio
+import os
 import sys
 from dataclasses import dataclass
 
-from quirelog import App, AsyncTransaction, Context, TerminalError
+from quirelog import App, AsyncTransaction, Attempt, Context, TerminalError
 
 ADD_TO_BALANCE = "UPDATE account SET balance = balance + ? WHERE account_id = ?"
 
@@ -41,6 +44,28 @@ async def write_invoice(db: AsyncTransaction, invoice: Invoice) -> int:
 @app.workflow
 async def post_invoice(context: Context, invoice: Invoice) -> int:
     return await context.transact("post", write_invoice, invoice)
+
+
+async def get_other_pid(attempt: Attempt, failing_pid: int) -> int:
+    if os.getpid() == failing_pid:
+        await asyncio.Event().wait()
+    return os.getpid()
+
+
+@app.workflow
+async def hold_attempt(context: Context, failing_pid: int) -> int:
+    return await context.run("hold", get_other_pid, failing_pid)
+
+
+async def select_index(db: AsyncTransaction, index: int) -> int:
+    return index
+
+
+@app.workflow
+async def sum_steps(context: Context, step_count: int) -> int:
+    total = sum([await context.transact("select", select_index, index) for index in range(step_count)])
+    await context.wait_for_signal("continue")
+    return total
 
 
 if __name__ == "__main__":

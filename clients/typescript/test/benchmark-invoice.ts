@@ -1,5 +1,6 @@
 /**
- * The worker for `quirelog-bench post-invoice --step workflow`, which creates the tables and checks them.
+ * The worker for `quirelog-bench post-invoice --step workflow`, which creates the tables and checks them, and for
+ * `quirelog-bench workers`.
  *
  * Usage: node dist/test/benchmark-invoice.js URL...
  */
@@ -39,5 +40,22 @@ async function writeInvoice(db: StatementRunner, invoice: Invoice): Promise<numb
 }
 
 app.workflow("post_invoice", (context, invoice: Invoice) => context.transact("post", writeInvoice, invoice));
+
+app.workflow("hold_attempt", (context, failingPid: number) =>
+  context.run("hold", () => (process.pid === failingPid ? new Promise<number>(() => {}) : process.pid)),
+);
+
+function selectIndex(_db: StatementRunner, index: number): number {
+  return index;
+}
+
+app.workflow("sum_steps", async (context, stepCount: number) => {
+  let total = 0;
+  for (let index = 0; index < stepCount; index++) {
+    total += await context.transact("select", selectIndex, index);
+  }
+  await context.waitForSignal("continue");
+  return total;
+});
 
 await app.runWorker(process.argv.slice(2));

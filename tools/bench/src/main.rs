@@ -9,6 +9,7 @@ use quirelog_bench::overload::{OverloadOptions, run_overload};
 use quirelog_bench::post_invoice::{PostInvoiceOptions, run_post_invoice};
 use quirelog_bench::workflows::long_workflow::{LongWorkflowOptions, run_long_workflows};
 use quirelog_bench::workflows::sleepers::{SleepersOptions, run_sleepers};
+use quirelog_bench::workflows::workers::{WorkersOptions, run_workers};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -27,6 +28,8 @@ enum Command {
     Sleepers(SleepersOptions),
     /// Measure the CPU time of a step over one long workflow
     LongWorkflow(LongWorkflowOptions),
+    /// Time the loss of a worker and a long replay, and measure a worker's memory with sleeping workflows
+    Workers(WorkersOptions),
     /// Offer twice the capacity, then flood one ledger beside ordinary ones
     Overload(OverloadOptions),
     #[command(flatten)]
@@ -59,6 +62,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
             Command::Operations(options) => run_operations(options).await,
             Command::Sleepers(options) => run_sleepers(options).await,
             Command::LongWorkflow(options) => run_long_workflows(options).await,
+            Command::Workers(options) => run_workers(options).await,
             Command::Overload(options) => run_overload(options).await,
             Command::BaselineHop(options) => run_baseline_hop(options).await,
             Command::Fleet(command) => run_fleet_command(command).await,

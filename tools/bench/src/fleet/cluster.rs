@@ -165,8 +165,12 @@ impl FleetCluster {
 
 /// `field` is a line of /proc/PID/status: `VmRSS` for resident memory, `VmHWM` for its peak.
 pub fn read_memory_mib(node: &Node, field: &str) -> anyhow::Result<f64> {
-    let status = std::fs::read_to_string(format!("/proc/{}/status", node.pid.context("node never started")?))?;
+    read_process_memory_mib(node.pid.context("node never started")?, field)
+}
+
+pub fn read_process_memory_mib(pid: u32, field: &str) -> anyhow::Result<f64> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
     let line = status.lines().find(|line| line.starts_with(field));
     let kibibytes = line.and_then(|line| line.split_whitespace().nth(1));
-    Ok(kibibytes.with_context(|| format!("{} reports no {field}", node.name))?.parse::<f64>()? / 1024.0)
+    Ok(kibibytes.with_context(|| format!("process {pid} reports no {field}"))?.parse::<f64>()? / 1024.0)
 }

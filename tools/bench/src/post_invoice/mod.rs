@@ -25,7 +25,7 @@ use quirelog_client::{Client, ClientOptions};
 pub use slow_steps::{SlowStepReport, StepTiming};
 use step::StepKind;
 pub(crate) use step::{WORKFLOW_NAME, run_invoice_workflow};
-use workers::{WorkerOptions, Workers};
+pub(crate) use workers::{WorkerOptions, Workers};
 pub(crate) use workload::create_invoice_generator;
 pub use workload::{Backend, ExpectedTotals, Invoice, LedgerTotals};
 

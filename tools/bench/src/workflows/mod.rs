@@ -2,6 +2,7 @@
 
 pub mod long_workflow;
 pub mod sleepers;
+pub mod workers;
 
 use std::time::{Duration, Instant};
 
