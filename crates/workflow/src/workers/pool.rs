@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::FutureExt;
 use futures::future::select_all;
@@ -13,6 +14,7 @@ use parking_lot::RwLock;
 use quirelog_api::worker::WorkerInfo;
 use quirelog_engine::session::Session;
 use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::suspects::{Admission, Suspects};
@@ -139,6 +141,15 @@ impl WorkerPool {
                 if isolation_lock.is_none() {
                     continue;
                 }
+            }
+            if let Some(turn) = &mut turn
+                && let Some(period) = turn.get_control_period()
+                && timeout(period, assignment.wait_until_worker_leaves()).await.is_ok()
+            {
+                if !assignment.worker.is_draining.load(Ordering::Relaxed) {
+                    self.suspects.record_control_loss(request.session.id(), request.workflow_id, turn);
+                }
+                continue;
             }
             assignment.probation = turn.take().map(|turn| turn.start_probation(isolation_lock));
             return Placement::Assigned(assignment);

@@ -3,6 +3,7 @@
 //! Every run that had work in progress at a worker's loss is a suspect until it completes that work. After a second loss a
 //! suspect waits for a turn, of which only a few run at once, and after a third its turn has its worker's isolation lock. A
 //! turn lasts long enough to repeat the last loss. A loss after its end is no evidence, since other suspects run by then.
+//! Before its last turn, the worker must survive for as long without it, or else something other than the suspect ends workers.
 //! A record has the workflow's id, since a short run has no row yet. The records are a cache: a session's next owner starts again.
 
 use std::sync::Arc;
@@ -142,6 +143,14 @@ impl Suspects {
         records.insert(id, Record { loss_count, evident_loss_count, last_loss: loss, recorded_at: now });
     }
 
+    /// The worker was lost during the control period of `turn`, so the suspect's last loss is no evidence.
+    pub fn record_control_loss(&self, session: &SessionId, workflow_id: &str, turn: &mut Turn) {
+        turn.record.evident_loss_count = ISOLATED_LOSS_COUNT;
+        if let Some(record) = self.records.lock().get_mut(&(session.clone(), workflow_id.to_owned())) {
+            record.evident_loss_count = ISOLATED_LOSS_COUNT;
+        }
+    }
+
     pub fn clear_workflow(&self, session: &SessionId, workflow_id: &str) {
         self.records.lock().remove(&(session.clone(), workflow_id.to_owned()));
     }
@@ -161,10 +170,20 @@ impl Turn {
         self.record.evident_loss_count >= ISOLATED_LOSS_COUNT
     }
 
+    /// How long the worker must first survive without the suspect, if a further loss would pause that.
+    pub fn get_control_period(&self) -> Option<Duration> {
+        let is_last = self.record.evident_loss_count + 1 == BLAMED_LOSS_COUNT && !self.record.last_loss.is_timeout;
+        is_last.then(|| self.get_duration())
+    }
+
+    fn get_duration(&self) -> Duration {
+        let growth = 4u32.saturating_pow(self.record.loss_count.saturating_sub(LIMITED_LOSS_COUNT));
+        (2 * self.record.last_loss.run_age + TURN_MARGIN).min(INITIAL_TURN_TIMEOUT * growth)
+    }
+
     pub fn start_probation(self, isolation_lock: Option<IsolationLock>) -> Probation {
+        let turn_end = Instant::now() + self.get_duration();
         let Self { record, permit } = self;
-        let growth = 4u32.saturating_pow(record.loss_count.saturating_sub(LIMITED_LOSS_COUNT));
-        let turn_end = Instant::now() + (2 * record.last_loss.run_age + TURN_MARGIN).min(INITIAL_TURN_TIMEOUT * growth);
         let turn_task = tokio::spawn(async move {
             sleep_until(turn_end).await;
             drop((permit, isolation_lock));

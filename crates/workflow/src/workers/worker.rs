@@ -153,8 +153,8 @@ impl Worker {
 
     pub fn start_drain(&self) {
         let mut state = self.state.lock();
-        self.run_permits.close();
         self.is_draining.store(true, Ordering::Relaxed);
+        self.run_permits.close();
         state.lock_requests.clear();
         state.mailboxes.values().for_each(|mailbox| mailbox.wake_reader());
         if state.mailboxes.is_empty() {
@@ -165,10 +165,19 @@ impl Worker {
     /// Returns the number of runs that the worker held.
     pub fn mark_lost(&self) -> usize {
         let mut state = self.state.lock();
-        state.mailboxes.values().for_each(|mailbox| mailbox.interrupt_run(Interruption::WorkerLost));
         self.run_permits.close();
+        state.mailboxes.values().for_each(|mailbox| mailbox.interrupt_run(Interruption::WorkerLost));
         state.lock_requests.clear();
         state.mailboxes.drain().count()
+    }
+}
+
+impl Assignment {
+    /// Resolves once the worker drains or is lost. Call it before the run begins, since it takes the mailbox's wake-ups.
+    pub async fn wait_until_worker_leaves(&self) {
+        while self.worker.is_accepting_runs() {
+            self.mailbox.wait_for_change().await;
+        }
     }
 }
 

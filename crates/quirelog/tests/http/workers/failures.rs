@@ -201,6 +201,36 @@ async fn only_the_workflow_that_ends_its_workers_is_paused() {
     }
 }
 
+/// The worker ends as soon as it has an attempt, or once it has granted the lock and has got no run within 100 ms.
+#[tokio::test(flavor = "multi_thread")]
+async fn long_attempt_is_not_paused_while_its_workers_also_end_without_it() {
+    let (_cluster, api) = start_cluster(1).await;
+    let (mut worker, step) = (ScriptedWorker::connect(&api, "0", "1").await, build_step("run", "charge"));
+    wait_for_name_record(&api).await;
+    start_workflow(&api, "w").await;
+    let mut lost_attempt_count = 0;
+    for worker_index in 1.. {
+        let mut message = Some(worker.receive().await);
+        if let Some(request) = message.take_if(|message| message["type"] == "acquire_isolation") {
+            worker.send(json!({"type": "isolation_acquired", "lock_id": request["lock_id"]}));
+            message = timeout(Duration::from_millis(100), worker.receive()).await.ok();
+        }
+        if let Some(activate) = message {
+            worker.send(json!({"type": "commands", "run_id": activate["run_id"], "answers": [[start_run(&step)]]}));
+            let attempt = worker.expect("start_attempt").await;
+            if lost_attempt_count == 8 {
+                worker.end_attempt(&attempt, json!({"Ok": "1"}));
+                break;
+            }
+            lost_attempt_count += 1;
+        }
+        drop(worker);
+        worker = ScriptedWorker::connect(&api, &worker_index.to_string(), "1").await;
+    }
+    worker.answer_delivery(&step, "1", build_finish("1")).await;
+    assert_eq!(wait_for_end(&api, "w").await["status"], "completed");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn workflow_that_progresses_between_losses_is_no_suspect() {
     let (_cluster, api) = start_cluster(1).await;
