@@ -31,9 +31,9 @@ export class Assignment {
     private readonly runId: number,
     runFunction: RunFunction,
     private readonly host: AssignmentHost,
-    private readonly isShort = false,
+    isShort = false,
   ) {
-    this.#run = new WorkflowRun(runFunction, (reason) => this.#sendPause(reason));
+    this.#run = new WorkflowRun(runFunction, (reason) => this.#sendPause(reason), isShort);
   }
 
   handleMessage(message: RunMessage): void {
@@ -137,7 +137,7 @@ export class Assignment {
     const excess = describeMessageExcess(body, statements);
     if (excess !== undefined) {
       this.#run.pause(`${formatStep(step.id)} needs ${excess}`);
-    } else if (this.isShort && output !== undefined) {
+    } else if (this.#run.isShort && output !== undefined) {
       const job = { type: "deliver", step: step.id, outcome: { Ok: output } } as const;
       const activation = { job, is_replay: false, time_ms: this.#run.timeMs };
       void this.#answerActivations([activation], false, () => this.host.sendMessage(body, statements));

@@ -117,7 +117,7 @@ class AttemptExecution implements Execution {
     const { run } = step.branch;
     const endWatch = run.watchCall(step);
     const endCall = (end: (result: unknown) => void) => (result: unknown) => {
-      endWatch();
+      endWatch?.();
       const mistake = run.variables?.mistake;
       return mistake === undefined ? end(result) : this.#end()?.step.branch.run.pause(mistake);
     };

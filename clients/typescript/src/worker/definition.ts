@@ -40,7 +40,7 @@ export async function callWorkflow(
   } catch (error) {
     return { type: "pause", reason: truncateMessage(`invalid workflow input: ${describeError(error)}`) };
   }
-  run.variables = new VariableWatch(call);
+  run.variables = run.isShort ? undefined : new VariableWatch(call);
   const output = await call(new Context(runInput.session_id, runInput.workflow_id, run, codec), input as never);
   let json: string;
   try {

@@ -33,7 +33,7 @@ export class WorkflowRun {
   isReplay = false;
   /** The time of the last event. */
   timeMs = 0;
-  /** Set before the workflow's function is called. */
+  /** Set before the workflow's function is called, unless the run is short. */
   variables: VariableWatch | undefined;
   readonly #root = new Branch(this);
   readonly #table = new StepTable();
@@ -52,10 +52,11 @@ export class WorkflowRun {
   #exit: ExitCommand | undefined;
   #isEnded = false;
 
-  /** `sendPause` gets the reason of a pause between turns. */
+  /** `sendPause` gets the reason of a pause between turns. A short run commits whole or not at all, so it is never replayed. */
   constructor(
     private readonly runFunction: RunFunction,
     private readonly sendPause: (reason: string) => void,
+    readonly isShort = false,
   ) {}
 
   /** Whether the run has answered with an exit, or has been evicted. */
@@ -159,8 +160,8 @@ export class WorkflowRun {
   }
 
   /** Watches the workflow's variables during one call of the function of `step`. Call the result when that call has ended. */
-  watchCall(step: Step): () => void {
-    return (this.variables as VariableWatch).beginCall(step.getFunction() as StepFunction);
+  watchCall(step: Step): (() => void) | undefined {
+    return this.variables?.beginCall(step.getFunction() as StepFunction);
   }
 
   findStep(id: StepId): Step | undefined {

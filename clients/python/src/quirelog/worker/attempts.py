@@ -121,9 +121,9 @@ class AttemptTable:
         """Returns an exception as a value, because asyncio stops its loop for a task's `SystemExit`."""
         try:
             if is_async_function(body.function):
-                value, error = body.call_function(attempt), None
+                value, error = body.call_with_copies(attempt), None
             else:
-                value, error = await self._threads.start_function(body.call_function, attempt)
+                value, error = await self._threads.start_function(body.call_with_copies, attempt)
             # A lambda can return the coroutine of an async function.
             return await value if inspect.isawaitable(value) else value, error
         except BaseException as raised_error:  # noqa: BLE001 - it becomes the attempt's outcome

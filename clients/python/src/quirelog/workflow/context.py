@@ -10,12 +10,13 @@ from ..payloads import PayloadCodec, PayloadError, encode_payload, get_codec
 from ..transaction import AsyncTransaction, Transaction
 from ..values import Result, Statement, decode_results, encode_statement
 from .annotations import get_annotation_codec
+from .argument_copy import copy_arguments
 from .argument_hash import hash_arguments, hash_json
 from .await_check import check_awaited
 from .definition import WorkflowDefinition
 from .errors import Defect, NotRunError, WorkflowError, decode_error
 from .options import Attempt, RetryPolicy, Schedule, Signal, convert_to_ms, format_time
-from .steps import Step, StepBody, StepTable, copy_arguments
+from .steps import Step, StepBody, StepTable
 
 T = TypeVar("T")
 InputT = TypeVar("InputT")

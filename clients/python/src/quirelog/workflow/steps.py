@@ -5,17 +5,17 @@ import json
 from collections import deque
 from collections.abc import Callable
 from contextvars import ContextVar
-from copy import deepcopy
 from dataclasses import dataclass
 from threading import get_ident
 from typing import Any, TypeAlias
 
 from ..messages import EncodedStatement
 from ..payloads import PayloadCodec
+from .argument_copy import copy_arguments
 from .await_check import AwaitCheck
 from .errors import Defect
 from .event_loop import WorkflowLoop
-from .members import SCALAR_TYPES, OuterValues
+from .members import OuterValues
 from .variable_watch import VariableWatch
 
 Command: TypeAlias = dict[str, Any]
@@ -24,11 +24,6 @@ StepKey: TypeAlias = tuple[str, str, int]
 
 _UNCANCELLABLE_KINDS = ("time", "random")
 _CANCELLATION = {"Err": {"kind": "cancelled", "message": "the workflow was cancelled"}}
-
-
-def copy_arguments(arguments: tuple[Any, ...]) -> tuple[Any, ...]:
-    """A step's function runs once, several times or not at all, so it must share no argument with other code."""
-    return arguments if SCALAR_TYPES.issuperset(map(type, arguments)) else deepcopy(arguments)
 
 
 @dataclass(slots=True)
@@ -42,6 +37,10 @@ class StepBody:
     timeout_s: float = 0
 
     def call_function(self, first_argument: object) -> Any:
+        """For the only call of the function, which may change the arguments."""
+        return self.function(first_argument, *self.arguments)
+
+    def call_with_copies(self, first_argument: object) -> Any:
         return self.function(first_argument, *copy_arguments(self.arguments))
 
 
