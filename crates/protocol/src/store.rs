@@ -38,6 +38,9 @@ pub trait Store: Send + Sync + 'static {
 
     fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply>;
 
+    /// A hint to send the commits and epoch checks that wait for a larger batch at once.
+    fn expedite_calls(&self) {}
+
     /// Makes `shard` refuse every later call unless its history includes `receipt`, as it does for the receipts of
     /// this store's own commands. The default is for a store that cannot be rolled back.
     fn require_receipt(&self, _shard: ShardId, _receipt: Receipt) {}

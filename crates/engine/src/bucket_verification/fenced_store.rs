@@ -36,6 +36,10 @@ impl Store for FencedStore {
         self.store.get_known_history(shard)
     }
 
+    fn expedite_calls(&self) {
+        self.store.expedite_calls();
+    }
+
     fn get_receipt_delay(&self) -> Duration {
         self.store.get_receipt_delay()
     }

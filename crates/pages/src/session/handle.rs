@@ -115,6 +115,11 @@ impl OwnedSession {
         self.0.wait_until_durable(lsn)
     }
 
+    /// See `Store::expedite_calls`.
+    pub fn expedite_commits(&self) {
+        self.0.services.store.expedite_calls();
+    }
+
     /// Makes this session, which must be at LSN 0, an independent copy of the pinned view `source` with `write_set`
     /// (made on `source`) on top. The copy is durable on return, at LSN 1.
     pub async fn commit_clone(

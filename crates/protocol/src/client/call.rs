@@ -117,6 +117,11 @@ impl Caller {
         (Self { events, paced_events }, receiver)
     }
 
+    pub fn request_flush(&self) {
+        // It fails only if the driver has ended, and with it all calls.
+        _ = self.events.send(Event::Flush);
+    }
+
     pub fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply> {
         match command {
             Command::Open(_)

@@ -30,6 +30,8 @@ use crate::net::{FrameSender, Transport};
 use crate::shard::{MIN_MEMBER_COUNT, Rejection, Votes};
 
 const MAX_EVENTS_PER_TURN: usize = 4096;
+/// In one flush interval, so that many busy sessions still share their batches.
+const MAX_EXPEDITED_FLUSH_COUNT: u32 = 8;
 /// Stale hints can form a cycle, so after this many redirects in a row the driver waits for a probe.
 const MAX_REDIRECT_COUNT: u32 = 2;
 /// A group is probed at every tick for this long. One that has no leader by then lacks a quorum, and every process probes it.
@@ -43,6 +45,8 @@ pub(super) enum Event {
     Connected(LinkKey, FrameSender),
     Response(LinkKey, Response),
     Closed(LinkKey),
+    /// Takes the paced calls ahead of their time.
+    Flush,
 }
 
 #[derive(Default)]
@@ -175,6 +179,7 @@ impl Driver {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut events, mut paced_events, mut now) = (Vec::new(), Vec::new(), Instant::now());
         let (mut pacer, mut flush_timer) = (FlushPacer::new(self.config.flush_interval, now), pin!(sleep_until(now)));
+        let mut next_expedited_flush_at = now;
         loop {
             // With nothing in flight a wait would gather no more calls from a caller that awaits each reply.
             let can_flush = now >= pacer.next_flush_at() || self.quorum_queues.values().all(QuorumQueue::is_idle);
@@ -189,8 +194,13 @@ impl Driver {
                 1.. = paced_receiver.recv_many(&mut paced_events, MAX_EVENTS_PER_TURN), if can_flush => {}
             }
             now = Instant::now();
+            let is_expedited =
+                now >= next_expedited_flush_at && events.iter().any(|event| matches!(event, Event::Flush));
+            if is_expedited {
+                next_expedited_flush_at = now + self.config.flush_interval / MAX_EXPEDITED_FLUSH_COUNT;
+            }
             // Other events must not starve a flush that is due.
-            if now >= pacer.next_flush_at() && paced_events.is_empty() {
+            if (is_expedited || now >= pacer.next_flush_at()) && paced_events.is_empty() {
                 paced_receiver.recv_many(&mut paced_events, MAX_EVENTS_PER_TURN).now_or_never();
             }
             let is_flush = !paced_events.is_empty();
@@ -223,6 +233,7 @@ impl Driver {
                 self.ready_queues.extend(self.call_queues.keys());
             }
             Event::Response(key, response) => self.handle_response(key, response, now),
+            Event::Flush => {}
             Event::Closed(key) => {
                 self.links.remove_link(key);
                 self.requeue_link(key);

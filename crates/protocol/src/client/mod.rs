@@ -187,6 +187,10 @@ impl Store for StoreClient {
         }
     }
 
+    fn expedite_calls(&self) {
+        self.caller.request_flush();
+    }
+
     fn require_receipt(&self, shard: ShardId, receipt: Receipt) {
         self.histories.require_receipt(shard, receipt);
     }

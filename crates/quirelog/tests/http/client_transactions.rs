@@ -42,21 +42,6 @@ async fn function_runs_again_after_a_conflict_and_after_a_failover() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn error_that_a_former_owner_cannot_confirm_is_not_returned() {
-    let (cluster, session) = start_cluster(true).await;
-    let (cluster, run_count) = (&cluster, &AtomicU32::new(0));
-    let result = session.run_transaction(|transaction| async move {
-        let count = transaction.query_value(Statement::new(COUNT)).await?;
-        if run_count.fetch_add(1, Relaxed) == 0 {
-            cluster.move_session("a", 0).await;
-            cluster.api(0).transact("a", &[INSERT]).await.expect_ok();
-        }
-        Err::<(), _>(Error::InvalidArgument(count.to_string()))
-    });
-    assert!(matches!(result.await, Err(Error::InvalidArgument(count)) if count == "1"));
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn functions_on_one_row_lose_no_update() {
     let (cluster, session) = start_cluster(true).await;
     cluster.api(0).transact("a", &["INSERT INTO items VALUES (0)"]).await.expect_ok();

@@ -28,10 +28,6 @@ impl Transaction {
         Self { api: api.clone(), key: None, path, position: json!({"conflict_count": conflict_count}) }
     }
 
-    pub fn new_provisional(api: &Api, session: &str) -> Self {
-        Self { position: json!({"conflict_count": 0, "is_provisional": true}), ..Self::new(api, session, None) }
-    }
-
     pub fn new_read_only(api: &Api, session: &str) -> Self {
         Self { path: format!("/v1/sessions/{session}/query/interactive"), ..Self::new(api, session, None) }
     }
@@ -356,31 +352,48 @@ async fn rows_and_errors_wait_until_their_state_is_durable() {
     write.await.unwrap().expect_ok();
 }
 
+/// The epoch check of the waiting transaction precedes the commit that it then reads.
 #[tokio::test(flavor = "multi_thread")]
-async fn provisional_rows_precede_their_durability_but_no_end_of_the_transaction_does() {
-    let endings = [
-        json!({"end": "commit"}),
-        json!({"end": "commit", "statements": [{"sql": COUNT}]}),
-        json!({"end": "commit", "statements": [{"sql": "SELECT * FROM absent"}]}),
-        json!({"end": "rollback", "is_provisional": true}),
-        json!({"deferred_count": 1, "statements": [{"sql": "SELECT * FROM absent"}]}),
-    ];
+async fn rows_after_a_wait_for_the_lock_wait_until_the_commit_before_them_is_durable() {
     let (cluster, api) = start_cluster().await;
+    let mut first = Transaction::new(&api, "a", None);
+    first.execute(&[INSERT]).await;
+    let mut second = Transaction::new(&api, "a", None);
+    let mut read = tokio::spawn(async move { second.query_value(COUNT).await });
+    tokio::time::sleep(Duration::from_millis(100)).await;
     cluster.nodes[1].link.are_replies_held.send_replace(true);
-    let writer = api.clone();
-    let write = tokio::spawn(async move { writer.transact("a", &[INSERT]).await });
-    wait_until(async || api.get("/v1/sessions").await.json()["sessions"][0]["lsn"] == 2).await;
-    let mut requests = Vec::new();
-    for ending in endings {
-        let mut transaction = Transaction::new_provisional(&api, "a");
-        assert_eq!(transaction.query_value(COUNT).await, 1);
-        requests.push(Box::pin(async move { transaction.send(ending).await }));
-    }
-    let mut first_reply = futures::future::select_all(requests);
-    assert!(timeout(Duration::from_millis(300), &mut first_reply).await.is_err());
+    let commit = tokio::spawn(async move { first.commit(&[]).await });
+    // Only a pause of the test, beyond the lock's idle timeout, lets the read precede the commit.
+    let early_count = timeout(Duration::from_millis(300), &mut read).await.ok().map(Result::unwrap);
+    assert_ne!(early_count, Some(json!(1)));
     cluster.nodes[1].link.are_replies_held.send_replace(false);
-    join_all(first_reply.await.2).await;
-    write.await.unwrap().expect_ok();
+    commit.await.unwrap().expect_ok();
+    if early_count.is_none() {
+        read.await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn first_runs_take_the_lock_after_conflicts_in_a_row_until_an_overtaken_one_has_none() {
+    let (_cluster, api) = start_cluster_with(|limits| limits.rerun_lock_timeout = Duration::from_secs(60)).await;
+    // Returns `None` if the transaction holds the lock, and otherwise the status of its commit after another step.
+    let run_transaction = async |sql, step_timeout| {
+        let mut transaction = Transaction::new(&api, "a", Some(0));
+        transaction.execute(&[sql]).await;
+        let mut step = Box::pin(api.transact("a", &[INSERT]));
+        let is_overtaken = timeout(step_timeout, &mut step).await.is_ok();
+        let status = transaction.commit(&[INSERT]).await.status;
+        if !is_overtaken {
+            assert_eq!(status, 200);
+            step.await.expect_ok();
+        }
+        is_overtaken.then_some(status)
+    };
+    let cases = [(COUNT, Some(409)), (COUNT, Some(409)), (COUNT, None), ("SELECT 1", Some(200)), (COUNT, Some(409))];
+    for (sql, expected_status) in cases.into_iter().chain([("SELECT 1", Some(200))]) {
+        let step_timeout = Duration::from_millis(if expected_status.is_some() { 30_000 } else { 300 });
+        assert_eq!(run_transaction(sql, step_timeout).await, expected_status);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -24,8 +24,8 @@ use retained_view::RetainedView;
 pub(super) use retained_view::{ChargeableView, create_charge_queue};
 use tokio::time::Instant;
 
-use super::Session;
 use super::execution::{RunHistory, TransactionRetryState};
+use super::{Gated, Session};
 use crate::engine::Limits;
 use crate::error::{Error, ErrorCode, Result};
 use crate::sql::Statement;
@@ -110,8 +110,7 @@ impl Session {
     /// It reads nothing and takes no lock before the first `execute`.
     pub fn begin_transaction(self: &Arc<Self>, options: TransactionOptions) -> Result<InteractiveTransaction> {
         let resources = &self.executor.resources;
-        // A gated transaction would hold the lock while it waits for the quorum.
-        let expects_conflict = options.access.is_rerunnable() && !options.is_gated && self.optimistic_runs.take_skip();
+        let expects_conflict = options.access.is_rerunnable() && self.optimistic_runs.take_skip();
         Ok(InteractiveTransaction {
             memory: resources.transaction_memory.try_acquire(self.get_key(), MIN_CHARGED_BYTES)?,
             session: self.clone(),
@@ -155,8 +154,13 @@ impl InteractiveTransaction {
             return Ok(self.roll_back(error, b"[]".into()));
         }
         self.memory.try_resize(MIN_CHARGED_BYTES + self.estimate_size_bytes(batch))?;
+        // Any proof of the epoch that follows the request's arrival will do, so it overlaps the wait for the lock.
+        let epoch_check = match self.options.is_gated && self.view.is_none() {
+            true => Some(self.session.confirm().await?),
+            false => None,
+        };
         let lock = self.resume_lock().await?;
-        let Some(view) = self.prepare_view().await? else {
+        let Some(view) = self.prepare_view(epoch_check, lock.is_some()).await? else {
             return Ok(self.roll_back(self.create_released_view_error(), b"[]".into()));
         };
         let execution = match statements.is_empty() {
@@ -169,15 +173,6 @@ impl InteractiveTransaction {
         let lock = lock.zip(self.get_lock_idle_timeout()).filter(|_| execution.is_open);
         self.lock = lock.map(|(lock, idle_timeout)| lock.start_idle_timer(&self.session, idle_timeout));
         Ok(execution)
-    }
-
-    /// Releases the lock, and waits until the results so far may leave the process. `finish` has its own gate.
-    pub async fn confirm_results(&mut self) -> Result<()> {
-        self.lock = None;
-        if self.options.is_gated {
-            return Ok(());
-        }
-        self.session.confirm().await?.wait().await.map(drop).map_err(Error::mark_not_committed)
     }
 
     /// Fails if the transaction has rolled back, or cannot take `batch` within its limits.
@@ -238,7 +233,7 @@ impl InteractiveTransaction {
 
     /// One gate covers all results from a view. It is awaited first, so that no await follows a statement's effect.
     /// Returns `None` if the state of the earlier results has been released, and is no longer the current one.
-    async fn prepare_view(&mut self) -> Result<Option<View>> {
+    async fn prepare_view(&mut self, epoch_check: Option<Gated<Lsn>>, has_lock: bool) -> Result<Option<View>> {
         self.session.check_open()?;
         if let Some(view) = self.view.as_ref().and_then(RetainedView::get_view) {
             return Ok(Some(view));
@@ -248,10 +243,26 @@ impl InteractiveTransaction {
             return Ok(None);
         }
         if self.options.is_gated {
-            self.session.gate_on_view((), &view).wait().await.map_err(Error::mark_not_committed)?;
+            self.wait_for_gate(&view, epoch_check, has_lock).await.map_err(Error::mark_not_committed)?;
         }
         self.view = Some(RetainedView::new(&self.session, view.clone()));
         Ok(Some(view))
+    }
+
+    async fn wait_for_gate(&mut self, view: &View, epoch_check: Option<Gated<Lsn>>, has_lock: bool) -> Result<()> {
+        let session = &self.session;
+        let gate = match epoch_check {
+            Some(_) => Gated::new((), session.owned.wait_until_durable(view.state().lsn)),
+            None => session.gate_on_view((), view),
+        };
+        // The session's other transactions wait too, so this wait limits its rate.
+        if has_lock {
+            session.owned.expedite_commits();
+        }
+        if let Some(epoch_check) = epoch_check {
+            epoch_check.wait().await?;
+        }
+        gate.wait().await
     }
 
     /// Both codes make a client run its function again. After a conflict, that run takes the lock.
