@@ -60,8 +60,10 @@ class Connection:
             if (fields := message.run) is None:
                 return
             definition = self._worker.definitions[fields.workflow_name]
-            instance = WorkflowInstance(definition, fields.session_id, fields.workflow_id, fields.input)
-            run = self.runs[run_id] = Run(self, run_id, instance, message.is_short)
+            instance = WorkflowInstance(
+                definition, fields.session_id, fields.workflow_id, fields.input, message.is_short
+            )
+            run = self.runs[run_id] = Run(self, run_id, instance)
         match message.type:
             case "activate":
                 run.activate(message.activations, message.is_live)

@@ -18,11 +18,10 @@ if TYPE_CHECKING:
 
 
 class Run:
-    def __init__(self, connection: "Connection", run_id: int, instance: WorkflowInstance, is_short: bool) -> None:
+    def __init__(self, connection: "Connection", run_id: int, instance: WorkflowInstance) -> None:
         self._connection = connection
         self._run_id = run_id
         self._instance = instance
-        self._is_short = is_short
         self._transaction: TransactionCall | None = None
         # The idempotency key and the listener of each attempt in progress, by its step.
         self._attempts: dict[Step, tuple[str, Callable[[AttemptEnd], None]]] = {}
@@ -67,7 +66,7 @@ class Run:
 
     def commit_transaction(self, step: Step, output: str, statements: list[EncodedStatement]) -> None:
         self.send_step_message(step, {"type": "commit_transaction", "output": output}, statements)
-        if self._is_short and not self._is_evicted:
+        if self._instance.is_short and not self._is_evicted:
             job = {"type": "deliver", "step": step.id, "outcome": {"Ok": output}}
             self.activate([{"job": job, "is_replay": False, "time_ms": self._instance.get_time_ms()}], is_live=False)
 

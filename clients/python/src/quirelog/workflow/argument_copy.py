@@ -3,6 +3,7 @@
 import dataclasses
 from copy import deepcopy
 from functools import lru_cache
+from types import NoneType
 from typing import Any
 
 from .members import SCALAR_TYPES, is_atomic_type
@@ -31,7 +32,7 @@ def _copy_value(value: Any, copies_by_id: dict[int, Any]) -> Any:
 
 def _are_immutable(values: Any) -> bool:
     return SCALAR_TYPES.issuperset(map(type, values)) or all(
-        value is None or is_atomic_type(type(value)) for value in values
+        value_type is NoneType or is_atomic_type(value_type) for value_type in map(type, values)
     )
 
 

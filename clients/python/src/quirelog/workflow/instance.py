@@ -14,15 +14,23 @@ from .errors import (
     truncate_message,
 )
 from .steps import Command, Step, StepTable, get_step_key
+from .variable_watch import VariableWatch
 
 
 class WorkflowInstance:
     def __init__(
-        self, definition: WorkflowDefinition[Any, Any], session_id: str, workflow_id: str, input_json: str
+        self,
+        definition: WorkflowDefinition[Any, Any],
+        session_id: str,
+        workflow_id: str,
+        input_json: str,
+        is_short: bool = False,
     ) -> None:
+        self.is_short = is_short
+        """Such a run commits whole or not at all, so it is never replayed."""
         self._definition = definition
         self._input_json = input_json
-        self._steps = StepTable(definition.outer_values)
+        self._steps = StepTable(VariableWatch(definition.outer_values, may_be_replayed=not is_short))
         self._context = Context(session_id, workflow_id, self._steps)
         self.has_exited = False
         """Whether an answer has ended the run."""

@@ -15,7 +15,6 @@ from .argument_copy import copy_arguments
 from .await_check import AwaitCheck
 from .errors import Defect
 from .event_loop import WorkflowLoop
-from .members import OuterValues
 from .variable_watch import VariableWatch
 
 Command: TypeAlias = dict[str, Any]
@@ -76,8 +75,8 @@ def get_step_key(step_id: dict[str, Any]) -> StepKey:
 
 
 class StepTable:
-    def __init__(self, outer_values: OuterValues) -> None:
-        self.variables = VariableWatch(outer_values)
+    def __init__(self, variables: VariableWatch) -> None:
+        self.variables = variables
         self.loop = WorkflowLoop()  # type: ignore[abstract]
         self.commands: list[Command] = []
         self.steps_by_key: dict[StepKey, Step] = {}

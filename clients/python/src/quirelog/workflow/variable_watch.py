@@ -38,7 +38,8 @@ def _is_same_member(member: tuple[Any, Any], other: tuple[Any, Any]) -> bool:
 
 
 class VariableWatch:
-    def __init__(self, outer_values: OuterValues) -> None:
+    def __init__(self, outer_values: OuterValues, may_be_replayed: bool) -> None:
+        self._may_be_replayed = may_be_replayed
         self.mistake: str | None = None
         """The reason to pause."""
         self._outer_values = outer_values
@@ -49,7 +50,7 @@ class VariableWatch:
 
     def add_step(self, step: "Step", function: object, start_command: "Command") -> None:
         """The command gets its hash at the end of the turn."""
-        if function not in self._outer_values:
+        if self._may_be_replayed and function not in self._outer_values:
             self._unhashed_starts.append((step, function, start_command))
 
     def begin_turn(self) -> None:
@@ -70,7 +71,7 @@ class VariableWatch:
         self._unhashed_starts.clear()
 
     def begin_call(self, step: "Step", function: object) -> None:
-        if function not in self._outer_values:
+        if self._may_be_replayed and function not in self._outer_values:
             self._running_functions[step] = function
             self._add_function(step, function)
 
