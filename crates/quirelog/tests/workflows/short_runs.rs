@@ -83,6 +83,16 @@ async fn short_workflow_is_one_record_with_the_rows_and_the_reply_of_three() -> 
 }
 
 #[tokio::test]
+async fn first_workflow_of_a_reopened_session_is_one_record() -> Result<()> {
+    let mut engine = start_engine(create_app()).await?;
+    let initial_lsn = read_lsn(&mut engine).await?;
+    engine.crash();
+    assert_eq!(run_workflow(&mut engine, ID, "output", None).await?["status"], "completed");
+    assert_eq!(read_lsn(&mut engine).await?, initial_lsn + 1);
+    Ok(())
+}
+
+#[tokio::test]
 async fn repeated_start_of_a_short_workflow_runs_nothing() -> Result<()> {
     let mut engine = start_engine(create_app()).await?;
     let mut reply = run_workflow(&mut engine, ID, "output", Some("first")).await?;

@@ -5,7 +5,6 @@
 //! because the run is discarded unless exactly that value commits.
 
 use std::pin::pin;
-use std::time::Duration;
 
 use quirelog_admission::Class;
 use quirelog_engine::clock::wait_for_clock_check;
@@ -14,7 +13,7 @@ use quirelog_engine::session::{Ending, InteractiveTransaction, TransactionAccess
 use quirelog_engine::sql::Statement;
 use tokio::time::{Instant, timeout_at};
 
-use super::{Commit, CommittedRun, CompletedRun, Rollback, ShortRun, TransactRunner, run_code};
+use super::{Commit, CommittedRun, CompletedRun, MAX_RUN_DURATION, Rollback, ShortRun, TransactRunner, run_code};
 use crate::entry::MAX_VALUE_BYTES;
 use crate::operations::{OperationId, Operations};
 use crate::run::Run;
@@ -23,9 +22,6 @@ use crate::sdk_run::SdkRun;
 use crate::tables::{self, lifecycle};
 use crate::work::{Queue, Work};
 use crate::workers::{Assignment, Failure, Placement, RunMode, RunRequest, WorkerInstance};
-
-/// Bounds the time for which other requests cannot see a workflow whose code is running.
-const MAX_RUN_DURATION: Duration = Duration::from_secs(1);
 
 impl From<Failure> for Rollback {
     fn from(failure: Failure) -> Self {

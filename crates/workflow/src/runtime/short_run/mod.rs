@@ -10,6 +10,7 @@ mod in_worker;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 pub use in_process::ShortRunBackoffs;
 use quirelog_admission::Class;
@@ -34,6 +35,8 @@ use crate::{Status, WorkflowInfo, events};
 
 /// Bounds the time for which a run holds the session's lock.
 const MAX_ENTRY_COUNT: usize = 32;
+/// For the migrations, and again for a worker. It bounds the time for which other requests cannot see the workflow.
+const MAX_RUN_DURATION: Duration = Duration::from_secs(1);
 
 /// Why the transaction is rolled back.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -109,11 +112,14 @@ pub async fn try_short_run(
     // Both exist to test replays.
     let needs_executor =
         runtime.registry.evicts_at_every_step.load(Ordering::Relaxed) || has_switch(Switch::Version1Runs);
-    if needs_executor || !request.is_valid() || !session.is_migrated() || !runtime.engine.may_run_workflows(session) {
+    if needs_executor || !request.is_valid() || !runtime.engine.may_run_workflows(session) {
         return Ok(None);
     }
     let run = ShortRun { runtime: runtime.clone(), session: session.clone(), request: request.clone(), deadline };
     let commit = async {
+        if !session.is_migrated() && !Box::pin(run.try_migrate()).await {
+            return Ok(None);
+        }
         match runtime.registry.get_definition(&request.name) {
             Some(_) => run.commit_in_process().await,
             None => Box::pin(run.commit_in_worker()).await,
@@ -131,6 +137,15 @@ pub async fn try_short_run(
 }
 
 impl ShortRun {
+    /// Returns whether the session is current. A start commits before its session's migrations if it creates that, or if they
+    /// are slow or fail.
+    async fn try_migrate(&self) -> bool {
+        let (session, deadline) = (&self.session, self.deadline.min(Instant::now() + MAX_RUN_DURATION));
+        session.exists()
+            && !session.summary().is_held()
+            && matches!(timeout_at(deadline, session.migrate(&self.runtime.registry.migrations)).await, Ok(Ok(Ok(()))))
+    }
+
     fn build_input(&self) -> RunInput {
         RunInput {
             session_id: self.session.id().to_string(),
