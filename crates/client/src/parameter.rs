@@ -73,4 +73,9 @@ impl<'a> StatementsBody<'a> {
         }
         Ok(Self { statements, fields })
     }
+
+    /// Such a transaction may hold its session's lock, and is otherwise more likely to conflict the longer it takes.
+    pub fn continues_transaction(&self) -> bool {
+        self.fields.as_ref().and_then(|fields| fields.interactive).is_some_and(|fields| fields.transaction_id.is_some())
+    }
 }

@@ -57,7 +57,7 @@ struct State {
 #[derive(Default, Serialize)]
 pub(crate) struct InteractiveFields {
     #[serde(skip_serializing_if = "Option::is_none")]
-    transaction_id: Option<String>,
+    pub transaction_id: Option<String>,
     request_index: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     conflict_count: Option<u32>,

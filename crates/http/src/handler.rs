@@ -32,6 +32,7 @@ use crate::link::negotiate_version;
 use crate::query::check_query_names;
 use crate::refusal::RefusalReplies;
 use crate::reply::attach_memory;
+use crate::response::UrgentReply;
 use crate::response::{Response, build_problem_response, build_raw_json_response, get_error_counter};
 use crate::route::{LIBSQL_PREFIX, Route};
 use crate::security::Security;
@@ -291,8 +292,18 @@ impl Handler {
             _ => {}
         }
         // A transaction has reserved its reply already. Another write has committed, and its client must repeat it.
-        attach_memory(&service.engine, &context.reply_memory, result?, &connection.abort_handle, context.is_forwarded())
-            .map_err(|error| error.with_outcome(Outcome::Unknown))
+        let mut response = result?;
+        if context.is_reply_urgent.load(std::sync::atomic::Ordering::Relaxed) {
+            response.extensions_mut().insert(UrgentReply);
+        }
+        attach_memory(
+            &service.engine,
+            &context.reply_memory,
+            response,
+            &connection.abort_handle,
+            context.is_forwarded(),
+        )
+        .map_err(|error| error.with_outcome(Outcome::Unknown))
     }
 
     async fn serve_process_request(&self, request: AuthorizedRequest, connection: &Connection) -> Result<Response> {

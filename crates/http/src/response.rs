@@ -14,6 +14,10 @@ use crate::headers::BOUND_SEQUENCE;
 
 pub type Response = http::Response<Body>;
 
+/// The extension of a response with `RequestContext::is_reply_urgent`.
+#[derive(Clone, Copy)]
+pub struct UrgentReply;
+
 pub fn build_json_response(value: &impl Serialize) -> Response {
     build_raw_json_response(serde_json::to_vec(value).expect("reply types serialize to JSON").into())
 }

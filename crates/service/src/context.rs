@@ -1,6 +1,6 @@
 //! What every request for a session carries besides its operation's arguments.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::{BoundSession, Engine};
@@ -48,6 +48,8 @@ pub struct RequestContext {
     pub token_id: u64,
     pub request_id: Option<RequestId>,
     pub reply_memory: ReplyMemory,
+    /// Whether other steps wait until the client has answered the reply.
+    pub is_reply_urgent: AtomicBool,
     pub(crate) grant: Grant,
     /// Set for a forwarded request.
     pub(crate) assignment_version: Option<u64>,
@@ -64,6 +66,7 @@ impl RequestContext {
         let generate_key = || quirelog_random::draw_time_ordered_uuid(engine.clock.now_ms()).to_string();
         Self {
             reply_memory: ReplyMemory::new((&session).into()),
+            is_reply_urgent: AtomicBool::new(false),
             session,
             is_unbound: forwarding.map_or(bound_sequence.is_none(), |forwarding| forwarding.is_unbound),
             has_client_key: forwarding.map_or(idempotency_key.is_some(), |forwarding| forwarding.has_client_key),

@@ -24,7 +24,7 @@ const RENEWAL_DELAY: Duration = Duration::from_millis(500);
 
 impl SessionService {
     /// `sink` queues a message for the worker. Dropping the result disconnects it.
-    pub fn connect_worker(&self, grant: &Grant, sink: MessageSink) -> Result<WorkerConnection> {
+    pub fn connect_worker(&self, grant: &Grant, sink: Box<dyn MessageSink>) -> Result<WorkerConnection> {
         Ok(WorkerConnection::new(self.workflows.clone(), grant.get_worker_permissions()?, sink))
     }
 

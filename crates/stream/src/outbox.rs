@@ -39,6 +39,7 @@ pub struct Outbox {
     state: Mutex<State>,
     message_added: Notify,
     batch_taken: Notify,
+    expedited: Notify,
 }
 
 #[derive(Default)]
@@ -50,6 +51,7 @@ struct State {
     /// Those of `large_messages` with `Delivery::Ordered`.
     ordered_count: usize,
     is_fragment_due: bool,
+    is_expedited: bool,
     is_closed: bool,
 }
 
@@ -87,6 +89,26 @@ impl Outbox {
         }
     }
 
+    /// Makes the writer take the waiting messages without a wait for more. Call it after a message that holds up other work.
+    pub fn expedite_messages(&self) {
+        let mut state = self.state.lock();
+        state.is_expedited = !state.is_empty();
+        drop(state);
+        self.expedited.notify_waiters();
+    }
+
+    /// Waits for `delay`, unless the waiting messages are or become expedited.
+    pub async fn wait_unless_expedited(&self, delay: impl Future<Output = ()>) {
+        let expedited = self.expedited.notified();
+        if !self.state.lock().is_expedited {
+            tokio::select! {
+                biased;
+                () = delay => {}
+                () = expedited => {}
+            }
+        }
+    }
+
     /// Drops the reply to request `id` if it waits as fragments, also if some of them have been sent.
     pub fn cancel_reply(&self, id: u64) {
         self.state.lock().large_messages.retain(|message| message.delivery != Delivery::Reply(id));
@@ -109,12 +131,13 @@ impl Outbox {
             self.message_added.notified().await;
         }
         // A woken task runs next on its thread, ahead of the tasks that are about to add their messages.
-        tokio::task::yield_now().await;
+        self.wait_unless_expedited(tokio::task::yield_now()).await;
         true
     }
 
     pub fn take_message(&self) -> Option<Outgoing> {
         let mut state = self.state.lock();
+        state.is_expedited = false;
         let may_send_fragment =
             state.large_messages.front().is_some_and(|next| next.preceding_batch_count <= state.taken_batch_count);
         if may_send_fragment && (state.is_fragment_due || state.batches.is_empty()) {
@@ -197,6 +220,18 @@ mod tests {
     fn push_numbered(outbox: &Outbox, number: u64, size_bytes: usize, delivery: Delivery) {
         let body = format!("\"{}\"", "é".repeat(size_bytes / 2));
         outbox.push_message(format!(r#"{{"number":{number},"body":"#).as_bytes(), body.into(), delivery);
+    }
+
+    #[tokio::test]
+    async fn expedited_messages_end_a_wait_until_they_are_taken() {
+        let outbox = Outbox::default();
+        let wait = || outbox.wait_unless_expedited(std::future::pending());
+        push_numbered(&outbox, 1, 10, Delivery::Unordered);
+        tokio::join!(biased; wait(), async { outbox.expedite_messages() });
+        wait().await;
+        outbox.take_message().unwrap();
+        push_numbered(&outbox, 2, 10, Delivery::Unordered);
+        assert!(tokio::time::timeout(std::time::Duration::ZERO, wait()).await.is_err());
     }
 
     /// Returns the numbers of the protocol messages that each WebSocket message completes.

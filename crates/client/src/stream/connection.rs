@@ -18,6 +18,7 @@ use tokio::time::{MissedTickBehavior, interval, timeout};
 use super::encoding::StatementTable;
 use super::write_pacer::WritePacer;
 use crate::attempt::{Attempt, Reply, ReplyBody, ReplyHead};
+use crate::parameter::StatementsBody;
 use crate::{Outcome, Problem};
 
 /// A pause of the client counts as one interval.
@@ -91,6 +92,9 @@ impl Stream {
         let (sender, receiver) = oneshot::channel();
         shared.waiters.lock().as_mut()?.insert(id, sender);
         shared.outbox.push_message(&message, Bytes::new(), Delivery::Unordered);
+        if attempt.statements.is_some_and(StatementsBody::continues_transaction) {
+            shared.outbox.expedite_messages();
+        }
         Some(PendingReply { shared, id: Some(id), receiver })
     }
 
@@ -171,9 +175,8 @@ impl Driver {
     ) -> Result<(), quirelog_stream::SocketError> {
         let mut pacer = WritePacer::new();
         while self.0.outbox.wait_for_message().await {
-            pacer
-                .wait_for_turn(|id| self.0.waiters.lock().as_ref().is_some_and(|waiters| waiters.contains_key(&id)))
-                .await;
+            let is_unanswered = |id| self.0.waiters.lock().as_ref().is_some_and(|waiters| waiters.contains_key(&id));
+            self.0.outbox.wait_unless_expedited(pacer.wait_for_turn(is_unanswered)).await;
             pacer.record_write(self.0.next_id.load(Ordering::Relaxed));
             while let Some(outgoing) = self.0.outbox.take_message() {
                 sink.send(outgoing.message).await?;

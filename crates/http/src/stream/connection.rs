@@ -20,6 +20,7 @@ use quirelog_stream::{
     ClientMessage, ClientMessageType, Delivery, Outbox, Outgoing, Reassembler, Role, Scanned, SocketError,
     SocketMessage, create_socket, scan_messages,
 };
+use quirelog_workflow::MessageSink;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -236,15 +237,25 @@ impl Reader<'_> {
         let worker = match &mut self.worker {
             Some(worker) => worker,
             None => {
-                let requests = self.requests.clone();
-                let sink =
-                    move |body| requests.outbox.push_message(br#"{"type":"worker","body":"#, body, Delivery::Ordered);
+                let sink = WorkerSink(self.requests.clone());
                 self.worker.insert(self.service.connect_worker(&self.grant, Box::new(sink))?)
             }
         };
         let body = self.statements.build_body(message.body, message.statements.as_deref())?;
         check_body_size(body.count_expanded_bytes() as u64, self.requests.handler.limits.max_request_bytes as u64)?;
         worker.handle_message(&body.expand_statements())
+    }
+}
+
+struct WorkerSink(Arc<Requests>);
+
+impl MessageSink for WorkerSink {
+    fn push_message(&self, json: Bytes) {
+        self.0.outbox.push_message(br#"{"type":"worker","body":"#, json, Delivery::Ordered);
+    }
+
+    fn expedite_messages(&self) {
+        self.0.outbox.expedite_messages();
     }
 }
 

@@ -26,7 +26,7 @@ use crate::body::Payload;
 use crate::handler::{Connection, Handler, OWNER};
 use crate::listener::MAX_HEADER_BYTES;
 use crate::refusal::OVERLOAD_SCOPE;
-use crate::response::{Response, build_problem_response, get_error_counter};
+use crate::response::{Response, UrgentReply, build_problem_response, get_error_counter};
 
 const REPLY_HEAD_BYTES: usize = 192;
 static OWNER_NAME: HeaderName = OWNER;
@@ -199,8 +199,12 @@ impl Requests {
     /// A cancelled request has no `response`.
     fn finish_request(&self, id: u64, response: Option<Response>) {
         if let Some(response) = response {
+            let is_urgent = response.extensions().get::<UrgentReply>().is_some();
             let (head, body) = encode_reply(id, response);
             self.outbox.push_message(&head, body, Delivery::Reply(id));
+            if is_urgent {
+                self.outbox.expedite_messages();
+            }
         }
         let mut in_progress = self.in_progress.lock();
         in_progress.remove(&id);

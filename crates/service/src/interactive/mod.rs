@@ -7,6 +7,7 @@ mod reply;
 mod table;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 pub use body::InteractiveBody;
 use bytes::Bytes;
@@ -64,7 +65,7 @@ impl SessionService {
         if request.end == Some(TransactionEnd::Commit) {
             return self.commit_transaction(context, &mut open, request, caller.is_read_only, key).await;
         }
-        let (reply, is_open) = execute_request(&mut open, request).await?;
+        let (reply, is_open) = execute_request(context, &mut open, request).await?;
         // The lookup follows the statements, so that it finds any commit whose effects they have seen.
         if context.has_client_key
             && !caller.is_read_only
@@ -137,7 +138,7 @@ impl SessionService {
             *guard = Some(open);
             (result, is_open)
         } else {
-            execute_request(open, request).await.unwrap_or_else(|error| (Err(error), true))
+            execute_request(context, open, request).await.unwrap_or_else(|error| (Err(error), true))
         };
         match &mut *guard {
             Some(open) if is_open => open.last_used_at = Instant::now(),
@@ -212,10 +213,12 @@ fn find_repeated_reply(open: &OpenTransaction, request: &InteractiveRequest<'_>)
 
 /// Returns the reply, and whether the transaction is still open. After an outer error it is unchanged.
 async fn execute_request(
+    context: &RequestContext,
     open: &mut OpenTransaction,
     request: &InteractiveRequest<'_>,
 ) -> Result<(Result<Bytes>, bool)> {
     let execution = open.transaction.execute(&request.statements, request.deferred_count).await?;
+    context.is_reply_urgent.store(open.transaction.has_lock(), Ordering::Relaxed);
     let mut reply = ReplyBuilder::new(&execution.results);
     if execution.is_open {
         reply = reply.add_field("transaction_id", &open.id.to_string());

@@ -59,6 +59,9 @@ pub async fn serve_request<'a>(
                 }
             };
             send_results(instance, step, execution)?;
+            if transaction.has_lock() {
+                instance.expedite_messages();
+            }
             return Ok(None);
         }
         (MessageType::CommitTransaction, None, None) => None,

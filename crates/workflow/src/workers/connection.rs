@@ -16,8 +16,13 @@ use crate::{Runtime, check_name, convert_to_timestamp};
 const MAX_WORKFLOW_COUNT: usize = 1_000;
 const MAX_RUN_COUNT: u32 = 100_000;
 
-/// Queues the JSON text of one message for the worker, without blocking.
-pub type MessageSink = Box<dyn Fn(Bytes) + Send + Sync>;
+/// A worker's stream. No method blocks.
+pub trait MessageSink: Send + Sync {
+    fn push_message(&self, json: Bytes);
+
+    /// Writes the queued messages without a wait for more.
+    fn expedite_messages(&self);
+}
 
 /// What a worker's token allows.
 #[derive(Clone, Debug)]
@@ -34,7 +39,7 @@ pub struct WorkerPermissions {
 pub struct WorkerConnection {
     runtime: Arc<Runtime>,
     /// Until the `hello`.
-    admission: Option<(WorkerPermissions, MessageSink)>,
+    admission: Option<(WorkerPermissions, Box<dyn MessageSink>)>,
     worker: Option<Arc<Worker>>,
 }
 
@@ -78,7 +83,7 @@ impl WorkerPermissions {
 }
 
 impl WorkerConnection {
-    pub fn new(runtime: Arc<Runtime>, permissions: WorkerPermissions, sink: MessageSink) -> Self {
+    pub fn new(runtime: Arc<Runtime>, permissions: WorkerPermissions, sink: Box<dyn MessageSink>) -> Self {
         Self { runtime, admission: Some((permissions, sink)), worker: None }
     }
 

@@ -147,6 +147,10 @@ impl WorkerInstance {
         }
     }
 
+    pub(crate) fn expedite_messages(&self) {
+        self.assignment.worker.sink.expedite_messages();
+    }
+
     /// Gets the answers to all activations that `page` implies, in one round trip.
     pub(crate) async fn prefetch_answers(&mut self, page: &[StoredEntry]) -> Result<()> {
         let activations = self.planner.plan_page(page);

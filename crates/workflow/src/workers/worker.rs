@@ -27,7 +27,7 @@ pub struct Worker {
     pub is_draining: AtomicBool,
     /// In the order of `info.workflows`.
     short_run_backoffs: Box<[SkipBackoff]>,
-    sink: MessageSink,
+    pub sink: Box<dyn MessageSink>,
     state: Mutex<State>,
 }
 
@@ -71,7 +71,7 @@ fn encode_message(message: &ServerMessage<'_>) -> Vec<u8> {
 }
 
 impl Worker {
-    pub fn new(info: WorkerInfo, permissions: WorkerPermissions, sink: MessageSink) -> Self {
+    pub fn new(info: WorkerInfo, permissions: WorkerPermissions, sink: Box<dyn MessageSink>) -> Self {
         let run_permits = Arc::new(Semaphore::new(info.max_run_count as usize));
         let short_run_backoffs = info.workflows.iter().map(|_| SkipBackoff::default()).collect();
         let (is_draining, state) = Default::default();
@@ -104,14 +104,14 @@ impl Worker {
     }
 
     pub fn send_message(&self, message: &ServerMessage<'_>) {
-        (self.sink)(encode_message(message).into());
+        self.sink.push_message(encode_message(message).into());
     }
 
     /// Keeps the message within `permit`'s pool until it has been written, since the worker may not read.
     pub fn send_charged_message(&self, message: &ServerMessage<'_>, mut permit: Permit) -> Result<(), PoolExhausted> {
         let json = encode_message(message);
         permit.try_resize(json.capacity())?;
-        (self.sink)(Bytes::from_owner(ChargedMessage { json, _permit: permit }));
+        self.sink.push_message(Bytes::from_owner(ChargedMessage { json, _permit: permit }));
         Ok(())
     }
 

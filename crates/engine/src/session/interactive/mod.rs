@@ -134,6 +134,11 @@ impl InteractiveTransaction {
         &self.session
     }
 
+    /// Whether the last request has left the transaction with the session's lock, so that other steps wait for its client.
+    pub fn has_lock(&self) -> bool {
+        self.lock.is_some()
+    }
+
     /// For a caller that records the transaction's errors, since an outage can use up `max_transaction_duration`.
     pub fn remove_duration_limit(mut self) -> Self {
         self.started_at = None;
