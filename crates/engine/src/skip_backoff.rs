@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 /// An attempt that always fails is made in one of 2 to this power of all cases.
 const MAX_EXPONENT: u32 = 10;
+const MAX_TRANSIENT_EXPONENT: u32 = 3;
 
 /// Skips twice as many attempts after each failure in a row. A lost update does no harm.
 #[derive(Default)]
@@ -23,14 +24,23 @@ impl SkipBackoff {
     }
 
     pub fn record_attempt(&self, is_success: bool) {
-        let failure_count = self.failure_count.load(Ordering::Relaxed);
         if !is_success {
-            self.remaining_skip_count.store((1 << failure_count) - 1, Ordering::Relaxed);
-            self.failure_count.store((failure_count + 1).min(MAX_EXPONENT), Ordering::Relaxed);
-        } else if failure_count > 0 {
+            self.record_failure(MAX_EXPONENT);
+        } else if self.failure_count.load(Ordering::Relaxed) > 0 {
             self.failure_count.store(0, Ordering::Relaxed);
             self.remaining_skip_count.store(0, Ordering::Relaxed);
         }
+    }
+
+    /// For a failure that says little about later attempts, so that a series of them has no lasting effect.
+    pub fn record_transient_failure(&self) {
+        self.record_failure(MAX_TRANSIENT_EXPONENT);
+    }
+
+    fn record_failure(&self, max_exponent: u32) {
+        let failure_count = self.failure_count.load(Ordering::Relaxed).min(max_exponent);
+        self.remaining_skip_count.store((1 << failure_count) - 1, Ordering::Relaxed);
+        self.failure_count.store(failure_count + 1, Ordering::Relaxed);
     }
 }
 

@@ -93,6 +93,21 @@ async fn first_workflow_of_a_reopened_session_is_one_record() -> Result<()> {
 }
 
 #[tokio::test]
+async fn series_of_failed_steps_keeps_at_most_seven_later_workflows_from_the_short_path() -> Result<()> {
+    let mut engine = start_engine(create_app()).await?;
+    for index in 0..70 {
+        assert_eq!(run_workflow(&mut engine, &format!("failed-{index}"), "rejection", None).await?["status"], "failed");
+    }
+    for index in 0..7 {
+        run_workflow(&mut engine, &format!("skipped-{index}"), "output", None).await?;
+    }
+    let initial_lsn = read_lsn(&mut engine).await?;
+    run_workflow(&mut engine, ID, "output", None).await?;
+    assert_eq!(read_lsn(&mut engine).await?, initial_lsn + 1);
+    Ok(())
+}
+
+#[tokio::test]
 async fn repeated_start_of_a_short_workflow_runs_nothing() -> Result<()> {
     let mut engine = start_engine(create_app()).await?;
     let mut reply = run_workflow(&mut engine, ID, "output", Some("first")).await?;

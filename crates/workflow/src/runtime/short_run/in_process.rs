@@ -32,7 +32,8 @@ impl ShortRunBackoffs {
 impl TransactRunner for Step<'_> {
     async fn run_transact(&mut self, run: &mut SdkRun, id: OperationId) -> Result<String, Rollback> {
         self.run_application_sql(|connection| {
-            run.run_transaction(id, connection).and_then(|result| result.ok()?.ok()).ok_or(Rollback::NotShort)
+            let outcome = run.run_transaction(id, connection).and_then(Result::ok).ok_or(Rollback::NotShort)?;
+            outcome.map_err(|_| Rollback::Failure)
         })
     }
 }
@@ -82,9 +83,12 @@ impl ShortRun {
             result.unwrap_or(Err(Rollback::NotShort))
         });
         let commit = commit.await;
-        if let Some(duration) = code_duration {
-            let is_fast = duration <= self.runtime.engine.config.limits.inline_budget;
-            self.get_backoff().record_attempt(is_fast && matches!(commit, Ok(Commit::Done(_))));
+        match (code_duration, &commit) {
+            (None, _) => {}
+            (Some(duration), Ok(commit)) if duration <= self.runtime.engine.config.limits.inline_budget => {
+                commit.record_in_backoff(self.get_backoff())
+            }
+            _ => self.get_backoff().record_attempt(false),
         }
         match commit? {
             Commit::Done(committed) => Ok(Some(committed)),

@@ -54,15 +54,11 @@ impl ShortRun {
             let commit = self.commit_one_run(assignment, conflict_count, deadline).await?;
             match commit {
                 Commit::RolledBack(Rollback::Conflict) => RESTART_COUNTER.increment(1),
-                Commit::Done(committed) => {
-                    backoff.record_attempt(true);
-                    return Ok(Some(committed));
-                }
                 // The request's own timeout says nothing about the workflow.
                 Commit::Failed(_) if Instant::now() < run_deadline => break,
-                Commit::RolledBack(Rollback::NotShort) | Commit::Failed(_) => {
-                    backoff.record_attempt(false);
-                    break;
+                commit => {
+                    commit.record_in_backoff(backoff);
+                    return Ok(if let Commit::Done(committed) = commit { Some(committed) } else { None });
                 }
             }
             let Some(next_assignment) = self.assign_worker() else { break };
@@ -150,7 +146,7 @@ impl TransactRunner for WorkerTransaction<'_> {
                     instance.expect_predicted_answer(message.size_bytes);
                     (output, statements.into_iter().map(Statement::into_owned).collect())
                 }
-                Some(Err(_)) => return Err(Rollback::NotShort),
+                Some(Err(_)) => return Err(Rollback::Failure),
                 None => (execute_statement_list(&mut transaction, &statements).await?, Vec::new()),
             };
             self.ended = Some((transaction, deferred_statements));

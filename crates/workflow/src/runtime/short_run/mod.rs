@@ -14,6 +14,7 @@ use std::time::Duration;
 
 pub use in_process::ShortRunBackoffs;
 use quirelog_admission::Class;
+use quirelog_engine::SkipBackoff;
 use quirelog_engine::error::{Error, ErrorCode, Outcome, Result};
 use quirelog_engine::session::{Ending, Gated, InteractiveTransaction, Session, Step, StepError};
 use quirelog_faults::{Switch, has_switch};
@@ -43,13 +44,19 @@ const MAX_RUN_DURATION: Duration = Duration::from_secs(1);
 enum Rollback {
     /// The ordinary path meets the cause again, and reports it.
     NotShort,
+    /// The step or the workflow has failed, which the ordinary path records. With another input it may be short.
+    Failure,
     /// Another step has changed what a worker's function has read.
     Conflict,
 }
 
 impl From<Error> for Rollback {
     fn from(error: Error) -> Self {
-        if error.code == ErrorCode::TransactionConflict { Self::Conflict } else { Self::NotShort }
+        match error.code {
+            ErrorCode::TransactionConflict => Self::Conflict,
+            ErrorCode::SqlError => Self::Failure,
+            _ => Self::NotShort,
+        }
     }
 }
 
@@ -81,6 +88,15 @@ enum Commit {
     RolledBack(Rollback),
     /// Nothing has committed. `None` stands for the deadline.
     Failed(Option<Error>),
+}
+
+impl Commit {
+    fn record_in_backoff(&self, backoff: &SkipBackoff) {
+        match self {
+            Self::RolledBack(Rollback::Failure) => backoff.record_transient_failure(),
+            commit => backoff.record_attempt(matches!(commit, Self::Done(_))),
+        }
+    }
 }
 
 /// Runs the one `transact` step, and returns its value.
@@ -250,6 +266,7 @@ async fn run_code(mut run: SdkRun, time_ms: u64, runner: &mut impl TransactRunne
         let operations = run.get_operations();
         match operations.exit.take() {
             Some(Exit::Returned(Ok(output))) => return Ok(CompletedRun { entries, output, time_ms }),
+            Some(Exit::Returned(Err(_))) => return Err(Rollback::Failure),
             None if operations.iterate().all(|(_, operation)| is_short_work(&operation.work))
                 && runner.allows_operations(operations) => {}
             _ => break,
