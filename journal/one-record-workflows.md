@@ -48,6 +48,52 @@ One release binary, three alternating runs: 2,000 ledgers on tmpfs with 20,000 s
 In the third run of the old path, the commit counters show that about half of the workflows were one record. Probably a process had its slots from a live owner, so that no key was too old for it.
 Saturation was not measured, so S5's rate is not shown.
 
-**Not done.** A worker's workflow is still three records. Its code cannot run under the lock, so it needs the second option, and a worker that sends its output with its last commit.
+## In a worker
 
-**Tests.** `crates/quirelog/tests/workflows/short_runs.rs` compares the rows of both paths and runs every crash plan. The hang is in `http/stuck_code.rs`, and the three kinds of crash in `examples/ledger/tests/ledger/crashes.rs`.
+A worker's short workflow took three records and three round trips to the worker, and the serving process about 1,000 us (W1, W2). Its code cannot run under the lock.
+
+| Option | Records; round trips with one read | Verdict |
+| --- | --- | --- |
+| The executor buffers the start, and the worker sends its output with its commit | 1; 2 | Not built: a second mechanism, and every write of the executor would have to cope with a missing row |
+| Keep the interactive transaction open, deliver its value, and commit after the answer | 1; 3 | Kept only for a list of statements, whose value the worker cannot know. It holds a busy row for two round trips |
+| **The same, but the worker delivers the function's value by itself** | 1; 2 | Chosen. A run whose commit fails is discarded, so a wrong prediction has no effect |
+| Send the result of the name's usual first read with the activation | 1; 1 | Not built: it works only for a read without parameters, which the benchmark has and applications rarely do |
+
+Both kinds of short run share the loop over the code, the rows and the commit. Only the place where the step runs differs.
+
+- **A workflow that ends its worker.** Suspects are now recorded by workflow id, so a loss during a short run counts although no row exists. A suspect takes the ordinary path, and five losses still pause it.
+  A read first checks that the id is new, or each repeat of a paused workflow's start would end another worker.
+- **Order.** With another step in progress, the worker's own delivery and the server's could pass each other. Such a run is rolled back.
+- **Visibility.** No request finds the workflow during the run, so the run ends after 1 s.
+
+**A mistake in the backoff.** The benchmark first runs one refused workflow on each ledger. Each counted as not short, so every stream of a worker then skipped up to 1,023 starts, and at 200 a second no run was short: the p50 was 4.0 ms
+with and without the new path. The Rust figure at 200 a second in [figures-of-0.4.0.md](figures-of-0.4.0.md) probably has the same cause. A failed step now skips at most 7 starts.
+
+**Measurements.** Real processes on tmpfs with 5,000 ledgers, all builds at the same time, twice, **on 32 cores with a load average of about 150**. That inflates every CPU time, and latencies compare only with each other. Every ledger matched.
+
+| Workers and rate | Build | Serving processes, us | Store nodes | Workers | p50, ms |
+| --- | --- | --- | --- | --- | --- |
+| TypeScript, 4,000 a second | Three records. It completed only 3,417 and 3,560 | 1,101, 1,106 | 276, 291 | 176, 163 | 41, 41 |
+| | One record | 719, 747 | 201, 218 | 178, 175 | 11, 11 |
+| | With the [cheaper step path](step-path.md) and [expedited writes](contended-rows.md) | 724, 737 | 230, 231 | 179, 167 | 11, 11 |
+| Python, 3,000 a second | Three records | 1,188, 1,224 | 338, 356 | 459, 455 | 30, 38 |
+| | One record, with both | 872, 825 | 295, 291 | 412, 402 | 8, 9 |
+
+The serving process's profile is then flat: SQLite has a third of it, JSON about 12% and system calls 8%. The other limit is the [busiest row](contended-rows.md), which commits once for each round trip to a worker.
+
+## What keeps a Rust workflow above a batch
+
+In the same conditions, at 6,000 a second, a Rust workflow took the serving processes 506 and 514 us, and a batch 331 and 339. Shares of an earlier profile of 6,061 samples:
+
+| Share | What | Now |
+| --- | --- | --- |
+| 4.4% | The check that the tables exist and name the session | Once in an epoch |
+| 2.9% | The summary, from five subqueries | The new expiry is compared with the old wake time |
+| 10% | The workflow's rows | Unchanged |
+| 21% | SQLite's commit and the page deltas | Unchanged |
+| 8%; 2.3% | The SDK; the request's hash | Unchanged |
+
+The two gains are known only from that profile. What stands in the way of S5 is the number of pages: a workflow changes eight of the engine's tables and indexes, and a batch two. Storing a short workflow as one keyed row of the
+session's journal would end that. It was not built, because every lookup, listing, import and expiry of workflows would have to read two forms.
+
+**Tests.** `crates/quirelog/tests/http/workers/short_runs.rs` has the worker's cases, and `workflows/short_runs.rs` compares the rows of both paths and runs every crash plan. The hang is in `http/stuck_code.rs`, and the three kinds of crash in `examples/ledger/tests/ledger/crashes.rs`.

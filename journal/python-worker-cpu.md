@@ -32,6 +32,18 @@ So the worker takes three times its floor, and **that gap is open**. The profile
 
 Together the three changes of system calls took a lone workflow from 44 calls to 25. The message of their commit says 35 and 22, which was miscounted.
 
+## A short run
+
+Thousands of instructions for the invoice of `benchmark_invoice.py`, as a [short run](one-record-workflows.md#in-a-worker) with framing, over a socket pair. So these are not comparable with the figures above.
+
+| | 2 in a frame | 16 in a frame |
+| --- | --- | --- |
+| The argument, a dataclass of six integers, copied twice by `deepcopy` | 809 | 729 |
+| Copied once, since no run calls a transaction function twice, and without `deepcopy` if all fields are immutable | 577 | 500 |
+| Not done: no garbage collection | 576 | 471 |
+
+The rest is flat, with no function above 4%.
+
 ## Real processes
 
 CPU time of the worker for each workflow, in microseconds, from the functions of `clients/python/benchmark_worker.py`. The versions alternated three times, at a load average of 41 to 45. "Before" lacks the three changes of system calls.

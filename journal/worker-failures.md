@@ -36,7 +36,8 @@ Two rules for clearing a suspect were wrong on paper:
 
 A suspect is now cleared when the worker has answered the very jobs that were open at its losses. They accumulate, because a worker may die before or after it has sent the answer that precedes the fatal function.
 
-What remains: an attempt that something else interrupts five times in a row, three times within its turn, looks like the cause. The manual says so.
+An attempt that something else interrupted five times in a row looked like the cause, as with a worker that a probe kills every minute. More losses before the pause would only delay that. So the last turn now begins with a control period of the same
+length, in which the suspect holds the lock and does not run. If the worker is lost then, the suspect's fourth loss no longer counts. Regular losses never let that period pass. Random ones still can, which no finite experiment excludes.
 
 ## A worker that is connected but stalls
 
@@ -77,6 +78,17 @@ All 5,076 transactions were there once and in a serial order, every signal was t
 
 Later, 14 kills of a serving process under 3,716 calls repeated 7. All followed a restart that kept the process's sessions, and went to a worker that had reconnected 0.1 to 0.7 s before the one with the result.
 Waiting for every worker would delay each restart, and a call may repeat, so that stays. 14 drains of a worker under 3,200 calls repeated none.
+
+`quirelog-bench workers` times W3 and W4. These are single runs of an optimized build on tmpfs, at a load average of about 100:
+
+| | Python | TypeScript |
+| --- | --- | --- |
+| From a kill to the outputs of the worker's 1,000 workflows, which all move to one new worker: p99 (W3: 500 ms) | 344 ms | 748 ms |
+| The same after SIGSTOP (3 s) | 2.48 s | 2.61 s |
+| From a signal to the output, with a replay of 10,000 entries (W4: 500 ms) | 475, 509, 460 ms | 421, 363, 370 ms |
+| Resident MiB after each 5,000 sleepers | 61.7, 62.3, 62.4, 62.4 | 134, 114, 119, 120 |
+
+TypeScript's miss was not profiled. Its attempt is a closure, whose [inspection](closures-and-replay.md) takes 0.25 to 0.45 ms, which would explain the difference.
 
 **The checker** gives each attempt a value that the workflow has just drawn, so an attempt before durability shows as a second value. With that gate removed it passed, until one round cut a serving process off from the store
 nodes only. Then it failed in two of three runs. Its relay cuts a node's outgoing connections too, which it finds in `/proc`.
