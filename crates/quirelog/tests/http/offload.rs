@@ -1,8 +1,11 @@
 //! Idle sessions leave the hot tier, and everything that reads a session still works.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use quirelog::App;
+use quirelog_pages::read::DiskCacheConfig;
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_state::MemoryStore;
 use serde_json::json;
@@ -107,4 +110,29 @@ async fn restored_session_is_still_offloaded_and_its_past_states_stay_readable()
         assert_eq!(restored.api.query_value("a", LIST_SQL).await, "1,2,3");
         assert_eq!(restored.api.run_maintenance("a", "verify").await["ok"], true);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn timer_of_an_offloaded_session_fires_without_waiting_for_bulk_storage() {
+    const SLEEP_MS: u64 = 300_000;
+    let (mut cluster, directory) = (Cluster::start(1).await, tempfile::tempdir().unwrap());
+    let (api, path) = (cluster.api(0), "/v1/sessions/a/workflows/script");
+    api.transact("a", &["CREATE TABLE items(value)", &build_bulk_insert(100)]).await.expect_ok();
+    let steps = json!([{"sleep_ms": SLEEP_MS, "statements": [{"sql": "INSERT INTO items VALUES (1)"}]}]);
+    api.send("PUT", path, None, json!({"name": "sql_script", "input": {"steps": steps}}).to_string()).await.expect_ok();
+    wait_until(async || api.get(&format!("{path}/journal")).await.expect_ok().to_string().contains("timer")).await;
+    api.run_maintenance("a", "offload").await;
+    cluster.crash_node(0);
+    cluster.nodes.clear();
+
+    let disk_cache = DiskCacheConfig { directory: directory.path().into(), size_bytes: None };
+    cluster.add_node("server-0", App::new(), |config| config.pages.read.disk_cache = Some(disk_cache.clone())).await;
+    let (api, epoch) = (cluster.api(0), cluster.api(0).get_status("a").await["epoch"].take());
+    wait_until(async || api.get_status("a").await["uncached_bytes"] == 0).await;
+    let status = api.get_status("a").await;
+    assert_eq!((&status["epoch"], &status["hot_pack_count"]), (&epoch, &json!(0)));
+    cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::from_secs(600));
+    cluster.clock.offset_ms.store(SLEEP_MS, Ordering::Relaxed);
+    assert_eq!(api.get(&format!("{path}?wait_ms=50000")).await.expect_ok()["status"], "completed");
+    assert_eq!(api.query_value("a", COUNT_SQL).await, 101);
 }
