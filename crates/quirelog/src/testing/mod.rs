@@ -192,14 +192,15 @@ impl TestEngine {
         self.clock.set_time(self.clock.now_ms() + convert_to_ms(duration));
     }
 
-    /// What the store indexes about the workflows of each session, by session id.
+    /// What the store indexes about the workflows of each session, by session id. It leaves out `listing`, which counts commits.
     pub async fn list_summaries(&self) -> Result<Vec<(String, WorkflowSummary)>> {
         let query =
             Query::ListSessions { prefix: String::new(), after: None, filter: SessionFilter::All, limit: u32::MAX };
         let Reply::Sessions(sessions) = self.durable.store.query(ShardId(0), query).await? else {
             bail!("the store did not answer with a list of sessions");
         };
-        Ok(sessions.into_iter().map(|status| (status.session.to_string(), status.summary)).collect())
+        let clear_listing = |summary| WorkflowSummary { listing: Default::default(), ..summary };
+        Ok(sessions.into_iter().map(|status| (status.session.to_string(), clear_listing(status.summary))).collect())
     }
 
     async fn find_next_wake_ms(&self) -> Result<Option<u64>> {

@@ -73,10 +73,7 @@ async fn short_workflow_is_one_record_with_the_rows_and_the_reply_of_three() -> 
         for table in ["events", "_quirelog_workflows", "_quirelog_workflow_inputs", "_quirelog_workflow_journal"] {
             tables.push(engine.query::<Vec<Value>>(SESSION, &format!("SELECT * FROM {table}")).await?);
         }
-        // The index of workflows learns of a short run in another way.
-        let mut summaries = engine.list_summaries().await?;
-        summaries.iter_mut().for_each(|(_, summary)| summary.listing = Default::default());
-        results.push((reply, tables, summaries));
+        results.push((reply, tables, engine.list_summaries().await?));
     }
     assert_eq!(results[0], results[1]);
     Ok(())
