@@ -53,13 +53,13 @@ async fn create_full_sessions(cluster: &Cluster, session_count: usize) -> (Serve
 async fn idle_process_opens_at_the_maximum_rate_and_a_session_with_bulk_packs_goes_first() {
     let cluster = Cluster::new();
     let (server, names) = create_full_sessions(&cluster, 136).await;
-    for (session_count, expected_ms) in [(46, 45..60), (136, 195..210)] {
+    for (session_count, expected_ms) in [(46, 25..40), (136, 115..130)] {
         let last_ms = measure_open_times(&cluster, &names[..session_count]).await[session_count - 1];
         assert!(expected_ms.contains(&last_ms), "{session_count} sessions took {last_ms} ms");
     }
     server.open_session(&names[135]).await.promote().await.unwrap();
     let times_ms = measure_open_times(&cluster, &names).await;
-    assert!(times_ms[135] < 20 && times_ms[134] > 195, "{times_ms:?}");
+    assert!(times_ms[135] < 20 && times_ms[134] > 115, "{times_ms:?}");
 }
 
 #[tokio::test(start_paused = true)]
