@@ -50,7 +50,12 @@ pub fn find_catalog_table(page: &Page) -> Option<CatalogTable> {
     let is_number_list = |text: &[u8]| text.iter().all(|byte| byte.is_ascii_digit() || *byte == b' ');
     match read_first_row(&page.to_bytes())?[..] {
         [Some(b"table" | b"index" | b"view" | b"trigger"), Some(_), Some(_), None, _] => Some(CatalogTable::Schema),
-        [Some(_), _, Some(counts)] if is_number_list(counts) => Some(CatalogTable::Statistics),
+        // `sqlite_stat1` and `sqlite_stat4`.
+        [Some(_), _, Some(counts)] | [Some(_), Some(_), Some(counts), Some(_), Some(_), None]
+            if is_number_list(counts) =>
+        {
+            Some(CatalogTable::Statistics)
+        }
         _ => None,
     }
 }

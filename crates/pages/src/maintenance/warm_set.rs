@@ -22,8 +22,8 @@ const USAGE_CAPACITY_FACTOR: usize = 16;
 const INTERIOR_CAPACITY_FACTOR: usize = 48;
 /// Added to the score of a page of the previous warm set, which is all that a new owner knows about past use.
 const INCUMBENT_SCORE: u32 = 2;
-/// They hold the statistics of about 400 indexes. A user's table with rows like theirs displaces no more pages.
-const MAX_STATISTICS_PAGE_COUNT: usize = 4;
+/// They hold the statistics and samples of about 30 indexes. A user's table with rows like theirs displaces no more pages.
+const MAX_STATISTICS_PAGE_COUNT: usize = 16;
 /// SQLite's limit. It ends the walk over pages that only look like a B-tree.
 const MAX_TREE_DEPTH: usize = 20;
 

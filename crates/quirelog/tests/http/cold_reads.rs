@@ -59,6 +59,8 @@ async fn open_of_an_imported_ledger_reads_its_schema_without_bulk_storage() {
         let migration = format!("CREATE TABLE table_{index}(column_{})", "x".repeat(3_000));
         cluster.api(0).transact("source", &[&build_bulk_insert(1_500), &migration]).await.expect_ok();
     }
+    let create_index = ["CREATE TABLE account(name UNIQUE)", "INSERT INTO account VALUES ('cash')"];
+    cluster.api(0).transact("source", &create_index).await.expect_ok();
     cluster.api(0).transact("source", &["ANALYZE", &build_bulk_insert(1_500)]).await.expect_ok();
     let file = cluster.api(0).get("/v1/sessions/source/database").await.body;
     cluster.api(0).send("PUT", "/v1/sessions/ledger/database?engine_state=drop", None, file).await.expect_ok();
@@ -66,7 +68,7 @@ async fn open_of_an_imported_ledger_reads_its_schema_without_bulk_storage() {
     cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::from_secs(600));
     cluster.move_session("ledger", owner_index).await;
     assert!(cluster.api(0).get_status("ledger").await["uncached_bytes"].as_u64() > Some(8 << 20));
-    assert_eq!(cluster.api(0).query_value("ledger", "SELECT count(*) FROM sqlite_stat1").await, 1);
+    assert_eq!(cluster.api(0).query_value("ledger", "SELECT count(*) FROM sqlite_stat1").await, 2);
 }
 
 /// Each index has about 12 blocks. A run that ended at its first miss would read their leaves in turn.
