@@ -69,6 +69,13 @@ few slots from everybody, so it ends up with every shard anyway.
 
 At a p99 of 100 ms, one cluster passes 108,000 steps/s and the median of the four 45,000, so **the ratio is still 2.4**. The four clusters were not run again on the last build.
 
+## Pacing by the nodes written
+
+A flush each millisecond is three writes in a cluster of three store nodes, and up to twelve of one record each in a cluster of twelve. A flush now costs in proportion to the nodes that it writes to, unless its writes hold four records.
+In a simulated second of 3,000 commits, a process then makes at most 1.1 times as many writes to twelve nodes as to three, and a commit waits at most 4 ms instead of 1. At 500 a second none waits. It had not run on separate machines when this was written.
+
+Giving each process the shards of one set of store nodes by default was rejected on paper. A takeover costs the store about 1.7 ms a ledger, so the fleet's 887 would take 1.5 s of CPU time on three nodes instead of twelve.
+
 ## 1,020 serving processes
 
 Seventeen idle processes on each serving machine, started at once. **They did not settle in 85 s.** Version 0.1.0's joined within 40 s, on machines that stayed half busy.
