@@ -83,7 +83,11 @@ Tiny ledgers without workflows on three store nodes with four shards, with the b
 | --- | --- | --- | --- | --- |
 | Hot | 1,335 | 1,550 to 1,635 | 1.9 to 2.2 s | 1.3 to 1.5 s |
 | Just offloaded | 0, and 190 on disk | 1,020 to 1,110 | 1.2 to 1.6 s | 1.0 to 1.2 s |
-| Six minutes later, when the log has been truncated | 0 | **630** | 1.2 to 1.3 s | 1.0 s |
+| Six minutes later, after the log's retention | 0 | **630** | 1.2 to 1.3 s | 1.0 s |
+| The same with 200,000 | 0 | **644** | 2.0 to 2.1 s | 1.9 to 2.0 s |
+
+**That misses the 500 bytes of M2.** The types add up to about 370: 110 for the record, 55 for its map entry, 75 for the id, 20 for the pack and 110 in the index of the value files. The rest is not explained. The log's files were
+still on disk, 2 KB for each ledger, and a start reads them, so a part of the memory and of the time may follow recent writes instead of ledgers.
 
 A node that has not restarted still had 193 MB, against 188 while all were hot: the allocator keeps what the decoded records used, for later ones. The bucket got no request in 20 idle seconds, and 2,000 queries wrote nothing to it.
 Each further pack adds about 80 bytes, so a ledger of 6 GiB takes over 2 KB.
