@@ -14,6 +14,8 @@ pub struct ClusterDescription {
     pub map_version: u64,
     pub cluster_version: u32,
     pub shard_count: u16,
+    /// Of each shard, if there are as many store nodes.
+    pub replica_count: usize,
     pub hot_budget_bytes: u64,
     pub promotion_threshold_bytes: u64,
     /// The serving processes and then the store nodes, each by name.
@@ -86,7 +88,9 @@ pub struct StoreNode {
     pub address: String,
     pub zone: String,
     pub is_draining: bool,
+    /// Of shards.
     pub replica_count: usize,
+    pub has_control_replica: bool,
     /// Only in the cluster's status.
     #[serde(flatten)]
     pub probe: Option<StoreProbe>,
@@ -121,6 +125,13 @@ pub struct HotBudget {
     /// With `null`, the budget follows the store nodes' disks.
     #[serde(deserialize_with = "Option::deserialize")]
     pub hot_budget_bytes: Option<NonZeroU64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Replication {
+    /// Of each shard: 3 or 5.
+    pub replica_count: u8,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]

@@ -28,7 +28,7 @@ impl Binding {
         let bind = |variant: fn(String) -> Self| request.session.clone().map_or(Self::None, variant);
         match split_path(request).as_slice() {
             _ if request.method.is_safe() => Self::None,
-            ["v1", "cluster", "hot_budget" | "version" | "backup" | "stores" | "servers", ..]
+            ["v1", "cluster", "hot_budget" | "replica_count" | "version" | "backup" | "stores" | "servers", ..]
             | ["v1", "sessions", _, "move"] => Self::Change,
             ["v1", "sessions", _, "query", ..] | ["v1", "sessions", _, "snapshots", _, ..] => Self::None,
             ["v1", "sessions", _, "clone"] => parse_clone_target(request).map_or(Self::None, Self::Incarnation),

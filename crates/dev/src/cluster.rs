@@ -67,6 +67,7 @@ impl LocalCluster {
         cluster.start_stopped_nodes()?;
         cluster.wait_until_ready().await?;
         let changes = [
+            options.replica_count.map(|count| ("replica_count", json!({ "replica_count": count }))),
             options.hot_budget.map(|size_bytes| ("hot_budget", json!({ "hot_budget_bytes": size_bytes }))),
             options
                 .backup_retention

@@ -55,7 +55,12 @@ pub fn prepare_layout(options: &DevOptions, binary: &Path) -> anyhow::Result<Lay
     let settings_path = options.data_dir.join("dev.json");
     let saved_settings = load_settings(&settings_path, options)?;
     let is_resumed = saved_settings.is_some();
-    let store_count = saved_settings.as_ref().map_or(options.stores.unwrap_or(3), |s| s.store_ports.len() as u16);
+    let new_store_count = options.stores.or(options.replica_count).unwrap_or(3);
+    let store_count = saved_settings.as_ref().map_or(new_store_count, |s| s.store_ports.len() as u16);
+    ensure!(
+        options.replica_count != Some(5) || store_count >= 5,
+        "--replica-count 5 needs 5 store nodes, and the cluster has {store_count}"
+    );
     let server_group_size = options.servers.max(MIN_PORT_GROUP_SIZE);
     let store_group_size = store_count.max(MIN_PORT_GROUP_SIZE);
     let port_count = server_group_size + store_group_size + MIN_PORT_GROUP_SIZE + store_count;
@@ -244,6 +249,7 @@ impl NodeBuilder<'_> {
                 format!("--hot-budget={}", settings.initial_hot_budget_bytes),
                 format!("--promotion-threshold={}", settings.promotion_threshold_bytes),
             ])
+            .args(self.options.replica_count.map(|count| format!("--replica-count={count}")))
             .args(self.options.await_restore.then_some("--await-restore"))
             .env_remove("QUIRELOG_CONFIG")
             // Unlike a flag, a variable does no harm to a binary of an earlier release.

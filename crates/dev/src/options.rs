@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Parser, value_parser};
 use quirelog_process::{parse_duration, parse_size_bytes};
 
@@ -17,9 +18,12 @@ pub struct DevOptions {
     /// Number of serving processes
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(1..=200))]
     pub servers: u16,
-    /// Number of store nodes [default: 3, or the number that the data directory was created with]
+    /// Number of store nodes [default: the replica count, or the number that the data directory was created with]
     #[arg(long, value_parser = value_parser!(u16).range(1..=20))]
     pub stores: Option<u16>,
+    /// Replicas of each shard, 3 or 5 [default: 3, or the current count]
+    #[arg(long, env = "QUIRELOG_REPLICA_COUNT", value_name = "COUNT", value_parser = PossibleValuesParser::new(["3", "5"]).try_map(|text| text.parse::<u16>()))]
+    pub replica_count: Option<u16>,
     /// An application that embeds the engine, run in place of `quirelog serve`
     #[arg(long, env = "QUIRELOG_SERVER_BINARY", value_name = "PATH")]
     pub server_binary: Option<PathBuf>,

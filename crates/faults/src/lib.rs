@@ -110,6 +110,12 @@ pub enum Defect {
     DeleteBeforeAllReplicas,
     NoIncarnationCheck,
     IgnoreQuorumRestriction,
+    /// One disk without a witness stands for a quorum whose other members are absent.
+    TrustRebootedDisk,
+    /// A leader or a candidate keeps counting a voter whose restart it has heard of only through another.
+    CountEarlierIncarnation,
+    /// An ensemble without two of five voters commits with a majority of the other three.
+    MajorityOfEnsemble,
     /// A step's timeout counts the time in which its process was paused.
     WallClockStepTimeout,
     /// A scan takes the loss of its read-ahead task for the end of the pages.

@@ -58,6 +58,9 @@ pub async fn dispatch_request(
         Route::GetSlotMap => build_json_response(&service.get_slot_map(&parse_query(uri)?)),
         Route::GetCluster => build_json_response(&service.get_cluster_status(grant).await?),
         Route::AllocateChangeSequence => build_json_response(&service.allocate_change_sequence(grant).await?),
+        Route::SetReplicaCount => {
+            build_json_response(&service.set_replica_count(grant, sequence, parse_json(body)?).await?)
+        }
         Route::SetHotBudget => build_json_response(&service.set_hot_budget(grant, sequence, parse_json(body)?).await?),
         Route::SetClusterVersion => {
             build_json_response(&service.set_cluster_version(grant, sequence, parse_json(body)?).await?)

@@ -99,6 +99,7 @@ declare_routes! {
     GetCluster: GET "/v1/cluster";
     AllocateChangeSequence: POST "/v1/cluster/sequence";
     SetHotBudget: PUT "/v1/cluster/hot_budget";
+    SetReplicaCount: PUT "/v1/cluster/replica_count";
     SetClusterVersion: PUT "/v1/cluster/version";
     ConfigureBackup: PUT "/v1/cluster/backup";
     ReleaseWorkflows: POST "/v1/cluster/release_workflows";
@@ -178,6 +179,7 @@ impl Route {
             self,
             MoveSession
                 | SetHotBudget
+                | SetReplicaCount
                 | SetClusterVersion
                 | ConfigureBackup
                 | AddStore

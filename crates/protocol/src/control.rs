@@ -1,6 +1,7 @@
 //! Messages of the control group: membership, slot assignment and replica placement.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::str::FromStr;
 use std::sync::Arc;
 
 use quirelog_format::{ClusterId, ClusterIdentity, SlotId};
@@ -135,6 +136,7 @@ pub enum ControlCommand {
         removed: Vec<ServerId>,
         added: Vec<NewServer>,
     },
+    SetReplicaCount(ReplicaCount),
 }
 
 /// The one copy of the cluster's objects that serving processes may use.
@@ -159,6 +161,7 @@ pub enum ChangeSubject {
     Store(String),
     Server(String),
     ClusterVersion,
+    ReplicaCount,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -206,12 +209,42 @@ pub struct ClusterMap {
     pub worker_workflows: Arc<WorkerWorkflows>,
     /// Of the processes in `servers`, except those that a release up to 0.3.0 registered.
     pub server_profiles: BTreeMap<ServerId, ServerProfile>,
+    pub replica_count: ReplicaCount,
 }
 
 impl ClusterMap {
     /// Empty if the process has none.
     pub fn get_server_zone(&self, server: ServerId) -> &str {
         self.server_profiles.get(&server).map_or("", |profile| &profile.zone)
+    }
+}
+
+/// How many replicas each shard gets, if there are as many store nodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ReplicaCount {
+    #[default]
+    Three,
+    Five,
+}
+
+impl ReplicaCount {
+    pub const fn get(self) -> usize {
+        match self {
+            Self::Three => 3,
+            Self::Five => 5,
+        }
+    }
+}
+
+impl FromStr for ReplicaCount {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text {
+            "3" => Ok(Self::Three),
+            "5" => Ok(Self::Five),
+            _ => Err(format!("the replica count must be 3 or 5, not {text}")),
+        }
     }
 }
 

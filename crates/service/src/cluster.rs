@@ -4,7 +4,9 @@
 
 use quirelog_api::EmptyReply;
 use quirelog_api::backup::{BackupSettings, BackupStatus};
-use quirelog_api::cluster::{ClusterDescription, ClusterVersion, HotBudget, NewStore, SequenceReply, StoreStatus};
+use quirelog_api::cluster::{
+    ClusterDescription, ClusterVersion, HotBudget, NewStore, Replication, SequenceReply, StoreStatus,
+};
 use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, Result};
 use quirelog_protocol::control::{AUTOMATIC_HOT_BUDGET, ChangeSubject, ControlCommand, NodeId, ServerId, StoreInfo};
@@ -32,6 +34,18 @@ impl SessionService {
         let hot_budget_bytes = budget.hot_budget_bytes.map_or(AUTOMATIC_HOT_BUDGET, Into::into);
         let command = ControlCommand::SetHotBudget { hot_budget_bytes };
         self.apply_change(ChangeSubject::HotBudget, sequence, command).await
+    }
+
+    pub async fn set_replica_count(
+        &self,
+        grant: &Grant,
+        sequence: Option<u64>,
+        replication: Replication,
+    ) -> Result<ClusterDescription> {
+        self.prepare_change(grant, Operation::SetReplicaCount).await?;
+        let replica_count =
+            replication.replica_count.to_string().parse().map_err(|reason: String| Error::invalid_request(reason))?;
+        self.apply_change(ChangeSubject::ReplicaCount, sequence, ControlCommand::SetReplicaCount(replica_count)).await
     }
 
     pub async fn set_cluster_version(

@@ -105,6 +105,7 @@ fn build_description(map: &ClusterMap, mut nodes: Vec<Node>) -> ClusterDescripti
         map_version: map.version,
         cluster_version: map.cluster_version,
         shard_count: map.settings.shard_count,
+        replica_count: map.replica_count.get(),
         hot_budget_bytes: map.settings.hot_budget_bytes,
         promotion_threshold_bytes: map.settings.promotion_threshold_bytes,
         nodes,
@@ -132,6 +133,7 @@ fn describe_store(map: &ClusterMap, id: NodeId, probe: Option<StoreProbe>) -> No
         zone: info.zone.clone(),
         is_draining: info.is_draining,
         replica_count: map.shard_replicas.iter().filter(|replicas| replicas.contains(&id)).count(),
+        has_control_replica: map.control_replicas.contains(&id),
         probe,
     })
 }

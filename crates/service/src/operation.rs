@@ -89,6 +89,7 @@ declare_operations! {
     GetCluster: Cluster(Read), Reads, Receiver;
     AllocateChangeSequence: Cluster(Admin), Writes, Receiver;
     SetHotBudget: Cluster(Admin), Writes, Receiver;
+    SetReplicaCount: Cluster(Admin), Writes, Receiver;
     SetClusterVersion: Cluster(Admin), Writes, Receiver;
     ConfigureBackup: Cluster(Admin), Writes, Receiver;
     ReleaseWorkflows: Cluster(Admin), Writes, Receiver;

@@ -9,7 +9,7 @@ mod memory_store;
 mod shard;
 mod storage;
 
-pub use control::{ControlMachine, ControlSupervisor, Member, MemberVersions, SupervisorConfig};
+pub use control::{ControlMachine, ControlSupervisor, Member, MemberVersions, SupervisorConfig, check_replica_count};
 pub use memory_store::MemoryStore;
 pub use shard::{
     Answer, DirectCommits, EpochStatus, MissingValue, PendingRead, ShardMachine, ShardSupervisor, is_short_lived,

@@ -65,6 +65,7 @@ struct ChildOptions {
 fn start_store(directory: &Path, members: &[FoundingMember], index: usize, options: &Options) -> anyhow::Result<Child> {
     let (node_id, data_dir) = (members[index].node.0, directory.join(format!("data-{index}")));
     initialize_store(InitOptions {
+        replica_count: Default::default(),
         backup_retention: std::time::Duration::ZERO,
         await_restore: false,
         data_dir: data_dir.clone(),

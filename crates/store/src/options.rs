@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use quirelog_process::{parse_duration, parse_size_bytes};
-use quirelog_protocol::control::{AUTOMATIC_HOT_BUDGET, NodeId};
+use quirelog_protocol::control::{AUTOMATIC_HOT_BUDGET, NodeId, ReplicaCount};
 use quirelog_protocol::net::TlsOptions;
 
 const MIN_SNAPSHOT_BYTES_PER_SECOND: u64 = 16 << 20;
@@ -55,8 +55,8 @@ pub struct StoreOptions {
     /// Bytes per second at which this node copies replicas from its peers, after a failure or a change of the cluster.
     #[arg(long = "snapshot-rate", env = "QUIRELOG_SNAPSHOT_RATE", value_name = "SIZE", default_value = "128MiB", value_parser = parse_snapshot_rate)]
     pub snapshot_bytes_per_second: u64,
-    /// How long a peer may be silent before this node forms quorums only with the remaining one. From then on this machine
-    /// can crash and resume without the silent peer, which in turn can rejoin only while the remaining one runs.
+    /// How long one of three replicas, or two of five, may be silent before the others form quorums only with each other. From then on
+    /// this machine can crash and resume without the silent peers, which in turn can rejoin only while the others run.
     #[arg(long, env = "QUIRELOG_RESTRICT_QUORUM_AFTER", value_name = "DURATION", default_value = "30s", value_parser = parse_duration)]
     pub restrict_quorum_after: Duration,
     /// The longest time between two rewrites of the files that still hold deleted data, which is gone after two of them.
@@ -85,7 +85,7 @@ fn parse_snapshot_rate(text: &str) -> Result<u64, String> {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum CommitPath {
-    /// The serving process writes to all replicas, and two of them acknowledge.
+    /// The serving process writes to all replicas, and a majority acknowledges.
     Direct,
     /// The serving process writes to the shard's leader, which replicates.
     Leader,
@@ -110,6 +110,9 @@ pub struct InitOptions {
     /// Number of shards. It cannot be changed later.
     #[arg(long, env = "QUIRELOG_SHARD_COUNT", default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub shard_count: u16,
+    /// Replicas of each shard: 3, or 5 to survive two failures at once. `quirelog cluster replica-count` changes it later.
+    #[arg(long, env = "QUIRELOG_REPLICA_COUNT", value_name = "COUNT", default_value = "3")]
+    pub replica_count: ReplicaCount,
     /// Size of the hot tier, counting one replica. With `auto` it follows the store nodes' disks, so that new nodes add room.
     #[arg(long = "hot-budget", env = "QUIRELOG_HOT_BUDGET", value_name = "SIZE", default_value = "auto", value_parser = parse_hot_budget)]
     pub hot_budget_bytes: u64,

@@ -75,6 +75,7 @@ pub fn generate_faults(scenario: &Scenario) -> VecDeque<PlannedFault> {
     match scenario.suite {
         Suite::Pages => {}
         Suite::Engine | Suite::Deletes | Suite::Backup => faults.extend(generate_server_faults(scenario)),
+        Suite::Replicas => faults.extend(generate_double_faults(scenario)),
         Suite::LostDisks => {
             faults.retain(|planned| !planned.fault.changes_disk_or_witness());
             faults.extend(generate_disk_losses(scenario));
@@ -116,6 +117,26 @@ fn generate_server_faults(scenario: &Scenario) -> Vec<PlannedFault> {
         let (start_ms, duration_ms) = (world.draw_number(3_000..FAULT_PHASE_MS), world.draw_number(6_000..35_000));
         let paused_servers = servers.iter().filter(|_| world.draw_chance(70));
         faults.extend(paused_servers.map(|&host| plan_fault(Fault::LongPause(host, duration_ms), start_ms, 0)));
+    }
+    faults
+}
+
+/// Two nodes fail at once. With five replicas throughout, one more node than otherwise loses its disk.
+fn generate_double_faults(scenario: &Scenario) -> Vec<PlannedFault> {
+    let (world, stores) = (&scenario.world, scenario.list_stores());
+    let emptied_store = world.draw_item(&stores);
+    let mut faults = Vec::new();
+    for _ in 0..world.draw_number(1..4) {
+        let start_ms = world.draw_number(0..FAULT_PHASE_MS);
+        for _ in 0..2 {
+            let store = world.draw_item(&stores);
+            let fault = match world.draw_number(0..4) {
+                0 if !scenario.changes_replica_count => Fault::DiskWipe(emptied_store),
+                0 | 1 => Fault::PowerLoss(store),
+                _ => world.draw_item(&[Fault::Crash, Fault::Isolation])(store),
+            };
+            faults.push(plan_fault(fault, start_ms + world.draw_number(0..50), world.draw_number(1..2_500)));
+        }
     }
     faults
 }

@@ -7,6 +7,7 @@ mod cluster;
 mod engine;
 mod environment;
 mod fault_plan;
+mod operator;
 mod panics;
 mod report;
 mod scenario;

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use quirelog_format::{ClusterId, SessionId, ShardId};
 use quirelog_pages::PagesConfig;
 use quirelog_protocol::StoreClientConfig;
-use quirelog_protocol::control::{ClusterSettings, NodeId, StoreInfo};
+use quirelog_protocol::control::{ClusterSettings, NodeId, ReplicaCount, StoreInfo};
 use quirelog_store::node::{NodeConfig, TICK_MS};
 
 use crate::Suite;
@@ -32,6 +32,9 @@ pub struct Scenario {
     /// Zero except in the `Backup` suite.
     pub backup_retention: Duration,
     pub store_count: u64,
+    /// At the start.
+    pub replica_count: ReplicaCount,
+    pub changes_replica_count: bool,
     /// In the `LostDisks` suite, the store node that lags but keeps its disk, unless it is the only one.
     pub surviving_node: u64,
     /// As of the last sample.
@@ -57,7 +60,13 @@ impl Scenario {
         let retention_ms = if suite == Suite::Backup { world.draw_item(&[800, 2_500, 3_600_000]) } else { 0 };
         // The engine's own tables take about 20 pages.
         let small_budget_bytes = if suite == Suite::Pages { 64 << 10 } else { 256 << 10 };
-        let store_count = world.draw_item(if suite == Suite::LostDisks { &[1, 3, 3, 3, 4] } else { &[3, 3, 3, 4] });
+        let store_count = world.draw_item(match suite {
+            Suite::LostDisks => &[1, 3, 3, 3, 4],
+            Suite::Replicas => &[5, 5, 6],
+            _ => &[3, 3, 3, 4],
+        });
+        let changes_replica_count = suite == Suite::Replicas && world.draw_chance(50);
+        let has_five_replicas = suite == Suite::Replicas && (!changes_replica_count || world.draw_chance(50));
         let create_session_id = |index| SessionId::new(&format!("ledger-{index}")).expect("the id is short");
         Self {
             network: Arc::new(Network::new(world.clone())),
@@ -73,6 +82,8 @@ impl Scenario {
             },
             backup_retention: Duration::from_millis(retention_ms),
             store_count,
+            replica_count: if has_five_replicas { ReplicaCount::Five } else { ReplicaCount::Three },
+            changes_replica_count,
             surviving_node: 1 + world.draw_number(0..store_count),
             has_unready_store: AtomicBool::new(false),
             server_count: world.draw_item(if suite == Suite::Pages { &[2, 2, 3] } else { &[1, 2, 2, 3] }),
@@ -133,6 +144,7 @@ impl Scenario {
         if self.suite != Suite::RestoredCluster {
             config.restart_hold_ticks = config.get_liveness_ticks();
         }
+        config.absence_ticks = config.get_liveness_ticks();
         config.requires_bucket_check = self.suite != Suite::Pages;
         // No fault lasts as long as the default delay.
         if config.seed.is_multiple_of(2) {

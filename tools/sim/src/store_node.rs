@@ -31,6 +31,7 @@ impl StoreNode {
             NodeId(node),
             scenario.settings,
             stores,
+            scenario.replica_count,
             scenario.backup_retention,
             false,
         )

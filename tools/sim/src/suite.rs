@@ -20,6 +20,9 @@ pub enum Suite {
     RestoredCluster,
     /// As `engine`, with the backup on. Clients read past states, and an auditor restores copies of the bucket.
     Backup,
+    /// As `engine`, on five or six store nodes. Either each shard has five replicas and two nodes lose their disks, or an operator
+    /// changes the replica count.
+    Replicas,
 }
 
 impl Suite {

@@ -24,6 +24,7 @@ const STATUS_FIELDS: &[&str] = &[
     "bulk_bytes",
     "promotion_backlog_bytes",
     "shard_count",
+    "replica_count",
     "unavailable_shards",
     "backup",
 ];
@@ -40,8 +41,18 @@ const SERVER_FIELDS: &[&str] = &[
     "slot_count",
     "is_draining",
 ];
-const STORE_FIELDS: &[&str] =
-    &["name", "role", "is_alive", "version", "id", "address", "zone", "replica_count", "is_draining"];
+const STORE_FIELDS: &[&str] = &[
+    "name",
+    "role",
+    "is_alive",
+    "version",
+    "id",
+    "address",
+    "zone",
+    "replica_count",
+    "has_control_replica",
+    "is_draining",
+];
 
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
@@ -63,6 +74,11 @@ pub enum ClusterCommand {
         /// A size, or `auto` to follow the store nodes' disks
         #[arg(value_parser = parse_hot_budget)]
         size: u64,
+    },
+    /// Change the number of replicas of each shard, while the cluster serves
+    ReplicaCount {
+        /// 3, or 5 to survive two failures at once
+        count: u8,
     },
     /// End an upgrade: enable the commands and formats of a protocol version. No node can be rolled back afterwards
     SetVersion { version: u32 },
@@ -98,6 +114,11 @@ pub async fn run_command(command: ClusterCommand, Connection { client, output }:
         }
         ClusterCommand::SetVersion { version } => {
             (client.set_cluster_version(version).await?, format!("the cluster version is {version}"))
+        }
+        ClusterCommand::ReplicaCount { count } => {
+            let request = Request::new(Method::PUT, "/v1/cluster/replica_count");
+            let reply = client.call(request.with_body(json!({"replica_count": count}))).await?;
+            (reply, format!("each shard is moving to {count} replicas"))
         }
         ClusterCommand::HotBudget { size } => {
             let request = Request::new(Method::PUT, "/v1/cluster/hot_budget");

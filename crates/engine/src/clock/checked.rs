@@ -452,6 +452,7 @@ mod tests {
             stores: ids.into_iter().zip(states.iter().map(build_store)).collect(),
             control_replicas: replicas.clone(),
             shard_replicas: vec![replicas],
+            replica_count: Default::default(),
             servers: Default::default(),
             slots: Vec::new(),
             migrations: Default::default(),

@@ -2,8 +2,8 @@
 
 use quirelog_api::backup::{BackupSettings, BackupStatus};
 use quirelog_api::cluster::{
-    ClusterDescription, ClusterStatus, ClusterVersion, HealthReply, HotBudget, NewStore, SequenceReply, SlotMap,
-    SlotMapOptions, StoreStatus,
+    ClusterDescription, ClusterStatus, ClusterVersion, HealthReply, HotBudget, NewStore, Replication, SequenceReply,
+    SlotMap, SlotMapOptions, StoreStatus,
 };
 use quirelog_api::hold::{HeldWork, ReleaseChoices};
 use quirelog_api::migration::{MigrationList, MigrationRegistration};
@@ -151,6 +151,8 @@ pub fn get_operation(route: Route) -> Option<Operation> {
         Route::AllocateChangeSequence => define_operation::<SequenceReply>("Allocate a value for Quirelog-Change-Sequence"),
         Route::SetHotBudget => define_operation::<ClusterDescription>("Change the hot tier's budget")
             .with_body::<HotBudget>(),
+        Route::SetReplicaCount => define_operation::<ClusterDescription>("Change the number of replicas of each shard")
+            .with_body::<Replication>(),
         Route::SetClusterVersion => define_operation::<ClusterDescription>("End an upgrade, after which no node can be rolled back")
             .with_body::<ClusterVersion>(),
         Route::ConfigureBackup => define_operation::<BackupStatus>("Change the backup's retention")

@@ -38,11 +38,13 @@ pub struct Ensemble {
     /// Unique in the shard.
     pub id: u64,
     pub members: Members,
+    /// The size of a quorum. It is at least a majority of the members.
+    pub vote_count: usize,
 }
 
 impl Ensemble {
     pub fn get_quorum(&self) -> Quorum {
-        Quorum { ensemble_id: self.id, vote_count: self.members.len() / 2 + 1 }
+        Quorum { ensemble_id: self.id, vote_count: self.vote_count }
     }
 }
 
@@ -69,9 +71,10 @@ pub enum Votes {
 pub enum EnsembleCommand {
     /// The members acknowledge nothing more.
     Close,
-    /// Opens the next ensemble, or none if there are no members. The log holds every record that the last one
-    /// acknowledged.
+    /// As `Open` with a majority of the members, but opens no ensemble if there are none.
     Replace(Members),
     /// Ends a sealed epoch. The log holds every record of it that was acknowledged.
     EndSealedEpoch(Ownership),
+    /// Opens the next ensemble. The log holds every record that the last one acknowledged.
+    Open { members: Members, vote_count: usize },
 }

@@ -85,6 +85,7 @@ pub fn create_map(version: u64) -> Arc<ClusterMap> {
         stores: nodes.map(|node| (node, describe_store(node))).into(),
         control_replicas: nodes.into(),
         shard_replicas: vec![nodes.into()],
+        replica_count: Default::default(),
         servers: BTreeMap::new(),
         slots: Vec::new(),
         cluster_version: PROTOCOL_VERSION,

@@ -75,6 +75,7 @@ const CLUSTER_ROUTES: &[Route] = &[
     ("PUT", "/v1/cluster/version", r#"{"cluster_version": 5}"#, Scope::Admin, 200),
     ("PUT", "/v1/migrations", r#"{"migrations": []}"#, Scope::Write, 200),
     ("POST", "/v1/cluster/sequence", "", Scope::Admin, 200),
+    ("PUT", "/v1/cluster/replica_count", r#"{"replica_count": 3}"#, Scope::Admin, 200),
     ("PUT", "/v1/cluster/hot_budget", r#"{"hot_budget_bytes": 4000000000}"#, Scope::Admin, 200),
     ("PUT", "/v1/cluster/backup", r#"{"retention_ms": 0}"#, Scope::Admin, 200),
     ("POST", "/v1/cluster/release_workflows", "", Scope::Admin, 200),

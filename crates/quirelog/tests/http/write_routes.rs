@@ -178,6 +178,11 @@ async fn prepare_write(api: &Api, route: &WriteRoute) -> (String, Bytes) {
         }
         "move_session" => json!({"server": "server-1"}),
         "set_hot_budget" => json!({"hot_budget_bytes": 1 << 28}),
+        "set_replica_count" => {
+            add_stores(api).await;
+            put(api, STORE_PATH, build_store(100)).await;
+            json!({"replica_count": 5})
+        }
         "set_cluster_version" => json!({"cluster_version": api.get("/v1/cluster").await.json()["cluster_version"]}),
         "configure_backup" => json!({"retention_ms": 60_000}),
         "register_migrations" => build_replacement(api, json!([{"version": 1, "sql": CREATE}])).await,
@@ -355,6 +360,7 @@ async fn read_state(api: &Api) -> Value {
     json!({
         "nodes": nodes.collect::<Vec<_>>(),
         "hot_budget_bytes": cluster["hot_budget_bytes"],
+        "replica_count": cluster["replica_count"],
         "retention_ms": cluster["backup"]["retention_ms"],
         "migrations": api.get("/v1/migrations").await.json(),
         "session": [session["uid"], session["owner"]],
@@ -369,6 +375,7 @@ async fn revert_write(cluster: &mut Cluster, route: &WriteRoute) {
     match route.operation_id.as_str() {
         "move_session" => cluster.move_session("a", 0).await,
         "set_hot_budget" => _ = put(&api, "/v1/cluster/hot_budget", json!({"hot_budget_bytes": 1 << 29})).await,
+        "set_replica_count" => _ = put(&api, "/v1/cluster/replica_count", json!({"replica_count": 3})).await,
         "configure_backup" => _ = put(&api, "/v1/cluster/backup", json!({"retention_ms": 120_000})).await,
         "register_migrations" => _ = put(&api, "/v1/migrations", build_replacement(&api, json!([])).await).await,
         "add_store" => _ = api.send("DELETE", STORE_PATH, None, "").await.expect_ok(),

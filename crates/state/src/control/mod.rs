@@ -26,7 +26,7 @@ use std::sync::Arc;
 use quirelog_format::{ClusterIdentity, SLOT_COUNT, SlotId, skip_to_next_generation};
 use quirelog_protocol::control::{
     AUTOMATIC_HOT_BUDGET, ClusterMap, ClusterSettings, ControlCommand, ControlReply, NewServer, NodeId,
-    RecordedLocation, ServerId, ServerInfo, SlotAssignment, SlotMove, StoreInfo,
+    RecordedLocation, ReplicaCount, ServerId, ServerInfo, SlotAssignment, SlotMove, StoreInfo,
 };
 use quirelog_protocol::disk_usage::DiskUsage;
 use quirelog_protocol::shard::Rejection;
@@ -35,7 +35,8 @@ use serde::{Deserialize, Serialize};
 
 use self::crash_table::CrashTable;
 use self::disk_budget::derive_hot_budget;
-use self::placement::{REPLICA_COUNT, list_healthy_nodes, place_replicas};
+pub use self::placement::check_replica_count;
+use self::placement::{list_healthy_nodes, place_replicas};
 use self::sequenced::{LastChanges, Refusals};
 use self::slots::{
     assign_slot, is_accepting_slots, list_servers_of_failing_zones, plan_count_moves, reassign_orphaned_slots,
@@ -59,6 +60,7 @@ const DISK_USAGE_KEY: &[u8] = b"d";
 const SERVER_PROFILES_KEY: &[u8] = b"z";
 /// Absent in the data of earlier releases, whose budgets stay as they are.
 const AUTOMATIC_BUDGET_KEY: &[u8] = b"b";
+const REPLICA_COUNT_KEY: &[u8] = b"r";
 const MIN_SHARD_BUDGET_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,8 +102,17 @@ pub struct ControlMachine {
 }
 
 impl ControlMachine {
-    /// Places the replicas of every group on `stores`. Within a release, equal arguments give an equal machine.
+    /// As `create_with_replica_count`, with the default.
     pub fn create(settings: ClusterSettings, stores: BTreeMap<NodeId, StoreInfo>) -> Self {
+        Self::create_with_replica_count(settings, stores, ReplicaCount::default())
+    }
+
+    /// Places the replicas of every group on `stores`. Within a release, equal arguments give an equal machine.
+    pub fn create_with_replica_count(
+        settings: ClusterSettings,
+        stores: BTreeMap<NodeId, StoreInfo>,
+        replica_count: ReplicaCount,
+    ) -> Self {
         let mut map = ClusterMap {
             version: 1,
             settings: settings.with_initial_budget(),
@@ -114,6 +125,7 @@ impl ControlMachine {
             migrations: Arc::default(),
             worker_workflows: Arc::default(),
             server_profiles: BTreeMap::new(),
+            replica_count,
         };
         let lost_stores = BTreeSet::new();
         place_replicas(&mut map, &lost_stores, &DiskUsage::default());
@@ -167,6 +179,9 @@ impl ControlMachine {
         if let Some(value) = storage.get(SERVER_PROFILES_KEY)? {
             Arc::make_mut(&mut machine.map).server_profiles = decode_value(SERVER_PROFILES_KEY, value)?;
         }
+        if let Some(value) = storage.get(REPLICA_COUNT_KEY)? {
+            Arc::make_mut(&mut machine.map).replica_count = decode_value(REPLICA_COUNT_KEY, value)?;
+        }
         Ok(Some(machine))
     }
 
@@ -203,6 +218,7 @@ impl ControlMachine {
                 .chain(migrations)
                 .chain(worker_workflows)
                 .chain([encode_value(SERVER_PROFILES_KEY.to_vec(), &machine.map.server_profiles)])
+                .chain([encode_value(REPLICA_COUNT_KEY.to_vec(), &machine.map.replica_count)])
                 .chain([encode_value(DISK_USAGE_KEY.to_vec(), &machine.disk_usage)])
                 .chain([encode_value(AUTOMATIC_BUDGET_KEY.to_vec(), &machine.is_budget_automatic)])
                 .chain([encode_value(CRASH_TABLE_KEY.to_vec(), &machine.crash_table)])
@@ -381,6 +397,7 @@ impl ControlMachine {
                 self.disk_usage.hot_bytes.extend(hot_bytes);
                 place_replicas(map, &self.lost_stores, &self.disk_usage);
             }
+            ControlCommand::SetReplicaCount(replica_count) => self.set_replica_count(map, replica_count)?,
             ControlCommand::RemoveStore(node) => self.remove_store(map, node)?,
             ControlCommand::SetStoreLost { node, is_lost } => {
                 if is_lost && map.stores.contains_key(&node) {
@@ -430,16 +447,34 @@ impl ControlMachine {
         }
     }
 
+    fn set_replica_count(&self, map: &mut ClusterMap, replica_count: ReplicaCount) -> Result<(), Rejection> {
+        let is_raised = replica_count > std::mem::replace(&mut map.replica_count, replica_count);
+        place_replicas(map, &self.lost_stores, &self.disk_usage);
+        if is_raised {
+            let healthy_nodes = list_healthy_nodes(map, &self.lost_stores);
+            let healthy_stores = healthy_nodes.iter().map(|node| &map.stores[node]);
+            check_replica_count(replica_count, healthy_stores).map_err(Rejection::Invalid)?;
+            let unplaced_count =
+                map.shard_replicas.iter().filter(|replicas| replicas.len() < replica_count.get()).count();
+            ensure_valid!(
+                unplaced_count == 0,
+                "the disks have no room for {} replicas of {unplaced_count} shards: add a node or grow a disk first",
+                replica_count.get()
+            );
+        }
+        Ok(())
+    }
+
     fn remove_store(&mut self, map: &mut ClusterMap, node: NodeId) -> Result<(), Rejection> {
         let mut groups = map.shard_replicas.iter().chain(std::iter::once(&map.control_replicas));
         ensure_valid!(
-            !groups.any(|replicas| replicas.contains(&node) && replicas.len() < REPLICA_COUNT),
+            !groups.any(|replicas| replicas.contains(&node) && replicas.len() < ReplicaCount::Three.get()),
             "removing store node {} would leave a group without a quorum: add a node and drain this one first",
             node.0
         );
         map.stores.remove(&node);
         place_replicas(map, &self.lost_stores, &self.disk_usage);
-        let min_replica_count = REPLICA_COUNT.min(list_healthy_nodes(map, &self.lost_stores).len());
+        let min_replica_count = map.replica_count.get().min(list_healthy_nodes(map, &self.lost_stores).len());
         let shards = self.map.shard_replicas.iter().zip(&map.shard_replicas);
         let unplaced_count = shards.filter(|(old, new)| old.contains(&node) && new.len() < min_replica_count).count();
         ensure_valid!(

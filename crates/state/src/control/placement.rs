@@ -1,14 +1,14 @@
 //! Placing replicas on store nodes. In order of priority: replicas are on healthy nodes, in distinct zones, on disks that
 //! can hold them, and evenly spread. A replica moves only if that improves one of these, so placement is stable, and only
 //! to a disk with room for it. Sessions are spread by a hash, so equal numbers of replicas mean equal load.
+//! The control group is placed last, on the nodes with the fewest replicas of shards.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use quirelog_format::ShardId;
-use quirelog_protocol::control::{ClusterMap, NodeId, StoreInfo};
+use quirelog_protocol::control::{ClusterMap, NodeId, ReplicaCount, StoreInfo};
 use quirelog_protocol::disk_usage::DiskUsage;
 
-pub const REPLICA_COUNT: usize = 3;
 /// The recycled files of a node's log.
 const LOG_BYTES: u64 = 1 << 30;
 /// A busy shard's retained log and unmerged value files.
@@ -17,6 +17,7 @@ const MAX_SHARD_OVERHEAD_BYTES: u64 = 200 << 20;
 const MAX_FILL_PERCENT: u64 = 90;
 
 struct Placement<'a> {
+    replica_count: usize,
     stores: &'a BTreeMap<NodeId, StoreInfo>,
     usage: &'a DiskUsage,
     /// Of each healthy node.
@@ -38,36 +39,52 @@ pub fn list_healthy_nodes(map: &ClusterMap, lost_stores: &BTreeSet<NodeId>) -> V
     healthy_stores.map(|(&node, _)| node).collect()
 }
 
+/// Fails unless `stores` can hold so many replicas of a group, and survive the loss of a zone if three replicas would.
+pub fn check_replica_count<'a>(
+    replica_count: ReplicaCount,
+    stores: impl IntoIterator<Item = &'a StoreInfo>,
+) -> Result<(), String> {
+    let mut node_counts = BTreeMap::<&str, usize>::new();
+    stores.into_iter().for_each(|info| *node_counts.entry(&info.zone).or_default() += 1);
+    let (expected_count, node_count) = (replica_count.get(), node_counts.values().sum::<usize>());
+    let spread_count: usize = node_counts.values().map(|&count| count.min(expected_count / 2)).sum();
+    match replica_count {
+        ReplicaCount::Three => Ok(()),
+        _ if node_count < expected_count => {
+            Err(format!("{expected_count} replicas need {expected_count} store nodes, and there are {node_count}"))
+        }
+        _ if node_counts.len() >= 3 && spread_count < expected_count => Err(format!(
+            "one zone would hold most of {expected_count} replicas, so that its loss would stop the cluster: the store nodes by \
+             zone are {node_counts:?}; add one to a smaller zone"
+        )),
+        _ => Ok(()),
+    }
+}
+
 pub fn place_replicas(map: &mut ClusterMap, lost_stores: &BTreeSet<NodeId>, usage: &DiskUsage) {
     let healthy_nodes = list_healthy_nodes(map, lost_stores);
-    // The control group is tiny, so it needs no room, and does not count toward the balance of shards.
-    let control_groups = std::slice::from_mut(&mut map.control_replicas);
-    for (groups, usage) in [(&mut map.shard_replicas[..], usage), (control_groups, &DiskUsage::default())] {
-        groups.iter_mut().for_each(|replicas| replicas.retain(|node| map.stores.contains_key(node)));
-        let sizes_bytes =
-            Vec::from_iter((0..groups.len() as u16).map(|index| estimate_disk_bytes(usage, ShardId(index))));
-        let create_load = |node: &NodeId| {
-            let capacity_bytes =
-                usage.capacity_bytes.get(node).map_or(u64::MAX, |bytes| bytes.saturating_sub(LOG_BYTES));
-            (*node, NodeLoad { replica_count: 0, needed_bytes: 0, capacity_bytes })
-        };
-        let mut placement =
-            Placement { stores: &map.stores, usage, loads: healthy_nodes.iter().map(create_load).collect() };
-        for (replicas, &size_bytes) in groups.iter().zip(&sizes_bytes) {
-            replicas.iter().for_each(|&node| placement.add_replica(node, size_bytes));
-        }
-        // A move can make room for a replica that had none.
-        let mut has_moved = true;
-        while std::mem::take(&mut has_moved) {
-            for (replicas, &size_bytes) in groups.iter_mut().zip(&sizes_bytes) {
-                placement.fill_group(replicas, size_bytes);
-            }
-            for (replicas, &size_bytes) in groups.iter_mut().zip(&sizes_bytes) {
-                has_moved |= placement.improve_group(replicas, size_bytes);
-            }
-        }
-        balance_leaders(groups, &healthy_nodes);
+    let ClusterMap { stores, shard_replicas, control_replicas, replica_count, .. } = map;
+    let create_load = |node: &NodeId| {
+        let capacity_bytes = usage.capacity_bytes.get(node).map_or(u64::MAX, |bytes| bytes.saturating_sub(LOG_BYTES));
+        (*node, NodeLoad { replica_count: 0, needed_bytes: 0, capacity_bytes })
+    };
+    let loads = healthy_nodes.iter().map(create_load).collect();
+    let mut placement = Placement { replica_count: replica_count.get(), stores, usage, loads };
+    let sizes_bytes = (0..shard_replicas.len() as u16).map(|index| estimate_disk_bytes(usage, ShardId(index)));
+    placement.place_groups(shard_replicas, &Vec::from_iter(sizes_bytes));
+    balance_leaders(shard_replicas, &healthy_nodes);
+
+    // A lost node counts, so that a failure does not shrink the group.
+    let has_five_nodes =
+        check_replica_count(ReplicaCount::Five, stores.values().filter(|info| !info.is_draining)).is_ok();
+    if has_five_nodes {
+        placement.replica_count = ReplicaCount::Five.get();
     }
+    // The control group is tiny, so it needs no room.
+    let no_usage = DiskUsage::default();
+    placement.usage = &no_usage;
+    placement.loads.values_mut().for_each(|load| load.capacity_bytes = u64::MAX);
+    placement.place_groups(std::slice::from_mut(control_replicas), &[0]);
 }
 
 /// Value files take up to twice their live bytes. It is never 0, so that each move off a full disk is progress.
@@ -92,6 +109,51 @@ fn count_nodes<'a>(nodes: &[NodeId], occurrences: impl Iterator<Item = &'a NodeI
 }
 
 impl Placement<'_> {
+    fn place_groups(&mut self, groups: &mut [Vec<NodeId>], sizes_bytes: &[u64]) {
+        for (replicas, &size_bytes) in groups.iter_mut().zip(sizes_bytes) {
+            replicas.retain(|node| self.stores.contains_key(node));
+            replicas.iter().for_each(|&node| self.add_replica(node, size_bytes));
+        }
+        for (replicas, &size_bytes) in groups.iter_mut().zip(sizes_bytes) {
+            self.shrink_group(replicas, size_bytes);
+        }
+        // A move can make room for a replica that had none.
+        let mut has_moved = true;
+        while std::mem::take(&mut has_moved) {
+            for (replicas, &size_bytes) in groups.iter_mut().zip(sizes_bytes) {
+                self.fill_group(replicas, size_bytes);
+            }
+            for (replicas, &size_bytes) in groups.iter_mut().zip(sizes_bytes) {
+                has_moved |= self.improve_group(replicas, size_bytes);
+            }
+        }
+    }
+
+    fn remove_replica(&mut self, node: NodeId, size_bytes: u64) {
+        if let Some(load) = self.loads.get_mut(&node) {
+            (load.replica_count, load.needed_bytes) = (load.replica_count - 1, load.needed_bytes - size_bytes);
+        }
+    }
+
+    /// `None` on an unhealthy node.
+    fn compute_cost(&self, node: NodeId, replicas: &[NodeId]) -> Option<Cost> {
+        let load = self.loads.get(&node)?;
+        Some((
+            self.count_zone_peers(node, replicas) - 1,
+            load.needed_bytes > load.capacity_bytes,
+            load.replica_count - 1,
+        ))
+    }
+
+    /// Removes surplus replicas: those on unhealthy nodes, and then the most costly.
+    fn shrink_group(&mut self, replicas: &mut Vec<NodeId>, size_bytes: u64) {
+        while replicas.len() > self.replica_count {
+            let costs = replicas.iter().map(|&node| self.compute_cost(node, replicas));
+            let (_, index) = costs.map(|cost| (cost.is_none(), cost)).zip(0..).max().expect("the group has replicas");
+            self.remove_replica(replicas.remove(index), size_bytes);
+        }
+    }
+
     fn add_replica(&mut self, node: NodeId, size_bytes: u64) {
         if let Some(load) = self.loads.get_mut(&node) {
             (load.replica_count, load.needed_bytes) = (load.replica_count + 1, load.needed_bytes + size_bytes);
@@ -116,12 +178,12 @@ impl Placement<'_> {
     fn fill_group(&mut self, replicas: &mut Vec<NodeId>, size_bytes: u64) {
         let (mut filled, mut unhealthy): (Vec<_>, Vec<_>) =
             replicas.iter().partition(|node| self.loads.contains_key(node));
-        while filled.len() < REPLICA_COUNT
+        while filled.len() < self.replica_count
             && let Some((_, node)) = self.find_cheapest_node(&filled, size_bytes)
         {
             filled.push(node);
             self.add_replica(node, size_bytes);
-            if filled.len() + unhealthy.len() > REPLICA_COUNT.min(self.loads.len()) {
+            if filled.len() + unhealthy.len() > self.replica_count.min(self.loads.len()) {
                 unhealthy.pop();
             }
         }
@@ -133,17 +195,13 @@ impl Placement<'_> {
     fn improve_group(&mut self, replicas: &mut [NodeId], size_bytes: u64) -> bool {
         let find_move = |(index, &source): (usize, &NodeId)| {
             let peers: Vec<NodeId> = replicas.iter().copied().filter(|&node| node != source).collect();
-            let load = self.loads.get(&source)?;
-            let is_too_small = load.needed_bytes > load.capacity_bytes;
-            let cost = (self.count_zone_peers(source, &peers), is_too_small, load.replica_count - 1);
+            let cost = self.compute_cost(source, replicas)?;
             let (target_cost, target) = self.find_cheapest_node(&peers, size_bytes)?;
             (target_cost < cost).then_some((cost, index, target))
         };
         let Some((_, index, target)) = replicas.iter().enumerate().filter_map(find_move).max() else { return false };
         let source = std::mem::replace(&mut replicas[index], target);
-        if let Some(load) = self.loads.get_mut(&source) {
-            (load.replica_count, load.needed_bytes) = (load.replica_count - 1, load.needed_bytes - size_bytes);
-        }
+        self.remove_replica(source, size_bytes);
         self.add_replica(target, size_bytes);
         true
     }

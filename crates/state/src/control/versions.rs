@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quirelog_protocol::control::{
-    ClusterMap, ClusterSettings, ControlCommand, NodeId, ServerId, ServerInfo, ServerProfile, SlotAssignment, StoreInfo,
+    ClusterMap, ClusterSettings, ControlCommand, NodeId, ReplicaCount, ServerId, ServerInfo, ServerProfile,
+    SlotAssignment, StoreInfo,
 };
 use quirelog_protocol::migration_catalog::MigrationCatalog;
 use quirelog_protocol::worker_workflows::WorkerWorkflows;
@@ -35,6 +36,8 @@ struct StoredMap {
     worker_workflows: Arc<WorkerWorkflows>,
     #[serde(skip)]
     server_profiles: BTreeMap<ServerId, ServerProfile>,
+    #[serde(skip)]
+    replica_count: ReplicaCount,
 }
 
 pub(super) fn serialize_map<S: Serializer>(map: &Arc<ClusterMap>, serializer: S) -> Result<S::Ok, S::Error> {

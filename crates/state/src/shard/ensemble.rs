@@ -8,17 +8,38 @@ use std::collections::BTreeMap;
 use quirelog_faults::{Defect, has_defect};
 use quirelog_format::{CommitRecord, DatabaseState, get_generation};
 use quirelog_protocol::control::ServerId;
-use quirelog_protocol::shard::{Ensemble, EnsembleCommand, Ownership, RecordId, Rejection, get_record_charge};
-use serde::{Deserialize, Serialize};
+use quirelog_protocol::shard::{Ensemble, EnsembleCommand, Members, Ownership, RecordId, Rejection, get_record_charge};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::ShardMachine;
 use super::session::SessionRecord;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DirectCommits {
+    #[serde(serialize_with = "serialize_ensemble", deserialize_with = "deserialize_ensemble")]
     pub ensemble: Option<Ensemble>,
     pub is_closing: bool,
     pub seals: BTreeMap<Ownership, Ending>,
+}
+
+/// Releases up to 0.3.0 stored an `Option`, whose tag selects the first two variants.
+#[derive(Serialize, Deserialize)]
+enum StoredEnsemble<T> {
+    None,
+    Majority { id: u64, members: Members },
+    Current(T),
+}
+
+fn serialize_ensemble<S: Serializer>(ensemble: &Option<Ensemble>, serializer: S) -> Result<S::Ok, S::Error> {
+    ensemble.as_ref().map_or(StoredEnsemble::None, StoredEnsemble::Current).serialize(serializer)
+}
+
+fn deserialize_ensemble<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Ensemble>, D::Error> {
+    Ok(match StoredEnsemble::deserialize(deserializer)? {
+        StoredEnsemble::None => None,
+        StoredEnsemble::Majority { id, members } => Some(Ensemble { id, vote_count: members.len() / 2 + 1, members }),
+        StoredEnsemble::Current(ensemble) => Some(ensemble),
+    })
 }
 
 /// What happens to a sealed epoch once its records are in the log.
@@ -109,8 +130,11 @@ impl ShardMachine {
         match command {
             EnsembleCommand::Close => self.direct_commits.is_closing = self.direct_commits.ensemble.is_some(),
             EnsembleCommand::Replace(members) => {
+                self.change_ensemble(EnsembleCommand::Open { vote_count: members.len() / 2 + 1, members });
+            }
+            EnsembleCommand::Open { members, vote_count } => {
                 let id = self.header.allocate_sequence();
-                self.direct_commits.ensemble = (!members.is_empty()).then_some(Ensemble { id, members });
+                self.direct_commits.ensemble = (!members.is_empty()).then_some(Ensemble { id, members, vote_count });
                 self.direct_commits.is_closing = false;
             }
             EnsembleCommand::EndSealedEpoch(ownership) => {

@@ -33,6 +33,8 @@ pub struct NodeConfig {
     pub heartbeat_ticks: u64,
     /// A follower campaigns after 1 to 1.25 times this much silence.
     pub election_ticks: u64,
+    /// After this much silence, four of five members that lack witnesses no longer wait for the fifth; see `census`.
+    pub absence_ticks: u64,
     /// A voter that is silent for this long is excluded from quorums until it returns; see `restriction`.
     pub restriction_delay_ticks: u64,
     /// How long a shard that may have been restored holds requests; see `replica::restart`. A serving process needs up to
@@ -78,6 +80,7 @@ impl NodeConfig {
             partition_count: 1,
             heartbeat_ticks: to_ticks(100),
             election_ticks: to_ticks(800),
+            absence_ticks: to_ticks(1_500),
             restriction_delay_ticks: to_ticks(30_000),
             restart_hold_ticks: to_ticks(5_000),
             requires_bucket_check: true,

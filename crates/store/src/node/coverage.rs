@@ -6,22 +6,14 @@ use quirelog_protocol::control::NodeId;
 use quirelog_protocol::shard::{BufferId, Ensemble};
 use serde::{Deserialize, Serialize};
 
+use super::census::{Census, MemberStatus};
+
 /// How much of its buffer a replica has reported.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReportProgress {
     pub buffer: BufferId,
     /// The index of the last reported batch in the buffer's log, if more follow it.
     pub cursor: Option<u64>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum BufferStatus {
-    Unreported,
-    Intact,
-    /// As after a reboot: the buffer may be an old copy, but nothing shows that.
-    Unproven,
-    /// The Raft log restores no buffered record, so this holds also after the replica has caught up.
-    Lost,
 }
 
 pub struct Coverage {
@@ -49,7 +41,7 @@ impl Coverage {
 
     /// A node that has lost its buffer is asked again, because it may be restarted on its former disk.
     pub fn needs_report(&self, node: NodeId) -> bool {
-        matches!(self.get_status(node), BufferStatus::Unreported | BufferStatus::Lost)
+        matches!(self.get_status(node), MemberStatus::Pending | MemberStatus::Lost)
     }
 
     pub fn get_progress(&self, node: NodeId) -> Option<ReportProgress> {
@@ -60,14 +52,15 @@ impl Coverage {
         self.ensemble.as_ref()?.members.get(&node).copied()
     }
 
-    fn get_status(&self, node: NodeId) -> BufferStatus {
+    /// The Raft log restores no buffered record, so a buffer stays lost after its replica has caught up.
+    fn get_status(&self, node: NodeId) -> MemberStatus {
         let Some(ReportProgress { buffer, cursor: None }) = self.get_progress(node) else {
-            return BufferStatus::Unreported;
+            return MemberStatus::Pending;
         };
         match self.get_member_buffer(node) {
-            Some(member_buffer) if !member_buffer.has_same_lineage(buffer) => BufferStatus::Lost,
-            Some(member_buffer) if member_buffer != buffer => BufferStatus::Unproven,
-            _ => BufferStatus::Intact,
+            Some(member_buffer) if !member_buffer.has_same_lineage(buffer) => MemberStatus::Lost,
+            Some(member_buffer) if member_buffer != buffer => MemberStatus::Unproven,
+            _ => MemberStatus::Intact,
         }
     }
 
@@ -75,21 +68,20 @@ impl Coverage {
         self.ensemble.iter().flat_map(|ensemble| ensemble.members.keys().copied())
     }
 
-    fn count_members(&self, status: BufferStatus) -> usize {
-        self.list_members().filter(|&node| self.get_status(node) == status).count()
+    fn take_census(&self, is_absent: impl Fn(NodeId) -> bool) -> Option<Census> {
+        let statuses = self.list_members().map(|node| match self.get_status(node) {
+            MemberStatus::Pending if is_absent(node) => MemberStatus::Absent,
+            status => status,
+        });
+        Some(Census::new(self.ensemble.as_ref()?.vote_count, statuses))
     }
 
-    /// The intact buffers must intersect every quorum. Otherwise all members must have reported, and the lost ones must
-    /// not be a quorum.
-    pub fn is_complete(&self) -> bool {
-        let Some(ensemble) = &self.ensemble else { return true };
-        self.count_members(BufferStatus::Intact) + ensemble.get_quorum().vote_count > ensemble.members.len()
-            || (self.count_members(BufferStatus::Unreported) == 0 && !self.has_lost_quorum())
+    pub fn is_complete(&self, is_absent: impl Fn(NodeId) -> bool) -> bool {
+        self.take_census(is_absent).is_none_or(Census::covers_each_quorum)
     }
 
     fn has_lost_quorum(&self) -> bool {
-        let lost_count = self.count_members(BufferStatus::Lost);
-        self.ensemble.as_ref().is_some_and(|ensemble| lost_count >= ensemble.get_quorum().vote_count)
+        self.take_census(|_| false).is_some_and(Census::has_lost_quorum)
     }
 
     /// Tells the operator why the coverage is incomplete.
@@ -103,10 +95,10 @@ impl Coverage {
         };
         let describe_member = |node: NodeId| {
             let description = match self.get_status(node) {
-                BufferStatus::Unreported => "has not answered",
-                BufferStatus::Intact => "has an intact commit buffer",
-                BufferStatus::Unproven => "cannot prove that its commit buffer is current",
-                BufferStatus::Lost => "has lost records of its commit buffer",
+                MemberStatus::Pending | MemberStatus::Absent => "has not answered",
+                MemberStatus::Intact => "has an intact commit buffer",
+                MemberStatus::Unproven => "cannot prove that its commit buffer is current",
+                MemberStatus::Lost => "has lost records of its commit buffer",
             };
             format!("node {} {description}", node.0)
         };

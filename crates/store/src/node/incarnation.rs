@@ -1,8 +1,8 @@
 //! Keeps two processes with one node id from both taking part in a group.
 //!
 //! A replica that has to be verified takes a new [`Incarnation`], ordered like a Paxos ballot. Each voter stores it
-//! before it reports, and from then on ignores lower ones. Verification needs the report of every voter that could form
-//! a quorum with the replica, so by then the previous process is fenced.
+//! before it reports, and from then on ignores lower ones. Verification needs a report from every quorum that the
+//! replica could form, so by then the previous process is fenced.
 
 use std::collections::BTreeMap;
 

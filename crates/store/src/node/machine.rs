@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quirelog_format::ShardId;
 use quirelog_protocol::codec::{DecodeError, decode_message};
-use quirelog_protocol::control::{ClusterSettings, ControlReply, NodeId, StoreInfo};
+use quirelog_protocol::control::{ClusterSettings, ControlReply, NodeId, ReplicaCount, StoreInfo};
 use quirelog_protocol::envelope::CommandBatch;
 use quirelog_protocol::shard::{Command, Ownership, RecordId, Rejection};
 use quirelog_state::{Answer, ControlMachine, ShardMachine, StateChanges, StorageError};
@@ -113,14 +113,14 @@ impl LoadedState {
     }
 }
 
-/// As `format_disks_with_backup`, with the backup off.
+/// As `format_disks_with_backup`, with three replicas and the backup off.
 pub fn format_disks(
     disks: &Disks,
     node: NodeId,
     settings: ClusterSettings,
     stores: BTreeMap<NodeId, StoreInfo>,
 ) -> DiskResult<()> {
-    format_disks_with_backup(disks, node, settings, stores, Duration::ZERO, false)
+    format_disks_with_backup(disks, node, settings, stores, ReplicaCount::default(), Duration::ZERO, false)
 }
 
 /// Writes the initial replicas of `node`, one of the founding `stores`, to empty `disks`.
@@ -131,10 +131,11 @@ pub fn format_disks_with_backup(
     node: NodeId,
     settings: ClusterSettings,
     stores: BTreeMap<NodeId, StoreInfo>,
+    replica_count: ReplicaCount,
     backup_retention: Duration,
     is_awaiting_restore: bool,
 ) -> DiskResult<()> {
-    let control = ControlMachine::create(settings, stores);
+    let control = ControlMachine::create_with_replica_count(settings, stores, replica_count);
     let map = control.get_map().clone();
     let shards = (0..).map(ShardId).zip(&map.shard_replicas).map(|(shard, replicas)| {
         let mut machine = ShardMachine::create(shard, settings);

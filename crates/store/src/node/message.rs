@@ -55,6 +55,8 @@ pub enum GroupMessage {
     Member {
         sender: Incarnation,
         recipient: Incarnation,
+        /// Of the other voters, if there are so many that a replica can be verified without one; see `verification`.
+        others: Vec<(NodeId, Incarnation)>,
         message: MemberMessage,
     },
     SnapshotOffer(SnapshotId),
@@ -148,9 +150,9 @@ pub struct BufferReport {
 }
 
 /// Sent by a verified replica to the other members at every heartbeat. Followers do not hear each other through Raft.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerHeartbeat {
-    /// Present if the recipient is the sender's partner.
+    /// Present if the recipient is one of the sender's partners.
     pub request: Option<RestrictionRequest>,
     /// Of the recipient's last request that the sender has granted.
     pub granted_sequence: u64,

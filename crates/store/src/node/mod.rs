@@ -1,6 +1,7 @@
 //! The core of a store node. After `open` it does no I/O and reads no clock: [`Input`]s go in, [`Outputs`] come out,
 //! and the same inputs give the same outputs.
 
+pub mod census;
 mod commit_buffer;
 mod config;
 mod context;

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::context::Context;
 use super::incarnation::Incarnations;
 use super::restriction::Restrictions;
+use super::restriction::stored_format::{self, StoredRestrictions};
 use crate::storage::{DiskError, DiskResult};
 
 const FORMAT_VERSION: u8 = 1;
@@ -111,6 +112,7 @@ pub struct LogRecord {
     /// Set from a forced recovery until the replica is verified. The operator has accepted any loss.
     pub is_loss_accepted: bool,
     pub incarnations: Incarnations,
+    #[serde(with = "stored_format")]
     pub restrictions: Restrictions,
     /// Whether all disks of the group may have been restored from backups; see `replica::restart`.
     pub is_history_unconfirmed: bool,
@@ -157,7 +159,7 @@ impl LogRecord {
         let node = context.config.node;
         let incarnation = self.incarnations.get(node).to_successor(context.generate_random() as u32);
         self.incarnations.merge(node, incarnation);
-        self.restrictions = Restrictions::default();
+        self.restrictions.invalidate();
     }
 
     pub fn get_last_position(&self) -> LogPosition {
@@ -175,6 +177,7 @@ impl LogRecord {
             Some((&FORMAT_VERSION, body)) => {
                 let Self { loss, is_loss_accepted, incarnations, restrictions, is_history_unconfirmed, .. } =
                     Self::default();
+                let restrictions = StoredRestrictions::Current(restrictions);
                 let new_fields = (loss, is_loss_accepted, incarnations, restrictions, is_history_unconfirmed);
                 decode_body(&[body, &encode_message(&new_fields)].concat())
             }

@@ -128,7 +128,7 @@ fn replay_log(disks: &Disks, group: GroupId, record: &LogRecord) -> DiskResult<O
         // Copied disks that have started together have witnesses, but their history stays unconfirmed until a hold ends.
         has_loss: record.loss.is_some() || damage.is_some() || record.is_history_unconfirmed,
         is_verified: record.vote_floor.is_some(),
-        partner: record.restrictions.get_own().map(|restriction| restriction.partner),
+        partners: record.restrictions.get_own().map(|own| own.partners.nodes.clone()).unwrap_or_default(),
         damage,
         membership,
         has_unapplied_change,

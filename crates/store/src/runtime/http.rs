@@ -76,7 +76,9 @@ async fn render_metrics(State(driver): State<Arc<Driver>>) -> String {
         ),
         (
             "quirelog_store_restricted_replicas",
-            sum_replicas(&|replica| replica.restriction.is_some_and(|restriction| restriction.is_registered).into()),
+            sum_replicas(&|replica| {
+                replica.restriction.as_ref().is_some_and(|restriction| restriction.is_registered).into()
+            }),
         ),
         ("quirelog_store_diverged_replicas", sum_replicas(&|replica| replica.divergence.is_some().into())),
         ("quirelog_store_unloaded_replicas", sum_replicas(&|replica| replica.load_error.is_some().into())),

@@ -17,6 +17,7 @@ use quirelog_format::ClusterId;
 use quirelog_protocol::control::{ClusterSettings, NodeId, StoreInfo};
 use quirelog_protocol::net::{ConnectionHandler, Listener, TcpTransport};
 use quirelog_protocol::version::VersionRange;
+use quirelog_state::check_replica_count;
 use tokio::task::spawn_blocking;
 
 use self::http_listener::HttpListener;
@@ -58,9 +59,10 @@ fn describe_founding_options(options: &InitOptions) -> String {
         options.members.iter().map(|member| format!("{}={}@{}", member.node.0, member.address, member.zone)).collect();
     members.sort();
     format!(
-        "members={} shard-count={} hot-budget={} promotion-threshold={} backup-retention={}ms await-restore={}",
+        "members={} shard-count={} replica-count={} hot-budget={} promotion-threshold={} backup-retention={}ms await-restore={}",
         members.join(","),
         options.shard_count,
+        options.replica_count.get(),
         options.hot_budget_bytes,
         options.promotion_threshold_bytes,
         options.backup_retention.as_millis(),
@@ -77,6 +79,7 @@ pub fn initialize_store(options: InitOptions) -> anyhow::Result<()> {
         cluster_id,
         members,
         shard_count,
+        replica_count,
         hot_budget_bytes,
         promotion_threshold_bytes,
         backup_retention,
@@ -90,6 +93,7 @@ pub fn initialize_store(options: InitOptions) -> anyhow::Result<()> {
     }
     let (node, cluster_id) = (NodeId(node_id), cluster_id.map_or_else(|| derive_cluster_id(&stores), ClusterId));
     ensure!(stores.contains_key(&node), "--members does not list --node-id {node_id}");
+    check_replica_count(replica_count, stores.values()).map_err(anyhow::Error::msg)?;
     let describe_directory = || format!("cannot format {}", data_dir.display());
     std::fs::create_dir_all(&data_dir).with_context(describe_directory)?;
     let mut files = std::fs::read_dir(&data_dir).with_context(describe_directory)?.flatten();
@@ -108,7 +112,7 @@ pub fn initialize_store(options: InitOptions) -> anyhow::Result<()> {
         node,
     )?;
     let settings = ClusterSettings { cluster_id, shard_count, hot_budget_bytes, promotion_threshold_bytes };
-    format_disks_with_backup(&disks, node, settings, stores, backup_retention, await_restore)
+    format_disks_with_backup(&disks, node, settings, stores, replica_count, backup_retention, await_restore)
         .with_context(describe_directory)
 }
 

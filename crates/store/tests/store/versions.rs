@@ -3,7 +3,7 @@
 
 use quirelog_format::{Compression, ListingVersion, StoredSchedule, Tier, WorkflowSummary};
 use quirelog_protocol::codec::{decode_message, encode_message};
-use quirelog_protocol::control::{ChangeSubject, ControlCommand};
+use quirelog_protocol::control::{ChangeSubject, ControlCommand, ReplicaCount};
 use quirelog_protocol::crash::{CodeEvent, CodeUnit, CrashCommand};
 use quirelog_protocol::shard::{
     ArchiveCommand, BulkCommand, Command, ComparisonCommand, CreditClass, EditKind, EnsembleCommand, LeaderCommand,
@@ -30,6 +30,7 @@ const RELEASED_VARIANT_COUNTS: [&[(&str, u32)]; 3] = [
         ("Command", 21),
         ("ControlCommand", 15),
         ("LeaderCommand", 4),
+        ("EnsembleCommand", 3),
         ("ArchiveCommand", 10),
         ("RestoreCommand", 7),
         ("EditKind", 3),
@@ -68,6 +69,7 @@ fn trace_command_schema() -> serde_reflection::Result<Registry> {
     tracer.trace_simple_type::<ComparisonCommand>()?;
     tracer.trace_simple_type::<Precondition>()?;
     tracer.trace_simple_type::<ChangeSubject>()?;
+    tracer.trace_simple_type::<ReplicaCount>()?;
     tracer.trace_simple_type::<Command>()?;
     tracer.trace_simple_type::<CodeUnit>()?;
     tracer.trace_simple_type::<CodeEvent>()?;

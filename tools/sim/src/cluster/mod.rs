@@ -14,7 +14,7 @@ use crate::environment::{Host, Process, World};
 use crate::fault_plan::generate_faults;
 use crate::scenario::{FAULT_PHASE_MS, Scenario};
 use crate::store_node::StoreNode;
-use crate::{Check, Suite, checker, engine, server};
+use crate::{Check, Suite, checker, engine, operator, server};
 
 const PROGRESS_TIMEOUT_MS: u64 = 120_000;
 /// How often a store node refreshes its status.
@@ -49,6 +49,9 @@ impl Cluster {
             .then(|| self.start_task(Host::Client, engine::run_workload(self.scenario.clone())));
         if self.scenario.suite == Suite::Backup {
             self.start_task(Host::Auditor, engine::run_drills(self.scenario.clone()));
+        }
+        if self.scenario.changes_replica_count {
+            self.start_task(Host::Auditor, operator::change_replica_counts(self.scenario.clone()));
         }
         while self.world.get_time_ms() < FAULT_PHASE_MS && !self.world.has_violation() {
             while let Some(planned) = faults.pop_front_if(|planned| planned.start_ms <= self.world.get_time_ms()) {

@@ -134,6 +134,11 @@ fn deleted_object_that_a_lagging_replica_needs_is_caught() {
 }
 
 #[test]
+fn vote_from_an_old_disk_among_five_is_caught() {
+    assert_defect_causes(Suite::Replicas, Defect::VoteFromOldDisk, |violation| violation.check != Check::Progress);
+}
+
+#[test]
 fn serving_a_restored_cluster_is_caught() {
     assert_defect_caught(Suite::RestoredCluster, Defect::NoHistoryCheck, Check::Durability);
 }

@@ -142,6 +142,12 @@ fn backup_seeds_pass_and_reach_gaps_expiry_and_replaced_archivers() {
 }
 
 #[test]
+fn seeds_with_five_replicas_pass_and_change_the_count() {
+    let events = ["fault.disk_rollbacks", "fault.disk_wipes", "replicas.count_lowered", "replicas.count_raised"];
+    assert_seeds_pass(Suite::Replicas, 10, &events);
+}
+
+#[test]
 fn seed_repeats_exactly_on_another_thread() {
     assert_seeds_repeat(Suite::Pages, 100..108);
 }
@@ -149,7 +155,7 @@ fn seed_repeats_exactly_on_another_thread() {
 #[test]
 fn engine_seed_repeats_exactly_on_another_thread() {
     assert_seeds_repeat(Suite::Engine, 100..106);
-    for suite in [Suite::Deletes, Suite::LostDisks, Suite::RestoredCluster, Suite::Backup] {
+    for suite in [Suite::Deletes, Suite::LostDisks, Suite::RestoredCluster, Suite::Backup, Suite::Replicas] {
         assert_seeds_repeat(suite, 100..102);
     }
 }

@@ -62,8 +62,8 @@ pub struct SurvivingReplica {
     pub(super) has_loss: bool,
     /// An unverified replica votes only after every other voter has answered.
     pub(super) is_verified: bool,
-    /// The only voter with which the replica forms a quorum, if it is restricted.
-    pub(super) partner: Option<NodeId>,
+    /// The only voters with which the replica forms a quorum, if it is restricted.
+    pub(super) partners: BTreeSet<NodeId>,
     /// Whether the shard was rolled back, or an earlier forced recovery has yet to take effect.
     pub(super) requires_recovery: bool,
     /// The applied position that a recovery on this node writes.
@@ -136,8 +136,8 @@ impl RecoveryPlan {
                 report.replicas.get(&group).is_some_and(|replica| {
                     // Without a witness the disk may be a copy, which must not continue the generation of its original.
                     let is_current = !replica.has_loss && report.has_witness != Some(false);
-                    let has_partner = replica.partner.is_none_or(|partner| reports.contains_key(&partner));
-                    is_current && (has_all_voters || (replica.is_verified && has_partner))
+                    let has_partners = replica.partners.iter().all(|partner| reports.contains_key(partner));
+                    is_current && (has_all_voters || (replica.is_verified && has_partners))
                 })
             };
             let holders = reports.iter().filter(|(other, report)| **other != node && report.has_group(group));
@@ -175,7 +175,7 @@ mod tests {
             has_unapplied_change: false,
             has_loss: false,
             is_verified: true,
-            partner: None,
+            partners: BTreeSet::new(),
             requires_recovery: false,
             recovered_position: LogPosition::default(),
         };
@@ -218,8 +218,8 @@ mod tests {
             find_recovering_node(create_intact_report(), report)
         };
         assert_eq!(change_replica(|replica| replica.is_verified = false), Some(1));
-        assert_eq!(change_replica(|replica| replica.partner = Some(NodeId(2))), Some(1));
-        assert_eq!(change_replica(|replica| replica.partner = Some(NodeId(1))), None);
+        assert_eq!(change_replica(|replica| replica.partners = [NodeId(2)].into()), Some(1));
+        assert_eq!(change_replica(|replica| replica.partners = [NodeId(1)].into()), None);
         let rebooted_report = SurvivorReport { has_witness: Some(false), ..create_intact_report() };
         assert_eq!(find_recovering_node(create_intact_report(), rebooted_report), Some(1));
         let mut unverified_report = create_report(9, &[1, 4], &[]);

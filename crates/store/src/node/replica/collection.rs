@@ -11,7 +11,7 @@ use quirelog_faults::{Defect, has_defect};
 use quirelog_format::CommitRecord;
 use quirelog_protocol::control::{ClusterMap, NodeId};
 use quirelog_protocol::envelope::CommandBatch;
-use quirelog_protocol::shard::{Command, EditKind, EnsembleCommand, LeaderCommand, Members, Query, RecordId, WriterId};
+use quirelog_protocol::shard::{Command, EditKind, EnsembleCommand, LeaderCommand, Query, RecordId, WriterId};
 use quirelog_state::{DirectCommits, EpochStatus};
 
 use super::Replica;
@@ -412,21 +412,21 @@ impl Replica {
     }
 
     fn finish_collection_if_covered(&mut self, context: &mut Context) {
-        let is_covered = |collection: &mut Collection| {
-            collection.coverage.is_complete() || has_defect(Defect::CollectFromLeaderOnly)
-        };
+        let running = self.leadership.as_ref().and_then(|leadership| leadership.collector.running.as_ref());
+        let is_covered = running.is_some_and(|collection| {
+            collection.coverage.is_complete(|node| self.is_member_absent(context, node))
+                || has_defect(Defect::CollectFromLeaderOnly)
+        });
         let Some(leadership) = &mut self.leadership else { return };
         let Some(Collection { direct_commits, requests, pin_expiries, .. }) =
-            leadership.collector.running.take_if(is_covered)
+            leadership.collector.running.take_if(|_| is_covered)
         else {
             return;
         };
         self.propose_buffered_records(u64::MAX);
         let mut decisions: Vec<_> = direct_commits.seals.into_keys().map(EnsembleCommand::EndSealedEpoch).collect();
         if direct_commits.is_closing {
-            // A pending change may remove a voter, which no collection would then ask.
-            let members = if self.raft.raft.has_pending_conf() { Members::new() } else { self.choose_members(context) };
-            decisions.push(EnsembleCommand::Replace(members));
+            decisions.push(self.create_ensemble_replacement(context));
         }
         self.propose_decisions(decisions.into_iter().map(Command::Ensemble).collect());
         let min_index = self.predict_last_index();

@@ -35,13 +35,12 @@ impl Replica {
                 "most voters have lost data, so acknowledged steps may be missing; restore a current disk, or run recover-store"
                     .to_owned()
             }
-            None => "this replica votes only after every other voter has answered; if one is gone for good, start it \
-                     with an empty data directory"
+            None => "this replica votes only after more of the other voters have answered; if one is gone for good, start \
+                     it with an empty data directory"
                 .to_owned(),
-            Some(_) if let Some(RestrictionStatus { partner, .. }) = self.get_restriction_status() => format!(
-                "this replica forms a quorum only with node {}; if that is gone for good, start it with an empty data \
-                 directory",
-                partner.0
+            Some(_) if let Some(RestrictionStatus { partners, .. }) = self.get_restriction_status() => format!(
+                "this replica forms a quorum only with {}; if that is gone for good, start it with an empty data directory",
+                Vec::from_iter(partners.iter().map(|partner| format!("node {}", partner.0))).join(" and ")
             ),
             Some(floor) if !self.is_caught_up() => format!("this replica votes only for a log that reaches {floor}"),
             Some(_) => "no majority of the voters has voted for one of them".to_owned(),

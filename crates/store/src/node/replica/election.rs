@@ -15,7 +15,9 @@ use crate::node::config::to_ticks;
 use crate::node::context::Context;
 use crate::node::message::MemberMessage;
 use crate::node::record::{LogPosition, Membership, RetainedLog};
-use crate::node::verification::{ReplicaReport, Reports, is_first_start, verify_replica};
+use crate::node::verification::{
+    ReplicaReport, Reports, Verification, find_newest_membership, has_lost_majority, is_first_start, verify_replica,
+};
 
 /// The delay between the campaigns of successive voters once the leader is known to be gone.
 const CAMPAIGN_STAGGER_TICKS: u64 = to_ticks(60);
@@ -134,7 +136,11 @@ impl Replica {
             retained_position: log.record.retained_log.as_ref().map(RetainedLog::get_last_position),
             loss: log.record.loss,
             incarnations: log.record.incarnations.clone(),
-            restricted_voters: self.list_restricted_voters().collect(),
+            registrations: self
+                .list_registrations()
+                .map(|(voter, registration)| (voter, registration.clone()))
+                .collect(),
+            partners: log.record.restrictions.get_reported_partners().cloned(),
         }
     }
 
@@ -215,13 +221,25 @@ impl Replica {
         self.get_vote_floor().is_none() && context.tick >= context.config.election_ticks && has_heard_all_seeds
     }
 
+    /// A voter that has answered and then gone silent must not hold the floor at a log that no other voter has.
+    fn verify_by_reports(&self, context: &Context) -> Option<Verification> {
+        let node = self.get_node();
+        let voters = &find_newest_membership(&self.reports)?.voters;
+        let absent_nodes = voters.iter().copied().filter(|&voter| self.is_member_absent(context, voter)).collect();
+        let mut recent_reports = self.reports.clone();
+        recent_reports.retain(|reporter, _| !BTreeSet::contains(&absent_nodes, reporter));
+        let is_lowering = self.get_vote_floor().is_some() && !has_lost_majority(&self.reports);
+        let lowered_verification = verify_replica(node, &recent_reports, &absent_nodes).filter(|_| is_lowering);
+        lowered_verification.or_else(|| verify_replica(node, &self.reports, &absent_nodes))
+    }
+
     fn update_vote_floor(&mut self, context: &mut Context) {
         if self.is_caught_up() || self.get_leader().is_some() {
             return;
         }
         let node = self.get_node();
         self.reports.insert(node, self.create_report());
-        let Some(verification) = verify_replica(node, &self.reports) else { return };
+        let Some(verification) = self.verify_by_reports(context) else { return };
         if verification.is_sole_voter && !self.can_trust_sole_voter_membership(context) {
             return;
         }
@@ -233,9 +251,7 @@ impl Replica {
             tracing::debug!(group = %self.group, ?verification, "verified the replica");
             let incarnations = &mut self.raft.mut_store().record.incarnations;
             incarnations.merge(node, incarnations.get(node).to_verified());
-            if let Some((partner, membership_index)) = verification.partner {
-                self.adopt_restriction(partner, membership_index);
-            }
+            self.adopt_restriction(verification.partners);
             self.raft.raft.become_follower(verification.term, raft::INVALID_ID);
             if self.raft.raft.vote == raft::INVALID_ID {
                 self.raft.raft.vote = node.0;

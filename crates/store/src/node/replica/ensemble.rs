@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use quirelog_faults::{Defect, has_defect};
 use quirelog_protocol::control::NodeId;
 use quirelog_protocol::shard::{BufferId, Command, EnsembleCommand, MIN_MEMBER_COUNT, Members};
 
 use super::Replica;
+use crate::node::census::compute_majority;
 use crate::node::context::Context;
+use crate::node::restriction::Partners;
 
 /// The buffer that each replica reported last, and the last tick at which it was current with that buffer, or 0.
 #[derive(Default)]
@@ -25,7 +28,7 @@ impl ReportedBuffers {
 impl Replica {
     /// The voters that the placement keeps and that are alive. A member stays while its buffer is the same, and any
     /// other replica joins once it keeps up with the log.
-    pub(super) fn choose_members(&self, context: &Context) -> Members {
+    fn choose_members(&self, context: &Context) -> Members {
         let (Some(leadership), Some(machine)) = (&self.leadership, self.get_shard_machine()) else {
             return Members::new();
         };
@@ -50,29 +53,50 @@ impl Replica {
         if may_commit_directly && chosen.len() >= MIN_MEMBER_COUNT { chosen } else { Members::new() }
     }
 
+    /// The members and the size of their quorums. That is a majority of the replicas, not of the members, so a step is on as many
+    /// disks while some replicas are down.
+    fn choose_ensemble(&self, context: &Context) -> Option<(Members, usize)> {
+        let members = self.choose_members(context);
+        let replica_count = self.raft.store().membership.voters.len().min(context.get_placement(self.group).len());
+        let vote_count =
+            compute_majority(if has_defect(Defect::MajorityOfEnsemble) { members.len() } else { replica_count });
+        (members.len() >= vote_count).then_some((members, vote_count))
+    }
+
+    /// The command that follows the collection of a closed ensemble.
+    pub(super) fn create_ensemble_replacement(&self, context: &Context) -> EnsembleCommand {
+        // A pending change may remove a voter, which no collection would then ask.
+        match self.choose_ensemble(context).filter(|_| !self.raft.raft.has_pending_conf()) {
+            Some((members, vote_count)) => EnsembleCommand::Open { members, vote_count },
+            None => EnsembleCommand::Replace(Members::new()),
+        }
+    }
+
     pub(super) fn reconcile_ensemble(&mut self, context: &Context) {
         let (Some(_), Some(machine)) = (&self.leadership, self.get_shard_machine()) else { return };
         let direct_commits = machine.get_direct_commits();
         if self.has_unapplied_decisions() || direct_commits.is_closing || context.map.is_none() {
             return;
         }
-        let members = self.choose_members(context);
+        let chosen = self.choose_ensemble(context);
+        let chosen_parts = chosen.as_ref().map(|(members, vote_count)| (members, *vote_count));
         let decision = match &direct_commits.ensemble {
-            Some(ensemble) if ensemble.members != members => EnsembleCommand::Close,
-            None if !members.is_empty() && !self.raft.raft.has_pending_conf() && !self.is_history_in_doubt() => {
-                EnsembleCommand::Replace(members.clone())
+            Some(ensemble) if Some((&ensemble.members, ensemble.vote_count)) != chosen_parts => EnsembleCommand::Close,
+            None if chosen.is_some() && !self.raft.raft.has_pending_conf() && !self.is_history_in_doubt() => {
+                self.create_ensemble_replacement(context)
             }
             _ => return,
         };
+        let members = chosen.unwrap_or_default().0;
         tracing::info!(group = %self.group, members = ?members.keys(), "changing the ensemble");
         metrics::counter!("quirelog_store_ensemble_changes_total").increment(1);
         self.propose_decisions(vec![Command::Ensemble(decision)]);
     }
 
-    /// Whether a collection could do without `node`'s peers, other than this replica.
-    pub(super) fn is_ensemble_within(&self, node: NodeId) -> bool {
-        let ensemble = self.get_ensemble();
-        ensemble.is_none_or(|ensemble| ensemble.members.keys().all(|member| [node, self.get_node()].contains(member)))
+    /// Whether a collection would need no member but `node` and its `partners`.
+    pub(super) fn is_ensemble_within(&self, node: NodeId, partners: &Partners) -> bool {
+        let is_included = |member: &NodeId| *member == node || partners.nodes.contains(member);
+        self.get_ensemble().is_none_or(|ensemble| ensemble.members.keys().all(is_included))
     }
 
     /// A replica is removed, which deletes its buffer, only once no collection can need it.

@@ -2,6 +2,7 @@
 
 use quirelog_faults::{Defect, has_defect};
 use quirelog_protocol::control::NodeId;
+use raft::StateRole;
 
 use super::Replica;
 use super::peer_heartbeat::PeerHeartbeatState;
@@ -18,7 +19,10 @@ impl Replica {
     /// Sends `message` once the log write numbered `sequence` is durable, and the incarnations that it names are.
     pub(super) fn send_to_member(&self, context: &mut Context, sequence: u64, to: NodeId, message: MemberMessage) {
         let (sender, recipient) = (self.get_incarnation(self.get_node()), self.get_incarnation(to));
-        let message = GroupMessage::Member { sender, recipient, message };
+        let voters = &self.get_newest_membership().voters;
+        let other_voters = voters.iter().filter(|&&voter| voters.len() > 3 && voter != to && voter != self.get_node());
+        let others = other_voters.map(|&voter| (voter, self.get_incarnation(voter))).collect();
+        let message = GroupMessage::Member { sender, recipient, others, message };
         context.send_after(sequence.max(self.record_write_sequence), to, self.group, message);
     }
 
@@ -66,10 +70,18 @@ impl Replica {
             || !self.get_incarnation(self.get_node()).is_after(recipient)
     }
 
+    /// Call it before handling the message that names them.
+    pub(super) fn learn_other_incarnations(&mut self, context: &mut Context, others: Vec<(NodeId, Incarnation)>) {
+        if !has_defect(Defect::CountEarlierIncarnation) {
+            others.into_iter().for_each(|(node, incarnation)| self.learn_incarnation(context, node, incarnation));
+        }
+    }
+
     /// `node` is another node.
     pub(super) fn learn_incarnation(&mut self, context: &mut Context, node: NodeId, incarnation: Incarnation) {
         let record = &mut self.raft.mut_store().record;
-        if incarnation.is_after(record.incarnations.get(node)) {
+        let is_new = incarnation.is_after(record.incarnations.get(node));
+        if is_new {
             record.restrictions.reset_sequence(node);
             // The other voters may have been restored too, so what they said before no longer counts.
             if !record.known_membership.learners.contains(&node) {
@@ -79,6 +91,27 @@ impl Replica {
         if record.incarnations.merge(node, incarnation) {
             self.write_record(context);
         }
+        if is_new {
+            self.void_acknowledgements(node);
+        }
+    }
+
+    /// `node` may have forgotten its vote and its entries, and been verified without this replica.
+    fn void_acknowledgements(&mut self, node: NodeId) {
+        let raft = &mut self.raft.raft;
+        if raft.state == StateRole::Candidate && raft.prs().votes().get(&node.0) == Some(&true) {
+            raft.become_follower(raft.term, raft::INVALID_ID);
+        }
+        self.reset_progress(node, self.raft.raft.term);
+    }
+
+    /// Counts from this replica's start for a member that has sent nothing.
+    pub(super) fn count_silent_ticks(&self, context: &Context, node: NodeId) -> u64 {
+        context.tick - self.last_message_ticks.get(&node).copied().unwrap_or(self.presence.start_tick)
+    }
+
+    pub(super) fn is_member_absent(&self, context: &Context, node: NodeId) -> bool {
+        node != self.get_node() && self.count_silent_ticks(context, node) > context.config.absence_ticks
     }
 
     /// Members exchange a message at every heartbeat.

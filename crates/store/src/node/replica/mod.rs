@@ -124,7 +124,7 @@ pub struct ReplicaStatus {
     pub loss: Option<Loss>,
     /// Whether the group refuses to elect a leader, because acknowledged entries may be on no disk.
     pub has_lost_majority: bool,
-    /// Present while the replica forms a quorum with only one other voter; see `restriction`.
+    /// Present while the replica forms a quorum only with its partners; see `restriction`.
     pub restriction: Option<RestrictionStatus>,
     #[serde(flatten)]
     pub repair: RepairStatus,
@@ -205,8 +205,9 @@ impl Replica {
 
     fn deliver_message(&mut self, context: &mut Context, from: NodeId, message: GroupMessage) {
         match message {
-            GroupMessage::Member { sender, recipient, message } => {
+            GroupMessage::Member { sender, recipient, others, message } => {
                 if self.admit_message(context, from, sender, recipient, &message) {
+                    self.learn_other_incarnations(context, others);
                     self.handle_member_message(context, from, message);
                 } else if let MemberMessage::ReportRequest { generation } = message {
                     // The answer names the incarnation that the sender has to exceed.

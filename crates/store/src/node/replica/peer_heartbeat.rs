@@ -11,12 +11,12 @@ use super::{Replica, StateHash};
 use crate::node::context::Context;
 use crate::node::message::{MemberMessage, PeerHeartbeat};
 use crate::node::record::Membership;
-use crate::node::restriction::{Requirement, Restriction, RestrictionRequest, Restrictions};
+use crate::node::restriction::{Partners, Registration, Requirement, Restriction, RestrictionRequest, Restrictions};
 use crate::node::verification::find_newest_membership;
 
 pub struct PeerHeartbeatState {
     /// A member that has sent nothing counts as silent since this tick.
-    start_tick: u64,
+    pub(super) start_tick: u64,
     /// The last presence from each member that knows this replica's incarnation, and its tick.
     received: BTreeMap<NodeId, (PeerHeartbeat, u64)>,
     /// Fixed for one restriction, so that the partner reaches it under load.
@@ -33,30 +33,40 @@ impl PeerHeartbeatState {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct RestrictionStatus {
-    pub partner: NodeId,
-    /// Whether the partner alone can verify this replica after a restart.
+    pub partners: BTreeSet<NodeId>,
+    /// Whether the partners alone can verify this replica after a restart.
     pub is_registered: bool,
 }
 
 impl Replica {
-    fn get_restrictions(&self) -> &Restrictions {
+    pub(super) fn get_restrictions(&self) -> &Restrictions {
         &self.raft.store().record.restrictions
     }
 
     pub(super) fn get_restriction_status(&self) -> Option<RestrictionStatus> {
-        let Restriction { partner, is_releasing, .. } = self.get_restrictions().get_own()?;
-        Some(RestrictionStatus { partner, is_registered: !is_releasing && self.is_request_granted(partner) })
+        let Restriction { partners, is_releasing } = self.get_restrictions().get_own()?;
+        let is_registered = !is_releasing && self.is_request_granted(partners);
+        Some(RestrictionStatus { partners: partners.nodes.clone(), is_registered })
     }
 
-    fn is_request_granted(&self, partner: NodeId) -> bool {
+    fn is_request_granted(&self, partners: &Partners) -> bool {
         let sequence = self.get_restrictions().get_sequence();
-        self.presence.received.get(&partner).is_some_and(|(presence, _)| presence.granted_sequence == sequence)
+        let has_granted = |partner| {
+            self.presence.received.get(partner).is_some_and(|(presence, _)| presence.granted_sequence == sequence)
+        };
+        partners.nodes.iter().all(has_granted)
     }
 
-    pub(super) fn list_restricted_voters(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.get_restrictions().list_restricted_voters(self.get_newest_membership().index)
+    pub(super) fn list_registrations(&self) -> impl Iterator<Item = (NodeId, &Registration)> {
+        self.get_restrictions().list_registrations(self.get_newest_membership().index)
+    }
+
+    /// The partners of this replica's restriction, and those of each registration that it holds.
+    pub(super) fn list_known_partners(&self) -> impl Iterator<Item = &Partners> {
+        let own = self.get_restrictions().get_own().map(|restriction| &restriction.partners);
+        own.into_iter().chain(self.list_registrations().map(|(_, registration)| &registration.partners))
     }
 
     pub(super) fn find_peer_heartbeat_tick(&self, member: NodeId) -> Option<u64> {
@@ -84,10 +94,10 @@ impl Replica {
 
     /// Whether Raft messages from `node` are ignored. No quorum counts a learner.
     pub(super) fn is_excluded(&self, node: NodeId) -> bool {
-        let Some(restriction) = self.get_restrictions().get_own() else { return false };
+        let Some(Restriction { partners, .. }) = self.get_restrictions().get_own() else { return false };
         let membership = self.get_newest_membership();
-        let is_learner = membership.index == restriction.membership_index && membership.learners.contains(&node);
-        node != restriction.partner && !is_learner && !has_defect(Defect::IgnoreQuorumRestriction)
+        let is_learner = membership.index == partners.membership_index && membership.learners.contains(&node);
+        !partners.nodes.contains(&node) && !is_learner && !has_defect(Defect::IgnoreQuorumRestriction)
     }
 
     /// A replica on an old or empty disk knows the current members only from their reports.
@@ -96,7 +106,7 @@ impl Replica {
         find_newest_membership(&self.reports).filter(|reported| reported.index > own.index).unwrap_or(own)
     }
 
-    /// Whether the group still needs both other voters, so that this replica adds no tolerance of failures.
+    /// Whether the group still needs all voters of a restriction, so that this replica adds no tolerance of failures.
     pub fn is_excluded_by_others(&self, context: &Context) -> bool {
         let is_recent = |tick: u64| context.tick - tick <= context.config.election_ticks;
         let mut received = self.presence.received.iter().filter(|(_, (_, tick))| is_recent(*tick));
@@ -107,38 +117,38 @@ impl Replica {
     /// Whether a restart without the witness would need no more than the voters that answer now.
     pub fn is_prepared_to_stop(&self, context: &Context) -> bool {
         let (Some(stop_tick), Some(voters)) = (context.stop_tick, self.list_other_voters()) else { return true };
-        if self.list_restricted_voters().any(|voter| self.is_member_live(context, voter)) {
+        if self.list_registrations().any(|(voter, _)| self.is_member_live(context, voter)) {
             return false;
         }
         if let Some(status) = self.get_restriction_status() {
-            return status.is_registered || !self.is_member_live(context, status.partner);
+            return status.is_registered
+                || status.partners.iter().any(|&partner| !self.is_member_live(context, partner));
         }
         let has_answered = |voter: &NodeId| self.last_message_ticks.get(voter).is_some_and(|&tick| tick > stop_tick);
         let has_waited = context.tick - stop_tick > context.config.get_liveness_ticks();
-        voters.iter().all(has_answered) || (has_waited && self.find_partner(context).is_none())
+        voters.iter().all(has_answered) || (has_waited && self.find_partners(context).is_none())
     }
 
-    /// `None` unless this replica is one of three voters and has caught up.
-    fn list_other_voters(&self) -> Option<[NodeId; 2]> {
+    /// `None` unless this replica is one of three or five voters and has caught up.
+    fn list_other_voters(&self) -> Option<Vec<NodeId>> {
         let voters = &self.get_newest_membership().voters;
-        let others: Vec<_> = voters.iter().copied().filter(|&voter| voter != self.get_node()).collect();
-        others.try_into().ok().filter(|_| voters.len() == 3 && self.is_caught_up())
+        let is_restrictable = matches!(voters.len(), 3 | 5) && voters.contains(&self.get_node()) && self.is_caught_up();
+        is_restrictable.then(|| voters.iter().copied().filter(|&voter| voter != self.get_node()).collect())
     }
 
-    /// The voter to restrict this replica to, if the other has been silent for long enough.
-    fn find_partner(&self, context: &Context) -> Option<NodeId> {
+    /// The voters to restrict this replica to, if it is a bare majority with them and the others have been silent for long enough.
+    fn find_partners(&self, context: &Context) -> Option<Partners> {
         let config = &context.config;
         let timeout_ticks = if context.stop_tick.is_some() { 0 } else { config.restriction_delay_ticks };
-        let is_silent = |voter: NodeId| {
-            let last_tick = self.last_message_ticks.get(&voter).copied().unwrap_or(self.presence.start_tick);
-            context.tick - last_tick > timeout_ticks.max(config.get_liveness_ticks())
-        };
+        let is_silent =
+            |voter| self.count_silent_ticks(context, voter) > timeout_ticks.max(config.get_liveness_ticks());
         let is_available =
             |voter| self.find_recent_peer_heartbeat(context, voter).is_some_and(|presence| !presence.is_stopping);
-        // A registration lets the partner alone confirm this replica's history.
-        let [first, second] = self.list_other_voters().filter(|_| self.is_history_confirmed())?;
-        let mut pairs = [(first, second), (second, first)].into_iter();
-        pairs.find(|&(partner, absent)| is_available(partner) && is_silent(absent)).map(|(partner, _)| partner)
+        // A registration lets the partners alone confirm this replica's history.
+        let voters = self.list_other_voters().filter(|_| self.is_history_confirmed())?;
+        let nodes: BTreeSet<_> = voters.iter().copied().filter(|&voter| !is_silent(voter)).collect();
+        (2 * nodes.len() == voters.len() && nodes.iter().all(|&voter| is_available(voter)))
+            .then(|| Partners { membership_index: self.get_newest_membership().index, nodes })
     }
 
     /// Returns whether the restriction has changed.
@@ -147,38 +157,33 @@ impl Replica {
         let membership = self.get_reported_membership();
         let next = match own {
             None if membership.index > self.get_newest_membership().index => None,
-            None => self.find_partner(context).map(|partner| Restriction {
-                partner,
-                membership_index: membership.index,
-                is_releasing: false,
-            }),
-            Some(restriction) if membership.index > restriction.membership_index => None,
+            None => self.find_partners(context).map(|partners| Restriction { partners, is_releasing: false }),
+            Some(restriction) if membership.index > restriction.partners.membership_index => None,
             Some(restriction) if restriction.is_releasing => {
-                own.filter(|_| !self.is_request_granted(restriction.partner))
+                own.filter(|_| !self.is_request_granted(&restriction.partners)).cloned()
             }
-            Some(restriction @ Restriction { partner, .. }) => {
-                let is_back = |voter: &NodeId| *voter != partner && self.is_member_live(context, *voter);
-                let is_partner_stopping =
-                    self.presence.received.get(&partner).is_some_and(|(presence, _)| presence.is_stopping);
-                Some(Restriction {
-                    is_releasing: is_partner_stopping || membership.voters.iter().any(is_back),
-                    ..restriction
-                })
+            Some(Restriction { partners, .. }) => {
+                let is_back = |voter: &NodeId| !partners.nodes.contains(voter) && self.is_member_live(context, *voter);
+                let is_stopping =
+                    |partner| self.presence.received.get(partner).is_some_and(|(presence, _)| presence.is_stopping);
+                let is_releasing = partners.nodes.iter().any(is_stopping) || membership.voters.iter().any(is_back);
+                Some(Restriction { partners: partners.clone(), is_releasing })
             }
         };
-        if next != own {
+        let has_changed = next.as_ref() != own;
+        if has_changed {
             tracing::debug!(group = %self.group, restriction = ?next, "the quorum restriction changed");
             self.raft.mut_store().record.restrictions.set_own(next);
             self.presence.requirement = None;
             self.write_record(context);
         }
-        next != own
+        has_changed
     }
 
-    /// `partner` has reported a registration of this node in the membership at `membership_index`.
-    pub(super) fn adopt_restriction(&mut self, partner: NodeId, membership_index: u64) {
-        let restriction = Restriction { partner, membership_index, is_releasing: false };
-        self.raft.mut_store().record.restrictions.set_own(Some(restriction));
+    /// Part of the verification. `partners` may hold registrations of this node.
+    pub(super) fn adopt_restriction(&mut self, partners: Option<Partners>) {
+        let restriction = partners.map(|partners| Restriction { partners, is_releasing: false });
+        self.raft.mut_store().record.restrictions.set_own(restriction);
     }
 
     /// Called at every heartbeat.
@@ -189,39 +194,40 @@ impl Replica {
         }
     }
 
-    fn create_request(&mut self) -> Option<(NodeId, RestrictionRequest)> {
-        let Restriction { partner, membership_index, is_releasing } = self.get_restrictions().get_own()?;
+    fn create_request(&mut self) -> Option<RestrictionRequest> {
+        let Restriction { partners, is_releasing } = self.get_restrictions().get_own()?.clone();
         // The floor covers what earlier incarnations acknowledged.
         let (term, position) = (self.raft.raft.term, self.get_last_position().max(self.get_vote_floor()?));
-        let requirement = *self.presence.requirement.get_or_insert(Requirement { membership_index, term, position });
+        let requirement = self.presence.requirement.get_or_insert(Requirement { partners, term, position }).clone();
         let sequence = self.get_restrictions().get_sequence();
-        Some((partner, RestrictionRequest { sequence, requirement: Some(requirement).filter(|_| !is_releasing) }))
+        Some(RestrictionRequest { sequence, requirement: Some(requirement).filter(|_| !is_releasing) })
     }
 
     fn send_peer_heartbeat(&mut self, context: &mut Context) {
         let (request, reaches_all_voters) = (self.create_request(), self.reaches_all_voters(context, self.get_node()));
         for member in self.get_reported_membership().list_nodes().filter(|&member| member != self.get_node()) {
-            let mut partners = request.map(|(partner, _)| partner).into_iter().chain(self.list_restricted_voters());
+            let is_partner = self.get_restrictions().get_own().is_some_and(|own| own.partners.nodes.contains(&member));
+            let is_history_confirmed = self.can_report_confirmed_history();
             let presence = PeerHeartbeat {
-                request: request.filter(|(partner, _)| *partner == member).map(|(_, request)| request),
+                request: request.clone().filter(|_| is_partner),
                 granted_sequence: self.get_restrictions().get_granted_sequence(member),
-                excludes_recipient: partners.any(|partner| partner != member),
+                excludes_recipient: self.list_known_partners().any(|partners| !partners.nodes.contains(&member)),
                 is_stopping: context.stop_tick.is_some(),
                 hears_recipient: self.find_recent_peer_heartbeat(context, member).is_some(),
                 reaches_all_voters,
-                is_history_confirmed: self.can_report_confirmed_history(),
+                is_history_confirmed,
                 state_hash: self.state_hash,
                 distance: self.create_latency_probe(context, member),
             };
             self.send_to_member(context, 0, member, MemberMessage::PeerHeartbeat(presence));
-            if self.is_history_confirmed() && !presence.is_history_confirmed {
+            if self.is_history_confirmed() && !is_history_confirmed {
                 self.send_to_member(context, 0, member, MemberMessage::OwnHistoryConfirmed);
             }
         }
     }
 
     pub(super) fn handle_peer_heartbeat(&mut self, context: &mut Context, from: NodeId, presence: PeerHeartbeat) {
-        self.presence.received.insert(from, (presence, context.tick));
+        self.presence.received.insert(from, (presence.clone(), context.tick));
         self.handle_latency_probe(context, from, presence.distance);
         if self.get_vote_floor().is_none() {
             return;
@@ -229,28 +235,36 @@ impl Replica {
         if presence.is_history_confirmed {
             self.record_confirmed_member(context, from, self.get_leader() == Some(from));
         }
-        let granted_request = presence.request.filter(|request| {
+        let node = self.get_node();
+        let is_grantable = |request: &RestrictionRequest| {
             request.sequence > self.get_restrictions().get_granted_sequence(from)
-                && request
-                    .requirement
-                    .is_none_or(|requirement| self.meets_requirement(requirement) && self.is_ensemble_within(from))
-        });
-        if let Some(request) = granted_request {
-            self.raft.mut_store().record.restrictions.grant_request(from, request);
+                && request.requirement.as_ref().is_none_or(|requirement| {
+                    self.meets_requirement(requirement) && self.is_ensemble_within(from, &requirement.partners)
+                })
+        };
+        let has_new_registrations = match presence.request {
+            Some(request) if is_grantable(&request) => {
+                self.raft.mut_store().record.restrictions.grant_request(node, from, request);
+                true
+            }
+            Some(_) => false,
+            None => self.raft.mut_store().record.restrictions.drop_stale_registration(from),
+        };
+        if has_new_registrations {
             self.write_record(context);
         }
         // A restriction starts only at a heartbeat. Its later steps do not wait for one.
         let has_changed = self.get_restrictions().get_own().is_some() && self.update_restriction(context);
-        if has_changed || granted_request.is_some() {
+        if has_changed || has_new_registrations {
             self.send_peer_heartbeat(context);
         }
     }
 
     /// Compares the record, not raft-rs's memory, because only the record's entries are written before the registration.
-    fn meets_requirement(&self, requirement: Requirement) -> bool {
+    fn meets_requirement(&self, requirement: &Requirement) -> bool {
         let record = &self.raft.store().record;
         self.is_caught_up()
-            && self.get_newest_membership().index == requirement.membership_index
+            && self.get_newest_membership().index == requirement.partners.membership_index
             && record.term >= requirement.term
             && record.get_last_position() >= requirement.position
     }

@@ -21,6 +21,7 @@ use super::collection::HeldRequest;
 use crate::node::Responder;
 use crate::node::context::Context;
 use crate::node::machine::Machine;
+use crate::node::restriction::Partners;
 
 /// More versions than a control group commits between a backup and its restore.
 pub(super) const MIN_SKIPPED_VERSION_COUNT: u64 = 1 << 24;
@@ -71,10 +72,20 @@ impl Replica {
         // A stale map costs no data, so one confirmed member is enough for the control group.
         let max_unconfirmed_count =
             if self.group.to_shard().is_some() { voters.len() / 2 } else { voters.len().max(1) - 1 };
-        // After a restriction, every quorum includes the partner.
+        // Every quorum has a member of each majority. If that is restricted, the quorum's leader is part of the majority too.
+        let is_majority_confirmed = |partners: &Partners| {
+            let is_restricted = |node: NodeId| {
+                if node == self.get_node() {
+                    self.get_restrictions().get_own().is_some_and(|own| own.partners == *partners)
+                } else {
+                    self.get_restrictions().is_restricted_to(node, partners)
+                }
+            };
+            let mut members = partners.nodes.iter().copied().chain([self.get_node()]);
+            members.clone().any(is_confirmed) && members.all(|node| is_confirmed(node) || is_restricted(node))
+        };
         voters.iter().filter(|&&voter| !is_confirmed(voter)).count() <= max_unconfirmed_count
-            || self.get_restriction_status().is_some_and(|restriction| is_confirmed(restriction.partner))
-            || (self.is_history_confirmed() && self.list_restricted_voters().next().is_some())
+            || self.list_known_partners().any(is_majority_confirmed)
     }
 
     /// With `is_group_confirmed`, `member` leads and has no doubt.

@@ -100,6 +100,7 @@ impl ProcessCluster {
             zone: String::new(),
         });
         InitOptions {
+            replica_count: Default::default(),
             backup_retention: std::time::Duration::ZERO,
             await_restore: false,
             data_dir: self.get_data_directory(node_id),

@@ -4,17 +4,20 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{DefaultHasher, Hasher};
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use quirelog_format::{ClusterId, ShardId};
 use quirelog_protocol::codec::encode_message;
-use quirelog_protocol::control::{ClusterMap, ClusterSettings, ControlCommand, ControlRequest, NodeId, StoreInfo};
+use quirelog_protocol::control::{
+    ClusterMap, ClusterSettings, ControlCommand, ControlRequest, NodeId, ReplicaCount, StoreInfo,
+};
 use quirelog_protocol::envelope::{CommandBatch, RequestBody, ResponseBody};
 use quirelog_protocol::net::ConnectionId;
 use quirelog_protocol::shard::{Command, Rejection, Reply};
 use quirelog_store::memory::{DiskImage, MemoryDisk};
 use quirelog_store::node::{
     GroupMessage, Input, Job, LogWriter, MemberMessage, Node, NodeConfig, NodeStatus, PeerMessage, ReplicaStatus,
-    format_disks, get_request_group,
+    format_disks_with_backup, get_request_group,
 };
 use quirelog_store::storage::{DiskError, DiskResult, Disks, GroupId, LogWrite};
 
@@ -71,6 +74,7 @@ pub struct Cluster {
     /// `None` is the default.
     restriction_delay_ticks: Option<u64>,
     is_on_leader_path: bool,
+    replica_count: ReplicaCount,
     /// For the nodes that start from now on. Without it, no script needs to act as a serving process after a power loss.
     pub requires_bucket_check: bool,
     /// For the nodes that start from now on. `None` is the default.
@@ -131,9 +135,24 @@ impl Cluster {
         Self::start(Self { restriction_delay_ticks, is_on_leader_path: true, ..Self::default() }, node_count)
     }
 
+    pub fn create_with_five_replicas(node_count: u64, restriction_delay_ticks: Option<u64>) -> Self {
+        let cluster = Self { restriction_delay_ticks, replica_count: ReplicaCount::Five, ..Self::default() };
+        let mut cluster = Self::start(cluster, node_count);
+        let leader = cluster.find_leader(SHARD).unwrap();
+        cluster.wait_until(|cluster| cluster.get_replica(leader, SHARD).unwrap().ensemble.len() == 5);
+        cluster
+    }
+
+    pub fn create_five_on_leader_path(restriction_delay_ticks: Option<u64>) -> Self {
+        let replica_count = ReplicaCount::Five;
+        Self::start(Self { restriction_delay_ticks, replica_count, is_on_leader_path: true, ..Self::default() }, 5)
+    }
+
     fn start(mut cluster: Self, node_count: u64) -> Self {
         for node in 1..=node_count {
-            format_disks(&cluster.get_disk(node).to_disks(), NodeId(node), SETTINGS, list_founders(node_count))
+            let (disks, stores, replica_count) =
+                (cluster.get_disk(node).to_disks(), list_founders(node_count), cluster.replica_count);
+            format_disks_with_backup(&disks, NodeId(node), SETTINGS, stores, replica_count, Duration::ZERO, false)
                 .unwrap();
             cluster.start_node(node);
         }
@@ -350,15 +369,23 @@ impl Cluster {
         leaders.max_by_key(|(_, replica)| replica.term).map(|(node, _)| node)
     }
 
-    /// The shard's leader, then its followers in the order of the placement.
     pub fn get_roles(&mut self) -> [u64; 3] {
+        self.list_roles().try_into().unwrap()
+    }
+
+    pub fn get_five_roles(&mut self) -> [u64; 5] {
+        self.list_roles().try_into().unwrap()
+    }
+
+    /// The shard's leader, then its followers in the order of the placement.
+    fn list_roles(&mut self) -> Vec<u64> {
         let leader = self.find_leader(SHARD).unwrap();
         let followers = self.get_map(leader).shard_replicas[0]
             .clone()
             .into_iter()
             .map(|node| node.0)
             .filter(|&node| node != leader);
-        [leader].into_iter().chain(followers).collect::<Vec<_>>().try_into().unwrap()
+        [leader].into_iter().chain(followers).collect()
     }
 
     pub fn send_request(&mut self, node: u64, body: RequestBody) -> PendingResponse {

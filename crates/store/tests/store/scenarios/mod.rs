@@ -11,6 +11,7 @@ mod direct_load;
 mod disk_faults;
 mod disk_space;
 mod duplicate_nodes;
+mod five_replicas;
 mod garbage;
 mod lost_disks;
 mod membership;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::hash::Hasher;
 
 use quirelog_faults::{Defect, set_thread_defect};
-use quirelog_protocol::control::{ControlCommand, ControlRequest, NodeId};
+use quirelog_protocol::control::{ControlCommand, ControlRequest, NodeId, ReplicaCount};
 use quirelog_protocol::envelope::{RequestBody, ResponseBody};
 use quirelog_store::memory::DiskImage;
 use quirelog_store::node::Input;
@@ -49,11 +49,15 @@ fn toggle_node(nodes: &mut BTreeSet<u64>, node: u64) {
     }
 }
 
-/// Replicas move back once the supervisor hears from `node` again. The request is lost if there is no leader.
-fn move_replicas_away(cluster: &mut Cluster, node: u64) {
+/// The request is lost if there is no leader.
+fn send_change(cluster: &mut Cluster, command: ControlCommand) {
     let Some(leader) = cluster.find_leader(GroupId::CONTROL) else { return };
-    let command = ControlCommand::SetStoreLost { node: NodeId(node), is_lost: true };
     cluster.send_request(leader, RequestBody::Control(ControlRequest::Change(command)));
+}
+
+/// Replicas move back once the supervisor hears from `node` again.
+fn move_replicas_away(cluster: &mut Cluster, node: u64) {
+    send_change(cluster, ControlCommand::SetStoreLost { node: NodeId(node), is_lost: true });
 }
 
 fn run_random_faults(seed: u64, path: CommitPath) -> u64 {
@@ -130,6 +134,51 @@ fn run_faults_beside_absent_voter(seed: u64, path: CommitPath) -> u64 {
     assert_recovery(cluster, load, node_count)
 }
 
+/// Keeps two of five replicas cut off for much of the time, while the others crash, stop as planned and lose data. One node's disk
+/// goes back unnoticed. Either another node loses its disk too, or the replica count changes.
+fn run_faults_on_five_replicas(seed: u64, path: CommitPath) -> u64 {
+    let (node_count, changes_count) = (if seed.is_multiple_of(3) { 6 } else { 5 }, seed.is_multiple_of(2));
+    let mut cluster = Cluster::create_with_five_replicas(node_count, Some(20));
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let [restored_node, emptied_node] = [(); 2].map(|()| random.random_range(1..=node_count));
+    let (mut backups, mut load) = (vec![DiskImage::default()], path.create_load(&mut cluster, node_count, seed));
+    for _ in 0..12_000 {
+        let [node, other_node] = [(); 2].map(|()| random.random_range(1..=node_count));
+        let is_running = cluster.list_running_nodes().contains(&node);
+        match random.random_range(0..4_000) {
+            0..4 => cluster.kill_node(node),
+            4..7 => [node, other_node].into_iter().for_each(|node| cluster.cut_power(node)),
+            7 => (1..=node_count).for_each(|node| cluster.cut_power(node)),
+            8..10 => cluster.send_input(node, Input::PrepareStop),
+            10..18 => cluster.isolated_nodes = [node, other_node].into(),
+            18..22 => cluster.isolated_nodes.clear(),
+            22..30 => drop(cluster.partitioned_pairs.insert([node, other_node])),
+            30..32 => toggle_node(&mut cluster.stalled_logs, node),
+            32..42 => (cluster.stalled_logs, cluster.partitioned_pairs) = Default::default(),
+            42..52 => backups.push(cluster.copy_disk(restored_node)),
+            52..60 => {
+                cluster.isolated_nodes = [node, other_node].into();
+                cluster.cut_power(restored_node);
+                cluster.restore_node(restored_node, backups[random.random_range(0..backups.len())].clone());
+            }
+            60..64 if !changes_count => cluster.restore_node(emptied_node, DiskImage::default()),
+            60..72 if changes_count => {
+                let replica_count = if node.is_multiple_of(2) { ReplicaCount::Three } else { ReplicaCount::Five };
+                send_change(&mut cluster, ControlCommand::SetReplicaCount(replica_count));
+            }
+            72..76 if node_count > 5 => move_replicas_away(&mut cluster, node),
+            100..300 if !is_running => cluster.start_node(node),
+            300..400 if cluster.get_node_status(node).is_some_and(|status| status.is_prepared_to_stop) => {
+                cluster.cut_power(node);
+            }
+            2_000.. => cluster.advance_clock(),
+            _ => {}
+        }
+        run_round_under_load(&mut cluster, &mut load);
+    }
+    assert_recovery(cluster, load, node_count)
+}
+
 fn run_round_under_load(cluster: &mut Cluster, load: &mut Load) {
     let pending = match load {
         Load::Leader(pending) => pending,
@@ -186,6 +235,21 @@ fn random_faults_while_two_voters_grow_to_three_lose_no_acknowledged_record() {
 #[test]
 fn random_faults_beside_an_absent_voter_lose_no_acknowledged_record() {
     assert_all_seeds_pass(run_faults_beside_absent_voter);
+}
+
+#[test]
+fn random_faults_on_five_replicas_lose_no_acknowledged_record() {
+    assert_all_seeds_pass(run_faults_on_five_replicas);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn random_faults_on_five_replicas_detect_trust_in_a_rebooted_disk() {
+    set_thread_defect(Some(Defect::TrustRebootedDisk));
+    assert!(
+        (0..100)
+            .any(|seed| std::panic::catch_unwind(|| run_faults_on_five_replicas(seed, CommitPath::Leader)).is_err())
+    );
 }
 
 #[test]

@@ -21,8 +21,8 @@ fn get_restriction(cluster: &Cluster, node: u64) -> Option<RestrictionStatus> {
 
 #[track_caller]
 fn wait_until_restricted(cluster: &mut Cluster, node: u64, partner: u64) {
-    let expected = RestrictionStatus { partner: NodeId(partner), is_registered: true };
-    cluster.wait_until(|cluster| get_restriction(cluster, node) == Some(expected));
+    let expected = RestrictionStatus { partners: [NodeId(partner)].into(), is_registered: true };
+    cluster.wait_until(|cluster| get_restriction(cluster, node).as_ref() == Some(&expected));
 }
 
 #[test]
@@ -172,7 +172,7 @@ fn partner_registers_nothing_until_it_holds_what_the_other_two_committed() {
     cluster.run_ticks(LONG_WAIT_TICKS);
     assert_eq!(
         get_restriction(&cluster, node),
-        Some(RestrictionStatus { partner: NodeId(partner), is_registered: false })
+        Some(RestrictionStatus { partners: [NodeId(partner)].into(), is_registered: false })
     );
     cluster.cut_power(node);
     cluster.restore_node(node, backup);

@@ -1,13 +1,14 @@
-//! The direct commit protocol for one epoch of one session on three replicas.
+//! The direct commit protocol for one epoch of one session on three or five replicas.
 //!
 //! Raft is abstracted to its guarantees: there is one committed log, the leader has applied all of it, each replica
 //! has applied a prefix, and a change of leader drops the proposals that are not committed. Any record that the owner
 //! has sent can reach any replica at any later time, or never. An acknowledgement counts from the moment that it is
 //! sent and for ever, which is the worst case for every property.
 
+use quirelog_store::node::census::{Census, MemberStatus};
 use stateright::{Model, Property};
 
-const REPLICA_COUNT: usize = 3;
+const MAX_NODE_COUNT: usize = 5;
 /// A bit for each node, or for each LSN.
 type BitSet = u8;
 
@@ -30,6 +31,8 @@ pub enum Defect {
     ConfirmSealedEpoch,
     /// The leader opens an ensemble without closing the previous one.
     SkipEnsembleClose,
+    /// A quorum is a majority of the ensemble's members, also if two of five replicas are not among them.
+    MajorityOfEnsemble,
 }
 
 /// How often each fault may happen in one behaviour.
@@ -38,14 +41,19 @@ pub struct FaultCounts {
     pub restarts: u8,
     /// A start on an intact disk that the replica cannot prove intact.
     pub reboots: u8,
-    /// A start on an old or empty disk. The protocol tolerates one in each ensemble.
-    pub disk_losses: u8,
+    /// Of all machines at once.
+    pub power_losses: u8,
+    /// A start on an old disk, without evidence of that.
+    pub old_disks: u8,
+    pub empty_disks: u8,
     pub leader_changes: u8,
     pub ensemble_changes: u8,
 }
 
 #[derive(Clone, Debug)]
 pub struct Protocol {
+    /// The number of replicas at the start, and after a change of the ensemble.
+    pub replica_counts: [usize; 2],
     pub record_count: u8,
     pub faults: FaultCounts,
     /// Whether a query by the owner and a snapshot by another process run beside the commits.
@@ -57,17 +65,10 @@ pub struct Protocol {
 struct Ensemble {
     id: u8,
     /// The buffer id of each member.
-    members: [Option<u8>; REPLICA_COUNT],
-}
-
-impl Ensemble {
-    fn count_members(&self) -> u32 {
-        self.members.iter().flatten().count() as u32
-    }
-
-    fn get_quorum(&self) -> u32 {
-        self.count_members() / 2 + 1
-    }
+    members: [Option<u8>; MAX_NODE_COUNT],
+    vote_count: u8,
+    /// How many of its members may be absent or rolled back, according to the guarantees.
+    tolerance: u8,
 }
 
 /// The shard's state after a prefix of the log.
@@ -88,12 +89,16 @@ enum Entry {
     Pin,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Replica {
     applied_index: u8,
     /// After a restart, the replica acknowledges nothing until it has applied this index.
     replay_index: u8,
     buffer_id: u8,
+    /// The first buffer id after the last loss of which there is evidence.
+    lineage_start: u8,
+    /// Likewise for any loss. No rule reads it: it only bounds the faults.
+    history_start: u8,
     records: BitSet,
 }
 
@@ -102,7 +107,8 @@ struct Replica {
 struct Collection {
     start_index: u8,
     includes_pin: bool,
-    buffer_ids: [Option<u8>; REPLICA_COUNT],
+    statuses: [MemberStatus; MAX_NODE_COUNT],
+    rolled_back_count: u8,
     records: BitSet,
 }
 
@@ -122,7 +128,7 @@ pub struct State {
     log: Vec<Shard>,
     proposals: Vec<Entry>,
     collection: Option<Collection>,
-    replicas: [Replica; REPLICA_COUNT],
+    replicas: [Replica; MAX_NODE_COUNT],
     /// By LSN and ensemble id: the replicas that have acknowledged. Forgotten once the record is acknowledged.
     acknowledgements: [[BitSet; MAX_ENSEMBLE_COUNT]; MAX_RECORD_COUNT + 1],
     acknowledged_lsn: u8,
@@ -158,9 +164,11 @@ pub enum Action {
         applied_index: u8,
     },
     Reboot(usize),
+    LosePower,
     LoseDisk {
         node: usize,
         applied_index: u8,
+        is_empty: bool,
     },
     ConfirmEpoch(usize),
     StartPin,
@@ -180,6 +188,34 @@ impl State {
         change(&mut shard);
         if shard != self.get_shard() {
             self.log.push(shard);
+        }
+    }
+
+    /// No rule tells the first `node_count` nodes apart, so this makes most symmetric states equal.
+    fn sort_nodes(&mut self, node_count: usize) {
+        let mut order: [usize; MAX_NODE_COUNT] = std::array::from_fn(|node| node);
+        order[..node_count].sort_by_key(|&node| {
+            let votes = self.acknowledgements.iter().flatten().chain(&self.confirmations);
+            (
+                self.replicas[node],
+                self.get_shard().ensemble.members[node],
+                self.collection.map(|collection| collection.statuses[node]),
+                votes.fold(0u32, |bits, voters| bits << 1 | u32::from(voters >> node & 1)),
+            )
+        });
+        self.replicas = order.map(|node| self.replicas[node]);
+        let proposed_ensembles = self.proposals.iter_mut().filter_map(|entry| match entry {
+            Entry::OpenEnsemble(ensemble) => Some(ensemble),
+            _ => None,
+        });
+        for ensemble in self.log.iter_mut().map(|shard| &mut shard.ensemble).chain(proposed_ensembles) {
+            ensemble.members = order.map(|node| ensemble.members[node]);
+        }
+        if let Some(collection) = &mut self.collection {
+            collection.statuses = order.map(|node| collection.statuses[node]);
+        }
+        for voters in self.acknowledgements.iter_mut().flatten().chain(&mut self.confirmations) {
+            *voters = (0..).zip(order).map(|(bit, node)| (*voters >> node & 1) << bit).sum();
         }
     }
 
@@ -207,7 +243,7 @@ impl Protocol {
     fn add_vote(&self, votes: &mut [BitSet; MAX_ENSEMBLE_COUNT], ensemble: Ensemble, node: usize) -> bool {
         let voters = &mut votes[if self.has_defect(Defect::MixEnsembles) { 0 } else { usize::from(ensemble.id) }];
         *voters |= 1 << node;
-        voters.count_ones() >= ensemble.get_quorum()
+        voters.count_ones() >= u32::from(ensemble.vote_count)
     }
 
     fn receive_record(&self, state: &mut State, node: usize, lsn: u8) {
@@ -235,20 +271,54 @@ impl Protocol {
             || self.has_defect(Defect::ReportBeforeSeal);
         // A replica that is no longer the member that the ensemble names acknowledges nothing in it.
         let may_report = has_applied_seal || shard.ensemble.members[node] != Some(replica.buffer_id);
-        (may_report && collection.buffer_ids[node].is_none()).then(|| {
-            collection.buffer_ids[node] = Some(replica.buffer_id);
+        let member_buffer = shard.ensemble.members[node]?;
+        (may_report && collection.statuses[node] == MemberStatus::Absent).then(|| {
+            collection.statuses[node] = match replica {
+                Replica { buffer_id, .. } if buffer_id == member_buffer => MemberStatus::Intact,
+                Replica { lineage_start, .. } if lineage_start <= member_buffer => MemberStatus::Unproven,
+                _ => MemberStatus::Lost,
+            };
+            collection.rolled_back_count += u8::from(replica.history_start > member_buffer);
             collection.records |= replica.records;
         })
+    }
+
+    fn create_ensemble(&self, id: u8, members: BitSet, replicas: &[Replica]) -> Ensemble {
+        let replica_count = self.replica_counts[usize::from(id > 0)] as u8;
+        let base_count =
+            if self.has_defect(Defect::MajorityOfEnsemble) { members.count_ones() as u8 } else { replica_count };
+        let get_member = |node: usize| (members & 1 << node != 0).then_some(replicas[node].buffer_id);
+        Ensemble {
+            id,
+            members: std::array::from_fn(get_member),
+            vote_count: base_count / 2 + 1,
+            tolerance: replica_count / 2,
+        }
+    }
+
+    /// The members that an ensemble may have after a change.
+    fn list_member_sets(&self) -> impl Iterator<Item = BitSet> {
+        let member_counts = self.replica_counts[1] / 2 + 1..=self.replica_counts[1];
+        (0..1 << self.count_nodes())
+            .filter(move |members: &BitSet| member_counts.contains(&(members.count_ones() as usize)))
+    }
+
+    fn count_nodes(&self) -> usize {
+        self.replica_counts[0].max(self.replica_counts[1])
     }
 
     fn finish_collection(&self, state: &mut State, members: BitSet) -> Option<()> {
         let collection = state.collection.take()?;
         let shard = state.log[usize::from(collection.start_index)];
-        let reports =
-            || shard.ensemble.members.iter().zip(collection.buffer_ids).filter(|(member, _)| member.is_some());
-        let intact_count = reports().filter(|(member, buffer_id)| *member == buffer_id).count() as u32;
-        let has_enough_reports = intact_count + shard.ensemble.get_quorum() > shard.ensemble.count_members()
-            || reports().all(|(_, buffer_id)| buffer_id.is_some());
+        let members_and_statuses = shard.ensemble.members.iter().zip(collection.statuses);
+        let statuses = members_and_statuses.filter_map(|(member, status)| member.map(|_| status));
+        let census = Census::new(shard.ensemble.vote_count.into(), statuses.clone());
+        let absent_count = statuses.filter(|status| *status == MemberStatus::Absent).count() as u8;
+        // A single loss is safe whatever else fails.
+        let is_within_tolerance = collection.rolled_back_count <= 1
+            || absent_count + collection.rolled_back_count <= shard.ensemble.tolerance;
+        let has_enough_reports =
+            census.has_intact_member_in_each_quorum() || (census.covers_each_quorum() && is_within_tolerance);
         let opens_ensemble = shard.is_ensemble_closing
             || (self.has_defect(Defect::SkipEnsembleClose) && usize::from(shard.ensemble.id) + 1 < MAX_ENSEMBLE_COUNT);
         if !has_enough_reports || (members != 0) != opens_ensemble {
@@ -258,8 +328,7 @@ impl Protocol {
         state.proposals.extend(lsns.map(Entry::Record));
         state.proposals.extend((shard.is_sealed && !shard.has_ended).then_some(Entry::EndEpoch));
         if opens_ensemble {
-            let get_member = |node: usize| (members & 1 << node != 0).then_some(state.replicas[node].buffer_id);
-            let ensemble = Ensemble { id: shard.ensemble.id + 1, members: std::array::from_fn(get_member) };
+            let ensemble = self.create_ensemble(shard.ensemble.id + 1, members, &state.replicas);
             state.proposals.push(Entry::OpenEnsemble(ensemble));
         }
         state.proposals.extend(collection.includes_pin.then_some(Entry::Pin));
@@ -291,12 +360,13 @@ impl Model for Protocol {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let ensemble = Ensemble { id: 0, members: [Some(0); REPLICA_COUNT] };
+        let replicas = <[Replica; MAX_NODE_COUNT]>::default();
+        let ensemble = self.create_ensemble(0, (1 << self.replica_counts[0]) - 1, &replicas);
         vec![State {
             log: vec![Shard { lsn: 0, is_sealed: false, has_ended: false, ensemble, is_ensemble_closing: false }],
             proposals: Vec::new(),
             collection: None,
-            replicas: Default::default(),
+            replicas,
             acknowledgements: Default::default(),
             acknowledged_lsn: 0,
             confirmations: Default::default(),
@@ -310,7 +380,7 @@ impl Model for Protocol {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let (shard, faults) = (state.get_shard(), state.remaining_faults);
         let mut offer = |is_enabled: bool, action| actions.extend(is_enabled.then_some(action));
-        for (node, replica) in state.replicas.iter().enumerate() {
+        for (node, replica) in state.replicas.iter().enumerate().take(self.count_nodes()) {
             (1..=self.record_count).for_each(|lsn| offer(true, Action::ReceiveRecord { node, lsn }));
             offer(replica.applied_index < state.get_last_index(), Action::ApplyEntry(node));
             offer(state.collection.is_some(), Action::Report(node));
@@ -318,11 +388,15 @@ impl Model for Protocol {
             offer(faults.reboots > 0, Action::Reboot(node));
             for applied_index in 0..=replica.applied_index {
                 offer(faults.restarts > 0, Action::Restart { node, applied_index });
-                offer(faults.disk_losses > 0, Action::LoseDisk { node, applied_index });
+                offer(faults.old_disks > 0, Action::LoseDisk { node, applied_index, is_empty: false });
             }
+            offer(faults.empty_disks > 0, Action::LoseDisk { node, applied_index: 0, is_empty: true });
         }
+        offer(faults.power_losses > 0, Action::LosePower);
         offer(shard.lsn < self.record_count, Action::CommitRecord);
-        offer(!shard.is_sealed, Action::Seal);
+        // With five nodes, a takeover during a change of the ensemble has too many states.
+        let has_pending_change = faults.ensemble_changes > 0 || shard.is_ensemble_closing;
+        offer(!shard.is_sealed && (self.count_nodes() == 3 || !has_pending_change), Action::Seal);
         offer(faults.ensemble_changes > 0 && !shard.is_ensemble_closing, Action::CloseEnsemble);
         // Any other collection only proposes records, which `CommitRecord` covers.
         let is_collection_due = (shard.is_sealed && !shard.has_ended)
@@ -330,8 +404,12 @@ impl Model for Protocol {
             || matches!(state.pin, Pin::Waiting { .. })
             || self.has_defect(Defect::SkipEnsembleClose);
         offer(is_collection_due && state.collection.is_none() && state.proposals.is_empty(), Action::StartCollection);
-        for members in [0, 0b011, 0b101, 0b110, 0b111] {
-            offer(state.collection.is_some(), Action::FinishCollection { members });
+        let may_open_ensemble = shard.is_ensemble_closing || self.has_defect(Defect::SkipEnsembleClose);
+        for members in [0].into_iter().chain(self.list_member_sets()) {
+            offer(
+                state.collection.is_some() && (members == 0 || may_open_ensemble),
+                Action::FinishCollection { members },
+            );
         }
         offer(!state.proposals.is_empty(), Action::CommitProposal);
         offer(faults.leader_changes > 0, Action::ChangeLeader);
@@ -359,7 +437,9 @@ impl Model for Protocol {
             }
             Action::StartCollection => {
                 let (start_index, includes_pin) = (state.get_last_index(), matches!(state.pin, Pin::Waiting { .. }));
-                state.collection = Some(Collection { start_index, includes_pin, buffer_ids: [None; 3], records: 0 });
+                let statuses = [MemberStatus::Absent; MAX_NODE_COUNT];
+                state.collection =
+                    Some(Collection { start_index, includes_pin, statuses, rolled_back_count: 0, records: 0 });
             }
             Action::Report(node) => self.report(&mut state, node)?,
             Action::FinishCollection { members } => self.finish_collection(&mut state, members)?,
@@ -378,11 +458,19 @@ impl Model for Protocol {
                 state.remaining_faults.reboots -= 1;
                 self.replace_buffer_id(&mut state.replicas[node]);
             }
-            Action::LoseDisk { node, applied_index } => {
-                state.remaining_faults.disk_losses -= 1;
+            Action::LosePower => {
+                state.remaining_faults.power_losses -= 1;
+                (state.collection, state.proposals) = (None, Vec::new());
+                state.replicas[..self.count_nodes()].iter_mut().for_each(|replica| self.replace_buffer_id(replica));
+            }
+            Action::LoseDisk { node, applied_index, is_empty } => {
+                let faults = &mut state.remaining_faults;
+                *(if is_empty { &mut faults.empty_disks } else { &mut faults.old_disks }) -= 1;
                 let replica = &mut state.replicas[node];
-                *replica = Replica { applied_index, buffer_id: replica.buffer_id, ..Default::default() };
                 self.replace_buffer_id(replica);
+                let lineage_start = if is_empty { replica.buffer_id } else { replica.lineage_start };
+                let (buffer_id, history_start) = (replica.buffer_id, replica.buffer_id);
+                *replica = Replica { applied_index, buffer_id, lineage_start, history_start, ..Default::default() };
             }
             Action::ConfirmEpoch(node) => {
                 let shard = self.find_open_ensemble(&state, node)?;
@@ -395,6 +483,7 @@ impl Model for Protocol {
                 state.proposals.extend(self.has_defect(Defect::PinWithoutCollection).then_some(Entry::Pin));
             }
         }
+        state.sort_nodes(self.count_nodes());
         Some(state)
     }
 
