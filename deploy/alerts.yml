@@ -16,6 +16,16 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations: { summary: "{{ $value }} replicas on {{ $labels.instance }} have no leader" }
+      - alert: StoreNodeAwaited
+        expr: quirelog_store_waiting_replicas > 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "{{ $value }} groups on {{ $labels.instance }} wait for store node {{ $labels.awaited_node }}" }
+      - alert: GroupsUnavailable
+        expr: quirelog_unavailable_groups > 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "{{ $value }} shards, or the control group, do not answer {{ $labels.instance }}" }
       - alert: QuorumLost
         expr: quirelog_store_lost_quorums > 0
         for: 30s

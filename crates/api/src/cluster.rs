@@ -37,6 +37,29 @@ pub struct ClusterStatus {
     pub backup: BackupStatus,
     pub shards: Vec<ShardStatus>,
     pub unavailable_shards: Vec<u16>,
+    /// The control group and then the shards, according to the store nodes that answered.
+    pub groups: Vec<GroupStatus>,
+}
+
+/// Store nodes are given by name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct GroupStatus {
+    /// Null for the control group.
+    pub shard: Option<u16>,
+    pub leader: Option<String>,
+    pub voters: Vec<String>,
+    /// Whether the group has a leader, and no replica is being added or removed.
+    pub is_placed: bool,
+    /// Why the group has no leader, or opens no session.
+    pub wait_cause: Option<String>,
+    /// The silent nodes whose return, on any disk, may end that wait.
+    pub awaited_nodes: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct BucketCheckReply {
+    /// The shards that still do not answer.
+    pub unavailable_shards: Vec<u16>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -167,6 +190,16 @@ pub struct SequenceReply {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct HealthReply {
-    /// `ok` for a health check, and `ready` for a readiness check.
+    /// Always `ok`.
     pub status: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ReadinessReply {
+    /// `ready`, or `degraded` if the process can serve only some shards, or lacks the control group.
+    pub status: String,
+    /// The shards that have not answered this process for 3 s.
+    pub unavailable_shards: Vec<u16>,
+    /// Without it, the slots of a process that fails do not move.
+    pub is_control_group_available: bool,
 }

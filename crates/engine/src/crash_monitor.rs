@@ -139,7 +139,7 @@ impl CrashMonitor {
                 changed.await;
             }
         };
-        if !is_known() {
+        if !is_known() && self.engine.upgrade().is_some_and(|engine| engine.membership.is_control_group_available()) {
             _ = Box::pin(timeout(CONTROL_TIMEOUT, wait)).await;
         }
     }

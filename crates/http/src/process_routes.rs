@@ -19,11 +19,9 @@ use crate::route::Route;
 pub fn serve_probe(route: Route, service: Result<&SessionService>) -> Result<Option<Response>> {
     Ok(Some(match route {
         Route::CheckHealth => build_json_response(&HealthReply { status: "ok".into() }),
-        Route::CheckReadiness => {
-            service?.check_readiness()?;
-            build_json_response(&HealthReply { status: "ready".into() })
-        }
+        Route::CheckReadiness => build_json_response(&service?.check_readiness()?),
         Route::GetMetrics => {
+            let _ = service.map(SessionService::describe_availability);
             let mut response = Response::new(quirelog_process::install_metrics().render().into());
             response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("text/plain; version=0.0.4"));
             response
@@ -68,6 +66,7 @@ pub async fn dispatch_request(
         Route::ConfigureBackup => {
             build_json_response(&service.configure_backup(grant, sequence, parse_json(body)?).await?)
         }
+        Route::SkipBucketCheck => build_json_response(&service.skip_bucket_check(grant).await?),
         Route::ReleaseWorkflows => build_json_response(&service.release_workflows(grant).await?),
         Route::GetStore => build_json_response(&service.get_store_status(grant, &decode_name()?).await?),
         Route::AddStore => {

@@ -103,6 +103,7 @@ declare_routes! {
     SetClusterVersion: PUT "/v1/cluster/version";
     ConfigureBackup: PUT "/v1/cluster/backup";
     ReleaseWorkflows: POST "/v1/cluster/release_workflows";
+    SkipBucketCheck: POST "/v1/cluster/skip_bucket_check";
     GetStore: GET "/v1/cluster/stores/{name}";
     AddStore: PUT "/v1/cluster/stores/{name}";
     DrainStore: POST "/v1/cluster/stores/{name}/drain";

@@ -44,6 +44,8 @@ pub enum ControlRequest {
     ReportBucketAccess { server: ServerId, access: BucketAccess },
     /// Replies `CrashStates`, from the leader's applied state.
     ListCrashStates,
+    /// Replies `ReplicaState`. Any replica answers, also without a leader, and `StoreClient` returns the newest answer.
+    ReadReplica,
 }
 
 /// A serving process's latest checks of the bucket that all had the same result. An age counts from the check's start.
@@ -189,6 +191,16 @@ pub enum ControlReply {
         /// Whether the last process to be lost reported a crash without naming the code.
         has_unattributed_crash: bool,
     },
+    ReplicaState(ControlReplicaState),
+}
+
+/// What a serving process needs to start, as one replica of the control group has applied it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControlReplicaState {
+    pub log_index: u64,
+    pub map_version: u64,
+    pub identity: Option<ClusterIdentity>,
+    pub location: Option<RecordedLocation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

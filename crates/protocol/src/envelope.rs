@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::command_batch::CommandBatch;
 use crate::control::{ClusterMap, ControlReply, ControlRequest, NodeId, ServerId};
+use crate::replica_summary::ReplicaSummary;
 use crate::shard::{KnownHistory, Ownership, Query, Rejection, Reply, Votes};
 
 /// A Raft group.
@@ -50,8 +51,8 @@ pub enum RequestBody {
     GetMap,
     /// Answered by the listener with `Time`, or with `Done` in a simulation. It never reaches a `ConnectionHandler`.
     Ping,
-    /// Answered by any node with `ReplicaCount`, or with `Failed` while it starts.
-    CountReplicas,
+    /// Answered by any node with `Replicas`, or with `Failed` while it starts.
+    ListReplicas,
     /// A connection's first request, which asks the listener to connect it to this other node. After `Done`, every
     /// frame goes to that node and comes from it. Any other answer is a failure.
     Relay(NodeId),
@@ -108,4 +109,5 @@ pub enum ResponseBody {
     },
     /// The options with which `init-store` formatted the node. `None` if it joined later, or predates their record.
     FoundingOptions(Option<String>),
+    Replicas(Vec<ReplicaSummary>),
 }

@@ -11,6 +11,7 @@ pub mod heartbeat;
 mod map_update;
 pub mod migration_catalog;
 pub mod net;
+pub mod replica_summary;
 pub mod shard;
 mod store;
 pub mod version;

@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 use quirelog_format::ShardId;
 
 use crate::control::{ControlReply, ControlRequest, NodeId};
+use crate::replica_summary::ReplicaSummary;
 use crate::shard::{Command, KnownHistory, Query, Receipt, Rejection, Reply};
 
 pub type StoreFuture<T> = BoxFuture<'static, Result<T, StoreError>>;
@@ -76,9 +77,9 @@ pub trait Store: Send + Sync + 'static {
     /// would hide the survivor of a forced recovery.
     fn fetch_map_version(&self, node: NodeId, address: String) -> StoreFuture<u64>;
 
-    /// Asks store node `node` at `address` how many replicas it holds. The map has only the intended placement, which a
+    /// Asks store node `node` at `address` which replicas it holds. The map has only the intended placement, which a
     /// drain changes before any data has moved. The default is for a store without nodes.
-    fn count_replicas(&self, _node: NodeId, address: String) -> StoreFuture<u32> {
+    fn list_replicas(&self, _node: NodeId, address: String) -> StoreFuture<Vec<ReplicaSummary>> {
         Box::pin(std::future::ready(Err(StoreError::Unavailable(format!("no store node is at {address}")))))
     }
 }

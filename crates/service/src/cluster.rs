@@ -5,7 +5,7 @@
 use quirelog_api::EmptyReply;
 use quirelog_api::backup::{BackupSettings, BackupStatus};
 use quirelog_api::cluster::{
-    ClusterDescription, ClusterVersion, HotBudget, NewStore, Replication, SequenceReply, StoreStatus,
+    BucketCheckReply, ClusterDescription, ClusterVersion, HotBudget, NewStore, Replication, SequenceReply, StoreStatus,
 };
 use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, Result};
@@ -79,12 +79,19 @@ impl SessionService {
         Ok(EmptyReply {})
     }
 
+    /// Unlike a change, it cannot wait for the shards, since they are what it resumes.
+    pub async fn skip_bucket_check(&self, grant: &Grant) -> Result<BucketCheckReply> {
+        grant.check_access(Operation::SkipBucketCheck.get_access())?;
+        let shards = self.engine.rollback_detector.skip_bucket_checks().await;
+        Ok(BucketCheckReply { unavailable_shards: shards.into_iter().map(|shard| shard.0).collect() })
+    }
+
     pub async fn get_store_status(&self, grant: &Grant, name: &str) -> Result<StoreStatus> {
         grant.check_access(Operation::GetStore.get_access())?;
         let node = find_store(&self.engine, name)?;
         let address = self.engine.membership.get_routes().map.stores.get(&node).map(|info| info.address.clone());
         let address = address.ok_or_else(|| Error::not_found(format!("store node {name:?} was removed")))?;
-        let held_replica_count = self.engine.store.count_replicas(node, address).await?.into();
+        let held_replica_count = self.engine.store.list_replicas(node, address).await?.len() as u64;
         Ok(StoreStatus { name: name.into(), held_replica_count })
     }
 

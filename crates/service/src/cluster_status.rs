@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use futures::future::{join, join_all, join3};
+use futures::future::{join, join_all, join4};
 use quirelog_api::cluster::{
-    ClusterDescription, ClusterStatus, Node, ServerNode, ServerProbe, ShardStatus, StoreNode, StoreProbe,
+    ClusterDescription, ClusterStatus, GroupStatus, Node, ServerNode, ServerProbe, ShardStatus, StoreNode, StoreProbe,
 };
 use quirelog_engine::Engine;
 use quirelog_engine::error::Result;
@@ -14,6 +14,7 @@ use quirelog_protocol::shard::{Query, Reply, ShardUsage};
 use tokio::time::timeout;
 
 use crate::authorization::Grant;
+use crate::group_status::describe_groups;
 use crate::operation::Operation;
 use crate::service::SessionService;
 
@@ -27,7 +28,8 @@ impl SessionService {
         let engine = &*self.engine;
         let map = engine.membership.get_routes().map.clone();
         let queries = join_all(engine.list_shards().map(|shard| fetch_usage(engine, shard)));
-        let (usages, backup, nodes) = join3(queries, engine.fetch_backup_status(), self.probe_nodes(&map)).await;
+        let (usages, backup, nodes, groups) =
+            join4(queries, engine.fetch_backup_status(), self.probe_nodes(&map), fetch_groups(engine, &map)).await;
         let (mut shards, mut unavailable_shards) = (Vec::new(), Vec::new());
         for (ShardId(shard), usage) in engine.list_shards().zip(&usages) {
             match usage {
@@ -54,6 +56,7 @@ impl SessionService {
             backup,
             shards,
             unavailable_shards,
+            groups,
         })
     }
 
@@ -79,6 +82,13 @@ impl SessionService {
         let (servers, stores) = join(join_all(servers), join_all(stores)).await;
         [servers, stores].concat()
     }
+}
+
+async fn fetch_groups(engine: &Engine, map: &ClusterMap) -> Vec<GroupStatus> {
+    let requests = map.stores.iter().map(|(&node, info)| async move {
+        Some((node, timeout(PROBE_TIMEOUT, engine.store.list_replicas(node, info.address.clone())).await.ok()?.ok()?))
+    });
+    describe_groups(map, &join_all(requests).await.into_iter().flatten().collect())
 }
 
 async fn fetch_usage(engine: &Engine, shard: ShardId) -> Option<ShardUsage> {

@@ -17,6 +17,7 @@ mod cluster;
 mod cluster_status;
 mod context;
 mod database;
+mod group_status;
 mod incarnation;
 mod interactive;
 mod json;

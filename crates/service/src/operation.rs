@@ -93,6 +93,7 @@ declare_operations! {
     SetClusterVersion: Cluster(Admin), Writes, Receiver;
     ConfigureBackup: Cluster(Admin), Writes, Receiver;
     ReleaseWorkflows: Cluster(Admin), Writes, Receiver;
+    SkipBucketCheck: Cluster(Admin), Writes, Receiver;
     GetStore: Cluster(Admin), Reads, Receiver;
     AddStore: Cluster(Admin), Writes, Receiver;
     DrainStore: Cluster(Admin), Writes, Receiver;

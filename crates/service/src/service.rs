@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 
 use futures::future::Either;
 use quirelog_admission::{Class, SessionKey};
+use quirelog_api::cluster::ReadinessReply;
 use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, Result};
 use quirelog_format::SessionId;
@@ -58,9 +59,28 @@ impl SessionService {
         service
     }
 
-    pub fn check_readiness(&self) -> Result<()> {
+    /// A process that can serve some shards is ready, because a load balancer would otherwise stop those too.
+    pub fn check_readiness(&self) -> Result<ReadinessReply> {
         self.engine.rollback_detector.check_readiness()?;
-        self.engine.membership.check_readiness().map_err(Error::unavailable)
+        self.engine.membership.check_readiness().map_err(Error::unavailable)?;
+        let reply = self.describe_availability();
+        if reply.unavailable_shards.len() == self.engine.list_shards().count() {
+            return Err(Error::unavailable(
+                "no shard answers: they have no quorum or await the bucket after a power loss, or this process is cut off",
+            ));
+        }
+        Ok(reply)
+    }
+
+    /// Also sets the gauge.
+    pub fn describe_availability(&self) -> ReadinessReply {
+        let unavailable_shards =
+            Vec::from_iter(self.engine.rollback_detector.list_unavailable_shards().iter().map(|shard| shard.0));
+        let is_control_group_available = self.engine.membership.is_control_group_available();
+        let group_count = unavailable_shards.len() + usize::from(!is_control_group_available);
+        metrics::gauge!("quirelog_unavailable_groups").set(group_count as f64);
+        let status = if group_count == 0 { "ready" } else { "degraded" }.to_owned();
+        ReadinessReply { status, unavailable_shards, is_control_group_available }
     }
 
     /// Fails for a copy of a request that is still in progress.

@@ -175,6 +175,7 @@ impl Store for MemoryStore {
             }
             ControlRequest::Change(command) => self.apply_control(&mut control, command).map_err(StoreError::from),
             ControlRequest::ListCrashStates => Ok(control.machine.list_crash_states()),
+            ControlRequest::ReadReplica => Ok(control.machine.get_replica_state(0)),
             ControlRequest::GetLocation => Ok(control.machine.get_location()),
             ControlRequest::WatchMap { known_version } => {
                 let mut receiver = self.map.subscribe();

@@ -25,6 +25,7 @@ const STATUS_FIELDS: &[&str] = &[
     "promotion_backlog_bytes",
     "shard_count",
     "replica_count",
+    "moving_group_count",
     "unavailable_shards",
     "backup",
 ];
@@ -79,7 +80,12 @@ pub enum ClusterCommand {
     ReplicaCount {
         /// 3, or 5 to survive two failures at once
         count: u8,
+        /// Wait until every group has its replicas, and fail after this long
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+        wait: Option<Duration>,
     },
+    /// After a power loss, let the shards resume although the bucket is down. Use it only if no store disk was restored from a copy
+    SkipBucketCheck,
     /// End an upgrade: enable the commands and formats of a protocol version. No node can be rolled back afterwards
     SetVersion { version: u32 },
 }
@@ -115,10 +121,22 @@ pub async fn run_command(command: ClusterCommand, Connection { client, output }:
         ClusterCommand::SetVersion { version } => {
             (client.set_cluster_version(version).await?, format!("the cluster version is {version}"))
         }
-        ClusterCommand::ReplicaCount { count } => {
+        ClusterCommand::ReplicaCount { count, wait } => {
             let request = Request::new(Method::PUT, "/v1/cluster/replica_count");
-            let reply = client.call(request.with_body(json!({"replica_count": count}))).await?;
-            (reply, format!("each shard is moving to {count} replicas"))
+            let reply: Value = client.call(request.with_body(json!({"replica_count": count}))).await?;
+            match wait {
+                Some(timeout) => (
+                    wait_until_placed(client, &reply["map_version"], timeout).await?,
+                    format!("the replica count is {count}"),
+                ),
+                None => (reply, format!("changing the replica count to {count}; see `quirelog cluster status`")),
+            }
+        }
+        ClusterCommand::SkipBucketCheck => {
+            let reply: Value = client.call(Request::new(Method::POST, "/v1/cluster/skip_bucket_check")).await?;
+            let shards = &reply["unavailable_shards"];
+            ensure!(*shards == json!([]), "shards {shards} still do not answer; see `quirelog cluster status`");
+            (reply, "all shards answer".to_owned())
         }
         ClusterCommand::HotBudget { size } => {
             let request = Request::new(Method::PUT, "/v1/cluster/hot_budget");
@@ -141,7 +159,61 @@ fn format_status(status: &Value) -> String {
     let stores = format_role("store", STORE_FIELDS);
     let mut fields = status.clone();
     fields["backup"] = json!(super::backup::format_summary(&status["backup"]));
-    [format_object(&fields, STATUS_FIELDS), servers, stores].join("\n\n")
+    fields["moving_group_count"] = json!(list_groups(status).filter(|group| is_moving(group)).count());
+    let waits = list_groups(status).filter_map(format_wait);
+    let awaited_nodes = list_nodes(status).filter(|node| {
+        node["role"] == "store"
+            && list_groups(status)
+                .filter_map(|group| group["awaited_nodes"].as_array())
+                .any(|names| names.contains(&node["name"]))
+    });
+    let sections = [format_object(&fields, STATUS_FIELDS), servers, stores].into_iter().chain(waits);
+    sections.chain(awaited_nodes.map(|node| format_replacement(status, node))).collect::<Vec<_>>().join("\n\n")
+}
+
+fn list_groups(status: &Value) -> impl Iterator<Item = &Value> {
+    status["groups"].as_array().into_iter().flatten()
+}
+
+fn is_moving(group: &Value) -> bool {
+    group["is_placed"] == false && !group["leader"].is_null()
+}
+
+fn format_wait(group: &Value) -> Option<String> {
+    let cause = group["wait_cause"].as_str()?;
+    let name = group["shard"].as_u64().map_or("The control group".to_owned(), |shard| format!("Shard {shard}"));
+    let nodes: Vec<_> = group["awaited_nodes"].as_array()?.iter().filter_map(Value::as_str).collect();
+    Some(format!("{name} waits{}{}: {cause}", if nodes.is_empty() { "" } else { " for " }, nodes.join(", ")))
+}
+
+fn format_replacement(status: &Value, node: &Value) -> String {
+    let [name, zone] = ["name", "zone"].map(|field| node[field].as_str().unwrap_or_default());
+    let live_stores = list_nodes(status).filter(|other| other["role"] == "store" && other["is_alive"] == true);
+    let peers: Vec<_> = live_stores.filter_map(|other| other["address"].as_str()).collect();
+    format!(
+        "Start {name}. If its disk is gone for good, start it on empty directories, on any machine and with its TLS options:\n  \
+         quirelog store --node-id={} --name={name:?} --zone={zone:?} --peers={} --data-dir=DIR --runtime-dir=DIR --listen=ADDRESS",
+        node["id"],
+        peers.join(",")
+    )
+}
+
+/// Another serving process may answer before it has the map of `map_version`.
+async fn wait_until_placed(client: &Client, map_version: &Value, timeout: Duration) -> anyhow::Result<Value> {
+    let (progress, started_at) = (start_progress("moving replicas", None), Instant::now());
+    loop {
+        let status = client.get_cluster().await?;
+        let group_count = list_groups(&status).filter(|group| group["is_placed"] == false).count();
+        if group_count == 0 && status["map_version"].as_u64() >= map_version.as_u64() {
+            return Ok(status);
+        }
+        ensure!(
+            started_at.elapsed() < timeout,
+            "{group_count} groups lack their replicas or a leader after {timeout:?}, and the change continues"
+        );
+        progress.set_message(format!("moving replicas, {group_count} groups left"));
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 fn find_node<'a>(status: &'a Value, name: &str) -> anyhow::Result<&'a Value> {

@@ -18,6 +18,7 @@ mod lost_quorum;
 mod membership;
 mod nodes;
 mod old_disks;
+mod overlapping_failures;
 mod recovered_settings;
 mod recovery;
 mod rehearsal;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quirelog_format::ShardId;
 use quirelog_protocol::control::{ControlReply, ControlRequest, NodeId};
+use quirelog_protocol::replica_summary::ReplicaSummary;
 use quirelog_protocol::shard::{Command, KnownHistory, LocationVersion, Query, Receipt, Reply};
 use quirelog_protocol::{Store, StoreFuture};
 
@@ -48,8 +49,8 @@ impl Store for FencedStore {
         self.store.fetch_node_version(node, address)
     }
 
-    fn count_replicas(&self, node: NodeId, address: String) -> StoreFuture<u32> {
-        self.store.count_replicas(node, address)
+    fn list_replicas(&self, node: NodeId, address: String) -> StoreFuture<Vec<ReplicaSummary>> {
+        self.store.list_replicas(node, address)
     }
 
     fn fetch_map_version(&self, node: NodeId, address: String) -> StoreFuture<u64> {

@@ -90,6 +90,32 @@ impl BucketVerifier {
         result.map_err(|_| Error::unavailable("the control group has not confirmed the location of the bucket"))
     }
 
+    /// For a start while the control group has no leader. This process is then like a member that has been cut off since that
+    /// state. A claim or a move needs the leader, so this fails unless the state already names this process's location.
+    pub(crate) async fn adopt_replica_state(&self) -> Result<(), BucketError> {
+        let state = match self.store.call_control(ControlRequest::ReadReplica).await {
+            Ok(ControlReply::ReplicaState(state)) => state,
+            other => return Err(describe_store_failure("ReadReplica", other)),
+        };
+        let generation = get_generation(self.fetch_map().await?.version);
+        let has_own_location = self.location.as_ref().is_none_or(|own| {
+            state
+                .location
+                .as_ref()
+                .is_some_and(|recorded| includes_location(recorded, own) && recorded.generation == generation)
+        });
+        let identity = state.identity.filter(|_| has_own_location && get_generation(state.map_version) == generation);
+        let identity = identity.ok_or_else(|| {
+            BucketError::Unavailable(
+                "the control group has no leader, and has not recorded this bucket and prefix".to_owned(),
+            )
+        })?;
+        self.identity.get_or_init(|| identity);
+        self.record_confirmation(state.location.as_ref(), state.map_version);
+        self.publish_location(state.location, state.map_version);
+        Ok(())
+    }
+
     /// Does nothing while the control group names another location.
     pub(crate) fn open_gate(&self) {
         let status = self.location_status.borrow();

@@ -102,7 +102,7 @@ pub async fn send_heartbeats(
 }
 
 fn record_state(membership: &Membership, health: &mut ServerHealth, state: HealthState) {
-    membership.record_store_reply();
+    membership.record_control_reply();
     if std::mem::replace(&mut health.state, state) != state && state == HealthState::Excluded {
         tracing::warn!(?health, "the control group has excluded this process as stalled, slow or without the bucket");
     }

@@ -21,9 +21,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::notices::Notices;
 
+const REGISTRATION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const REGISTRATION_WARNING_INTERVAL: Duration = Duration::from_secs(5);
-/// A group elects a new leader within about two seconds, and without the control group every shard is polled each second.
-const STORE_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A group elects a new leader within about two seconds.
+pub(crate) const CONTROL_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAP_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// One version of the cluster map, prepared for routing.
@@ -78,8 +79,9 @@ pub struct Membership {
     routes_changed: Notify,
     /// By shard: the highest `ShardSequence` that this process has seen.
     known_sequences: Box<[AtomicU64]>,
-    /// From the control group or from any shard. Sessions commit without the control group.
-    last_store_reply_at: Mutex<Instant>,
+    last_control_reply_at: Mutex<Instant>,
+    /// Set from a start without the control group until that has registered this process.
+    is_unregistered: AtomicBool,
 }
 
 impl Membership {
@@ -95,7 +97,8 @@ impl Membership {
             is_draining: AtomicBool::new(false),
             routes: Arc::new(ArcSwap::from_pointee(Routes::new(map, server))),
             routes_changed: Notify::new(),
-            last_store_reply_at: Mutex::new(Instant::now()),
+            last_control_reply_at: Mutex::new(Instant::now()),
+            is_unregistered: AtomicBool::new(false),
         }
     }
 
@@ -116,11 +119,14 @@ impl Membership {
 
     pub fn observe_sequence(&self, shard: ShardId, sequence: ShardSequence) {
         self.known_sequences[usize::from(shard.0)].fetch_max(sequence.0, Ordering::Relaxed);
-        self.record_store_reply();
     }
 
-    pub(super) fn record_store_reply(&self) {
-        *self.last_store_reply_at.lock() = Instant::now();
+    pub(super) fn record_control_reply(&self) {
+        *self.last_control_reply_at.lock() = Instant::now();
+    }
+
+    pub fn is_control_group_available(&self) -> bool {
+        self.last_control_reply_at.lock().elapsed() <= CONTROL_SILENCE_TIMEOUT
     }
 
     pub(super) fn get_info(&self) -> ServerInfo {
@@ -137,22 +143,50 @@ impl Membership {
         }
     }
 
+    /// While the control group is down, this returns without a registration. The process then forwards requests, and serves the
+    /// slots of its previous run.
     pub async fn wait_until_registered(&self) {
         let is_registered = |routes: &Routes| routes.map.servers.contains_key(&self.server);
-        while timeout(REGISTRATION_WARNING_INTERVAL, self.wait_for_routes(is_registered)).await.is_err() {
-            let name = &self.info.name;
-            tracing::warn!(name, "not registered yet: the control group is down, or a running process has this name");
+        let mut warned_at = Instant::now();
+        while timeout(REGISTRATION_CHECK_INTERVAL, self.wait_for_routes(is_registered)).await.is_err() {
+            if !self.is_control_group_available() {
+                tracing::warn!("starting without the control group, with the slots of this process's previous run");
+                self.is_unregistered.store(true, Ordering::SeqCst);
+                self.routes.rcu(|current| self.create_routes(current.map.clone()));
+                return self.routes_changed.notify_waiters();
+            }
+            if warned_at.elapsed() >= REGISTRATION_WARNING_INTERVAL {
+                warned_at = Instant::now();
+                tracing::warn!(name = self.info.name, "not registered yet: a running process may have this name");
+            }
         }
+    }
+
+    /// An unregistered process stands in for the member with its name and URL, which no longer listens there. Other processes
+    /// forward that member's requests to it, and its opens end that member's epochs.
+    fn create_routes(&self, mut map: Arc<ClusterMap>) -> Arc<Routes> {
+        let previous_run = map.servers.iter().find(|(_, info)| **info == self.info).map(|(&server, _)| server);
+        if let Some(previous_run) = previous_run.filter(|_| self.is_unregistered.load(Ordering::SeqCst)) {
+            let map = Arc::make_mut(&mut map);
+            map.servers.remove(&previous_run);
+            map.servers.insert(self.server, self.info.clone());
+            map.server_profiles.remove(&previous_run);
+            map.server_profiles.insert(self.server, self.profile.clone());
+            let slots = map.slots.iter_mut().filter(|slot| slot.server == Some(previous_run));
+            slots.for_each(|slot| slot.server = Some(self.server));
+        }
+        Arc::new(Routes::new(map, self.server))
     }
 
     /// Returns why this process should get no requests, if there is a reason.
     pub fn check_readiness(&self) -> Result<(), &'static str> {
         let map = &self.get_routes().map;
-        let info = map.servers.get(&self.server).ok_or("this process is not a member of the cluster")?;
-        if info.is_draining || self.is_draining.load(Ordering::Relaxed) {
+        let info = map.servers.get(&self.server);
+        let awaits_control_group = self.is_unregistered.load(Ordering::SeqCst) && !self.is_control_group_available();
+        if info.is_none() && !awaits_control_group {
+            Err("this process is not a member of the cluster")
+        } else if info.is_some_and(|info| info.is_draining) || self.is_draining.load(Ordering::Relaxed) {
             Err("this process is draining")
-        } else if self.last_store_reply_at.lock().elapsed() > STORE_SILENCE_TIMEOUT {
-            Err("neither the control group nor any shard answers: they have no quorum, or this process is cut off")
         } else if map.slots.iter().any(|slot| slot.server.is_none()) {
             Err("some slots have no owner")
         } else {
@@ -177,11 +211,12 @@ impl Membership {
         if map.servers.get(&self.server).is_some_and(|info| info.is_draining) {
             self.start_draining();
         }
-        let routes = Arc::new(Routes::new(map, self.server));
-        let previous =
-            self.routes.rcu(|current| if current.map.version < routes.map.version { &routes } else { current }.clone());
-        let is_member = |routes: &Routes| routes.map.servers.contains_key(&self.server);
-        if previous.map.version < routes.map.version && is_member(&previous) && !is_member(&routes) {
+        let previous = self.routes.rcu(|current| {
+            if current.map.version < map.version { self.create_routes(map.clone()) } else { current.clone() }
+        });
+        let is_member = |map: &ClusterMap| map.servers.contains_key(&self.server);
+        let is_unregistered = self.is_unregistered.fetch_and(!is_member(&map), Ordering::SeqCst);
+        if previous.map.version < map.version && is_member(&previous.map) && !is_member(&map) && !is_unregistered {
             tracing::warn!(
                 "the control group removed this process as silent, stalled, slow or without the bucket; it rejoins once it is healthy"
             );

@@ -25,7 +25,7 @@ pub use config::{EngineConfig, Limits};
 use futures::StreamExt;
 pub(crate) use heartbeat::HEARTBEAT_INTERVAL;
 pub use incarnation::BoundSession;
-pub(crate) use membership::{Membership, Routes};
+pub(crate) use membership::{CONTROL_SILENCE_TIMEOUT, Membership, Routes};
 use quirelog_backup::Bucket;
 use quirelog_format::{SLOT_COUNT, SessionId, ShardId, SlotId};
 use quirelog_pages::Pages;
@@ -132,7 +132,7 @@ impl Engine {
         Ok(engine)
     }
 
-    /// Starts the background tasks, and returns once the process has joined the cluster. On a current-thread runtime,
+    /// Starts the background tasks, and returns once the process has joined the cluster or found the control group down. On a current-thread runtime,
     /// long steps block the thread. The tasks run until `stop` or `abort`.
     pub async fn start(self: &Arc<Self>, waker: Weak<dyn SessionWaker>) {
         assert!(self.waker.set(waker).is_ok(), "an engine starts once");

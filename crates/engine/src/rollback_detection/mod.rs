@@ -4,6 +4,7 @@
 //! tokens through the bucket to processes that were not there to get them, and reports such a refusal. Small sessions depend on
 //! the bucket only while their shard's history is unverified.
 
+mod availability;
 mod generation;
 mod monitor;
 mod poll_schedule;
@@ -23,10 +24,11 @@ use quirelog_protocol::Store;
 use quirelog_protocol::control::{ClusterSettings, ServerId};
 use quirelog_protocol::shard::{Receipt, Rejection};
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::bucket_verification::BucketVerifier;
 use crate::cluster_metadata::{BucketError, ClusterMetadata, Marker, TokenSets};
+use crate::engine::CONTROL_SILENCE_TIMEOUT;
 use crate::error::{Error, Result};
 
 /// How long a starting process waits for the bucket before it serves small sessions without it.
@@ -65,6 +67,8 @@ struct ShardStatus {
     /// From the shard's last answer.
     receipt: Option<Receipt>,
     is_rolled_back: bool,
+    /// The start of the first poll since the last answer.
+    unanswered_since: Option<Instant>,
     /// The highest generation in a marker that this process, or an earlier run of it, has read.
     recorded_generation: u64,
     /// The highest generation that the shard's leader has shown to be current, for want of a marker.
@@ -128,9 +132,16 @@ impl RollbackDetector {
     pub async fn start(&self) -> anyhow::Result<()> {
         self.verifier.gate.close("the marker has not been read yet".to_owned());
         // A wait for the control group must not count as an outage of the bucket.
-        while let Err(error) = self.verifier.fetch_identity().await {
-            tracing::warn!(%error, "waiting for the control group");
-            sleep(START_RETRY_DELAY).await;
+        while !matches!(timeout(CONTROL_SILENCE_TIMEOUT, self.verifier.fetch_identity()).await, Ok(Ok(_))) {
+            match self.verifier.adopt_replica_state().await {
+                Ok(()) => {
+                    tracing::warn!("the control group has no leader; starting from the state of one of its replicas")
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "waiting for the control group");
+                    sleep(START_RETRY_DELAY).await;
+                }
+            }
         }
         self.attach_receipt_file();
         let marker = tokio::select! {
@@ -265,7 +276,13 @@ impl RollbackDetector {
                 tracing::error!(%shard, "{}", Rejection::RolledBack);
             }
             let generation = receipt.unwrap_or_default().generation;
-            *current = ShardStatus { generation, receipt, is_rolled_back: receipt.is_none(), ..*current };
+            *current = ShardStatus {
+                generation,
+                receipt,
+                is_rolled_back: receipt.is_none(),
+                unanswered_since: None,
+                ..*current
+            };
             let rolled_back_count = status.shards.iter().filter(|shard| shard.is_rolled_back).count();
             metrics::gauge!("quirelog_rolled_back_shards").set(rolled_back_count as f64);
         });

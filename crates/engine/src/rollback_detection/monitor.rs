@@ -80,6 +80,7 @@ impl RollbackDetector {
 
     /// Returns whether `shard` has answered, or is known to be rolled back.
     pub(super) async fn poll_shard(&self, shard: ShardId) -> bool {
+        self.record_poll_start(shard);
         self.fetch_receipt(shard, Receipt::default(), false).await.is_some() || self.check_shard(shard).is_err()
     }
 

@@ -2,8 +2,8 @@
 
 use quirelog_api::backup::{BackupSettings, BackupStatus};
 use quirelog_api::cluster::{
-    ClusterDescription, ClusterStatus, ClusterVersion, HealthReply, HotBudget, NewStore, Replication, SequenceReply,
-    SlotMap, SlotMapOptions, StoreStatus,
+    BucketCheckReply, ClusterDescription, ClusterStatus, ClusterVersion, HealthReply, HotBudget, NewStore,
+    ReadinessReply, Replication, SequenceReply, SlotMap, SlotMapOptions, StoreStatus,
 };
 use quirelog_api::hold::{HeldWork, ReleaseChoices};
 use quirelog_api::migration::{MigrationList, MigrationRegistration};
@@ -157,6 +157,7 @@ pub fn get_operation(route: Route) -> Option<Operation> {
             .with_body::<ClusterVersion>(),
         Route::ConfigureBackup => define_operation::<BackupStatus>("Change the backup's retention")
             .with_body::<BackupSettings>(),
+        Route::SkipBucketCheck => define_operation::<BucketCheckReply>("Declare that no store disk was restored, so that shards resume without the bucket"),
         Route::ReleaseWorkflows => define_operation::<EmptyReply>("Let the workflows of a restored cluster run"),
         Route::GetStore => define_operation::<StoreStatus>("Count a store node's replicas"),
         Route::AddStore => define_operation::<ClusterDescription>("Add a store node").with_body::<NewStore>(),
@@ -165,7 +166,7 @@ pub fn get_operation(route: Route) -> Option<Operation> {
         Route::DrainServer => define_operation::<ClusterDescription>("Move its slots away"),
         Route::RemoveServer => define_operation::<ClusterDescription>("Remove a serving process"),
         Route::CheckHealth => define_operation::<HealthReply>("Check that the process runs"),
-        Route::CheckReadiness => define_operation::<HealthReply>("Check that the process can serve"),
+        Route::CheckReadiness => define_operation::<ReadinessReply>("Check that the process can serve"),
         Route::GetMetrics => define_raw_operation("Get Prometheus metrics", Body::Text),
         Route::GetOpenapiDocument => define_operation::<EmptyReply>("Get this document"),
     })

@@ -18,9 +18,11 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use quirelog_format::{ClusterId, ShardId};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use self::call::Caller;
 use self::congestion::Congestion;
@@ -29,9 +31,12 @@ use self::history::Histories;
 use crate::control::{ClusterMap, ControlReply, ControlRequest, NodeId};
 use crate::envelope::{RequestBody, ResponseBody};
 use crate::net::Transport;
+use crate::replica_summary::ReplicaSummary;
 use crate::shard::{Command, KnownHistory, Query, Receipt, Reply};
 use crate::version::submit_next_release_commands;
 use crate::{ReceiptPublisher, Store, StoreError, StoreFuture};
+
+const REPLICA_READ_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct StoreClientConfig {
@@ -140,6 +145,29 @@ impl StoreClient {
         self.map.clone()
     }
 
+    /// Returns the newest state that a replica of the control group reports within `REPLICA_READ_TIMEOUT`.
+    fn read_control_replicas(&self) -> StoreFuture<ControlReply> {
+        let map = self.map.borrow().clone();
+        let convert = |body| match body {
+            ResponseBody::Control(Ok(ControlReply::ReplicaState(state))) => Some(state),
+            _ => None,
+        };
+        let read_replica = |node: &NodeId| {
+            let request = RequestBody::Control(ControlRequest::ReadReplica);
+            Some(timeout(
+                REPLICA_READ_TIMEOUT,
+                self.call_node(*node, map.stores.get(node)?.address.clone(), request, convert),
+            ))
+        };
+        let reads = join_all(map.control_replicas.iter().filter_map(read_replica));
+        Box::pin(async move {
+            let state = reads.await.into_iter().flatten().flatten().max_by_key(|state| state.log_index);
+            state
+                .map(ControlReply::ReplicaState)
+                .ok_or_else(|| StoreError::Unavailable("no replica of the control group answers".into()))
+        })
+    }
+
     /// Sends one request on a connection of its own. `convert` returns `None` for a response of another type.
     fn call_node<T: 'static>(
         &self,
@@ -183,6 +211,7 @@ impl Store for StoreClient {
             ControlRequest::WatchMap { known_version } => {
                 Box::pin(map_watcher::wait_for_newer_map(self.map.clone(), known_version))
             }
+            ControlRequest::ReadReplica => self.read_control_replicas(),
             request => self.caller.call_control(request),
         }
     }
@@ -221,8 +250,8 @@ impl Store for StoreClient {
         self.call_node(node, address, RequestBody::GetMap, convert)
     }
 
-    fn count_replicas(&self, node: NodeId, address: String) -> StoreFuture<u32> {
-        let convert = |body| if let ResponseBody::ReplicaCount(count) = body { Some(count) } else { None };
-        self.call_node(node, address, RequestBody::CountReplicas, convert)
+    fn list_replicas(&self, node: NodeId, address: String) -> StoreFuture<Vec<ReplicaSummary>> {
+        let convert = |body| if let ResponseBody::Replicas(replicas) = body { Some(replicas) } else { None };
+        self.call_node(node, address, RequestBody::ListReplicas, convert)
     }
 }

@@ -217,7 +217,7 @@ impl ClusterState {
             RequestBody::Control(_) => ResponseBody::Control(Ok(ControlReply::Done)),
             RequestBody::ProbeLeader(_) | RequestBody::Ping | RequestBody::Relay(_) => ResponseBody::Done,
             RequestBody::GetVersion => ResponseBody::Done,
-            RequestBody::CountReplicas | RequestBody::Recovery(_) => ResponseBody::ReplicaCount(1),
+            RequestBody::ListReplicas | RequestBody::Recovery(_) => ResponseBody::ReplicaCount(1),
             RequestBody::GetFoundingOptions => ResponseBody::FoundingOptions(None),
         };
         (body, self.response_delay)

@@ -78,6 +78,7 @@ const CLUSTER_ROUTES: &[Route] = &[
     ("PUT", "/v1/cluster/replica_count", r#"{"replica_count": 3}"#, Scope::Admin, 200),
     ("PUT", "/v1/cluster/hot_budget", r#"{"hot_budget_bytes": 4000000000}"#, Scope::Admin, 200),
     ("PUT", "/v1/cluster/backup", r#"{"retention_ms": 0}"#, Scope::Admin, 200),
+    ("POST", "/v1/cluster/skip_bucket_check", "", Scope::Admin, 200),
     ("POST", "/v1/cluster/release_workflows", "", Scope::Admin, 200),
     ("PUT", "/v1/cluster/stores/absent", "{}", Scope::Admin, 400),
     ("POST", "/v1/cluster/stores/absent/drain", "", Scope::Admin, 404),

@@ -206,6 +206,7 @@ async fn prepare_write(api: &Api, route: &WriteRoute) -> (String, Bytes) {
         | "clean_up_session"
         | "delete_session"
         | "release_workflows"
+        | "skip_bucket_check"
         | "drain_server"
         | "remove_server"
         | "allocate_change_sequence" => Value::Null,

@@ -25,8 +25,8 @@ use std::sync::Arc;
 
 use quirelog_format::{ClusterIdentity, SLOT_COUNT, SlotId, skip_to_next_generation};
 use quirelog_protocol::control::{
-    AUTOMATIC_HOT_BUDGET, ClusterMap, ClusterSettings, ControlCommand, ControlReply, NewServer, NodeId,
-    RecordedLocation, ReplicaCount, ServerId, ServerInfo, SlotAssignment, SlotMove, StoreInfo,
+    AUTOMATIC_HOT_BUDGET, ClusterMap, ClusterSettings, ControlCommand, ControlReplicaState, ControlReply, NewServer,
+    NodeId, RecordedLocation, ReplicaCount, ServerId, ServerInfo, SlotAssignment, SlotMove, StoreInfo,
 };
 use quirelog_protocol::disk_usage::DiskUsage;
 use quirelog_protocol::shard::Rejection;
@@ -249,6 +249,12 @@ impl ControlMachine {
 
     pub fn get_location(&self) -> ControlReply {
         ControlReply::Location { location: self.location.clone(), map_version: self.map.version }
+    }
+
+    /// `log_index` is that of the last applied entry.
+    pub fn get_replica_state(&self, log_index: u64) -> ControlReply {
+        let (map_version, identity, location) = (self.map.version, self.identity, self.location.clone());
+        ControlReply::ReplicaState(ControlReplicaState { log_index, map_version, identity, location })
     }
 
     pub fn list_crash_states(&self) -> ControlReply {

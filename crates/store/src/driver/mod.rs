@@ -174,12 +174,14 @@ impl ConnectionHandler for Driver {
         if body == RequestBody::GetFoundingOptions {
             return responder.respond(ResponseBody::FoundingOptions(self.config.founding_options.clone()));
         }
-        if body == RequestBody::CountReplicas {
+        if body == RequestBody::ListReplicas {
             let status = self.get_status();
             return responder.respond(match status.replicas.len() {
                 // The status is also empty before the partitions have first published theirs.
                 0 if !status.is_ready => ResponseBody::Failed("the store node is not ready".to_owned()),
-                count => ResponseBody::ReplicaCount(count as u32),
+                _ => ResponseBody::Replicas(
+                    status.replicas.into_iter().map(|replica| replica.into_summary(self.config.node)).collect(),
+                ),
             });
         }
         let (partition, connection) =

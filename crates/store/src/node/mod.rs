@@ -27,7 +27,7 @@ mod writer;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use quirelog_protocol::control::{ClusterMap, NodeId};
+use quirelog_protocol::control::{ClusterMap, ControlRequest, NodeId};
 use quirelog_protocol::disk_usage::DiskReport;
 use quirelog_protocol::envelope::{self, RequestBody, ResponseBody};
 use quirelog_protocol::net::ConnectionId;
@@ -205,7 +205,7 @@ impl Node {
     pub fn get_status(&self) -> NodeStatus {
         let Context { config, map, applied_command_count, .. } = &self.context;
         let is_replica_ready = |replica: &Replica| {
-            let status = replica.get_status();
+            let status = replica.get_status(&self.context);
             status.is_caught_up
                 && !status.needs_upgrade
                 && status.divergence.is_none()
@@ -230,7 +230,7 @@ impl Node {
         let replicas = self
             .replicas
             .values()
-            .map(Replica::get_status)
+            .map(|replica| replica.get_status(&self.context))
             .filter(|status| status.applied_index > 0 || status.load_error.is_some());
         let is_prepared_to_stop = self.context.stop_tick.is_some()
             && self.replicas.values().all(|replica| replica.is_prepared_to_stop(&self.context));
@@ -272,7 +272,12 @@ impl Node {
             return responder(self.context.map.clone().filter(is_current).map_or_else(failure, ResponseBody::Map));
         }
         self.update_replica(get_request_group(&body), |replica, context| {
-            let is_for_leader = !matches!(body, RequestBody::VoteOnCommits { .. } | RequestBody::VoteOnEpochs { .. });
+            let is_for_leader = !matches!(
+                body,
+                RequestBody::VoteOnCommits { .. }
+                    | RequestBody::VoteOnEpochs { .. }
+                    | RequestBody::Control(ControlRequest::ReadReplica)
+            );
             let responder = if is_for_leader { replica.admit_request(context, responder) } else { Some(responder) };
             let Some(responder) = responder else { return };
             match body {
@@ -300,7 +305,7 @@ impl Node {
                 | RequestBody::Relay(_)
                 | RequestBody::Recovery(_)
                 | RequestBody::GetFoundingOptions
-                | RequestBody::CountReplicas => responder(ResponseBody::Done),
+                | RequestBody::ListReplicas => responder(ResponseBody::Done),
             }
         });
     }

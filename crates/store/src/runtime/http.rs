@@ -1,6 +1,9 @@
 //! The operator's endpoints: `/healthz`, `/readyz`, `/metrics` and `/status`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+
+use parking_lot::Mutex;
 
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
@@ -8,12 +11,16 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use metrics::{counter, gauge};
+use quirelog_protocol::control::NodeId;
 use quirelog_protocol::net::ConnectionHandler;
 use quirelog_protocol::shard::ShardUsage;
 
 use super::http_listener::Channel;
 use crate::driver::Driver;
 use crate::node::ReplicaStatus;
+
+/// A gauge keeps its value, so it must be reset once its node is no longer awaited.
+static REPORTED_AWAITED_NODES: Mutex<BTreeSet<NodeId>> = Mutex::new(BTreeSet::new());
 
 pub fn create_router(driver: Arc<Driver>) -> Router {
     Router::new()
@@ -93,6 +100,12 @@ async fn render_metrics(State(driver): State<Arc<Driver>>) -> String {
         ("quirelog_store_garbage_objects", sum_usages(|usage| usage.garbage_object_count)),
     ] {
         gauge!(name).set(value as f64);
+    }
+    let mut awaited_nodes = REPORTED_AWAITED_NODES.lock();
+    awaited_nodes.extend(status.replicas.iter().flat_map(|replica| &replica.awaited_nodes));
+    for voter in awaited_nodes.iter() {
+        let replica_count = sum_replicas(&|replica| replica.awaited_nodes.contains(voter).into());
+        gauge!("quirelog_store_waiting_replicas", "awaited_node" => voter.0.to_string()).set(replica_count as f64);
     }
     // Each shard enforces its own share, so the sums hide a single full shard.
     let budget_ratios = usages().map(|usage| usage.hot_bytes as f64 / usage.hot_budget_bytes.max(1) as f64);

@@ -60,6 +60,9 @@ impl Replica {
         request: ControlRequest,
         responder: Responder,
     ) {
+        if let (ControlRequest::ReadReplica, Some((Machine::Control(machine), _))) = (&request, &self.state) {
+            return responder(ResponseBody::Control(Ok(machine.get_replica_state(self.applied.index))));
+        }
         if let ControlRequest::WatchMap { known_version } = request {
             self.check_watched_version(context, known_version);
         }
@@ -75,7 +78,7 @@ impl Replica {
                     responder,
                 });
             }
-            ControlRequest::WatchMap { .. } => {}
+            ControlRequest::WatchMap { .. } | ControlRequest::ReadReplica => {}
             ControlRequest::ListCrashStates => responder(ResponseBody::Control(Ok(machine.list_crash_states()))),
             ControlRequest::GetLocation => responder(ResponseBody::Control(Ok(machine.get_location()))),
             ControlRequest::Heartbeat(Heartbeat { protocol_version, .. })

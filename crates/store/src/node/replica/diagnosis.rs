@@ -48,6 +48,17 @@ impl Replica {
         Some([cause].into_iter().chain(voters.iter().map(describe_voter)).collect::<Vec<_>>().join("; "))
     }
 
+    pub(super) fn list_awaited_nodes(&self, context: &Context) -> Vec<NodeId> {
+        let is_waiting = self.get_leader().is_none() || self.explain_stalled_collection().is_some();
+        let mut nodes = if is_waiting { self.get_reported_membership().voters.clone() } else { Vec::new() };
+        // A restricted replica ignores the other voters until its partners have released it.
+        let partners = self.get_restrictions().get_own().map(|restriction| &restriction.partners.nodes);
+        nodes.retain(|node| {
+            self.is_member_absent(context, *node) && partners.is_none_or(|partners| partners.contains(node))
+        });
+        nodes
+    }
+
     pub(super) fn explain_stalled_collection(&self) -> Option<String> {
         let collector = &self.leadership.as_ref()?.collector;
         (collector.count_waited_ticks() >= FIRST_WARNING_TICKS).then(|| collector.explain_wait())?

@@ -31,6 +31,8 @@ mod voting;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use quirelog_protocol::control::NodeId;
+use quirelog_protocol::envelope;
+use quirelog_protocol::replica_summary::ReplicaSummary;
 use quirelog_protocol::shard::ShardUsage;
 use raft::{RawNode, StateRole};
 use serde::Serialize;
@@ -116,6 +118,8 @@ pub struct ReplicaStatus {
     pub no_leader_cause: Option<String>,
     /// Why this leader has been unable to collect the acknowledged records. No session opens or ends until it can.
     pub stalled_collection_cause: Option<String>,
+    /// The silent voters whose return, on any disk, may end the wait for a leader or a collection.
+    pub awaited_nodes: Vec<NodeId>,
     /// Names the replicas whose states differ, while the shard is stopped for that.
     pub divergence: Option<String>,
     pub needs_upgrade: bool,
@@ -144,8 +148,23 @@ pub struct ReplicaStatus {
     pub usage: Option<ShardUsage>,
 }
 
+impl ReplicaStatus {
+    /// `node` holds the replica.
+    pub fn into_summary(self, node: NodeId) -> ReplicaSummary {
+        ReplicaSummary {
+            group: self.group.to_shard().map_or(envelope::GroupId::Control, envelope::GroupId::Shard),
+            term: self.term,
+            is_leader: self.leader == Some(node),
+            voters: self.membership.voters,
+            learners: self.membership.learners,
+            wait_cause: self.no_leader_cause.or(self.stalled_collection_cause),
+            awaited_nodes: self.awaited_nodes,
+        }
+    }
+}
+
 impl Replica {
-    pub fn get_status(&self) -> ReplicaStatus {
+    pub fn get_status(&self, context: &Context) -> ReplicaStatus {
         let log = self.raft.store();
         ReplicaStatus {
             group: self.group,
@@ -153,6 +172,7 @@ impl Replica {
             leader: self.get_leader(),
             no_leader_cause: self.explain_missing_leader(),
             stalled_collection_cause: self.explain_stalled_collection(),
+            awaited_nodes: self.list_awaited_nodes(context),
             divergence: self.explain_divergence(),
             needs_upgrade: self.needs_upgrade(),
             load_error: self.load_error.as_ref().map(DiskError::to_string),

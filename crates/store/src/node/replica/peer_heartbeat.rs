@@ -101,7 +101,7 @@ impl Replica {
     }
 
     /// A replica on an old or empty disk knows the current members only from their reports.
-    fn get_reported_membership(&self) -> &Membership {
+    pub(super) fn get_reported_membership(&self) -> &Membership {
         let own = self.get_newest_membership();
         find_newest_membership(&self.reports).filter(|reported| reported.index > own.index).unwrap_or(own)
     }

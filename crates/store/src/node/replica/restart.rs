@@ -27,7 +27,7 @@ use crate::node::restriction::Partners;
 pub(super) const MIN_SKIPPED_VERSION_COUNT: u64 = 1 << 24;
 
 const UNCHECKED_MESSAGE: &str = "the shard's disks may have been restored from backups, so it serves nothing until a \
-    serving process has read the marker in the bucket";
+    serving process has read the marker in the bucket; if none was restored, `quirelog cluster skip-bucket-check` ends the wait";
 
 /// A leader's progress toward confirming its history.
 #[derive(Default)]
