@@ -35,6 +35,11 @@ fn five_voters_keep_committed_entries_through_two_lost_disks() {
 }
 
 #[test]
+fn three_restricted_voters_of_five_keep_committed_entries_through_two_lost_disks() {
+    assert_properties(create_restricted_model(FaultCounts { old_disks: 2, ..NO_FAULTS }));
+}
+
+#[test]
 fn change_of_the_voter_count_keeps_committed_entries_through_a_lost_disk() {
     for (voter_count, next_voter_count) in [(3, 4), (4, 5), (5, 4), (4, 3)] {
         for faults in [OLD_DISK, EMPTY_DISK] {
@@ -48,7 +53,7 @@ fn change_of_the_voter_count_keeps_committed_entries_through_a_lost_disk() {
 fn five_voters_are_safe_with_combined_faults() {
     assert_properties(create_model(5, 0, FaultCounts { power_losses: 1, ..OLD_DISK }));
     assert_properties(create_model(5, 2, OLD_DISK));
-    assert_properties(create_restricted_model(FaultCounts { old_disks: 2, ..NO_FAULTS }));
+    assert_properties(create_restricted_model(FaultCounts { reboots: 2, ..OLD_DISK }));
     assert_properties(Voters { next_voter_count: 6, ..create_model(5, 0, OLD_DISK) });
     assert_properties(Voters { next_voter_count: 5, ..create_model(6, 0, OLD_DISK) });
 }
@@ -74,8 +79,8 @@ fn every_rule_of_verification_is_needed() {
 fn every_rule_of_restrictions_among_five_voters_is_needed() {
     let cases = [
         (Defect::VerifyByOnePartner, create_model(5, 1, OLD_DISK)),
-        (Defect::ReleaseWithoutIncarnations, create_restricted_model(OLD_DISK)),
-        (Defect::ForgetRestriction, create_restricted_model(FaultCounts { reboots: 1, ..OLD_DISK })),
+        (Defect::ReleaseWithoutIncarnations, create_model(5, 2, OLD_DISK)),
+        (Defect::ForgetRestriction, create_restricted_model(FaultCounts { reboots: 2, ..OLD_DISK })),
     ];
     for (defect, model) in cases {
         assert_violation(Voters { defect: Some(defect), ..model });

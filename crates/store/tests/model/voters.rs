@@ -57,7 +57,7 @@ pub struct Voters {
     /// The count that the first leader's first entry sets. It may differ from `voter_count` by one.
     pub next_voter_count: usize,
     pub faults: FaultCounts,
-    /// How often a replica of the first majority may restrict its quorums to that majority.
+    /// How often a replica of the first majority may restrict its quorums to that majority. At 0, none is released either.
     pub restriction_count: u8,
     /// Whether all of that majority are restricted and registered at the start.
     pub is_restricted_at_start: bool,
@@ -486,7 +486,10 @@ impl Model for Voters {
             offer(faults.empty_disks > 0, Action::LoseDisk { node, is_empty: true });
             offer(!is_verifying && replica.vote_floor.is_none(), Action::StartVerification(node));
             offer(is_verifying && replica.reported_status == MemberStatus::Absent, Action::Report(node));
-            if self.list_restrictable_nodes().contains(&node) && replica.vote_floor.is_some() {
+            if self.restriction_count > 0
+                && self.list_restrictable_nodes().contains(&node)
+                && replica.vote_floor.is_some()
+            {
                 let may_restrict = state.remaining_restrictions > 0 && replica.is_caught_up();
                 offer(may_restrict && replica.requirement.is_none(), Action::Restrict(node));
                 offer(replica.requirement.is_some(), Action::Release(node));
