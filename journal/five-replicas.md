@@ -18,7 +18,7 @@ An ensemble's quorum was a majority of its members. With two of five down that i
 
 ## What the model check found
 
-The model of direct commits takes Raft as given, so a second model has elections and commits on disks that go back (`tests/model/voters.rs`). Both call the product's census. The second found four holes in the design before it was built:
+The model of direct commits takes Raft as given, so a second model has elections and commits on disks that go back (`tests/model/voters.rs`). Both call the product's census. The second confirmed the first of these holes in the design, and found the others:
 
 | Counterexample | Rule |
 | --- | --- |
@@ -58,7 +58,7 @@ The control group takes five only if no zone would hold three of them. Nodes in 
 
 | Wait | Verdict |
 | --- | --- |
-| Three replicas: B reboots before it is restricted | Needed. `TrustRebootedDisk` elects two leaders in 8 steps |
+| Three replicas: B reboots before it is restricted | Needed. `TrustRebootedDisk` elects two leaders |
 | A and B both reboot while C is down | Needed. `TrustTwoOfThree` elects two leaders after two old disks, although C holds everything |
 | B is restricted to the silent A, and C returns | Needed. `ReleaseWithoutPartner` loses an entry |
 | The bucket after a power loss | Needed. Restore every machine from snapshots, serving processes included, while the bucket is down: all inputs are those of a power loss, and only the marker knows better. The missing fact is now an input, `skip-bucket-check` |

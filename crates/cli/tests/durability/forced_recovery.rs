@@ -303,25 +303,35 @@ async fn assert_copies_with_a_lost_node_stop_their_original(should_start_copies_
 
 #[tokio::test]
 async fn lost_majority_of_only_the_control_group_acknowledges_no_change() {
-    let mut cluster = start_cluster(7, |options| options.shard_count = Some(2)).await;
+    let mut cluster = start_cluster(8, |options| options.shard_count = Some(2)).await;
     Ledger::create(&cluster.client, "acme", 2).await;
     cluster.client.send(Request::new(Method::POST, "/v1/cluster/stores/store-0/drain")).await.unwrap();
     let holder_indexes = wait_until("the replicas have left store-0", async || {
         let mut holder_indexes = [Vec::new(), Vec::new(), Vec::new()];
-        for index in 1..7 {
+        let expected_counts = [5, 3, 3];
+        for index in 1..8 {
             for replica in list_replicas(&cluster, &format!("store-{index}")).await? {
                 let voters = replica["membership"]["voters"].as_array()?;
-                (voters.len() == 3 && !voters.contains(&1.into()) && replica["is_caught_up"] == true).then_some(())?;
-                holder_indexes[replica["group"].as_u64()? as usize].push(index);
+                let group = replica["group"].as_u64()? as usize;
+                (voters.len() == expected_counts[group]
+                    && !voters.contains(&1.into())
+                    && replica["is_caught_up"] == true)
+                    .then_some(())?;
+                holder_indexes[group].push(index);
             }
         }
-        holder_indexes.iter().all(|indexes| indexes.len() == 3).then_some(holder_indexes)
+        holder_indexes.iter().map(Vec::len).eq(expected_counts).then_some(holder_indexes)
     })
     .await;
-    let has_no_shard_majority =
-        |pair: &[u64; 2]| !holder_indexes[1..].iter().any(|holders| pair.iter().all(|index| holders.contains(index)));
-    let control_pairs = [[0, 1], [0, 2], [1, 2]].map(|pair| pair.map(|index| holder_indexes[0][index]));
-    let lost_indexes = control_pairs.into_iter().find(has_no_shard_majority).expect("the drain separates the groups");
+    let mut lost_indexes = Vec::new();
+    for &index in &holder_indexes[0] {
+        let shares_shard =
+            |other| holder_indexes[1..].iter().any(|holders| holders.contains(&index) && holders.contains(other));
+        if !lost_indexes.iter().any(shares_shard) {
+            lost_indexes.push(index);
+        }
+    }
+    assert_eq!(lost_indexes.len(), 3, "no majority of the control group spares each shard's: {holder_indexes:?}");
     cluster.kill_node("server-0").unwrap();
     let survivors = recover_survivors(&mut cluster, &lost_indexes);
     let addresses = set_peers(&mut cluster, &survivors);

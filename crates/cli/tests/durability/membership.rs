@@ -45,20 +45,23 @@ async fn change_store(cluster: &TestCluster, method: Method, path: &str) {
     cluster.client.send(Request::new(method, format!("/v1/cluster/stores/{path}"))).await.unwrap();
 }
 
-/// Waits until every group has three voters and no learner, and the nodes that hold replicas are exactly `indexes`.
+/// Waits until every shard has three voters, the control group three or five, no group a learner, and the nodes that hold replicas are exactly `indexes`.
 pub async fn wait_until_replicated_on(cluster: &TestCluster, indexes: &[u64]) {
+    let control_count = if indexes.len() >= 5 { 5 } else { 3 };
     wait_until(&format!("the replicas are on the store nodes {indexes:?}"), async || {
         let (mut replica_count, mut voter_indexes) = (0, BTreeSet::new());
         for index in indexes {
             for replica in list_replicas(cluster, &format!("store-{index}")).await? {
                 let Value::Array(voters) = &replica["membership"]["voters"] else { panic!("no voters in {replica}") };
-                let is_settled = voters.len() == 3 && replica["membership"]["learners"] == Value::Array(Vec::new());
+                let expected_count = if replica["group"] == 0 { control_count } else { 3 };
+                let is_settled =
+                    voters.len() == expected_count && replica["membership"]["learners"] == Value::Array(Vec::new());
                 (is_settled && replica["is_caught_up"] == true).then_some(())?;
                 voter_indexes.extend(voters.iter().map(|voter| voter.as_u64().unwrap() - 1));
                 replica_count += 1;
             }
         }
-        (replica_count == 3 * GROUP_COUNT && voter_indexes.iter().eq(indexes)).then_some(())
+        (replica_count == 3 * (GROUP_COUNT - 1) + control_count && voter_indexes.iter().eq(indexes)).then_some(())
     })
     .await;
 }

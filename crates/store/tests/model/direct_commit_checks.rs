@@ -13,11 +13,25 @@ const NO_FAULTS: FaultCounts = FaultCounts {
 const OLD_DISK: FaultCounts = FaultCounts { old_disks: 1, ..NO_FAULTS };
 
 fn assert_safe(record_count: u8, has_readers: bool, faults: FaultCounts) {
-    assert_properties(Protocol { replica_counts: [3, 3], record_count, faults, has_readers, defect: None });
+    assert_properties(Protocol {
+        replica_counts: [3, 3],
+        absent_count: 0,
+        record_count,
+        faults,
+        has_readers,
+        defect: None,
+    });
 }
 
 fn assert_safe_with_counts(replica_counts: [usize; 2], faults: FaultCounts) {
-    assert_properties(Protocol { replica_counts, record_count: 1, faults, has_readers: false, defect: None });
+    assert_properties(Protocol {
+        replica_counts,
+        absent_count: 0,
+        record_count: 1,
+        faults,
+        has_readers: false,
+        defect: None,
+    });
 }
 
 #[test]
@@ -75,11 +89,25 @@ fn every_rule_of_direct_commits_is_needed() {
         (Defect::PinWithoutCollection, 1, NO_FAULTS),
         (Defect::ConfirmSealedEpoch, 1, NO_FAULTS),
         (Defect::SkipEnsembleClose, 1, NO_FAULTS),
-        (Defect::MajorityOfEnsemble, 1, FaultCounts { ensemble_changes: 1, old_disks: 2, ..NO_FAULTS }),
     ];
     for (defect, record_count, faults) in cases {
         let has_readers = matches!(defect, Defect::PinWithoutCollection | Defect::ConfirmSealedEpoch);
-        let replica_counts = if defect == Defect::MajorityOfEnsemble { [5, 5] } else { [3, 3] };
-        assert_violation(Protocol { replica_counts, record_count, faults, has_readers, defect: Some(defect) });
+        assert_violation(Protocol {
+            replica_counts: [3, 3],
+            absent_count: 0,
+            record_count,
+            faults,
+            has_readers,
+            defect: Some(defect),
+        });
     }
+}
+
+#[test]
+fn three_members_of_five_replicas_need_three_votes_to_survive_two_old_disks() {
+    let faults = FaultCounts { old_disks: 2, ..NO_FAULTS };
+    let protocol =
+        Protocol { replica_counts: [5, 5], absent_count: 2, record_count: 1, faults, has_readers: false, defect: None };
+    assert_violation(Protocol { defect: Some(Defect::MajorityOfEnsemble), ..protocol.clone() });
+    assert_properties(protocol);
 }

@@ -54,6 +54,8 @@ pub struct FaultCounts {
 pub struct Protocol {
     /// The number of replicas at the start, and after a change of the ensemble.
     pub replica_counts: [usize; 2],
+    /// The replicas that the first ensemble leaves out.
+    pub absent_count: usize,
     pub record_count: u8,
     pub faults: FaultCounts,
     /// Whether a query by the owner and a snapshot by another process run beside the commits.
@@ -298,7 +300,9 @@ impl Protocol {
 
     /// The members that an ensemble may have after a change.
     fn list_member_sets(&self) -> impl Iterator<Item = BitSet> {
-        let member_counts = self.replica_counts[1] / 2 + 1..=self.replica_counts[1];
+        let [count, next_count] = self.replica_counts;
+        // After a change of the count, only the whole new placement is explored.
+        let member_counts = if count == next_count { count / 2 + 1 } else { next_count }..=next_count;
         (0..1 << self.count_nodes())
             .filter(move |members: &BitSet| member_counts.contains(&(members.count_ones() as usize)))
     }
@@ -361,7 +365,7 @@ impl Model for Protocol {
 
     fn init_states(&self) -> Vec<State> {
         let replicas = <[Replica; MAX_NODE_COUNT]>::default();
-        let ensemble = self.create_ensemble(0, (1 << self.replica_counts[0]) - 1, &replicas);
+        let ensemble = self.create_ensemble(0, (1 << (self.replica_counts[0] - self.absent_count)) - 1, &replicas);
         vec![State {
             log: vec![Shard { lsn: 0, is_sealed: false, has_ended: false, ensemble, is_ensemble_closing: false }],
             proposals: Vec::new(),
