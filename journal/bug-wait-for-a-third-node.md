@@ -20,7 +20,8 @@ A forced recovery that names C as lost does not prevent this if B reboots after 
 | Let the receipts in the bucket stand in for the third node | They lag, so the loss of one node and the restore of another would lose steps |
 | An option to trust disks | An old disk would vote whenever the operator is wrong |
 
-One wait is not needed for safety: if A and B are cut off from each other when C returns, C could relay their releases. That needs a new message, and was not built.
+One wait was not needed for safety: if A and B are cut off from each other when C returns, C now relays their releases. The model check shows that the others are needed, and
+[five replicas](five-replicas.md) remove them for any two failures.
 
 **Tests.** The expected failures `intact_majority_resumes_after_a_crash_within_the_delay` and
 `intact_majority_resumes_when_the_absent_voter_returns_after_the_death_of_a_partner`.

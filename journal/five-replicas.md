@@ -61,6 +61,7 @@ The control group takes five only if no zone would hold three of them. Nodes in 
 | Three replicas: B reboots before it is restricted | Needed. `TrustRebootedDisk` elects two leaders |
 | A and B both reboot while C is down | Needed. `TrustTwoOfThree` elects two leaders after two old disks, although C holds everything |
 | B is restricted to the silent A, and C returns | Needed. `ReleaseWithoutPartner` loses an entry |
+| A and B are restricted and cut off from each other when C returns | Removed: C relays their releases |
 | The bucket after a power loss | Needed. Restore every machine from snapshots, serving processes included, while the bucket is down: all inputs are those of a power loss, and only the marker knows better. The missing fact is now an input, `skip-bucket-check` |
 
 **Tried and reverted: a restriction after 3 s instead of 30 s**, with 30 s kept for a node that had announced its stop. Any delay is safe, and this one lets a reboot 5 s after a death resume. But six of the store's scenarios

@@ -81,6 +81,12 @@ pub enum GroupMessage {
         ids: Vec<BatchId>,
     },
     Batches(Vec<(BatchId, Bytes)>),
+    /// A `Member` message, which the recipient forwards unless it is `target`.
+    Relayed {
+        origin: NodeId,
+        target: NodeId,
+        message: Box<GroupMessage>,
+    },
 }
 
 impl GroupMessage {

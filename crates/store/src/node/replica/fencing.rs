@@ -18,12 +18,31 @@ impl Replica {
 
     /// Sends `message` once the log write numbered `sequence` is durable, and the incarnations that it names are.
     pub(super) fn send_to_member(&self, context: &mut Context, sequence: u64, to: NodeId, message: MemberMessage) {
+        context.send_after(
+            sequence.max(self.record_write_sequence),
+            to,
+            self.group,
+            self.add_incarnations(to, message),
+        );
+    }
+
+    /// As `send_to_member`, through the node `relay`.
+    pub(super) fn relay_to_member(&self, context: &mut Context, relay: NodeId, target: NodeId, message: MemberMessage) {
+        let (origin, message) = (self.get_node(), Box::new(self.add_incarnations(target, message)));
+        context.send_after(
+            self.record_write_sequence,
+            relay,
+            self.group,
+            GroupMessage::Relayed { origin, target, message },
+        );
+    }
+
+    fn add_incarnations(&self, to: NodeId, message: MemberMessage) -> GroupMessage {
         let (sender, recipient) = (self.get_incarnation(self.get_node()), self.get_incarnation(to));
         let voters = &self.get_newest_membership().voters;
         let other_voters = voters.iter().filter(|&&voter| voters.len() > 3 && voter != to && voter != self.get_node());
         let others = other_voters.map(|&voter| (voter, self.get_incarnation(voter))).collect();
-        let message = GroupMessage::Member { sender, recipient, others, message };
-        context.send_after(sequence.max(self.record_write_sequence), to, self.group, message);
+        GroupMessage::Member { sender, recipient, others, message }
     }
 
     /// Every later message to a member waits for this write. A replica that has never held anything stores nothing.

@@ -240,6 +240,10 @@ impl Replica {
             GroupMessage::CopyRequest { min_index, values } => self.read_copies(context, from, min_index, values),
             GroupMessage::Copies(copies) => self.restore_values(from, copies),
             GroupMessage::BatchRequest { index, ids } => self.send_omitted_batches(context, from, index, &ids),
+            GroupMessage::Relayed { origin, target, message } if target == self.get_node() => {
+                self.deliver_message(context, origin, *message);
+            }
+            message @ GroupMessage::Relayed { target, .. } => context.send(target, self.group, message),
             GroupMessage::Batches(batches) => self.handle_omitted_batches(&batches),
         }
     }

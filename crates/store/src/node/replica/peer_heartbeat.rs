@@ -219,11 +219,24 @@ impl Replica {
                 state_hash: self.state_hash,
                 distance: self.create_latency_probe(context, member),
             };
+            for relay in self.list_release_relays(context, member, &presence) {
+                self.relay_to_member(context, relay, member, MemberMessage::PeerHeartbeat(presence.clone()));
+            }
             self.send_to_member(context, 0, member, MemberMessage::PeerHeartbeat(presence));
             if self.is_history_confirmed() && !is_history_confirmed {
                 self.send_to_member(context, 0, member, MemberMessage::OwnHistoryConfirmed);
             }
         }
+    }
+
+    /// Partners may be cut off from each other when an absent voter returns. So a request for a release, and its grant, also travel
+    /// through the other voters.
+    fn list_release_relays(&self, context: &Context, member: NodeId, heartbeat: &PeerHeartbeat) -> Vec<NodeId> {
+        let mut heartbeats = self.find_recent_peer_heartbeat(context, member).into_iter().chain([heartbeat]);
+        let is_releasing =
+            heartbeats.any(|heartbeat| heartbeat.request.as_ref().is_some_and(|request| request.requirement.is_none()));
+        let voters = self.get_reported_membership().voters.iter().copied();
+        voters.filter(|&voter| is_releasing && voter != member && self.is_member_live(context, voter)).collect()
     }
 
     pub(super) fn handle_peer_heartbeat(&mut self, context: &mut Context, from: NodeId, presence: PeerHeartbeat) {

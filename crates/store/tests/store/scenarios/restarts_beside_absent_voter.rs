@@ -324,6 +324,19 @@ fn partner_that_stops_as_planned_releases_the_restriction_first() {
 }
 
 #[test]
+fn partners_that_are_cut_off_from_each_other_release_through_the_returned_voter() {
+    let mut cluster = create_cluster(3);
+    let [first, second, absent] = cluster.get_roles();
+    cluster.kill_node(absent);
+    wait_until_restricted(&mut cluster, first, second);
+    wait_until_restricted(&mut cluster, second, first);
+    cluster.commit_records(5);
+    cluster.partitioned_pairs = [[first, second]].into();
+    cluster.start_node(absent);
+    cluster.assert_nothing_lost();
+}
+
+#[test]
 fn restricted_voters_replace_the_absent_one() {
     let mut cluster = create_cluster(4);
     let [leader, follower, absent] = cluster.get_roles();
