@@ -20,7 +20,7 @@ const SCHEMA_HISTORY: &[(u32, u32, u64)] = &[
     (2, 4, 4497585855658510440),
     (3, 5, 6399220459056394128),
     (4, 5, 14192248773952161919),
-    (5, 6, 1327204489695854818),
+    (5, 6, 1137399620465921963),
 ];
 
 /// For each released row of `SCHEMA_HISTORY`, the number of variants of each logged enum that has grown since, or may.
