@@ -37,7 +37,7 @@ The model of direct commits takes Raft as given, so a second model has elections
 | Direct commits on five | An old and an empty disk; a power loss and an old disk | 1.1 and 0.8 million |
 
 Sorting the nodes after each step cut the direct model's three-replica cases to a sixth. The models have two terms, one verification at a time and one process per node. One rule is not shown to be needed: that a registration of an
-earlier incarnation never becomes joint. Its search was stopped after 56 million states, and a unit test holds it.
+earlier incarnation never becomes joint. Its search was stopped after 56 million states, and a unit test holds it. So was that of a power loss and an old disk among restricted voters, after 69 million without a violation.
 
 ## Restrictions with two partners
 
@@ -80,3 +80,18 @@ A starting process needed the leader for the identity, the bucket's location and
 | Stand in for the member with the same name and URL, in the process's own copy of the map | Chosen. Peers already forward to that URL, and epochs fence the rest |
 
 `/readyz` could fail whenever one shard is down, but a load balancer would then stop the healthy shards on every process at once. It fails if no shard answers, and otherwise lists those that do not.
+
+## On real processes
+
+Twelve store nodes in three zones, 16 shards with five replicas, four serving processes and 200 steps/s open loop on 1,000 ledgers, all on one busy machine with a debug build. A reboot is SIGKILL and a deleted witness.
+Each run ended by finding every acknowledged step exactly once.
+
+| Failure | Until the last shard has committed a new step | Failed steps | Runs |
+| --- | --- | --- | --- |
+| Two replicas of one shard are killed | 0.39 s; the slowest step took 8 ms | 0 | 1 |
+| Both go silent | 0.27 s; 8 ms | 0 | 1 |
+| One dies, and the other reboots | 0.25 s; 7 ms | 0 | 1 |
+| A power loss, and a voter of the control group stays down | 6.8, 7.4 and 7.4 s after the start | 0 | 3 |
+
+The first three mostly show when each shard's next step was sent. After the power loss, 1.5 s is the absence and 5 s the hold, and both are fixed waits for evidence. The review's script, at 300 steps/s on 2,000 ledgers, recovered in 7.3 s.
+At a load average of 120 and without priority, the same script failed 425 of 9,020 steps, with its generator 3 s late, and lost none. The cost of five replicas in throughput and latency was not measured.
