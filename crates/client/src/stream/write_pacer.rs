@@ -14,8 +14,9 @@ use tokio::time::{Instant, sleep_until};
 /// A timer may fire a millisecond later, but any reply ends a wait that is due.
 const WRITE_INTERVAL: Duration = Duration::from_micros(500);
 /// A stream is busy while this many of its last `RECENT_REQUEST_COUNT` requests are unanswered. Older ones are long polls.
-const MIN_UNANSWERED_COUNT: usize = 6;
-const RECENT_REQUEST_COUNT: u64 = 16;
+/// With half as many, it added 0.4 ms at rates where it saved almost nothing.
+const MIN_UNANSWERED_COUNT: usize = 12;
+const RECENT_REQUEST_COUNT: u64 = 32;
 
 pub(super) struct WritePacer {
     next_write_at: Instant,
@@ -58,7 +59,7 @@ mod tests {
     async fn write_waits_only_for_the_interval_and_only_behind_several_recent_requests() {
         let mut pacer = WritePacer::new();
         pacer.record_write(100);
-        for (unanswered_ids, is_delayed) in [(94..100, true), (95..110, false), (0..89, false), (0..90, true)] {
+        for (unanswered_ids, is_delayed) in [(88..100, true), (89..110, false), (0..79, false), (0..80, true)] {
             let turn = pacer.wait_for_turn(|id| unanswered_ids.contains(&id)).now_or_never();
             assert_eq!(turn.is_none(), is_delayed, "{unanswered_ids:?}");
         }
