@@ -18,6 +18,8 @@ pub(crate) const STAGE_BUCKETS_S: [f64; 26] = [
 /// docs/commit-path.md defines each stage.
 #[derive(Clone, Copy, Debug)]
 pub enum Stage {
+    Request,
+    Dispatch,
     Admission,
     SessionLock,
     Execution,
@@ -25,13 +27,16 @@ pub enum Stage {
     BatchWait,
     QuorumRoundTrip,
     LeaderFallback,
+    Receipt,
     StoreQueue,
     StoreFsync,
     StoreReply,
 }
 
 /// The values of the label `stage`, in the order of [`Stage`].
-pub const STAGE_NAMES: [&str; 10] = [
+pub const STAGE_NAMES: [&str; 13] = [
+    "request",
+    "dispatch",
     "admission",
     "session_lock",
     "execution",
@@ -39,6 +44,7 @@ pub const STAGE_NAMES: [&str; 10] = [
     "batch_wait",
     "quorum_round_trip",
     "leader_fallback",
+    "receipt",
     "store_queue",
     "store_fsync",
     "store_reply",

@@ -17,6 +17,7 @@ use quirelog_admission::Permit;
 use quirelog_engine::cancellation::run_cancellable;
 use quirelog_engine::error::{Error, ErrorCode, Outcome, Result};
 use quirelog_format::SessionId;
+use quirelog_process::{Stage, StageTimer};
 use quirelog_stream::{ClientMessage, Delivery, MAX_REQUESTS_IN_PROGRESS, Outbox, write_json_string};
 use tokio::sync::Notify;
 
@@ -91,8 +92,10 @@ impl Requests {
     /// As `start_request`.
     pub fn start_transaction(self: &Arc<Self>, id: u64, transaction: DecodedTransaction) -> Result<()> {
         let Some(abort_registration) = self.register_request(id, true)? else { return Ok(()) };
-        let requests = self.clone();
+        let (requests, mut timer, mut dispatch_timer) =
+            (self.clone(), StageTimer::start_sampled(), StageTimer::start_sampled());
         tokio::spawn(async move {
+            dispatch_timer.end_stage(Stage::Dispatch);
             let session = transaction.session.clone();
             let reply = pin!(requests.handler.serve_transaction(transaction));
             match Abortable::new(AssertUnwindSafe(reply).catch_unwind(), abort_registration).await {
@@ -101,6 +104,7 @@ impl Requests {
                 Ok(Err(_)) => requests.finish_request(id, Some(build_panic_response(true))),
                 Err(Aborted) => requests.finish_request(id, None),
             }
+            timer.end_stage(Stage::Request);
         });
         Ok(())
     }

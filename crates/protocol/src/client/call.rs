@@ -84,7 +84,8 @@ impl Call {
         }
     }
 
-    pub fn complete_shard_call(self, result: Result<Reply, Rejection>) {
+    pub fn complete_shard_call(mut self, result: Result<Reply, Rejection>) {
+        self.end_stage(Stage::Receipt);
         match self {
             Self::Command { sender, .. } | Self::Query { sender, .. } => drop(sender.send(result.map_err(Into::into))),
             Self::Control { .. } => self.fail(create_mismatch_error()),

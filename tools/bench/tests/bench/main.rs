@@ -134,9 +134,10 @@ fn post_invoice_checks_every_ledger_of_a_real_cluster() {
     let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
     assert!(output.status.success() && stderr.contains("all 50 ledgers match"), "{stderr}");
     assert!(stdout.starts_with("quirelog 200/s") && stdout.contains("aged by 300 steps, floor p50"), "{stdout}");
-    for stage in
-        "admission session_lock execution batch_wait quorum_round_trip store_queue store_fsync store_reply".split(' ')
-    {
+    // The first two also show that the server's scanner accepts what the Rust client writes.
+    let stages = "request dispatch admission session_lock execution batch_wait quorum_round_trip receipt store_queue \
+        store_fsync store_reply";
+    for stage in stages.split(' ') {
         assert!(stdout.contains(&format!("stage {stage} ")), "{stage} has no sample: {stdout}");
     }
 }
