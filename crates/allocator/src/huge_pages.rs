@@ -1,6 +1,6 @@
 //! Backs a growing heap with 2 MiB pages, from a thread of its own.
 //!
-//! Huge pages save a tenth of a step's CPU time. But the fault that maps one takes 8 ms in some virtual machines, so no other
+//! Huge pages save up to a tenth of a step's CPU time. But the fault that maps one takes 8 ms in some virtual machines, so no other
 //! thread may take it. They stay disabled for the process, except while this thread maps the regions that mimalloc is about to
 //! use. A region that it reaches too late has small pages. journal/step-path.md has the measurements.
 
