@@ -70,7 +70,6 @@ fn protocol_is_safe_with_combined_faults() {
 }
 
 #[test]
-#[ignore = "takes minutes and gigabytes"]
 fn change_of_the_replica_count_keeps_acknowledged_records_through_a_lost_disk() {
     for replica_counts in [[3, 5], [5, 3]] {
         assert_safe_with_counts(replica_counts, FaultCounts { ensemble_changes: 1, ..OLD_DISK });

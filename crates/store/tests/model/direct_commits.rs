@@ -134,6 +134,8 @@ pub struct State {
     /// By LSN and ensemble id: the replicas that have acknowledged. Forgotten once the record is acknowledged.
     acknowledgements: [[BitSet; MAX_ENSEMBLE_COUNT]; MAX_RECORD_COUNT + 1],
     acknowledged_lsn: u8,
+    /// Of the votes for `acknowledged_lsn`.
+    acknowledging_ensemble_id: u8,
     /// By ensemble id: the replicas that have confirmed the epoch for a query that began after the epoch had ended.
     confirmations: [BitSet; MAX_ENSEMBLE_COUNT],
     pin: Pin,
@@ -260,7 +262,7 @@ impl Protocol {
             && (has_no_gap || self.has_defect(Defect::AcknowledgeGap))
             && self.add_vote(&mut state.acknowledgements[usize::from(lsn)], shard.ensemble, node)
         {
-            state.acknowledged_lsn = lsn;
+            (state.acknowledged_lsn, state.acknowledging_ensemble_id) = (lsn, shard.ensemble.id);
             state.acknowledgements[..=usize::from(lsn)].fill([0; MAX_ENSEMBLE_COUNT]);
         }
     }
@@ -305,6 +307,11 @@ impl Protocol {
         let member_counts = if count == next_count { count / 2 + 1 } else { next_count }..=next_count;
         (0..1 << self.count_nodes())
             .filter(move |members: &BitSet| member_counts.contains(&(members.count_ones() as usize)))
+    }
+
+    /// A takeover beside a change of the replica count has too many states.
+    fn has_takeover(&self) -> bool {
+        self.replica_counts[0] == self.replica_counts[1]
     }
 
     fn count_nodes(&self) -> usize {
@@ -373,6 +380,7 @@ impl Model for Protocol {
             replicas,
             acknowledgements: Default::default(),
             acknowledged_lsn: 0,
+            acknowledging_ensemble_id: 0,
             confirmations: Default::default(),
             pin: Pin::NotStarted,
             remaining_faults: self.faults,
@@ -398,9 +406,7 @@ impl Model for Protocol {
         }
         offer(faults.power_losses > 0, Action::LosePower);
         offer(shard.lsn < self.record_count, Action::CommitRecord);
-        // With five nodes, a takeover during a change of the ensemble has too many states.
-        let has_pending_change = faults.ensemble_changes > 0 || shard.is_ensemble_closing;
-        offer(!shard.is_sealed && (self.count_nodes() == 3 || !has_pending_change), Action::Seal);
+        offer(!shard.is_sealed && self.has_takeover(), Action::Seal);
         offer(faults.ensemble_changes > 0 && !shard.is_ensemble_closing, Action::CloseEnsemble);
         // Any other collection only proposes records, which `CommitRecord` covers.
         let is_collection_due = (shard.is_sealed && !shard.has_ended)
@@ -496,16 +502,23 @@ impl Model for Protocol {
             Property::always("a successor opens every acknowledged record", |_, state: &State| {
                 !state.get_shard().has_ended || state.get_shard().lsn >= state.acknowledged_lsn
             }),
+            Property::always("the log has the records of every replaced ensemble", |_, state: &State| {
+                let shard = state.get_shard();
+                shard.ensemble.id <= state.acknowledging_ensemble_id || shard.lsn >= state.acknowledged_lsn
+            }),
             Property::always("no read is confirmed after its epoch", |_, state: &State| !state.has_stale_read),
             Property::always("a snapshot holds every acknowledged record", |_, state: &State| !state.has_stale_pin),
             Property::sometimes("a record is acknowledged before it is in the log", |_, state: &State| {
                 state.acknowledged_lsn > state.get_shard().lsn
             }),
-            Property::sometimes("the epoch ends after every fault", |protocol: &Self, state: &State| {
-                state.get_shard().has_ended
-                    && state.acknowledged_lsn == protocol.record_count
-                    && state.remaining_faults == FaultCounts::default()
-            }),
+            Property::sometimes(
+                "the epoch or the ensemble ends after every fault",
+                |protocol: &Self, state: &State| {
+                    (state.get_shard().has_ended || (!protocol.has_takeover() && state.get_shard().ensemble.id > 0))
+                        && state.acknowledged_lsn == protocol.record_count
+                        && state.remaining_faults == FaultCounts::default()
+                },
+            ),
         ]
     }
 }
