@@ -81,15 +81,21 @@ impl CommitBuffer {
         let (mut buffer, mut is_intact) = (Self::from_record(group, decode_record(&bytes)?), true);
         buffer.stored_record = Some(buffer.record);
         buffer.pins.add_pin(last_raft_index, buffer.record.retained_index);
+        let mut batches = Vec::new();
         for index in buffer.record.first_index..buffer.record.next_index {
             match read_buffer_entry(&*disks.log, group, index) {
-                Ok((batch, records)) => buffer.contents.add_batch(index, batch, records, Arrival::default()),
+                Ok((batch, records)) => batches.push((index, batch, records)),
                 Err(DiskError::Corrupt(reason)) => {
                     tracing::error!(%group, index, reason, "cannot read an entry of the commit buffer");
                     is_intact = false;
                 }
                 Err(error) => return Err(error),
             }
+        }
+        // A record that expired and arrived again is stored twice. It must keep the log index of its last copy, because the
+        // cursor of a collection outlasts a restart.
+        for (index, batch, records) in batches.into_iter().rev() {
+            buffer.contents.add_batch(index, batch, records, Arrival::default());
         }
         Ok(Some((buffer, is_intact)))
     }

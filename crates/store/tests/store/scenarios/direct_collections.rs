@@ -10,6 +10,7 @@ use quirelog_store::node::{TICK_MS, force_recovery};
 use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD, unwrap_reply, wrap_command};
 use super::direct_commits::*;
 use super::direct_load::*;
+use super::omitted_batches::create_batch_request;
 
 /// Of the ledger's records, in the cluster's `max_message_bytes`.
 const MAX_RECORD_COUNT_PER_REPORT: usize = 4;
@@ -216,6 +217,38 @@ fn large_buffer_is_collected_in_reports_of_bounded_size() {
     assert_eq!(status.state.lsn.0, ledger.acknowledged_count);
     let counts = &cluster.reported_record_counts;
     assert!(counts.iter().all(|&record_count| record_count <= MAX_RECORD_COUNT_PER_REPORT), "{counts:?}");
+}
+
+/// The buffer's log holds the last record twice: before the cursor of the first report, where it has expired, and after it.
+#[test]
+fn member_that_restarts_between_two_reports_reports_a_record_that_once_expired() {
+    for has_expired_copy in [false, true] {
+        let (mut cluster, mut ledger, [leader, first, second]) = create_cluster();
+        cluster.isolated_nodes = [leader, first, second].into();
+        commit_directly(&mut cluster, &mut ledger, [first, second]);
+        if has_expired_copy {
+            let last_record = ledger.create_record(ledger.acknowledged_count + MAX_RECORD_COUNT_PER_REPORT as u64);
+            assert_eq!(request_vote(&mut cluster, first, create_batch_request(&[last_record])), Some(false));
+        }
+        cluster.run_ticks(LONG_WAIT_TICKS);
+        (0..MAX_RECORD_COUNT_PER_REPORT).for_each(|_| commit_directly(&mut cluster, &mut ledger, [first, second]));
+        cluster.kill_node(second);
+        cluster.isolated_nodes.clear();
+        while cluster.find_leader(SHARD).is_none() {
+            if !cluster.run_round() {
+                cluster.advance_clock();
+            }
+        }
+        assert_eq!(cluster.find_leader(SHARD), Some(leader));
+        cluster.send_request(leader, wrap_command(&create_open_command()));
+        while cluster.reported_record_counts.is_empty() {
+            assert!(cluster.run_round(), "no report has arrived");
+        }
+        assert_eq!(cluster.reported_record_counts, [MAX_RECORD_COUNT_PER_REPORT]);
+        cluster.kill_node(first);
+        cluster.start_node(first);
+        assert_successor_opens_everything(&mut cluster, &ledger);
+    }
 }
 
 /// Owners keep sending to a replica that lags, so its buffer fills with records that the leader has applied.
