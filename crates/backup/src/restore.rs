@@ -1,8 +1,11 @@
 //! Fills an empty cluster from a plan. It only reads the source's objects: bulk packs are copied to the new cluster's keys.
+//!
+//! It reads the archive of each source shard once, and sends each session to the shard that `ShardMap` gives it.
 
 mod on_demand;
+mod shard_map;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -12,13 +15,14 @@ use object_store::path::Path;
 use quirelog_format::{ClusterId, CommitRecord, ObjectKey, PackInfo, SessionId, SessionUid, ShardId, get_generation};
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{
-    ArchiveCommand, ArchiveStatus, Cut, Query, Rejection, Reply, RestoreCommand, RestoreStage, SessionImage,
-    ShardSequence,
+    ArchiveCommand, ArchiveStatus, Cut, Query, Rejection, Reply, RestoreCommand, RestorePoint, RestoreStage,
+    SessionImage, ShardSequence,
 };
 use quirelog_protocol::{Store, StoreError};
 use tokio::sync::Semaphore;
 
 use self::on_demand::OnDemandShard;
+use self::shard_map::ShardMap;
 use crate::chain::Chain;
 use crate::orphans::delete_orphan_packs;
 use crate::plan::ShardPlan;
@@ -26,6 +30,7 @@ use crate::verify::{EXPIRY_TIMEOUT, LoadedImages};
 use crate::{Bucket, Error, RestorePlan, Result, fetch_status, submit_command};
 
 const SHARD_CONCURRENCY: usize = 8;
+/// For each target of a source shard, up to `SHARD_CONCURRENCY` of them.
 const SESSION_CONCURRENCY: usize = 32;
 const COPY_CONCURRENCY: usize = 512;
 const MAX_RECORDS_BYTES: usize = 512 << 10;
@@ -34,13 +39,16 @@ const MAX_UID_COUNT: usize = 16_384;
 /// The part of a shard's share that the restored bytes may fill. Steps of large sessions are refused a little above it.
 const MAX_USE_PERCENT: u64 = 70;
 
-/// Why each session is left out.
+/// Why each session is left out, by its uid in the source.
 type Omissions = BTreeMap<SessionUid, String>;
 
 /// The cluster that is being filled.
 struct Target<'a> {
     store: &'a dyn Store,
     cluster: ClusterId,
+    /// By the source's `ShardId`.
+    sources: &'a [ShardPlan],
+    shard_map: ShardMap,
     copy_permits: Semaphore,
     report_progress: &'a (dyn Fn(u64) + Sync),
 }
@@ -105,12 +113,18 @@ impl RestorePlan {
         plan.check_settings(settings).map(|()| plan)
     }
 
+    fn create_shard_map(&self, settings: ClusterSettings) -> ShardMap {
+        ShardMap::new(self.shards.len() as u16, settings.shard_count)
+    }
+
     fn check_settings(&self, settings: ClusterSettings) -> Result<()> {
-        let shard_count = self.shards.len() as u64;
-        if u64::from(settings.shard_count) != shard_count {
-            return Err(Error::Refused(format!("the new cluster must be created with --shard-count {shard_count}")));
+        let (shard_map, shard_count) = (self.create_shard_map(settings), u64::from(settings.shard_count));
+        let mut sizes_bytes = vec![0; usize::from(settings.shard_count)];
+        for chain in self.shards.iter().flat_map(|shard| &shard.chains) {
+            sizes_bytes[usize::from(shard_map.convert_uid(&chain.session, chain.uid)?.shard().0)] +=
+                chain.get_size_bytes();
         }
-        let largest_bytes = self.shards.iter().map(ShardPlan::get_size_bytes).max().unwrap_or_default();
+        let largest_bytes = sizes_bytes.into_iter().max().unwrap_or_default();
         let needed_mib = (largest_bytes * shard_count * 100 / MAX_USE_PERCENT).div_ceil(1 << 20);
         if settings.hot_budget_bytes < needed_mib << 20 {
             let advice =
@@ -128,10 +142,10 @@ impl RestorePlan {
     pub async fn restore_cluster(
         &self,
         store: &dyn Store,
-        cluster: ClusterId,
+        settings: ClusterSettings,
         report_progress: &(dyn Fn(u64) + Sync),
     ) -> Result<Vec<String>> {
-        self.restore_and_report_omissions(store, cluster, report_progress, &|_| {}).await
+        self.restore_and_report_omissions(store, settings, report_progress, &|_| {}).await
     }
 
     /// Like `restore_cluster`. `report_omissions` gets the lines of the shards that this run fills before any of them
@@ -139,42 +153,39 @@ impl RestorePlan {
     pub async fn restore_and_report_omissions(
         &self,
         store: &dyn Store,
-        cluster: ClusterId,
+        settings: ClusterSettings,
         report_progress: &(dyn Fn(u64) + Sync),
         report_omissions: &(dyn Fn(Vec<String>) + Sync),
     ) -> Result<Vec<String>> {
         if let Some(ShardPlan { archive, .. }) = self.shards.first() {
             archive.bucket.restore_migrations(archive.layout.cluster, self.point.cut.time_ms, store).await?;
         }
-        let target = Target { store, cluster, copy_permits: Semaphore::new(COPY_CONCURRENCY), report_progress };
-        let statuses = try_join_all(self.shards.iter().map(|shard| fetch_status(store, shard.get_id()))).await?;
-        let get_stage = |shard: &ShardPlan| statuses[usize::from(shard.get_id().0)].restore_stage;
-        let unfinished_shards: Vec<_> =
-            self.shards.iter().filter(|shard| get_stage(shard) != RestoreStage::Paused(self.point)).collect();
+        let (cluster, sources, shard_map) = (settings.cluster_id, &self.shards[..], self.create_shard_map(settings));
+        let copy_permits = Semaphore::new(COPY_CONCURRENCY);
+        let target = Target { store, cluster, sources, shard_map, copy_permits, report_progress };
+        let statuses = try_join_all(shard_map.iterate_targets().map(|shard| fetch_status(store, shard))).await?;
+        let get_status = |shard: &ShardId| &statuses[usize::from(shard.0)];
+        let is_unfinished = |shard: &ShardId| get_status(shard).restore_stage != RestoreStage::Paused(self.point);
+        let unfinished_shards: Vec<_> = shard_map.iterate_targets().filter(is_unfinished).collect();
         // Once a shard has finished, those that are `Restoring` are complete, and a serving process may finish one at any time.
-        let (incomplete_shards, complete_shards): (Vec<_>, Vec<_>) = self.shards.iter().partition(|shard| {
-            unfinished_shards.len() == self.shards.len()
-                || matches!(get_stage(shard), RestoreStage::Recovered { .. })
-                || is_awaiting_after_recovery(&statuses[usize::from(shard.get_id().0)])
-        });
-        let begin = |shard: &&ShardPlan| {
-            // The tombstone of a purge can be from a generation after the cut.
-            let last_sequence = shard.tombstones.values().copied().fold(shard.mark.last_sequence, Ord::max);
-            let generation = get_generation(last_sequence.0) + 1;
-            target.submit(shard.get_id(), RestoreCommand::Begin { point: self.point, generation })
-        };
-        try_join_all(incomplete_shards.iter().map(begin)).await?;
-        let restores: Vec<_> = incomplete_shards.iter().map(|shard| target.restore_shard(shard)).collect();
+        let (incomplete_shards, complete_shards): (BTreeSet<_>, BTreeSet<_>) =
+            shard_map.iterate_targets().partition(|shard| {
+                unfinished_shards.len() == statuses.len()
+                    || matches!(get_status(shard).restore_stage, RestoreStage::Recovered { .. })
+                    || is_awaiting_after_recovery(get_status(shard))
+            });
+        try_join_all(incomplete_shards.iter().map(|shard| target.begin_shard(*shard, self.point))).await?;
+        let restores: Vec<_> = sources.iter().map(|source| target.restore_source(source, &incomplete_shards)).collect();
         let restores = stream::iter(restores).buffer_unordered(SHARD_CONCURRENCY);
         let early_omissions = Mutex::default();
         let on_demand_target = Target { copy_permits: Semaphore::new(COPY_CONCURRENCY), ..target };
         let on_demand = async {
-            if let Some(first) = incomplete_shards.first().filter(|_| self.opens_on_demand) {
+            if let Some(first) = sources.first().filter(|_| self.opens_on_demand) {
                 let bucket = Bucket::new(first.archive.bucket.store.clone());
-                let shards = incomplete_shards.iter().map(|plan| OnDemandShard::new(plan, bucket.clone()));
-                let tasks: Vec<_> =
-                    shards.map(|shard| on_demand_target.serve_requests(shard, &early_omissions)).collect();
-                try_join_all(tasks).await?;
+                let sources: Vec<_> = sources.iter().map(|plan| OnDemandShard::new(plan, bucket.clone())).collect();
+                let serve_requests =
+                    |shard: &ShardId| on_demand_target.serve_requests(*shard, &sources, &early_omissions);
+                try_join_all(incomplete_shards.iter().map(serve_requests).collect::<Vec<_>>()).await?;
             }
             std::future::pending().await
         };
@@ -186,13 +197,12 @@ impl RestorePlan {
         let mut omissions = early_omissions.into_inner().unwrap_or_else(PoisonError::into_inner);
         omissions.extend(shard_omissions.into_iter().flatten());
         report_omissions(omissions.values().cloned().collect());
-        try_join_all(unfinished_shards.iter().map(|shard| target.prepare_shard(shard, &omissions))).await?;
+        try_join_all(unfinished_shards.iter().map(|shard| target.prepare_shard(*shard, &omissions))).await?;
         quirelog_faults::reach("restore.copied");
-        let finish = |shard: &&ShardPlan| target.submit(shard.get_id(), RestoreCommand::Finish);
+        let finish = |shard: &ShardId| target.submit(*shard, RestoreCommand::Finish);
         try_join_all(unfinished_shards.iter().map(finish)).await?;
-        for chains in
-            complete_shards.iter().flat_map(|shard| shard.chains.chunks(SESSION_CONCURRENCY)).collect::<Vec<_>>()
-        {
+        let complete_chains: Vec<_> = complete_shards.iter().flat_map(|shard| target.iterate_chains(*shard)).collect();
+        for chains in complete_chains.chunks(SESSION_CONCURRENCY) {
             let lookups: Vec<_> = chains.iter().map(|chain| target.find_earlier_omission(chain)).collect();
             omissions.extend(try_join_all(lookups).await?.into_iter().flatten());
         }
@@ -201,10 +211,6 @@ impl RestorePlan {
 }
 
 impl ShardPlan {
-    fn get_id(&self) -> ShardId {
-        self.archive.layout.shard
-    }
-
     /// The packs of a cut that has expired are not lost, and a later cut has their sessions.
     async fn check_cut_after_omission(&self) -> Result<()> {
         self.check_retention(EXPIRY_TIMEOUT, "restore").await
@@ -216,12 +222,38 @@ impl Target<'_> {
         submit_command(self.store, shard, ArchiveCommand::Restore(command))
     }
 
-    async fn restore_shard(&self, plan: &ShardPlan) -> Result<Omissions> {
+    fn iterate_sources(&self, shard: ShardId) -> impl Iterator<Item = &ShardPlan> {
+        self.shard_map.iterate_sources(shard).map(|source| &self.sources[usize::from(source.0)])
+    }
+
+    /// The sessions that go to `shard`.
+    fn iterate_chains(&self, shard: ShardId) -> impl Iterator<Item = &Chain> {
+        let chains = self.iterate_sources(shard).flat_map(|source| &source.chains);
+        chains.filter(move |chain| self.shard_map.find_target(&chain.session) == shard)
+    }
+
+    /// The last generation that a source of `shard` had at the cut.
+    fn find_cut_generation(&self, shard: ShardId) -> u64 {
+        self.iterate_sources(shard).map(|source| get_generation(source.mark.last_sequence.0)).max().unwrap_or_default()
+    }
+
+    fn begin_shard(&self, shard: ShardId, point: RestorePoint) -> impl Future<Output = Result<()>> + use<> {
+        // The tombstone of a purge can be from a generation after the cut.
+        let tombstones = self.iterate_sources(shard).flat_map(|source| source.tombstones.values());
+        let generation =
+            tombstones.map(|sequence| get_generation(sequence.0)).fold(self.find_cut_generation(shard), Ord::max);
+        self.submit(shard, RestoreCommand::Begin { point, generation: generation + 1 })
+    }
+
+    /// Restores the sessions and tombstones of `plan` that go to one of `shards`.
+    async fn restore_source(&self, plan: &ShardPlan, shards: &BTreeSet<ShardId>) -> Result<Omissions> {
         let mut omissions = Omissions::new();
-        self.add_tombstones(plan, plan.tombstones.clone().into_iter().collect()).await?;
+        self.add_tombstones(plan.tombstones.clone().into_iter().collect(), shards).await?;
         for chains in plan.iterate_batches() {
-            omissions.extend(self.restore_batch(plan, chains).await?);
-            (self.report_progress)(chains.iter().map(|chain| chain.get_size_bytes()).sum());
+            let is_included = |chain: &&Chain| shards.contains(&self.shard_map.find_target(&chain.session));
+            let chains: Vec<_> = chains.iter().filter(is_included).cloned().collect();
+            omissions.extend(self.restore_batch(plan, &chains).await?);
+            (self.report_progress)(chains.iter().map(Chain::get_size_bytes).sum());
         }
         if !omissions.is_empty() {
             plan.check_cut_after_omission().await?;
@@ -229,10 +261,15 @@ impl Target<'_> {
         let lost_chains = plan.chains.iter().filter(|chain| omissions.contains_key(&chain.uid));
         let omitted_sessions = lost_chains.map(|chain| (&chain.uid, &chain.session)).chain(&plan.omitted_sessions);
         // They keep messages and steps from creating the omitted sessions again.
-        let tombstones =
-            omitted_sessions.map(|(uid, session)| (session.clone(), ShardSequence::from_omitted_uid(*uid)));
-        self.add_tombstones(plan, tombstones.collect()).await?;
+        let tombstones = omitted_sessions
+            .map(|(uid, session)| Ok((session.clone(), self.compute_omission_tombstone(session, *uid)?)));
+        self.add_tombstones(tombstones.collect::<Result<_>>()?, shards).await?;
         Ok(omissions)
+    }
+
+    /// `uid` is that of the source.
+    fn compute_omission_tombstone(&self, session: &SessionId, uid: SessionUid) -> Result<ShardSequence> {
+        self.shard_map.convert_uid(session, uid).map(ShardSequence::from_omitted_uid)
     }
 
     async fn restore_batch(&self, plan: &ShardPlan, chains: &[Chain]) -> Result<Omissions> {
@@ -247,69 +284,89 @@ impl Target<'_> {
         omissions.extend(try_join_all(copies).await?.into_iter().flatten());
         let images: Vec<_> = images.into_iter().filter(|image| !omissions.contains_key(&image.uid)).collect();
         let restores = stream::iter(images).map(|image| self.restore_session(image));
-        restores.buffer_unordered(SESSION_CONCURRENCY).try_collect::<()>().await.map(|()| omissions)
+        let concurrency = SESSION_CONCURRENCY * self.shard_map.count_targets_per_source().min(SHARD_CONCURRENCY);
+        restores.buffer_unordered(concurrency).try_collect::<()>().await.map(|()| omissions)
     }
 
-    async fn add_tombstones(&self, plan: &ShardPlan, tombstones: Vec<(SessionId, ShardSequence)>) -> Result<()> {
-        for tombstones in tombstones.chunks(MAX_TOMBSTONE_COUNT) {
-            self.submit(plan.get_id(), RestoreCommand::AddTombstones(tombstones.to_vec())).await?;
+    /// Adds those of `tombstones` that go to one of `shards`.
+    async fn add_tombstones(
+        &self,
+        tombstones: Vec<(SessionId, ShardSequence)>,
+        shards: &BTreeSet<ShardId>,
+    ) -> Result<()> {
+        let mut tombstones_by_shard = BTreeMap::<_, Vec<_>>::new();
+        for tombstone in tombstones {
+            tombstones_by_shard.entry(self.shard_map.find_target(&tombstone.0)).or_default().push(tombstone);
+        }
+        tombstones_by_shard.retain(|shard, _| shards.contains(shard));
+        for (shard, tombstones) in tombstones_by_shard {
+            for tombstones in tombstones.chunks(MAX_TOMBSTONE_COUNT) {
+                self.submit(shard, RestoreCommand::AddTombstones(tombstones.to_vec())).await?;
+            }
         }
         Ok(())
     }
 
     /// Returns the omission of `chain` if an earlier run left it out of a shard that has finished.
     async fn find_earlier_omission(&self, chain: &Chain) -> Result<Option<(SessionUid, String)>> {
-        let query = |query| self.store.query(chain.uid.shard(), query);
+        let uid = self.shard_map.convert_uid(&chain.session, chain.uid)?;
+        let query = |query| self.store.query(uid.shard(), query);
         match query(Query::GetSession(chain.session.clone())).await {
-            Ok(Reply::Status(status)) if status.uid == chain.uid => return Ok(None),
+            Ok(Reply::Status(status)) if status.uid == uid => return Ok(None),
             Ok(_) | Err(StoreError::Rejected(Rejection::NotFound)) => {}
             Err(error) => return Err(error.into()),
         }
         let Reply::Tombstone(tombstone) = query(Query::GetTombstone(chain.session.clone())).await? else {
             return Err(Error::from_unexpected_reply("GetTombstone"));
         };
-        let is_deleted =
-            tombstone.is_some_and(|tombstone| tombstone.sequence > ShardSequence::from_omitted_uid(chain.uid));
+        let is_deleted = tombstone.is_some_and(|tombstone| tombstone.sequence > ShardSequence::from_omitted_uid(uid));
         let line = format!("session {:?} was left out by an earlier run", chain.session.as_str());
         Ok((!is_deleted).then_some((chain.uid, line)))
     }
 
     /// Removes what an interrupted run added and this one lacks, and checks that the rest is complete.
-    async fn prepare_shard(&self, plan: &ShardPlan, omissions: &Omissions) -> Result<()> {
+    async fn prepare_shard(&self, shard: ShardId, omissions: &Omissions) -> Result<()> {
+        let chains =
+            self.iterate_chains(shard).map(|chain| Ok((self.shard_map.convert_uid(&chain.session, chain.uid)?, chain)));
+        let chains: BTreeMap<_, _> = chains.collect::<Result<_>>()?;
         let uids: Vec<_> =
-            plan.chains.iter().map(|chain| chain.uid).filter(|uid| !omissions.contains_key(uid)).collect();
+            chains.iter().filter(|(_, chain)| !omissions.contains_key(&chain.uid)).map(|(uid, _)| *uid).collect();
         let mut after = None;
         for start in (0..uids.len().max(1)).step_by(MAX_UID_COUNT) {
             let end = uids.len().min(start + MAX_UID_COUNT);
             let command =
                 RestoreCommand::Prepare { after, uids: uids[start..end].to_vec(), is_last: end == uids.len() };
-            self.submit(plan.get_id(), command).await?;
+            self.submit(shard, command).await?;
             after = uids[..end].last().copied();
         }
         // The backup of a history of this cluster that a forced recovery lost names the packs of the sessions that it
         // created, whose uids follow the cut.
         // An admitted session may have dropped a pack that was copied again afterwards.
-        let admitted_ids = self.list_admitted_ids(plan.get_id()).await?;
-        let is_purged = |uid: SessionUid| match plan.chains.binary_search_by_key(&uid, |chain| chain.uid) {
-            Ok(index) => admitted_ids.contains(&plan.chains[index].session),
-            Err(_) => uid.sequence() <= plan.mark.last_sequence.0,
+        let (admitted_ids, cut_generation) = (self.list_admitted_ids(shard).await?, self.find_cut_generation(shard));
+        let is_purged = |uid: SessionUid| match chains.get(&uid) {
+            Some(chain) => admitted_ids.contains(&chain.session),
+            None => get_generation(uid.sequence()) <= cut_generation,
         };
-        delete_orphan_packs(self.store, &plan.archive.bucket, self.cluster, plan.get_id(), is_purged).await
+        delete_orphan_packs(self.store, &self.sources[0].archive.bucket, self.cluster, shard, is_purged).await
     }
 
     /// Returns the session's omission if one of its bulk objects is lost.
     async fn copy_session_packs(&self, plan: &ShardPlan, image: &SessionImage) -> Result<Option<(SessionUid, String)>> {
-        let copies: Vec<_> = list_bulk_packs(image).map(|info| self.copy_pack(plan, image.uid, info)).collect();
+        let copies: Vec<_> = list_bulk_packs(image).map(|info| self.copy_pack(plan, image, info)).collect();
         let problem = try_join_all(copies).await?.into_iter().flatten().next();
         Ok(problem.map(|error| (image.uid, describe_omission(&image.session, &error))))
     }
 
     /// Returns what is wrong with the source's object, if the target cannot get an intact copy.
-    async fn copy_pack(&self, plan: &ShardPlan, uid: SessionUid, info: &PackInfo) -> Result<Option<Error>> {
+    async fn copy_pack(&self, plan: &ShardPlan, image: &SessionImage, info: &PackInfo) -> Result<Option<Error>> {
         let _permit = self.copy_permits.acquire().await;
         let bucket = &plan.archive.bucket;
-        let [source, target] =
-            [plan.archive.layout.cluster, self.cluster].map(|cluster| get_pack_path(cluster, uid, info));
+        let (uid, pack) = (
+            self.shard_map.convert_uid(&image.session, image.uid)?,
+            self.shard_map.convert_pack(&image.session, info.id)?,
+        );
+        let source = get_pack_path(plan.archive.layout.cluster, image.uid, info);
+        let target = Path::from(ObjectKey { cluster: self.cluster, uid, pack }.to_string());
         match bucket.copy_object(&source, &target, info.size_bytes).await {
             // An interrupted run may have copied it.
             Ok(()) | Err(Error::Missing(_)) => {}
@@ -329,6 +386,7 @@ impl Target<'_> {
 
     /// An admitted session may have changed in any way since it was complete, so the shard may reject its parts.
     async fn restore_session(&self, image: SessionImage) -> Result<()> {
+        let image = self.shard_map.convert_image(image)?;
         let (id, shard) = (image.session.clone(), image.uid.shard());
         match self.add_session(image).await {
             Err(Error::Store(StoreError::Rejected(_))) if self.list_admitted_ids(shard).await?.contains(&id) => Ok(()),

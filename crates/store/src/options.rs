@@ -107,7 +107,7 @@ pub struct InitOptions {
     /// The founding members as `id=host:port` or `id=host:port@zone`, separated by commas.
     #[arg(long, env = "QUIRELOG_MEMBERS", value_delimiter = ',', required = true, value_parser = parse_member)]
     pub members: Vec<FoundingMember>,
-    /// Number of shards. It cannot be changed later.
+    /// Number of shards. Only a restore into a new cluster changes it.
     #[arg(long, env = "QUIRELOG_SHARD_COUNT", default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub shard_count: u16,
     /// Replicas of each shard: 3, or 5 to survive two failures at once. `quirelog cluster replica-count` changes it later.

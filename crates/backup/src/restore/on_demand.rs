@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use quirelog_format::{SessionId, SessionUid, ShardId};
-use quirelog_protocol::shard::{ArchiveQuery, Query, Reply, RestoreCommand, ShardSequence};
+use quirelog_protocol::shard::{ArchiveQuery, Query, Reply, RestoreCommand};
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::{Omissions, Target};
@@ -20,7 +20,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// For each shard. Each holds the image of one session in memory.
 const MAX_ADMISSION_COUNT: usize = 32;
 
-/// One shard's plan, by session id.
+/// One source shard's plan, by session id.
 pub(super) struct OnDemandShard<'a> {
     plan: &'a ShardPlan,
     /// Has no chains, and a bucket in which no request waits behind those for the other sessions.
@@ -41,10 +41,11 @@ impl<'a> OnDemandShard<'a> {
 }
 
 impl Target<'_> {
-    /// Runs until it fails. `omissions` gets each requested session that it has to leave out.
+    /// Serves the requests that `shard` of the target has noted, until it fails. `omissions` gets each requested session that it has to leave out.
     pub(super) async fn serve_requests(
         &self,
-        shard: OnDemandShard<'_>,
+        shard: ShardId,
+        sources: &[OnDemandShard<'_>],
         omissions: &Mutex<Omissions>,
     ) -> Result<Infallible> {
         let (mut admissions, mut started_ids) = (FuturesUnordered::new(), BTreeSet::new());
@@ -52,9 +53,9 @@ impl Target<'_> {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let poll = |mut ticks: tokio::time::Interval| async {
             ticks.tick().await;
-            (self.list_ids(shard.plan.get_id(), ArchiveQuery::ListRequestedSessions).await, ticks)
+            (self.list_ids(shard, ArchiveQuery::ListRequestedSessions).await, ticks)
         };
-        let (mut next_poll, shard) = (Box::pin(poll(ticks)), &shard);
+        let mut next_poll = Box::pin(poll(ticks));
         loop {
             tokio::select! {
                 biased;
@@ -63,7 +64,8 @@ impl Target<'_> {
                     next_poll = Box::pin(poll(ticks));
                     for id in ids? {
                         if started_ids.len() < MAX_ADMISSION_COUNT && started_ids.insert(id.clone()) {
-                            admissions.push(async move { self.admit_session(shard, &id, omissions).await.map(|()| id) });
+                            let source = &sources[usize::from(self.shard_map.find_source(&id).0)];
+                            admissions.push(async move { self.admit_session(source, &id, omissions).await.map(|()| id) });
                         }
                     }
                 }
@@ -80,7 +82,7 @@ impl Target<'_> {
         let (mut state, mut omitted_uid) = (None, shard.omitted_uids.get(id).copied());
         if let Some(&chain) = shard.chains.get(id) {
             match self.restore_batch(&shard.reader, std::slice::from_ref(chain)).await?.pop_first() {
-                None => state = Some((chain.uid, chain.last_lsn)),
+                None => state = Some((self.shard_map.convert_uid(id, chain.uid)?, chain.last_lsn)),
                 Some((uid, line)) => {
                     shard.plan.check_cut_after_omission().await?;
                     omissions.lock().unwrap_or_else(PoisonError::into_inner).insert(uid, line);
@@ -88,8 +90,10 @@ impl Target<'_> {
                 }
             }
         }
-        let tombstone = omitted_uid.map(ShardSequence::from_omitted_uid).or(shard.plan.tombstones.get(id).copied());
-        self.submit(shard.plan.get_id(), RestoreCommand::Admit { session: id.clone(), state, tombstone }).await
+        let tombstone = omitted_uid.map(|uid| self.compute_omission_tombstone(id, uid)).transpose()?;
+        let tombstone = tombstone.or(shard.plan.tombstones.get(id).copied());
+        self.submit(self.shard_map.find_target(id), RestoreCommand::Admit { session: id.clone(), state, tombstone })
+            .await
     }
 
     /// The ids that this run or an earlier one has admitted.

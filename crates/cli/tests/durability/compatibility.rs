@@ -109,17 +109,20 @@ async fn copy_of_a_live_backup_is_intact_at_an_earlier_time() {
 #[tokio::test]
 async fn backup_of_format_version_1_is_restored_from_the_bucket_alone() {
     let source = load_fixture("v5", &["s3"]).await;
-    let target =
-        source.start_neighbor(|options| (options.servers, options.stores, options.shard_count) = (1, Some(1), Some(1)));
-    let target = target.await.unwrap();
-    let output = source.run_backup_command(&["restore", &target.get_stores_option().unwrap()]).await.unwrap();
-    assert!(output.status.success(), "{output:?}");
-    target.client.release_workflows().await.unwrap();
+    for shard_count in [1, 3] {
+        let target = source.start_neighbor(|options| {
+            (options.servers, options.stores, options.shard_count) = (1, Some(1), Some(shard_count))
+        });
+        let target = target.await.unwrap();
+        let output = source.run_backup_command(&["restore", &target.get_stores_option().unwrap()]).await.unwrap();
+        assert!(output.status.success(), "{output:?}");
+        target.client.release_workflows().await.unwrap();
 
-    Ledger { session: target.client.session("acme"), row_count: ROW_COUNT }.assert_intact().await;
-    finish_stored_workflow(&target.client.session("acme")).await;
-    for id in ["closed", "erased"] {
-        assert_eq!(target.client.session(id).get_status().await.unwrap_err().code(), Some("not_found"));
+        Ledger { session: target.client.session("acme"), row_count: ROW_COUNT }.assert_intact().await;
+        finish_stored_workflow(&target.client.session("acme")).await;
+        for id in ["closed", "erased"] {
+            assert_eq!(target.client.session(id).get_status().await.unwrap_err().code(), Some("not_found"));
+        }
     }
 }
 

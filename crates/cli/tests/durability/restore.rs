@@ -118,7 +118,7 @@ async fn interrupt_restore(source: &TestCluster, target: &TestCluster, is_droppe
     let source_id = ClusterId(u64::from_str_radix(&get_cluster_id(source).await, 16).unwrap());
     let store = InterruptedStore { store, is_dropped };
     let plan = RestorePlan::create_for_cluster(&bucket, source_id, None, &store, settings).await.unwrap();
-    let error = plan.restore_cluster(&store, settings.cluster_id, &|_| {}).await.unwrap_err();
+    let error = plan.restore_cluster(&store, settings, &|_| {}).await.unwrap_err();
     assert!(error.to_string().contains("interrupted"), "{error}");
 }
 
@@ -282,4 +282,45 @@ async fn lost_bulk_object_costs_only_its_session() {
     assert!(result["problems"][0].as_str().unwrap().contains("\"large\" was left out"), "{result}");
     assert!(String::from_utf8_lossy(&output.stderr).contains("warning: session \"large\" was left out"), "{output:?}");
     assert_restored(&target, &ledgers).await;
+}
+
+#[tokio::test]
+async fn restore_into_another_shard_count_continues_after_an_interruption_and_a_kill() {
+    let (source, ledgers) = start_source().await;
+    let deleted_ids: Vec<_> = (0..24).map(|index| format!("deleted-{index}")).collect();
+    for id in &deleted_ids {
+        Ledger::create(&source.client, id, 1).await.session.delete().await.unwrap();
+    }
+    create_large_session(&source).await;
+    source.wait_for_backup().await;
+    let target = source.start_neighbor(|options| {
+        configure_cluster(options);
+        (options.shard_count, options.await_restore) = (Some(5), true);
+    });
+    let mut target = target.await.unwrap();
+    let filters: [CommandFilter; 2] = [
+        |shard, command| shard == ShardId(4) && !matches!(command, RestoreCommand::Begin { .. }),
+        |_, command| *command == RestoreCommand::Finish,
+    ];
+    for is_dropped in filters {
+        interrupt_restore(&source, &target, is_dropped).await;
+        assert_refuses_writes(&target, &ledgers).await;
+        target.kill_node("store-0").unwrap();
+        target.start_node("store-0").unwrap();
+    }
+    let source_id = get_cluster_id(&source).await;
+    let output = run_restore(&source, &source_id, &target, &[]).await;
+    assert!(output.status.success(), "{output:?}");
+    target.kill_all_nodes().unwrap();
+    target.start_stopped_nodes().unwrap();
+    target.wait_until_ready().await.unwrap();
+    assert_restored(&target, &ledgers).await;
+    assert!(target.client.session("large").verify().await.unwrap().ok);
+    for id in &deleted_ids {
+        // It fails for an id without a tombstone.
+        target.client.session(id).purge().await.unwrap();
+    }
+    target.wait_for_backup().await;
+    let output = source.run_backup_command(&["verify", "--source", &get_cluster_id(&target).await]).await.unwrap();
+    assert!(output.status.success(), "{output:?}");
 }

@@ -232,7 +232,7 @@ pub enum RestoreCommand {
         generation: u64,
     },
     AddTombstones(Vec<(SessionId, ShardSequence)>),
-    /// The session keeps its uid and its pack ids.
+    /// The uid and the pack ids must be from a generation before the shard's.
     AddSession {
         session: SessionId,
         uid: SessionUid,

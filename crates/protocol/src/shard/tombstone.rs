@@ -12,7 +12,10 @@ const OMISSION_BIT: u64 = 1 << 39;
 pub struct ShardSequence(pub u64);
 
 impl ShardSequence {
-    /// The tombstone of the session `uid` if a restore leaves it out. It is unique in the shard, and precedes every sequence
+    /// The highest value that the part of a uid's sequence below its generation may have.
+    pub const MAX_COUNTER: u64 = OMISSION_BIT - 1;
+
+    /// The tombstone of the session `uid` if a restore leaves it out. It precedes every sequence
     /// of the restored cluster, which starts a later generation.
     pub fn from_omitted_uid(uid: SessionUid) -> Self {
         Self(uid.sequence() | OMISSION_BIT)

@@ -184,7 +184,7 @@ impl BackupCluster {
         let settings = self.cluster.store.get_settings();
         let settings = ClusterSettings { cluster_id: ClusterId(settings.cluster_id.0 + 1), ..settings };
         let (store, plan) = (Arc::new(MemoryStore::new(settings)), self.plan_restore(time_ms).await.unwrap());
-        plan.restore_cluster(&*store, settings.cluster_id, &|_| {}).await.unwrap();
+        plan.restore_cluster(&*store, settings, &|_| {}).await.unwrap();
         let mut cluster = Cluster { nodes: Vec::new(), store, ..self.cluster };
         cluster.add_node("server-0", App::new(), |config| config.backup_interval = Duration::from_millis(25)).await;
         Self { api: cluster.api(0), cluster, shard: self.shard }

@@ -150,10 +150,10 @@ async fn restore_names_a_concurrent_purge_and_continues_when_it_is_repeated() {
     backup.api.send("POST", "/v1/sessions/a/purge", None, "").await.expect_ok();
     wait_until(async || backup.fetch_status().await.purges.is_empty()).await;
 
-    let error = plan.restore_cluster(&target, settings.cluster_id, &|_| {}).await.unwrap_err();
+    let error = plan.restore_cluster(&target, settings, &|_| {}).await.unwrap_err();
     assert!(error.to_string().contains("purged during the restore"), "{error}");
     let plan = create_plan().await.unwrap();
-    assert_eq!(plan.restore_cluster(&target, settings.cluster_id, &|_| {}).await, Ok(Vec::new()));
+    assert_eq!(plan.restore_cluster(&target, settings, &|_| {}).await, Ok(Vec::new()));
     assert_eq!(plan.count_sessions(), 0);
 }
 
@@ -175,7 +175,7 @@ async fn repeated_restore_deletes_its_copies_of_a_session_that_was_purged_since(
     // An interrupted run has copied the objects, and has sent no session to a shard.
     let interrupted_target = MemoryStore::new(settings);
     let plan = backup.plan_restore(u64::MAX).await.unwrap();
-    plan.restore_cluster(&interrupted_target, settings.cluster_id, &|_| {}).await.unwrap();
+    plan.restore_cluster(&interrupted_target, settings, &|_| {}).await.unwrap();
     backup.delete_session().await;
     backup.api.send("POST", "/v1/sessions/a/purge", None, "").await.expect_ok();
     wait_until(async || backup.fetch_status().await.purges.is_empty()).await;
@@ -184,7 +184,7 @@ async fn repeated_restore_deletes_its_copies_of_a_session_that_was_purged_since(
     assert_ne!(list_copies().await, expected_packs);
 
     let plan = backup.plan_restore(plan.point.cut.time_ms).await.unwrap();
-    plan.restore_cluster(&MemoryStore::new(settings), settings.cluster_id, &|_| {}).await.unwrap();
+    plan.restore_cluster(&MemoryStore::new(settings), settings, &|_| {}).await.unwrap();
     assert_eq!(plan.count_sessions(), 1);
     assert!(!expected_packs.is_empty());
     assert_eq!(list_copies().await, expected_packs);
@@ -206,7 +206,7 @@ async fn repeated_restore_keeps_the_packs_of_a_session_that_a_forced_recovery_lo
     let survivors = MemoryStore::new(settings);
     let begin = RestoreCommand::Begin { point: plan.point, generation: backup.fetch_status().await.generation + 1 };
     submit_command(&survivors, backup.shard, ArchiveCommand::Restore(begin)).await.unwrap();
-    plan.restore_cluster(&survivors, settings.cluster_id, &|_| {}).await.unwrap();
+    plan.restore_cluster(&survivors, settings, &|_| {}).await.unwrap();
     assert_eq!(backup.list_problems().await, [] as [String; 0]);
 }
 
@@ -232,7 +232,7 @@ async fn restored_shard_allocates_above_the_tombstone_of_a_purge_from_a_later_ge
             let begin = RestoreCommand::Begin { point: plan.point, generation: 1 };
             submit_command(&target, backup.shard, ArchiveCommand::Restore(begin)).await.unwrap();
         }
-        plan.restore_cluster(&target, settings.cluster_id, &|_| {}).await.unwrap();
+        plan.restore_cluster(&target, settings, &|_| {}).await.unwrap();
         let reply = target.query(backup.shard, Query::GetTombstone(SessionId::new("a").unwrap())).await;
         let Ok(Reply::Tombstone(Some(tombstone))) = reply else { panic!("{reply:?}") };
         assert_eq!(get_generation(tombstone.sequence.0), 1);

@@ -461,7 +461,7 @@ async fn shorter_retention_does_not_interrupt_the_restore_of_a_retained_cut() {
     backup.set_retention(DAY_MS / 24).await;
     wait_until(async || backup.find_secret_objects().await.is_empty()).await;
     let settings = ClusterSettings { cluster_id: ClusterId(2), ..backup.cluster.store.get_settings() };
-    let result = plan.restore_cluster(&MemoryStore::new(settings), settings.cluster_id, &|_| {}).await;
+    let result = plan.restore_cluster(&MemoryStore::new(settings), settings, &|_| {}).await;
     assert_eq!(result, Ok(Vec::new()));
 }
 
@@ -798,7 +798,7 @@ async fn restore_whose_cut_is_discarded_meanwhile_is_refused_and_omits_no_sessio
     }
     let settings = ClusterSettings { cluster_id: ClusterId(2), ..backup.cluster.store.get_settings() };
     let target = MemoryStore::new(settings);
-    let error = plan.restore_cluster(&target, settings.cluster_id, &|_| {}).await.unwrap_err();
+    let error = plan.restore_cluster(&target, settings, &|_| {}).await.unwrap_err();
     assert!(error.to_string().contains("has expired during the restore"), "{error}");
     assert!(fetch_status(&target, backup.shard).await.unwrap().restore_stage.is_incomplete());
 }

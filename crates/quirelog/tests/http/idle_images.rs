@@ -132,7 +132,7 @@ async fn damaged_image_costs_only_its_session_until_that_takes_a_step() {
         let settings = ClusterSettings { cluster_id: ClusterId(cluster_id), ..backup.cluster.store.get_settings() };
         let (store, plan) = (Arc::new(MemoryStore::new(settings)), backup.plan_restore(u64::MAX).await.unwrap());
         assert_eq!(plan.count_sessions(), 2);
-        plan.restore_cluster(&*store, settings.cluster_id, &|_| {}).await.unwrap()
+        plan.restore_cluster(&*store, settings, &|_| {}).await.unwrap()
     };
     let omissions = restore(1_001).await;
     assert!(matches!(&omissions[..], [line] if line.starts_with("session \"a\" was left out")), "{omissions:?}");

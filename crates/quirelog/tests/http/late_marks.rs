@@ -144,7 +144,7 @@ async fn restore_lsn(backup: &BackupCluster, time_ms: u64) -> (u64, usize) {
     assert_eq!(backup.plan_restore(plan.get_selecting_time_ms()).await.unwrap().point, plan.point);
     let settings = ClusterSettings { cluster_id: ClusterId(2), ..backup.cluster.store.get_settings() };
     let target = MemoryStore::new(settings);
-    plan.restore_cluster(&target, settings.cluster_id, &|_| {}).await.unwrap();
+    plan.restore_cluster(&target, settings, &|_| {}).await.unwrap();
     match target.query(backup.shard, Query::GetSession(SessionId::new("a").unwrap())).await {
         Ok(Reply::Status(status)) => (plan.point.cut.time_ms, status.state.lsn.0 as usize),
         reply => panic!("{reply:?}"),

@@ -41,6 +41,7 @@ mod refused_signals;
 mod released_workflows;
 mod request_copies;
 mod request_forms;
+mod resharding;
 mod restore;
 mod restore_on_demand;
 mod restore_plans;

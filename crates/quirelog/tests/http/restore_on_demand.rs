@@ -17,7 +17,8 @@ use crate::backup_fixture::{BackupCluster, DAY_MS, LIST_SQL};
 use crate::harness::{Api, Cluster, build_bulk_insert, wait_until};
 
 const TARGET_ID: ClusterId = ClusterId(77);
-const SHARDS: [ShardId; 2] = [ShardId(0), ShardId(1)];
+/// The source has 2.
+const SHARD_COUNTS: [u16; 2] = [2, 3];
 const LARGE_ROW_COUNT: u32 = 10_000;
 
 /// Holds `AddTombstones`, with which the restore of a whole shard starts.
@@ -66,7 +67,7 @@ async fn list_object_keys(backup: &BackupCluster, cluster: ClusterId) -> Vec<Obj
 }
 
 /// Returns a running cluster that awaits the plan. The source has stopped. Its session `lost` lacks its bulk objects.
-async fn prepare_restore() -> (BackupCluster, RestorePlan, HoldingStore) {
+async fn prepare_restore(shard_count: u16) -> (BackupCluster, RestorePlan, HoldingStore) {
     let mut source = BackupCluster::start().await;
     let sql = ["CREATE TABLE items(value)", &build_bulk_insert(LARGE_ROW_COUNT)];
     source.api.transact("lost", &sql).await.expect_ok();
@@ -91,8 +92,11 @@ async fn prepare_restore() -> (BackupCluster, RestorePlan, HoldingStore) {
     let mut plan = source.plan_restore(u64::MAX).await.unwrap();
     plan.opens_on_demand = true;
 
-    let store =
-        Arc::new(MemoryStore::new(ClusterSettings { cluster_id: TARGET_ID, ..source.cluster.store.get_settings() }));
+    let store = Arc::new(MemoryStore::new(ClusterSettings {
+        cluster_id: TARGET_ID,
+        shard_count,
+        ..source.cluster.store.get_settings()
+    }));
     store.await_restore();
     let mut cluster = Cluster { nodes: Vec::new(), store: store.clone(), ..source.cluster };
     cluster
@@ -121,7 +125,7 @@ async fn use_sessions_during_restore(target: &BackupCluster) {
 
     api.get("/v1/sessions").await.expect_error(503, "unavailable");
     api.send("POST", "/v1/cluster/release_workflows", None, "").await.expect_error(503, "unavailable");
-    for shard in SHARDS {
+    for shard in (0..target.cluster.store.get_settings().shard_count).map(ShardId) {
         let restarted = ShardMachine::load(&target.cluster.store.copy_shard(shard)).unwrap().unwrap();
         let status = restarted.query(&Query::Archive(ArchiveQuery::GetStatus)).unwrap();
         assert!(
@@ -132,7 +136,7 @@ async fn use_sessions_during_restore(target: &BackupCluster) {
 
 async fn check_finished_restore(target: &BackupCluster, omissions: Vec<String>) {
     assert!(matches!(&omissions[..], [line] if line.starts_with("session \"lost\" was left out")), "{omissions:?}");
-    for shard in SHARDS {
+    for shard in (0..target.cluster.store.get_settings().shard_count).map(ShardId) {
         assert!(!fetch_status(&*target.cluster.store, shard).await.unwrap().restore_stage.is_incomplete());
     }
     let listing = target.api.get("/v1/sessions").await.expect_ok();
@@ -146,23 +150,29 @@ async fn check_finished_restore(target: &BackupCluster, omissions: Vec<String>) 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn requested_sessions_take_steps_before_the_restore_has_finished() {
-    let (target, plan, store) = prepare_restore().await;
-    let use_sessions = async {
-        use_sessions_during_restore(&target).await;
-        store.1.send_replace(false);
-    };
-    let (omissions, ()) = tokio::join!(plan.restore_cluster(&store, TARGET_ID, &|_| {}), use_sessions);
-    check_finished_restore(&target, omissions.unwrap()).await;
+    for shard_count in SHARD_COUNTS {
+        let (target, plan, store) = prepare_restore(shard_count).await;
+        let use_sessions = async {
+            use_sessions_during_restore(&target).await;
+            store.1.send_replace(false);
+        };
+        let (omissions, ()) =
+            tokio::join!(plan.restore_cluster(&store, target.cluster.store.get_settings(), &|_| {}), use_sessions);
+        check_finished_restore(&target, omissions.unwrap()).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn repeated_restore_keeps_the_steps_of_admitted_sessions() {
-    let (target, mut plan, store) = prepare_restore().await;
-    tokio::select! {
-        result = plan.restore_cluster(&store, TARGET_ID, &|_| {}) => panic!("the held restore ended with {result:?}"),
-        () = use_sessions_during_restore(&target) => {}
+    for shard_count in SHARD_COUNTS {
+        let (target, mut plan, store) = prepare_restore(shard_count).await;
+        tokio::select! {
+            result = plan.restore_cluster(&store, target.cluster.store.get_settings(), &|_| {}) => panic!("the held restore ended with {result:?}"),
+            () = use_sessions_during_restore(&target) => {}
+        }
+        plan.opens_on_demand = false;
+        let omissions =
+            plan.restore_cluster(&*target.cluster.store, target.cluster.store.get_settings(), &|_| {}).await;
+        check_finished_restore(&target, omissions.unwrap()).await;
     }
-    plan.opens_on_demand = false;
-    let omissions = plan.restore_cluster(&*target.cluster.store, TARGET_ID, &|_| {}).await;
-    check_finished_restore(&target, omissions.unwrap()).await;
 }

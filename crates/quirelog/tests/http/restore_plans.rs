@@ -173,7 +173,7 @@ async fn shard_that_was_recovered_during_a_restore_opens_only_once_it_is_filled_
     let begin = RestoreCommand::Begin { point: plan.point, generation: 1 };
     submit_command(&target, backup.shard, ArchiveCommand::Restore(begin)).await.unwrap();
     let survivor = target.copy_shard(backup.shard);
-    plan.restore_cluster(&target, settings.cluster_id, &|_| {}).await.unwrap();
+    plan.restore_cluster(&target, settings, &|_| {}).await.unwrap();
     target.recover_shard(backup.shard, survivor);
 
     let statuses = futures::future::join_all(SHARDS.map(|shard| fetch_status(&target, shard))).await;
@@ -183,7 +183,7 @@ async fn shard_that_was_recovered_during_a_restore_opens_only_once_it_is_filled_
 
     let bucket = Bucket::new(backup.cluster.bulk.clone());
     let plan = RestorePlan::create_for_cluster(&bucket, plan.point.source, None, &target, settings).await.unwrap();
-    let omissions = plan.restore_cluster(&target, settings.cluster_id, &|_| {}).await;
+    let omissions = plan.restore_cluster(&target, settings, &|_| {}).await;
     assert_eq!(omissions, Ok(Vec::new()));
     assert_eq!(fetch_status(&target, backup.shard).await.unwrap().restore_stage, RestoreStage::Paused(plan.point));
     target.query(backup.shard, Query::GetSession(SessionId::new("a").unwrap())).await.unwrap();
@@ -214,7 +214,7 @@ async fn assert_awaiting_shard_is_filled_again(are_workflows_released: bool) {
     let target = MemoryStore::new(settings);
     target.await_restore();
     let survivor = target.copy_shard(backup.shard);
-    plan.restore_cluster(&target, settings.cluster_id, &|_| {}).await.unwrap();
+    plan.restore_cluster(&target, settings, &|_| {}).await.unwrap();
     if are_workflows_released {
         for shard in SHARDS {
             submit_command(&target, shard, ArchiveCommand::Restore(RestoreCommand::ReleaseWorkflows)).await.unwrap();
@@ -234,7 +234,7 @@ async fn assert_awaiting_shard_is_filled_again(are_workflows_released: bool) {
         let stage = fetch_status(&target, backup.shard).now_or_never().unwrap().unwrap().restore_stage;
         assert!(stage.is_incomplete(), "the shard has the stage {stage:?} before the restore has filled it");
     };
-    let omissions = plan.restore_cluster(&target, settings.cluster_id, &finish_shards).await;
+    let omissions = plan.restore_cluster(&target, settings, &finish_shards).await;
     assert_eq!(omissions, Ok(Vec::new()));
     assert_eq!(fetch_status(&target, backup.shard).await.unwrap().restore_stage, RestoreStage::Paused(point));
     target.query(backup.shard, Query::GetSession(SessionId::new("a").unwrap())).await.unwrap();
@@ -260,7 +260,7 @@ async fn interrupted_restore_whose_cut_has_expired_is_refused() {
     let error = result.map(|plan| plan.point).unwrap_err();
     assert!(error.to_string().contains("no complete state"), "{error}");
     // A run that made its plan before the expiry fails too.
-    plan.restore_cluster(&target, settings.cluster_id, &|_| {}).await.unwrap_err();
+    plan.restore_cluster(&target, settings, &|_| {}).await.unwrap_err();
     assert!(fetch_status(&target, backup.shard).await.unwrap().restore_stage.is_incomplete());
 }
 
@@ -326,13 +326,13 @@ async fn continued_restore_adds_a_session_that_an_earlier_run_left_out() {
     let target = Arc::new(MemoryStore::new(settings));
     let survivor = Mutex::new(None);
     let copy_shard = |_| *survivor.lock().unwrap() = Some(target.copy_shard(backup.shard));
-    let restore = plan.restore_and_report_omissions(&*target, settings.cluster_id, &|_| {}, &copy_shard);
+    let restore = plan.restore_and_report_omissions(&*target, settings, &|_| {}, &copy_shard);
     assert_eq!(restore.await.unwrap().len(), 1);
     target.recover_shard(backup.shard, survivor.into_inner().unwrap().unwrap());
     for (path, bytes) in objects {
         backup.cluster.bulk.put(&path, bytes.into()).await.unwrap();
     }
-    assert_eq!(plan.restore_cluster(&*target, settings.cluster_id, &|_| {}).await, Ok(Vec::new()));
+    assert_eq!(plan.restore_cluster(&*target, settings, &|_| {}).await, Ok(Vec::new()));
     let reply = target.query(backup.shard, Query::GetTombstone(SessionId::new("a").unwrap())).await;
     assert_eq!(reply, Ok(Reply::Tombstone(None)));
 }
@@ -349,7 +349,7 @@ async fn continued_restore_reports_the_omissions_of_a_finished_shard() {
             let status = fetch_status(&target, backup.shard).now_or_never().unwrap().unwrap();
             reports.lock().unwrap().push((omissions.len(), status.restore_stage));
         };
-        let restore = plan.restore_and_report_omissions(&target, settings.cluster_id, &|_| {}, &report_omissions);
+        let restore = plan.restore_and_report_omissions(&target, settings, &|_| {}, &report_omissions);
         let omissions = restore.await.unwrap();
         assert!(matches!(&omissions[..], [line] if line.contains("\"a\" was left out")), "{run_index}: {omissions:?}");
         if run_index == 0 {

@@ -131,7 +131,7 @@ async fn restored_tombstone_counts_from_the_cut_even_if_a_later_purge_added_it()
         let settings = backup.cluster.store.get_settings();
         let settings = ClusterSettings { cluster_id: ClusterId(settings.cluster_id.0 + 1), ..settings };
         let (store, plan) = (Arc::new(MemoryStore::new(settings)), backup.plan_restore(time_ms).await.unwrap());
-        plan.restore_cluster(&*store, settings.cluster_id, &|_| {}).await.unwrap();
+        plan.restore_cluster(&*store, settings, &|_| {}).await.unwrap();
         let mut cluster = Cluster { nodes: Vec::new(), store, ..backup.cluster };
         cluster.clock.offset_ms.store(10 * DAY_MS, Ordering::Relaxed);
         cluster.add_node("restored", App::new(), |_| {}).await;

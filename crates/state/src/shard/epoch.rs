@@ -168,9 +168,9 @@ impl ShardMachine {
 
     pub(super) fn insert_tombstone(&mut self, id: SessionId, sequence: ShardSequence) {
         if let Some(replaced) = self.tombstones.insert(id.clone(), sequence) {
-            self.unflushed.changed_tombstones.insert(replaced, None);
+            self.unflushed.changed_tombstones.insert((replaced, id.clone()));
         }
-        self.unflushed.changed_tombstones.insert(sequence, Some(id));
+        self.unflushed.changed_tombstones.insert((sequence, id));
     }
 
     pub(super) fn delete_session(&mut self, ownership: Ownership) -> Result<(), Rejection> {

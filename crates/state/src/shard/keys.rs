@@ -1,7 +1,8 @@
 //! The storage keys of a shard. Numbers are big-endian, so key order is numeric order.
 
-use quirelog_format::{Lsn, PackId, PinId, SessionUid, SlotId};
+use quirelog_format::{Lsn, PackId, PinId, SessionId, SessionUid, SlotId};
 use quirelog_protocol::shard::ShardSequence;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::refusals::RefusalId;
 
@@ -102,7 +103,13 @@ pub fn get_garbage_key(pack: PackId) -> Vec<u8> {
     [GARBAGE_PREFIX, &pack.0.to_be_bytes()].concat()
 }
 
-pub fn get_tombstone_key(sequence: ShardSequence) -> Vec<u8> {
+/// Two ids can have the same sequence, if a restore has merged their shards.
+pub fn get_tombstone_key(sequence: ShardSequence, id: &SessionId) -> Vec<u8> {
+    [TOMBSTONE_PREFIX, &sequence.0.to_be_bytes(), &xxh3_64(id.as_str().as_bytes()).to_be_bytes()].concat()
+}
+
+/// The key that releases up to 0.3.0 wrote.
+pub fn get_released_tombstone_key(sequence: ShardSequence) -> Vec<u8> {
     [TOMBSTONE_PREFIX, &sequence.0.to_be_bytes()].concat()
 }
 

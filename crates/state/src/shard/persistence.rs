@@ -40,7 +40,7 @@ pub struct Unflushed {
     pub changed_slots: BTreeSet<SlotId>,
     pub changed_garbage: BTreeSet<PackId>,
     /// `None` for one that a later delete of the same id has replaced.
-    pub changed_tombstones: BTreeMap<ShardSequence, Option<SessionId>>,
+    pub changed_tombstones: BTreeSet<(ShardSequence, SessionId)>,
     pub has_removed_epochs: bool,
     pub has_history: bool,
     pub has_divergence: bool,
@@ -124,11 +124,10 @@ impl ShardMachine {
             });
         }
         for (sequence, id) in unflushed.changed_tombstones {
-            let key = keys::get_tombstone_key(sequence);
-            writes.push(match id {
-                Some(id) => encode_value(key, &(id, sequence)),
-                None => (key, None),
-            });
+            let (key, is_current) =
+                (keys::get_tombstone_key(sequence, &id), self.tombstones.get(&id) == Some(&sequence));
+            writes.push(if is_current { encode_value(key, &(id, sequence)) } else { (key, None) });
+            unflushed.deleted_keys.push(keys::get_released_tombstone_key(sequence));
         }
 
         // The index of a cold pack may have been dropped and restored.

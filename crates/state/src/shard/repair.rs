@@ -74,8 +74,12 @@ impl ShardMachine {
             Some(Key::Workflows(uid)) => self.discard_indexed_workflows(uid),
             Some(Key::Claim(pin)) => drop(self.claim_table.changed_pins.insert(pin)),
             Some(Key::Tombstone(sequence)) => {
-                let id = self.tombstones.iter().find(|(_, stored)| **stored == sequence).map(|(id, _)| id.clone());
-                self.unflushed.changed_tombstones.insert(sequence, id);
+                let ids: Vec<_> =
+                    self.tombstones.iter().filter(|(_, stored)| **stored == sequence).map(|(id, _)| id).collect();
+                if !ids.iter().any(|id| keys::get_tombstone_key(sequence, id) == key) {
+                    self.unflushed.deleted_keys.push(key.to_vec());
+                }
+                self.unflushed.changed_tombstones.extend(ids.into_iter().map(|id| (sequence, id.clone())));
             }
             Some(Key::Chunk(..) | Key::Segment(..)) => {
                 let Some(MissingValue(contents)) = self.describe_value(key) else { return };

@@ -75,6 +75,33 @@ fn repeated_deletes_of_the_longest_id_store_one_tombstone_that_can_be_repaired()
 }
 
 #[test]
+fn tombstone_under_the_key_of_an_earlier_release_is_repaired_and_replaced() {
+    const RELEASED_KEY_BYTES: usize = 9;
+    for is_damaged in [false, true] {
+        let mut shard = Shard::new();
+        let delete_session = |shard: &mut Shard| {
+            let owner = shard.create_session("a", SMALL_PAGE_COUNT);
+            shard.apply(Command::Delete(owner.ownership)).unwrap();
+            shard.restart();
+        };
+        let list_keys =
+            |shard: &Shard| Vec::from_iter(shard.storage.0.keys().filter(|key| key.starts_with(b"d")).cloned());
+        delete_session(&mut shard);
+        let key = list_keys(&shard).remove(0);
+        let value = shard.storage.0.remove(&key).unwrap();
+        shard.storage.0.insert(key[..RELEASED_KEY_BYTES].to_vec(), value);
+        if is_damaged {
+            shard.machine.discard_value(&key[..RELEASED_KEY_BYTES]);
+            shard.restart();
+        } else {
+            delete_session(&mut shard);
+        }
+        assert_eq!(list_keys(&shard).iter().map(Vec::len).collect::<Vec<_>>(), [key.len()]);
+        assert_eq!(get_tombstone(&shard, "a"), Some(Tombstone { sequence: get_sequence(&shard), is_recreated: false }));
+    }
+}
+
+#[test]
 fn shard_reports_no_absence_until_its_restore_has_finished() {
     let mut shard = Shard::new();
     let point = RestorePoint { source: quirelog_format::ClusterId(7), cut: Cut::default() };

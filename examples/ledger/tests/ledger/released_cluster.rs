@@ -254,16 +254,23 @@ async fn upgrade_resumes_after_crashes() -> Result<()> {
 }
 
 #[tokio::test]
-async fn backup_is_restored_from_the_bucket_alone() -> Result<()> {
+async fn backup_is_restored_from_the_bucket_alone_into_any_shard_count() -> Result<()> {
     let mut source = load_cluster().await?;
     source.start_node("s3")?;
     source.wait_until_ready().await?;
-    let target = source.start_neighbor(configure_cluster).await?;
-    let output = source.run_backup_command(&["restore", &target.get_stores_option()?]).await?;
-    ensure!(output.status.success(), "{output:?}");
-    target.client.release_workflows().await?;
+    for shard_count in [2, 1, 3, 8] {
+        let configure_target = |options: &mut DevOptions| {
+            configure_cluster(options);
+            options.shard_count = Some(shard_count);
+        };
+        let target = source.start_neighbor(configure_target).await?;
+        let output = source.run_backup_command(&["restore", &target.get_stores_option()?]).await?;
+        ensure!(output.status.success(), "{output:?}");
+        target.client.release_workflows().await?;
 
-    continue_sessions(&target, &read_expected_data()?.backup_row_counts).await?;
-    assert_deleted_sessions_stay_deleted(&target).await?;
-    finish_workflows(&target).await
+        continue_sessions(&target, &read_expected_data()?.backup_row_counts).await?;
+        assert_deleted_sessions_stay_deleted(&target).await?;
+        finish_workflows(&target).await?;
+    }
+    Ok(())
 }

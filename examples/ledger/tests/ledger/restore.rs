@@ -46,8 +46,13 @@ async fn run_load(ledgers: &[Session], acknowledged_lsns: &[Mutex<Vec<u64>>], tr
     try_join_all(ledgers.iter().enumerate().map(run_ledger)).await.expect("the client retries through an outage");
 }
 
-async fn restore_cluster(source: &TestCluster) -> Result<TestCluster> {
-    let target = source.start_neighbor(configure_cluster).await?;
+/// The source has 4 shards.
+async fn restore_cluster(source: &TestCluster, shard_count: u16) -> Result<TestCluster> {
+    let configure_target = |options: &mut DevOptions| {
+        configure_cluster(options);
+        options.shard_count = Some(shard_count);
+    };
+    let target = source.start_neighbor(configure_target).await?;
     let output = source.run_backup_command(&["restore", &target.get_stores_option()?]).await?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     Ok(target)
@@ -86,6 +91,15 @@ pub async fn assert_money_conserved(cluster: &TestCluster) -> Result<()> {
 
 #[tokio::test]
 async fn cluster_is_restored_from_the_bucket_after_every_store_disk_is_destroyed_under_load() -> Result<()> {
+    destroy_and_restore_cluster(4).await
+}
+
+#[tokio::test]
+async fn cluster_that_was_destroyed_under_load_is_restored_into_another_shard_count() -> Result<()> {
+    destroy_and_restore_cluster(7).await
+}
+
+async fn destroy_and_restore_cluster(shard_count: u16) -> Result<()> {
     let (mut source, ledgers) = open_ledgers(TestCluster::start(configure_cluster).await?).await?;
     let acknowledged_lsns: Vec<_> = ledgers.iter().map(|_| Mutex::new(Vec::new())).collect();
     let transfer_count = AtomicU64::new(0);
@@ -111,7 +125,7 @@ async fn cluster_is_restored_from_the_bucket_after_every_store_disk_is_destroyed
     let verification = source.run_backup_command(&["verify"]).await?;
     assert!(verification.status.success(), "{verification:?}");
 
-    let restored = restore_cluster(&source).await?;
+    let restored = restore_cluster(&source, shard_count).await?;
     for ((ledger, lsns), archived_count) in list_ledgers(&restored).iter().zip(acknowledged_lsns).zip(archived_counts) {
         let lsns = lsns.into_inner();
         let numbers = query_row(ledger, "SELECT json_group_array(number ORDER BY rowid) FROM steps").await?;
@@ -146,7 +160,7 @@ async fn drill_runs_no_workflow_until_it_is_released_and_leaves_its_source_intac
     start_invoice(&ledgers[0], "invoice", DAY).await?;
     source.wait_for_backup().await;
 
-    let drill = restore_cluster(&source).await?;
+    let drill = restore_cluster(&source, 4).await?;
     assert_eq!(drill.get_backup_status().await?["are_workflows_paused"], true);
     let copy = drill.client.session(ledgers[0].id());
     copy.cancel_workflow("invoice").await?;

@@ -84,7 +84,9 @@ fn find_last_common_range(statuses: &[ArchiveStatus]) -> Option<(u64, u64)> {
 }
 
 async fn check_restore(scenario: &Scenario, bucket: &Bucket, first_ms: u64, time_ms: u64) -> anyhow::Result<()> {
-    let settings = ClusterSettings { cluster_id: ClusterId(2), hot_budget_bytes: 1 << 32, ..scenario.settings };
+    let shard_count = scenario.world.draw_item(&[scenario.settings.shard_count, 1, 2, 5]);
+    let settings =
+        ClusterSettings { cluster_id: ClusterId(2), hot_budget_bytes: 1 << 32, shard_count, ..scenario.settings };
     let store = Arc::new(MemoryStore::new(settings));
     let plan =
         RestorePlan::create_for_cluster(bucket, scenario.settings.cluster_id, Some(time_ms), &*store, settings).await;
@@ -94,7 +96,7 @@ async fn check_restore(scenario: &Scenario, bucket: &Bucket, first_ms: u64, time
         Ok(plan) if plan.point.cut.time_ms < first_ms => return Ok(()),
         plan => plan?,
     };
-    let omissions = plan.restore_cluster(&*store, settings.cluster_id, &|_| {}).await?;
+    let omissions = plan.restore_cluster(&*store, settings, &|_| {}).await?;
     anyhow::ensure!(omissions.is_empty(), "{omissions:?}");
     let mut config = PagesConfig::default();
     config.read.use_blocking_threads = false;

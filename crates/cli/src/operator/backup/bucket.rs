@@ -161,8 +161,7 @@ impl RestoreCommand {
                 progress.suspend(|| eprintln!("warning: {line}"));
             }
         };
-        let result =
-            plan.restore_and_report_omissions(&store, settings.cluster_id, &report_progress, &report_omissions).await;
+        let result = plan.restore_and_report_omissions(&store, settings, &report_progress, &report_omissions).await;
         let omissions = result.context("the restore is incomplete; the same command continues it")?;
         drop(progress);
         let session_count = plan.count_sessions() - omissions.len();

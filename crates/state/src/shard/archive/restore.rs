@@ -199,7 +199,7 @@ impl ShardMachine {
             && [ShardSequence(uid.sequence()), ShardSequence::from_omitted_uid(uid)].contains(&tombstone)
         {
             self.tombstones.remove(&id);
-            self.unflushed.changed_tombstones.insert(tombstone, None);
+            self.unflushed.changed_tombstones.insert((tombstone, id.clone()));
         }
         self.uids_by_id.insert(id.clone(), uid);
         self.sessions.insert(uid, Box::new(SessionRecord::new(id, uid)));
