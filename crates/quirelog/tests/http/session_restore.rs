@@ -346,6 +346,8 @@ async fn deleted_session_returns_with_its_workflows_and_lists_its_later_ones() {
     let (backup, api) = (&fixture.backup, &fixture.backup.api);
     fixture.start_workflow("a", "dunning", "dun", Value::Null, "waiting").await;
     let point = json!({"at": format_time(backup.take_time_ms().await)});
+    // The arrival of a message has no journal entry, so without this step the time could select the state after it.
+    backup.insert_values(&["undone"]).await;
     fixture.start_workflow("b", "payment", "pay", json!(["a", false]), "completed").await;
     backup.delete_session().await;
     backup.insert_values(&["successor"]).await;
@@ -358,6 +360,19 @@ async fn deleted_session_returns_with_its_workflows_and_lists_its_later_ones() {
     fixture.wait_for_items("credit").await;
     fixture.advance_clock(2 * HOUR_MS);
     fixture.wait_for_items("credit,overdue").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn message_that_arrives_just_after_the_time_runs_once_whichever_state_is_selected() {
+    let fixture = Fixture::start().await;
+    let (lsn, time_ms) = (fixture.get_lsn().await, fixture.backup.take_time_ms().await);
+    fixture.start_workflow("b", "payment", "pay", json!(["a", false]), "completed").await;
+    let reply = fixture.backup.api.post(RESTORE_PATH, json!({"at": format_time(time_ms)})).await.expect_ok();
+    let expected_kind = if reply["restored_lsn"] == lsn { "received" } else { "rewound" };
+    assert_eq!(fixture.get_undone_work().await["workflows"][0]["kind"], expected_kind);
+    assert_eq!(fixture.list_items("a").await, Value::Null);
+    fixture.release(json!({expected_kind: "rerun"})).await.expect_ok();
+    fixture.wait_for_items("credit").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
