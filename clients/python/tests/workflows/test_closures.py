@@ -5,10 +5,12 @@ import logging
 import threading
 import time
 import uuid
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from datetime import UTC, date, datetime
-from functools import partial
+from functools import cached_property, partial
+from types import ModuleType
 from typing import Any
 
 import pytest
@@ -198,6 +200,118 @@ def test_only_workflow_code_reads_the_time_of_its_last_event() -> None:
     output = FakeCore(main, time_ms=864_000_500).get_output()
     assert output == [864_000.5, 864_000_500_000_000, "1970-01-11T00:00:00.500000Z", 864_000.5, 1970]
     assert min(time.time(), datetime.now(tz=UTC).timestamp()) > 1e9
+
+
+def test_functions_of_the_module_time_default_to_the_recorded_time() -> None:
+    async def main(context: Context) -> list[Any]:
+        years = [time.gmtime().tm_year, time.localtime(None).tm_year, time.strftime("%Y"), time.gmtime(1e9).tm_year]
+        return [*years, time.ctime()[-4:], time.asctime()[-4:]]
+
+    assert FakeCore(main, time_ms=864_000_500).get_output() == [1970, 1970, "1970", 2001, "1970", "1970"]
+    assert time.gmtime().tm_year > 1970
+
+
+@dataclass
+class Gateway:
+    call_count: int = 0
+
+    def record_call(self, _: object) -> None:
+        self.call_count += 1
+
+
+class Billing:
+    def __init__(self) -> None:
+        self.gateway = Gateway()
+
+    async def post_invoice(self, context: Context) -> None:
+        await call_gateway(context, self.gateway)
+
+
+async def call_gateway(context: Context, gateway: Gateway) -> None:
+    await context.run("charge", gateway.record_call)
+    await context.transact("post", gateway.record_call)
+    await context.transact("insert", insert_line, 5)
+
+
+def create_workflow_with_imported_service() -> Callable[..., Any]:
+    services: Any = ModuleType("services")
+    services.gateway = Gateway()
+
+    async def main(context: Context) -> None:
+        await call_gateway(context, services.gateway)
+
+    return main
+
+
+def create_workflow_with_imported_function() -> Callable[..., Any]:
+    namespace: dict[str, Any] = {"__name__": "services", "gateway": Gateway()}
+    get_gateway = eval("lambda: gateway", namespace)
+
+    async def main(context: Context) -> None:
+        await call_gateway(context, get_gateway())
+
+    return main
+
+
+@pytest.mark.parametrize(
+    "create_workflow",
+    [lambda: Billing().post_invoice, create_workflow_with_imported_service, create_workflow_with_imported_function],
+    ids=["attribute", "module", "function"],
+)
+def test_service_that_existed_when_the_worker_started_may_change(create_workflow: Any) -> None:
+    with start_engine(create_workflow()) as engine:
+        engine.set_eviction(True)
+        engine.start_workflow("acme", "main", "main")
+        assert (engine.get_workflow("acme", "main").error, read_lines(engine)) == (None, [5])
+
+
+def test_other_element_of_an_outer_collection_pauses_a_replay() -> None:
+    invoices = [Invoice([7]), Invoice([5])]
+
+    async def main(context: Context) -> None:
+        invoices.reverse()
+        invoice = invoices[0]
+        for name in ("debit", "credit"):
+            await context.transact(name, lambda db: insert_line(db, invoice.lines[0]))
+
+    with start_engine(main) as engine:
+        engine.set_eviction(True)
+        assert "other arguments or captured variables" in run_until_pause(engine)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-closure-checks-pause-correct-code.md")
+def test_known_issue_transaction_may_read_a_cached_property() -> None:
+    class Order:
+        @cached_property
+        def total_cents(self) -> int:
+            return 5
+
+    async def main(context: Context) -> None:
+        order = Order()
+        await context.transact("post", lambda db: insert_line(db, order.total_cents))
+
+    with start_engine(main) as engine:
+        engine.start_workflow("acme", "main", "main")
+        assert read_lines(engine) == [5]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-closure-checks-pause-correct-code.md")
+def test_known_issue_checks_of_concurrent_attempts_take_linear_time() -> None:
+    attempt_count, read_counts = 30, Counter[str]()
+
+    class Line(dict[str, int]):
+        def items(self) -> Any:
+            read_counts["items"] += 1
+            return super().items()
+
+    async def main(context: Context) -> None:
+        lines = [Line(cents=cents) for cents in range(attempt_count)]
+        await asyncio.gather(*[context.run("charge", lambda attempt, line=line: line["cents"]) for line in lines])
+
+    with start_engine(main) as engine:
+        engine.start_workflow("acme", "main", "main")
+        engine.get_output("acme", "main")
+    assert read_counts["items"] <= 10 * attempt_count
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bug-typescript-closures-are-unchecked.md")

@@ -5,6 +5,7 @@
 
 import { EventEmitter } from "node:events";
 import { type Runtime, Session } from "node:inspector";
+import { types } from "node:util";
 
 /** A name with its value. */
 export type Binding = [name: string, value: unknown];
@@ -145,6 +146,45 @@ function summarizeSource(source: string): SourceSummary {
   return summary;
 }
 
+export function isObject(value: unknown): value is object {
+  return typeof value === "object" ? value !== null : typeof value === "function";
+}
+
+/**
+ * Returns the class instances and functions that `roots` reach through fields. It omits plain data and the elements of
+ * collections, so a replay still detects that workflow code has selected other data. It calls no getter and no proxy.
+ */
+function listServices(roots: readonly object[]): object[] {
+  const values = new Set(roots);
+  const services: object[] = [];
+  for (const value of values) {
+    if (types.isProxy(value) || Symbol.iterator in value || types.isDate(value)) {
+      continue;
+    }
+    const prototype = Object.getPrototypeOf(value);
+    if (prototype !== null && Object.getPrototypeOf(prototype) !== null) {
+      services.push(value);
+    }
+    for (const name of value instanceof EventEmitter ? [] : Reflect.ownKeys(value)) {
+      const member = readStoredField(value, name);
+      if (isObject(member)) {
+        values.add(member);
+      }
+    }
+  }
+  return services;
+}
+
+function readStoredField(value: object, name: string | symbol): unknown {
+  try {
+    const descriptor = Object.getOwnPropertyDescriptor(value, name);
+    return descriptor?.enumerable ? descriptor.value : undefined;
+  } catch {
+    // The namespace of a module throws for an export that is not initialized yet.
+    return undefined;
+  }
+}
+
 export interface Captures {
   /** Sorted by name. */
   bindings: Binding[];
@@ -159,20 +199,21 @@ export class ClosureReader {
   readonly #workflowSource: string;
   /** The scopes around the workflow's function, outermost first. */
   readonly #outerScopeKeys: string[];
-  /** The values in those scopes, and the functions that capture nothing else. */
+  /** The values in those scopes, the services in their fields, and the functions that capture nothing else. */
   readonly #outerValues = new WeakSet<object>();
 
   private constructor(workflow: object) {
     const scopes = readScopes(workflow).reverse();
     this.#workflowSource = getSource(workflow);
     this.#outerScopeKeys = scopes.map(identifyScope);
-    for (const value of scopes.flatMap(({ object }) => Object.values(object))) {
-      if (Object(value) === value) {
-        this.#outerValues.add(value as object);
-      }
+    const variables = scopes.flatMap(({ object }) => Object.values(object)).filter(isObject);
+    const boundValues = readHiddenProperties(workflow, ["[[BoundThis]]"]).map(([, value]) => value);
+    for (const value of [...variables, ...listServices([...variables, ...boundValues.filter(isObject)])]) {
+      this.#outerValues.add(value);
     }
   }
 
+  /** The first call must precede every run of the worker. Steps' hashes omit the outer values, so no run may add to them. */
   static getReader(workflow: object): ClosureReader {
     let reader = ClosureReader.#readersByWorkflow.get(workflow);
     if (reader === undefined) {

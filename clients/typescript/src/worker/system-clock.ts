@@ -23,4 +23,25 @@ export function wrapSystemClock(): void {
     },
   });
   Date.prototype.constructor = Date;
+  wrapDateTimeFormat();
+}
+
+/** Without a date, its methods format the current time. */
+function wrapDateTimeFormat(): void {
+  const { prototype } = Intl.DateTimeFormat;
+  const { formatToParts } = prototype;
+  const getFormat = Object.getOwnPropertyDescriptor(prototype, "format")?.get as () => typeof prototype.format;
+  const wrappers = new WeakMap<object, typeof prototype.format>();
+  Object.defineProperty(prototype, "format", {
+    get() {
+      const format = getFormat.call(this);
+      if (!wrappers.has(format)) {
+        wrappers.set(format, (date = findRecordedTime()) => format(date));
+      }
+      return wrappers.get(format);
+    },
+  });
+  prototype.formatToParts = function (date = findRecordedTime()) {
+    return formatToParts.call(this, date);
+  };
 }

@@ -7,7 +7,14 @@ import { EventEmitter } from "node:events";
 import { types } from "node:util";
 
 import { hashArguments, hashMembers } from "./argument-hash.js";
-import { type Binding, type Captures, ClosureReader, getSource, readPrivateFields } from "./closure-inspector.js";
+import {
+  type Binding,
+  type Captures,
+  ClosureReader,
+  getSource,
+  isObject,
+  readPrivateFields,
+} from "./closure-inspector.js";
 import { describeBug } from "./errors.js";
 import { formatStep, type StepId } from "./protocol.js";
 
@@ -122,10 +129,6 @@ class ObjectGraph {
     }
     return hasPrivateFields(prototype) ? [...listFields(value), ...readPrivateFields(value)] : listFields(value);
   }
-}
-
-function isObject(value: unknown): value is object {
-  return typeof value === "object" ? value !== null : typeof value === "function";
 }
 
 /** It calls no getter. */

@@ -11,6 +11,7 @@ import { QuirelogError } from "../errors.js";
 import type { ClientOptions } from "../transport.js";
 import { ValueCodec } from "../values.js";
 import { AttemptTable } from "./attempt.js";
+import { ClosureReader } from "./closure-inspector.js";
 import type { Definition } from "./definition.js";
 import { describeError } from "./errors.js";
 import { installGuards } from "./guards.js";
@@ -85,6 +86,9 @@ export class Worker {
   static async start(release: Release, urls: string | readonly string[], options: WorkerOptions): Promise<Worker> {
     const worker = new Worker(release, urls, options);
     installGuards();
+    for (const { call } of release.definitions.values()) {
+      ClosureReader.getReader(call);
+    }
     // Each stream's delay listens to it.
     setMaxListeners(0, worker.#stopping.signal);
     const welcome = new Promise<void>((resolve) => {

@@ -216,6 +216,52 @@ test("only workflow code reads the time of its last event", async () => {
   assert.deepEqual(commands, [{ type: "finish", outcome: { Ok: "[1234,1234,7,true,0]" } }]);
 });
 
+test("a format without a date uses the time of the last event", async () => {
+  const format = new Intl.DateTimeFormat("en", { year: "numeric", timeZone: "UTC" });
+  const driver = new RunDriver(() => [format.format(), format.formatToParts()[0]?.value, format.format(1e12)]);
+  assert.deepEqual(await driver.start(), ['finish ["1970","1970","2001"]']);
+  assert.notEqual(format.format(), "1970");
+});
+
+class Repository {
+  callCount = 0;
+
+  post(db: StatementRunner): void {
+    this.callCount += 1;
+    insertCents(db, 5);
+  }
+}
+
+async function postTwice(context: Context, repository: Repository): Promise<void> {
+  await context.transact("debit", (db) => repository.post(db));
+  await context.transact("credit", (db) => repository.post(db));
+}
+
+class Billing {
+  readonly repository = new Repository();
+
+  postInvoice(context: Context): Promise<void> {
+    return postTwice(context, this.repository);
+  }
+}
+
+test("a service that existed when the worker started may change", async (test) => {
+  const services = { billing: new Billing(), charge: CHANGES["a binding"]?.() ?? assert.fail() };
+  const workflows = [
+    async (context: Context) => {
+      await context.run("charge", services.charge);
+      await postTwice(context, services.billing.repository);
+    },
+    Billing.prototype.postInvoice.bind(new Billing()),
+  ];
+  for (const workflow of workflows) {
+    const engine = await startEngine(test, createApp(workflow));
+    await engine.setEviction(true);
+    assert.equal((await engine.startWorkflow("ledger", "main", "main")).status, "completed");
+    assert.deepEqual(await engine.query("ledger", SELECT_SQL), [[5], [5]]);
+  }
+});
+
 /** It asserts the wrong result of an entry in docs/known-issues.md, so it fails once that is fixed. */
 test("known_issue_hidden_change: a replay lacks what an attempt changed in an instance", async (test) => {
   const app = createApp(async (context) => {

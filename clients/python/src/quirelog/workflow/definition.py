@@ -1,7 +1,7 @@
 """A registered workflow function."""
 
 import inspect
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Collection, Coroutine
 from functools import cached_property, update_wrapper
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
@@ -38,7 +38,14 @@ class WorkflowDefinition(Generic[InputT, OutputT]):
 
     @cached_property
     def outer_values(self) -> OuterValues:
-        return OuterValues(self._function)
+        return OuterValues([self._function])
+
+    @staticmethod
+    def record_outer_values(definitions: Collection["WorkflowDefinition[Any, Any]"]) -> None:
+        """Call it before any of `definitions` runs. Steps' hashes omit those values, so they must not depend on earlier runs."""
+        outer_values = OuterValues(definition._function for definition in definitions)
+        for definition in definitions:
+            vars(definition).setdefault("outer_values", outer_values)
 
     # An annotation may name a class that is defined after the function.
     @cached_property

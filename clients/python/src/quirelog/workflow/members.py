@@ -1,17 +1,25 @@
 """What a value of a workflow contains. Both the hash of a step's values and the check for changes follow it."""
 
 import dataclasses
-import inspect
 import sys
 from collections import deque
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from datetime import date, time, timedelta
 from decimal import Decimal
 from enum import Enum
 from fractions import Fraction
 from functools import lru_cache, partial
 from pathlib import PurePath
-from types import BuiltinMethodType, CellType, FunctionType, MemberDescriptorType, MethodType, ModuleType
+from types import (
+    BuiltinMethodType,
+    CellType,
+    FunctionType,
+    GetSetDescriptorType,
+    MemberDescriptorType,
+    MethodType,
+    ModuleType,
+)
 from typing import Any, TypeAlias
 from uuid import UUID
 
@@ -35,24 +43,68 @@ class RefusedValueError(Exception):
 
 
 class OuterValues:
-    """The cells and objects that exist outside the runs of one workflow function."""
+    """The cells and objects that exist outside the runs of `workflow_functions`.
 
-    def __init__(self, workflow_function: Callable[..., Any]) -> None:
+    They are reached through variables and attributes. The elements of a collection are not among them, so a replay
+    still detects that workflow code has selected another element.
+    """
+
+    def __init__(self, workflow_functions: Iterable[Callable[..., Any]]) -> None:
         self._values_by_id: dict[int, object] = {}
-        pending_values = [workflow_function, *getattr(inspect.unwrap(workflow_function), "__globals__", {}).values()]
+        pending_values: list[object] = list(workflow_functions)
         while pending_values:
             value = pending_values.pop()
-            if id(value) not in self._values_by_id:
-                self._values_by_id[id(value)] = value
-                if type(value) is FunctionType:
-                    pending_values += value.__closure__ or ()
-                elif type(value) is MethodType:
-                    pending_values += value.__self__, value.__func__
-                elif type(value) is CellType:
-                    pending_values.append(_read_cell(value))
+            if id(value) in self._values_by_id:
+                continue
+            self._values_by_id[id(value)] = value
+            if type(value) is FunctionType:
+                pending_values += value.__closure__ or ()
+                if id(value.__globals__) not in self._values_by_id:
+                    self._values_by_id[id(value.__globals__)] = value.__globals__
+                    pending_values += _list_globals(value.__globals__)
+            elif type(value) is CellType:
+                pending_values.append(_read_cell(value))
+            elif type(value) is partial:
+                pending_values += value.func, *value.args, *value.keywords.values()
+            elif type(type(value)).__hash__ is not None:
+                pending_values += _list_stored_attributes(value)
 
     def __contains__(self, value: object) -> bool:
         return id(value) in self._values_by_id or (type(value) is FunctionType and _is_global_function(value))
+
+
+def _list_globals(namespace: dict[str, Any]) -> list[object]:
+    """The standard library's globals are not services of the application, and can refer to runs in progress."""
+    package = str(namespace.get("__name__")).partition(".")[0]
+    return [] if package in sys.stdlib_module_names or package in _OPAQUE_PACKAGES else list(namespace.values())
+
+
+def _list_stored_attributes(value: object) -> list[object]:
+    """It calls no property and no `__getattr__`, which would initialize a lazy proxy."""
+    attributes: list[object] = []
+    for descriptor in _list_storage_descriptors(type(value)):  # type: ignore[arg-type]
+        with suppress(AttributeError, TypeError):
+            stored_value = descriptor.__get__(value)
+            if descriptor.__name__ != "__dict__":
+                attributes.append(stored_value)
+            elif issubclass(type(value), ModuleType):
+                attributes += _list_globals(stored_value)
+            else:
+                attributes += stored_value.values()
+    return attributes
+
+
+@lru_cache(maxsize=4096)
+def _list_storage_descriptors(value_type: type) -> list[Any]:
+    """Returns the descriptors of the slots and the `__dict__` of an instance of `value_type`."""
+    if str(value_type.__module__).partition(".")[0] in _OPAQUE_PACKAGES:
+        return []
+    return [
+        attribute
+        for base in value_type.__mro__
+        for name, attribute in vars(base).items()
+        if type(attribute) is MemberDescriptorType or (name == "__dict__" and type(attribute) is GetSetDescriptorType)
+    ]
 
 
 def _is_global_function(function: FunctionType) -> bool:
