@@ -200,3 +200,32 @@ async fn wait_for_reply(
         Error::Transport { source: TransportError::StreamEnded { url: endpoint.url.clone(), cause }, outcome }.into()
     })
 }
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    /// Each text that differs from `text` by one inserted, replaced or removed character.
+    pub fn list_mutations(text: &str) -> impl Iterator<Item = String> {
+        text.char_indices().flat_map(move |(offset, character)| {
+            let insertions = ["", "0", "9", "-", ".", "e", ",", "\"", "\\", "[", "]", "{", "}", " ", "\n"].into_iter();
+            insertions.flat_map(move |inserted| {
+                [offset, offset + character.len_utf8()].map(|end| [&text[..offset], inserted, &text[end..]].concat())
+            })
+        })
+    }
+
+    #[test]
+    fn scanned_step_reply_equals_that_of_serde_json() {
+        let result = r#"{"columns":[],"rows":[],"changes":10}"#;
+        for timeline in ["", r#","timeline":18446744073709551615"#] {
+            let mut accepted_count = 0;
+            for text in list_mutations(&format!(r#"{{"lsn":20,"results":[{result},{result}]{timeline}}}"#)) {
+                let Some(reply) = Scanner::new(&text).read_all(scan_step_reply) else { continue };
+                assert_eq!(serde_json::from_str(&text).ok(), Some(reply), "{text}");
+                accepted_count += 1;
+            }
+            assert!(accepted_count > 100, "{accepted_count} variants were accepted");
+        }
+    }
+}

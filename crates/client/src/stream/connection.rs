@@ -291,3 +291,29 @@ impl Drop for Driver {
         self.0.end_stream(StreamEnd::create_unknown("its runtime has shut down"));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::Value;
+
+    use super::*;
+    use crate::attempt::tests::list_mutations;
+
+    /// The scanner leaves the check of the body to the request's task, so an invalid message must have an invalid body.
+    #[test]
+    fn scanned_success_has_the_fields_that_serde_json_decodes() {
+        let reply = r#"{"type":"reply","id":10,"status":200,"headers":{"quirelog-owner":"http://a:1"},"body":{"a":[{"é}":"\"}\\"}]}}"#;
+        let mut valid_count = 0;
+        for text in list_mutations(reply) {
+            let Some((id, owner_url, body)) = Scanner::new(&text).read_all(scan_success) else { continue };
+            let Ok(message) = serde_json::from_str::<ServerMessage>(&text) else {
+                assert!(serde_json::from_str::<Value>(body).is_err(), "{text}");
+                continue;
+            };
+            assert_eq!((message.id, message.status, message.body.map(|body| body.get())), (Some(id), 200, Some(body)));
+            assert_eq!(message.headers.0, [("quirelog-owner".into(), owner_url.into())], "{text}");
+            valid_count += 1;
+        }
+        assert!(valid_count > 300, "{valid_count} variants were valid");
+    }
+}
