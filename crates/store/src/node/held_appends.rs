@@ -13,8 +13,8 @@ use super::config::to_ticks;
 use super::message::GroupMessage;
 use super::record_entry::{BatchSource, RecordEntry};
 
-/// The leader does not answer once it has evicted the entry, and then sends it again as after any lost append.
-const TIMEOUT_TICKS: u64 = to_ticks(200);
+/// A request or its answer may be lost. No timeout drops an append: the log would stop once a round trip exceeded it.
+const REQUEST_INTERVAL_TICKS: u64 = to_ticks(500);
 /// Above the appends with entries that a leader has in flight.
 const MAX_APPEND_COUNT: usize = 256;
 
@@ -23,8 +23,7 @@ struct HeldAppend {
     message: GroupMessage,
     /// The entries of `message` that lack a batch, by index.
     incomplete_entries: Vec<(u64, RecordEntry)>,
-    deadline_tick: u64,
-    is_requested: bool,
+    requested_at_tick: Option<u64>,
 }
 
 /// In order of arrival, and all from one node.
@@ -33,15 +32,14 @@ pub struct HeldAppends(VecDeque<HeldAppend>);
 
 impl HeldAppends {
     /// `message` is an append.
-    pub fn push_append(&mut self, tick: u64, from: NodeId, mut message: GroupMessage) {
+    pub fn push_append(&mut self, from: NodeId, mut message: GroupMessage) {
         // A former leader may never answer.
         self.0.retain(|append| append.from == from);
         if self.0.len() < MAX_APPEND_COUNT {
             let entries = message.list_appended_entries();
             let entries = entries.filter_map(|(index, data)| Some((index, RecordEntry::decode(data)?.ok()?)));
             let incomplete_entries = entries.filter(|(_, entry)| list_omitted_ids(entry).next().is_some()).collect();
-            let deadline_tick = tick + TIMEOUT_TICKS;
-            self.0.push_back(HeldAppend { from, message, incomplete_entries, deadline_tick, is_requested: false });
+            self.0.push_back(HeldAppend { from, message, incomplete_entries, requested_at_tick: None });
         }
     }
 
@@ -62,20 +60,23 @@ impl HeldAppends {
         }
     }
 
-    /// Removes the first append if it is whole, after dropping those that have timed out at `tick`.
-    pub fn pop_whole_append(&mut self, tick: u64) -> Option<(NodeId, GroupMessage)> {
-        let has_timed_out =
-            |append: &mut HeldAppend| !append.incomplete_entries.is_empty() && tick >= append.deadline_tick;
-        while self.0.pop_front_if(has_timed_out).is_some() {}
+    /// For when `leader` has evicted a requested entry. It then sends whole entries, as after any lost append.
+    pub fn drop_incomplete_appends(&mut self, leader: NodeId) {
+        self.0.retain(|append| append.from != leader || append.incomplete_entries.is_empty());
+    }
+
+    /// Removes the first append if it is whole.
+    pub fn pop_whole_append(&mut self) -> Option<(NodeId, GroupMessage)> {
         let append = self.0.pop_front_if(|append| append.incomplete_entries.is_empty())?;
         Some((append.from, append.message))
     }
 
-    /// The requests for the omitted batches that none has named yet, each with its recipient.
-    pub fn take_requests(&mut self) -> Vec<(NodeId, GroupMessage)> {
+    /// The requests for the omitted batches that are due at `tick`, each with its recipient.
+    pub fn take_requests(&mut self, tick: u64) -> Vec<(NodeId, GroupMessage)> {
         let mut requests = Vec::new();
-        for append in self.0.iter_mut().filter(|append| !append.is_requested) {
-            append.is_requested = true;
+        let is_due = |requested_at_tick| tick >= requested_at_tick + REQUEST_INTERVAL_TICKS;
+        for append in self.0.iter_mut().filter(|append| append.requested_at_tick.is_none_or(is_due)) {
+            append.requested_at_tick = Some(tick);
             requests.extend(append.incomplete_entries.iter().map(|(index, entry)| {
                 (append.from, GroupMessage::BatchRequest { index: *index, ids: list_omitted_ids(entry).collect() })
             }));

@@ -80,6 +80,7 @@ pub enum GroupMessage {
         index: u64,
         ids: Vec<BatchId>,
     },
+    /// Answers a `BatchRequest`. It is empty if the sender no longer caches the entry.
     Batches(Vec<(BatchId, Bytes)>),
     /// A `Member` message, which the recipient forwards unless it is `target`.
     Relayed {

@@ -216,7 +216,7 @@ impl Replica {
 
     pub fn handle_message(&mut self, context: &mut Context, from: NodeId, message: GroupMessage) {
         if message.is_append() {
-            self.held_appends.push_append(context.tick, from, message);
+            self.held_appends.push_append(from, message);
             self.deliver_held_appends(context);
         } else {
             self.deliver_message(context, from, message);
@@ -244,7 +244,7 @@ impl Replica {
                 self.deliver_message(context, origin, *message);
             }
             message @ GroupMessage::Relayed { target, .. } => context.send(target, self.group, message),
-            GroupMessage::Batches(batches) => self.handle_omitted_batches(&batches),
+            GroupMessage::Batches(batches) => self.handle_omitted_batches(from, &batches),
         }
     }
 

@@ -31,7 +31,7 @@ impl Replica {
     /// Passes the held appends that are whole to Raft.
     pub(super) fn deliver_held_appends(&mut self, context: &mut Context) {
         self.held_appends.restore_batches(|id| Some(self.buffer.contents.find_batch(id)?.1.commands.0.clone()));
-        while let Some((from, append)) = self.held_appends.pop_whole_append(context.tick) {
+        while let Some((from, append)) = self.held_appends.pop_whole_append() {
             self.deliver_message(context, from, append);
         }
     }
@@ -39,7 +39,7 @@ impl Replica {
     /// Call it after a whole round of inputs, in which the owner's request often follows the leader's append.
     pub(super) fn request_omitted_batches(&mut self, context: &mut Context) {
         self.deliver_held_appends(context);
-        for (leader, request) in self.held_appends.take_requests() {
+        for (leader, request) in self.held_appends.take_requests(context.tick) {
             metrics::counter!("quirelog_store_batch_requests_total").increment(1);
             context.send(leader, self.group, request);
         }
@@ -47,15 +47,18 @@ impl Replica {
 
     pub(super) fn send_omitted_batches(&self, context: &mut Context, to: NodeId, index: u64, ids: &[BatchId]) {
         let entry = self.raft.store().find_cached_entry(index);
-        let Some(Ok(entry)) = entry.and_then(|entry| RecordEntry::decode(&entry.data)) else { return };
-        let batches = entry.batches.into_iter().filter_map(|(id, source)| match source {
+        let entry = entry.and_then(|entry| RecordEntry::decode(&entry.data)?.ok());
+        let batches = entry.into_iter().flat_map(|entry| entry.batches).filter_map(|(id, source)| match source {
             BatchSource::Inline(data) if ids.contains(&id) => Some((id, data)),
             _ => None,
         });
         context.send(to, self.group, GroupMessage::Batches(batches.collect()));
     }
 
-    pub(super) fn handle_omitted_batches(&mut self, batches: &[(BatchId, Bytes)]) {
+    pub(super) fn handle_omitted_batches(&mut self, from: NodeId, batches: &[(BatchId, Bytes)]) {
+        if batches.is_empty() {
+            self.held_appends.drop_incomplete_appends(from);
+        }
         self.held_appends.restore_batches(|id| Some(batches.iter().find(|batch| batch.0 == id)?.1.clone()));
     }
 }

@@ -108,6 +108,43 @@ fn follower_gets_an_entry_whose_batch_the_leader_has_evicted() {
     assert_eq!((hot_bytes, cluster.snapshot_chunk_count), ([hot_bytes[0]; 3], 0));
 }
 
+#[test]
+fn log_keeps_up_with_slow_round_trips_while_each_follower_lacks_some_batches() {
+    for delay_ticks in [1, 5, 8] {
+        let (mut cluster, mut ledger, roles @ [leader, first, second]) = create_cluster();
+        cluster.send_delays = roles.map(|node| (node, delay_ticks)).into();
+        // A log that falls behind fills the leader's buffer, which then refuses its vote.
+        for follower in [first, second].repeat(50) {
+            assert_eq!(request_vote(&mut cluster, leader, create_vote_request(&ledger)), Some(true));
+            request_vote(&mut cluster, follower, create_vote_request(&ledger));
+            ledger.acknowledged_count += 1;
+            cluster.run_ticks(3);
+        }
+        assert!(cluster.batch_request_count >= 50, "{} batch requests", cluster.batch_request_count);
+        let response = cluster.send_request(leader, create_status_request());
+        cluster.run_ticks(10 * delay_ticks);
+        let Reply::Status(status) = unwrap_reply(response.poll_response().unwrap()) else { panic!("no status") };
+        assert_eq!(status.state.lsn.0, ledger.acknowledged_count);
+    }
+}
+
+#[test]
+fn follower_repeats_a_lost_request_for_a_batch() {
+    let (mut cluster, mut ledger, [leader, first, second]) = create_cluster();
+    commit_directly(&mut cluster, &mut ledger, [leader, first]);
+    cluster.send_delays.insert(second, 1);
+    cluster.batch_request_count = 0;
+    cluster.send_request(leader, create_status_request());
+    while cluster.run_round() {}
+    cluster.isolated_nodes.insert(second);
+    cluster.run_ticks(1);
+    cluster.isolated_nodes.clear();
+    assert_eq!(cluster.batch_request_count, 0);
+    let applied_index = cluster.get_replica(leader, SHARD).unwrap().applied_index;
+    cluster.wait_until(|cluster| cluster.get_replica(second, SHARD).unwrap().applied_index >= applied_index);
+    assert_eq!(cluster.batch_request_count, 1);
+}
+
 fn create_checkpoint(ledger: &Ledger) -> Command {
     let kind = EditKind::Checkpoint(ledger.create_record(ledger.acknowledged_count).state);
     let info = PackInfo {
