@@ -5,7 +5,7 @@
 //! from load is left to the load balancer, because the load would follow the slots. journal/unhealthy-servers.md has the
 //! options and the measurements. A process is also excluded while it cannot use the bucket and its peers can.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use quirelog_protocol::control::{BucketAccess, ClusterMap, ServerId};
 use quirelog_protocol::heartbeat::{FULL_LOAD, HealthState, ServerHealth};
@@ -33,6 +33,12 @@ const MEMORY_ROUND_COUNT: u64 = 600;
 /// At most one in this many processes is excluded for being slow, but always one of two.
 const MAX_EXCLUDED_DIVISOR: usize = 3;
 const SATURATED_LOAD: u64 = FULL_LOAD as u64 * 4 / 5;
+/// A slow process is excluded only if its peers could have taken its load in each of this many rounds, so that a gap in an
+/// overload excludes nobody.
+const CAPACITY_ROUND_COUNT: usize = 15;
+/// An exclusion for slowness ends once the peers have been saturated for this many consecutive rounds. The opens of the
+/// excluded process's sessions saturate them for fewer.
+const OVERLOAD_ROUND_COUNT: usize = 4;
 /// A process's access to the bucket, or its lack of it, counts once it has lasted this long.
 const STEADY_ACCESS_MS: u64 = 10_000;
 
@@ -41,6 +47,8 @@ pub struct HealthMonitor {
     round: u64,
     round_ends_at_ms: u64,
     servers: BTreeMap<ServerId, ServerRecord>,
+    /// The load of all processes in each of the last `CAPACITY_ROUND_COUNT` rounds, newest first.
+    total_loads: VecDeque<u64>,
 }
 
 #[derive(Default)]
@@ -57,6 +65,8 @@ struct ServerRecord {
     healthy_round_count: u64,
     exclusion_count: u32,
     is_excluded: bool,
+    /// Whether the workers have stalled during the current exclusion.
+    is_excluded_for_stall: bool,
     /// The rounds that remain.
     probation_round_count: u32,
     bucket_access: Option<BucketAccess>,
@@ -120,6 +130,7 @@ impl HealthMonitor {
                     (record.exclusion_count, record.healthy_round_count) = (record.exclusion_count + 1, 0);
                 }
                 record.is_excluded = is_excluded;
+                record.is_excluded_for_stall = is_excluded && (record.is_excluded_for_stall || record.is_stalled);
             });
         }
         // A process of unknown health is better than none.
@@ -151,10 +162,17 @@ impl HealthMonitor {
         }
         // Slow steps are better than an overload of the other processes.
         let total_load: u64 = serving.iter().chain([&record]).map(|record| u64::from(record.health.load)).sum();
-        let has_capacity = total_load <= SATURATED_LOAD * serving.len() as u64;
+        let capacity = SATURATED_LOAD * serving.len() as u64;
+        let mut saturated_rounds = self.total_loads.iter().map(|&load| load > capacity);
+        let has_capacity = match (record.is_excluded, lacks_bucket || record.is_excluded_for_stall) {
+            (false, false) => total_load <= capacity && !saturated_rounds.any(|is_saturated| is_saturated),
+            (false, true) => total_load <= capacity,
+            (true, false) => saturated_rounds.take_while(|&is_saturated| is_saturated).count() < OVERLOAD_ROUND_COUNT,
+            (true, true) => true,
+        };
         // One process without the bucket stops the backup of all, so their number has no limit.
         let is_within_limit = lacks_bucket || unavailable.len() < (candidates.len() / MAX_EXCLUDED_DIVISOR).max(1);
-        is_within_limit && (has_capacity || record.is_excluded)
+        is_within_limit && has_capacity
     }
 
     /// Only peers that had access well before the last failed check count, so the end of an outage excludes nobody. They
@@ -181,6 +199,8 @@ impl HealthMonitor {
     fn finish_round(&mut self, candidates: &[ServerId]) {
         let median_ms = self.compute_median(candidates, |health| health.round_trip_ms);
         let median_loss_permille = self.compute_median(candidates, |health| health.loss_permille);
+        self.total_loads.push_front(candidates.iter().map(|server| u64::from(self.servers[server].health.load)).sum());
+        self.total_loads.truncate(CAPACITY_ROUND_COUNT);
         let round = self.round;
         self.round += 1;
         self.servers.retain(|_, record| {

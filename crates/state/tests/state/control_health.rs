@@ -87,6 +87,35 @@ fn slow_server_stays_if_it_is_saturated_or_the_others_would_be() {
     assert_eq!(Cluster::start(3).run_with_health(5_000, &health), [0]);
 }
 
+/// The health of 60 servers with a load of `percent`. The first three have the health `first`.
+fn create_fleet_health(first: ServerHealth, percent: u32) -> Vec<ServerHealth> {
+    let load = FULL_LOAD / 100 * percent;
+    (0..60).map(|server| if server < 3 { first } else { ServerHealth { load, ..HEALTHY } }).collect()
+}
+
+#[test]
+fn gaps_in_a_shared_overload_exclude_no_slow_server() {
+    let mut cluster = Cluster::start(60);
+    for _ in 0..5 {
+        assert!(cluster.run_with_health(10_000, &create_fleet_health(SLOW, 90)).is_empty());
+        assert!(cluster.run_with_health(5_000, &create_fleet_health(SLOW, 20)).is_empty());
+    }
+    assert_eq!(cluster.run_with_health(15_000, &create_fleet_health(SLOW, 20)), [0, 1, 2]);
+}
+
+#[test]
+fn lasting_overload_ends_an_exclusion_for_slowness_but_not_one_for_a_stall() {
+    for (health, expected_excluded) in [(SLOW, &[][..]), (STALLED, &[0, 1, 2])] {
+        let mut cluster = Cluster::start(60);
+        assert_eq!(cluster.run_with_health(5_000, &create_fleet_health(health, 20)), [0, 1, 2]);
+        // The opens after an exclusion cause such a peak.
+        assert_eq!(cluster.run_with_health(2_000, &create_fleet_health(SLOW, 90)), [0, 1, 2]);
+        assert_eq!(cluster.run_with_health(2_000, &create_fleet_health(SLOW, 20)), [0, 1, 2]);
+        assert_eq!(cluster.run_with_health(5_000, &create_fleet_health(SLOW, 90)), expected_excluded);
+        assert_eq!(cluster.run_with_health(5_000, &create_fleet_health(SLOW, 20)), expected_excluded);
+    }
+}
+
 #[test]
 fn stalled_servers_lose_their_slots_at_once() {
     let mut cluster = Cluster::start(3);
