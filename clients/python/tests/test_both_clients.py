@@ -372,6 +372,7 @@ def test_late_copy_of_any_write_is_refused_by_a_later_incarnation(
         "migrate": session.migrate,
         "delete": session.delete,
         "purge": session.purge,
+        "restore": lambda: session.restore(lsn=1),
         "import_database": lambda: session.import_database(file),
         "release_workflows": session.release_workflows,
         "clone_to": lambda: source.clone_to(session.id),

@@ -152,9 +152,14 @@ def test_stream_carries_the_token_over_tls(context: ssl.SSLContext, ca_file: str
         body = expected_status | {"authorization": connection.request.headers["authorization"]}
         with suppress(ConnectionClosed):
             for frame in connection:
-                connection.send(
-                    json.dumps([{"type": "reply", "id": json.loads(frame)[0]["id"], "status": 200, "body": body}])
-                )
+                # A client sends a ping before its first request.
+                replies = [
+                    {"type": "pong"}
+                    if message["type"] == "ping"
+                    else {"type": "reply", "id": message["id"], "status": 200, "body": body}
+                    for message in json.loads(frame)
+                ]
+                connection.send(json.dumps(replies))
 
     async def get_status_async(url: str) -> Any:
         async with AsyncClient(url, token="secret", ca_file=ca_file) as client:
