@@ -26,6 +26,9 @@ pub struct Error {
     /// The session's epoch ended, or this process does not own its slot. The request can be routed again at once.
     #[serde(default)]
     pub is_ownership_lost: bool,
+    /// Set with `is_ownership_lost` if the session did not open because a restore of the cluster has not reached it.
+    #[serde(default)]
+    pub is_awaiting_restore: bool,
     /// Set if the client bound its request to a sequence that was out of date on arrival. It may send it again with this.
     #[serde(skip)]
     pub current_sequence: Option<ShardSequence>,
@@ -44,6 +47,7 @@ impl Error {
             statement_index: None,
             sqlite_code: None,
             is_ownership_lost: false,
+            is_awaiting_restore: false,
             current_sequence: None,
         }
     }
@@ -152,7 +156,9 @@ impl From<quirelog_pages::Error> for Error {
             ShardOverloaded { .. } | PinLimit(_) | MemoryExhausted(_) => ErrorCode::Overloaded,
             HotTierFull => ErrorCode::HotTierFull,
             BulkUnavailable(_) => ErrorCode::BulkUnavailable,
-            StoreUnavailable(_) => return Self::unavailable(error.to_string()).with_outcome(Outcome::Unknown),
+            StoreUnavailable(_) | Restoring => {
+                return Self::unavailable(error.to_string()).with_outcome(Outcome::Unknown);
+            }
             StaleView | Input(_) | Interrupted => ErrorCode::Unavailable,
             Internal(_) => ErrorCode::InternalError,
             Corrupt(_) => ErrorCode::CorruptData,

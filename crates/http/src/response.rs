@@ -39,6 +39,10 @@ pub struct ProblemDetails {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     #[schemars(skip)]
     is_ownership_lost: bool,
+    /// Only with `is_ownership_lost`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schemars(skip)]
+    is_awaiting_restore: bool,
 }
 
 pub fn get_error_counter(code: ErrorCode) -> Counter {
@@ -63,7 +67,9 @@ fn encode_problem_with_cursor(error: &Error, is_write: bool, next_cursor: Option
     let status = get_status(error.code);
     let problem = Problem { next_cursor: next_cursor.map(Box::from), ..error.to_problem(is_write) };
     let title = status.canonical_reason().unwrap_or_default();
-    serde_json::to_vec(&ProblemDetails { title, problem, is_ownership_lost: error.is_ownership_lost })
+    let is_ownership_lost = error.is_ownership_lost;
+    let is_awaiting_restore = is_ownership_lost && error.is_awaiting_restore;
+    serde_json::to_vec(&ProblemDetails { title, problem, is_ownership_lost, is_awaiting_restore })
         .expect("a problem serializes to JSON")
         .into()
 }

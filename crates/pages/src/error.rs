@@ -38,6 +38,9 @@ pub enum Error {
     MemoryExhausted(&'static str),
     #[error("store is unavailable: {0}")]
     StoreUnavailable(String),
+    /// The shard has not restored the session yet, so the session has had no owner in this cluster.
+    #[error("store is unavailable: {}", Rejection::Restoring)]
+    Restoring,
     #[error("bulk storage is unavailable: {0}")]
     BulkUnavailable(String),
     /// Reading the pages of a spilled write set or of an import failed.
@@ -85,11 +88,9 @@ impl From<StoreError> for Error {
             StoreError::Rejected(Rejection::Fenced { .. } | Rejection::StaleAssignment { .. }) => Self::Fenced,
             StoreError::Rejected(Rejection::PinExpired) => Self::PinExpired,
             StoreError::Rejected(Rejection::HotTierFull) => Self::HotTierFull,
+            StoreError::Rejected(Rejection::Restoring) => Self::Restoring,
             StoreError::Rejected(
-                rejection @ (Rejection::ValueMissing
-                | Rejection::RolledBack
-                | Rejection::EpochEnding
-                | Rejection::Restoring),
+                rejection @ (Rejection::ValueMissing | Rejection::RolledBack | Rejection::EpochEnding),
             ) => Self::StoreUnavailable(rejection.to_string()),
             StoreError::Rejected(Rejection::ValueLost) => Damage::from_lost_value(None).into(),
             StoreError::Rejected(rejection @ Rejection::TooManyPins { .. }) => Self::PinLimit(rejection),

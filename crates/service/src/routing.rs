@@ -59,6 +59,7 @@ impl Router {
         let mut outcome = Outcome::NotCommitted;
         let mut backoff = RETRY_BACKOFF;
         let mut deadline = None;
+        let mut may_have_reached_session = false;
         loop {
             let assignment = engine.membership.get_routes().get_assignment(&context.session);
             let result = if assignment.server == Some(engine.membership.server) {
@@ -70,7 +71,10 @@ impl Router {
             if error.outcome == Outcome::Unknown {
                 outcome = Outcome::Unknown;
             }
-            let is_first_attempt = deadline.is_none();
+            let is_first_attempt = !may_have_reached_session;
+            // A restored tombstone exceeds `sequence_on_arrival` although its delete preceded the request. No attempt
+            // reaches a session before its restore, unless it is still in flight.
+            may_have_reached_session = !error.is_awaiting_restore || outcome == Outcome::Unknown;
             let deadline = *deadline.get_or_insert_with(|| Instant::now() + engine.config.failover_timeout);
             let is_refused_by_sequence =
                 error.code == ErrorCode::SessionDeleted && error.outcome == Outcome::NotCommitted;

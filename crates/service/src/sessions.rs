@@ -161,7 +161,7 @@ pub async fn query_shard(engine: &Engine, shard: ShardId, query: Query) -> Resul
 }
 
 pub async fn fetch_status(engine: &Engine, session: &SessionId) -> Result<shard::SessionStatus> {
-    match query_shard(engine, engine.find_shard(session), Query::GetSession(session.clone())).await {
+    match engine.query_session(session, Query::GetSession(session.clone())).await {
         Ok(shard::Reply::Status(status)) if status.state.lsn != Lsn(0) => Ok(*status),
         Ok(shard::Reply::Status(_)) | Err(Error { code: ErrorCode::NotFound, .. }) => {
             Err(Error::session_not_found(session))

@@ -19,7 +19,6 @@ use crate::incarnation::check_last_delete;
 use crate::operation::Operation;
 use crate::reply::Reply;
 use crate::service::SessionService;
-use crate::sessions::query_shard;
 use crate::statements::Statements;
 use crate::transactions::read_statements;
 
@@ -148,7 +147,7 @@ pub fn parse_past_point(at: Option<&str>, lsn: Option<u64>) -> Result<Option<Pas
 }
 
 async fn fetch_pins(engine: &Engine, session: &SessionId) -> Result<PinList> {
-    match query_shard(engine, engine.find_shard(session), Query::ListPins(session.clone())).await? {
+    match engine.query_session(session, Query::ListPins(session.clone())).await? {
         shard::Reply::Pins(list) => Ok(list),
         _ => Err(Error::from_unexpected_reply("ListPins")),
     }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use quirelog_faults::{Defect, has_defect};
 use quirelog_format::{Lsn, SessionId};
-use quirelog_protocol::shard::{Query, Reply, ShardSequence, Tombstone};
+use quirelog_protocol::StoreError;
+use quirelog_protocol::shard::{Command, Query, Rejection, Reply, ShardSequence, Tombstone};
 
 use super::Engine;
 use crate::error::{Error, ErrorCode, Result};
@@ -67,11 +68,21 @@ impl Engine {
         self.check_binding(target, session.pages().last_delete()).await.map(|()| session)
     }
 
-    /// Whether the shard has a durable step of `session`.
-    pub async fn fetch_existence(&self, session: &SessionId) -> Result<bool> {
+    /// Sends a `query` about `session` whose reply reaches a client although the session was not opened.
+    pub async fn query_session(&self, session: &SessionId, query: Query) -> Result<Reply> {
         let shard = self.find_shard(session);
         self.rollback_detector.wait_for_current_history(shard).await?;
-        match self.store.query(shard, Query::GetSession(session.clone())).await.map_err(Error::from) {
+        let reply = self.store.query(shard, query).await;
+        if matches!(reply, Err(StoreError::Rejected(Rejection::Restoring))) {
+            // Only a refused command tells a restore to take the session first. If it already has, the pin expires at once.
+            let _ = self.store.submit(shard, Command::Pin { session: session.clone(), ttl_ms: 1 }).await;
+        }
+        Ok(reply?)
+    }
+
+    /// Whether the shard has a durable step of `session`.
+    pub async fn fetch_existence(&self, session: &SessionId) -> Result<bool> {
+        match self.query_session(session, Query::GetSession(session.clone())).await {
             Ok(Reply::Status(status)) => Ok(status.state.lsn != Lsn(0)),
             Ok(_) => Err(Error::from_unexpected_reply("GetSession")),
             Err(Error { code: ErrorCode::NotFound, .. }) => Ok(false),
@@ -81,12 +92,11 @@ impl Engine {
 
     /// Afterwards this process binds requests to a sequence that covers the tombstone.
     pub async fn fetch_tombstone(&self, session: &SessionId) -> Result<Option<Tombstone>> {
-        let shard = self.find_shard(session);
-        self.rollback_detector.wait_for_current_history(shard).await?;
-        let reply = self.store.query(shard, Query::GetTombstone(session.clone())).await;
-        let Reply::Tombstone(tombstone) = reply.map_err(|error| Error::from(error).mark_not_committed())? else {
+        let reply = self.query_session(session, Query::GetTombstone(session.clone())).await;
+        let Reply::Tombstone(tombstone) = reply.map_err(Error::mark_not_committed)? else {
             return Err(Error::from_unexpected_reply("GetTombstone"));
         };
-        Ok(tombstone.inspect(|tombstone| self.membership.observe_sequence(shard, tombstone.sequence)))
+        Ok(tombstone
+            .inspect(|tombstone| self.membership.observe_sequence(self.find_shard(session), tombstone.sequence)))
     }
 }

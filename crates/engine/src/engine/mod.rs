@@ -173,6 +173,9 @@ impl Engine {
             let owned = self.pages.open_session(id.clone(), version, create).await.map_err(|error| match error {
                 quirelog_pages::Error::NotFound => Error::session_not_found(id),
                 quirelog_pages::Error::StoreUnavailable(_) => Error::ownership_lost(error.to_string()),
+                quirelog_pages::Error::Restoring => {
+                    Error { is_awaiting_restore: true, ..Error::ownership_lost(error.to_string()) }
+                }
                 error => error.into(),
             })?;
             self.rollback_detector.wait_for_generation(shard, owned.epoch()).await?;

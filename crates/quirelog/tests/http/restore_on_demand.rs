@@ -6,7 +6,7 @@ use std::time::Duration;
 use object_store::ObjectStoreExt;
 use quirelog::App;
 use quirelog_backup::{RestorePlan, fetch_status};
-use quirelog_format::{ClusterId, ObjectKey, ShardId};
+use quirelog_format::{ClusterId, ObjectKey, SessionId, ShardId};
 use quirelog_protocol::control::{ClusterSettings, ControlReply, ControlRequest, NodeId};
 use quirelog_protocol::shard::{ArchiveCommand, ArchiveQuery, Command, Query, Reply, RestoreCommand};
 use quirelog_protocol::{Store, StoreFuture};
@@ -20,6 +20,7 @@ const TARGET_ID: ClusterId = ClusterId(77);
 /// The source has 2.
 const SHARD_COUNTS: [u16; 2] = [2, 3];
 const LARGE_ROW_COUNT: u32 = 10_000;
+const RECREATED_SESSIONS: [&str; 2] = ["recreated-0", "recreated-1"];
 
 /// Holds `AddTombstones`, with which the restore of a whole shard starts.
 struct HoldingStore(Arc<MemoryStore>, watch::Sender<bool>);
@@ -79,6 +80,11 @@ async fn prepare_restore(shard_count: u16) -> (BackupCluster, RestorePlan, Holdi
     for session in (0..8).map(|index| format!("gone-{index}")) {
         insert_value(&source.api, &session, "1").await;
         delete_session(&source.api, &session).await;
+    }
+    for session in RECREATED_SESSIONS {
+        insert_value(&source.api, session, "0").await;
+        delete_session(&source.api, session).await;
+        insert_value(&source.api, session, "1").await;
     }
     for _ in 0..2 {
         source.advance_to_next_base(2 * DAY_MS).await;
@@ -141,7 +147,7 @@ async fn check_finished_restore(target: &BackupCluster, omissions: Vec<String>) 
     }
     let listing = target.api.get("/v1/sessions").await.expect_ok();
     let ids: Vec<_> = listing["sessions"].as_array().unwrap().iter().map(|session| &session["id"]).collect();
-    assert_eq!(ids, ["changed", "idle", "new", "unrequested"]);
+    assert_eq!(ids, ["changed", "idle", "new", "recreated-0", "recreated-1", "unrequested"]);
     for (session, expected) in [("changed", "1,2,3"), ("idle", "1"), ("new", "1"), ("unrequested", "1")] {
         assert_eq!(target.api.query_value(session, LIST_SQL).await, expected);
     }
@@ -174,5 +180,61 @@ async fn repeated_restore_keeps_the_steps_of_admitted_sessions() {
         let omissions =
             plan.restore_cluster(&*target.cluster.store, target.cluster.store.get_settings(), &|_| {}).await;
         check_finished_restore(&target, omissions.unwrap()).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_that_waits_for_the_restore_is_not_refused_for_a_delete_in_the_source() {
+    for opens_on_demand in [true, false] {
+        let (mut target, mut plan, _) = prepare_restore(2).await;
+        target.cluster.add_node("server-1", App::new(), |_| {}).await;
+        plan.opens_on_demand = opens_on_demand;
+        // One of the two processes forwards each session's write.
+        let apis = [target.cluster.api(0), target.cluster.api(1)];
+        let writes = apis.iter().flat_map(|api| RECREATED_SESSIONS.map(|session| (api, session)));
+        let writes = writes.map(async |(api, session)| {
+            loop {
+                let body = r#"{"statements": [{"sql": "INSERT INTO items VALUES ('2')"}]}"#;
+                let reply = api.send("POST", &format!("/v1/sessions/{session}/transactions"), None, body).await;
+                if reply.status != 503 {
+                    return reply.expect_ok();
+                }
+            }
+        });
+        let restore = async {
+            for shard in [ShardId(0), ShardId(1)] {
+                let query = || target.cluster.store.query(shard, Query::Archive(ArchiveQuery::ListRequestedSessions));
+                let is_in_shard = |id: &str| SessionId::new(id).unwrap().slot().shard(2) == shard;
+                let expected_count = RECREATED_SESSIONS.into_iter().filter(|id| is_in_shard(id)).count();
+                wait_until(async || matches!(query().await, Ok(Reply::SessionIds(ids)) if ids.len() == expected_count))
+                    .await;
+            }
+            plan.restore_cluster(&*target.cluster.store, target.cluster.store.get_settings(), &|_| {}).await.unwrap();
+        };
+        tokio::join!(futures::future::join_all(writes), restore);
+        for session in RECREATED_SESSIONS {
+            assert_eq!(target.api.query_value(session, LIST_SQL).await, "1,2,2");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn request_that_starts_with_a_query_has_its_session_restored_first() {
+    let (target, plan, store) = prepare_restore(2).await;
+    let send_requests = async {
+        for (method, route, body) in [
+            ("GET", "idle", ""),
+            ("GET", "new/sequence", ""),
+            ("GET", "changed/snapshots", ""),
+            ("POST", "unrequested/clone", r#"{"target": "copy"}"#),
+        ] {
+            let path = format!("/v1/sessions/{route}");
+            wait_until(async || target.api.send(method, &path, None, body).await.status == 200).await;
+        }
+        assert_eq!(target.api.query_value("copy", LIST_SQL).await, "1");
+    };
+    tokio::select! {
+        result = plan.restore_cluster(&store, target.cluster.store.get_settings(), &|_| {}) => panic!("the held restore ended with {result:?}"),
+        () = send_requests => {}
     }
 }
