@@ -47,5 +47,6 @@ On sixty machines, the p99 rose ninefold from 5 s after a store node's SIGSTOP. 
 node's three successors to relay, every 2 s and in all processes at the same moment. Two of those are usually the other replicas, whose votes are then both needed. With 60 processes they accepted 422 connections each in 8 s. A link now asks one random node, and they accepted 61 and 84.
 On a tunnel with TLS that may be the cause, but no run shows it.
 
-Single steps of open ledgers still wait for the election: the slowest took 276 ms before and 802 ms after, in one run each. The suspect is credit, which is renewed only on use, and expires after 5 s in a pair of a process and a shard with about one step a second.
+Single steps of open ledgers still wait for the election: the slowest took 276 ms before and 802 ms after, in one run each. That is no regression. Credit is renewed only on use, and expires after 5 s in a pair of a process and a shard with few steps.
+In three trials each, one session's slowest step after the leader's SIGSTOP took 5 ms before and 3 to 5 ms after at ten steps a second, but 808 to 837 and 777 to 852 ms after 6 s without a step.
 Renewing it in the background would cost a log entry for each pair every 2.5 s.
