@@ -52,11 +52,12 @@ impl Replica {
     }
 
     fn is_request_granted(&self, partners: &Partners) -> bool {
+        partners.nodes.iter().all(|&partner| self.has_granted_request(partner))
+    }
+
+    fn has_granted_request(&self, partner: NodeId) -> bool {
         let sequence = self.get_restrictions().get_sequence();
-        let has_granted = |partner| {
-            self.presence.received.get(partner).is_some_and(|(presence, _)| presence.granted_sequence == sequence)
-        };
-        partners.nodes.iter().all(has_granted)
+        self.presence.received.get(&partner).is_some_and(|(presence, _)| presence.granted_sequence == sequence)
     }
 
     pub(super) fn list_registrations(&self) -> impl Iterator<Item = (NodeId, &Registration)> {
@@ -117,16 +118,35 @@ impl Replica {
     /// Whether a restart without the witness would need no more than the voters that answer now.
     pub fn is_prepared_to_stop(&self, context: &Context) -> bool {
         let (Some(stop_tick), Some(voters)) = (context.stop_tick, self.list_other_voters()) else { return true };
-        if self.list_registrations().any(|(voter, _)| self.is_member_live(context, voter)) {
+        let needs_release = |(voter, registration): (NodeId, &Registration)| {
+            self.is_member_live(context, voter) && !self.is_stopping_restricted(context, voter, registration)
+        };
+        if self.list_registrations().any(needs_release) {
             return false;
         }
-        if let Some(status) = self.get_restriction_status() {
-            return status.is_registered
-                || status.partners.iter().any(|&partner| !self.is_member_live(context, partner));
+        if let Some(Restriction { partners, is_releasing }) = self.get_restrictions().get_own() {
+            let is_silent = |partner: &NodeId| !self.is_member_live(context, *partner);
+            return if *is_releasing {
+                partners.nodes.iter().any(is_silent)
+            } else {
+                partners.nodes.iter().all(|partner| is_silent(partner) || self.has_granted_request(*partner))
+            };
         }
         let has_answered = |voter: &NodeId| self.last_message_ticks.get(voter).is_some_and(|&tick| tick > stop_tick);
         let has_waited = context.tick - stop_tick > context.config.get_liveness_ticks();
         voters.iter().all(has_answered) || (has_waited && self.find_partners(context).is_none())
+    }
+
+    fn is_member_available(&self, context: &Context, member: NodeId) -> bool {
+        self.find_recent_peer_heartbeat(context, member).is_some_and(|presence| !presence.is_stopping)
+    }
+
+    /// Whether `voter` stops too and keeps its restriction, because a third partner stays and can verify both.
+    fn is_stopping_restricted(&self, context: &Context, voter: NodeId, registration: &Registration) -> bool {
+        let keeps_restriction = self.find_recent_peer_heartbeat(context, voter).is_some_and(|presence| {
+            presence.is_stopping && presence.request.as_ref().is_some_and(|request| request.requirement.is_some())
+        });
+        keeps_restriction && registration.partners.nodes.iter().any(|&node| self.is_member_available(context, node))
     }
 
     /// `None` unless this replica is one of three or five voters and has caught up.
@@ -137,17 +157,21 @@ impl Replica {
     }
 
     /// The voters to restrict this replica to, if it is a bare majority with them and the others have been silent for long enough.
+    /// One partner that stays is enough for a stopping replica, since that registers it jointly with one that has stopped.
     fn find_partners(&self, context: &Context) -> Option<Partners> {
         let config = &context.config;
-        let timeout_ticks = if context.stop_tick.is_some() { 0 } else { config.restriction_delay_ticks };
+        let is_stopping = context.stop_tick.is_some();
+        let timeout_ticks = if is_stopping { 0 } else { config.restriction_delay_ticks };
         let is_silent =
             |voter| self.count_silent_ticks(context, voter) > timeout_ticks.max(config.get_liveness_ticks());
-        let is_available =
-            |voter| self.find_recent_peer_heartbeat(context, voter).is_some_and(|presence| !presence.is_stopping);
         // A registration lets the partners alone confirm this replica's history.
         let voters = self.list_other_voters().filter(|_| self.is_history_confirmed())?;
-        let nodes: BTreeSet<_> = voters.iter().copied().filter(|&voter| !is_silent(voter)).collect();
-        (2 * nodes.len() == voters.len() && nodes.iter().all(|&voter| is_available(voter)))
+        let mut nodes: BTreeSet<_> = voters.iter().copied().filter(|&voter| !is_silent(voter)).collect();
+        if is_stopping && 2 * nodes.len() < voters.len() {
+            nodes.extend(self.list_registrations().map(|(voter, _)| voter));
+        }
+        let available_count = nodes.iter().filter(|&&voter| self.is_member_available(context, voter)).count();
+        (2 * nodes.len() == voters.len() && available_count >= if is_stopping { 1 } else { nodes.len() })
             .then(|| Partners { membership_index: self.get_newest_membership().index, nodes })
     }
 
@@ -166,7 +190,10 @@ impl Replica {
                 let is_back = |voter: &NodeId| !partners.nodes.contains(voter) && self.is_member_live(context, *voter);
                 let is_stopping =
                     |partner| self.presence.received.get(partner).is_some_and(|(presence, _)| presence.is_stopping);
-                let is_releasing = partners.nodes.iter().any(is_stopping) || membership.voters.iter().any(is_back);
+                // A stopping replica needs its restriction for its own restart, for as long as one partner stays.
+                let min_stopping_count = if context.stop_tick.is_some() { partners.nodes.len() } else { 1 };
+                let stopping_count = partners.nodes.iter().filter(|&partner| is_stopping(partner)).count();
+                let is_releasing = stopping_count >= min_stopping_count || membership.voters.iter().any(is_back);
                 Some(Restriction { partners: partners.clone(), is_releasing })
             }
         };

@@ -157,8 +157,10 @@ impl Replica {
         } else if let Some(learner) = membership.learners.iter().find(|learner| is_stable(learner)) {
             Some((ConfChangeType::AddNode, *learner))
         } else {
-            let surplus_voter = membership.voters.iter().filter(is_surplus).find(|voter| **voter != node);
-            surplus_voter
+            // Voters that do not keep up leave first. Two dead voters of five would otherwise be two of four.
+            let surplus_voters = membership.voters.iter().filter(is_surplus).filter(|voter| **voter != node);
+            surplus_voters
+                .min_by_key(|voter| is_stable(voter))
                 .filter(|voter| is_placed && has_stable_majority && !self.is_ensemble_member(**voter))
                 .map(|voter| (ConfChangeType::RemoveNode, *voter))
         };

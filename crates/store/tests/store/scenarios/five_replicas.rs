@@ -5,7 +5,7 @@ use quirelog_protocol::control::{ControlCommand, NodeId, ReplicaCount};
 use quirelog_protocol::envelope::ResponseBody;
 use quirelog_protocol::shard::Votes;
 use quirelog_store::memory::DiskImage;
-use quirelog_store::node::TICK_MS;
+use quirelog_store::node::{Input, TICK_MS};
 use quirelog_store::storage::GroupId;
 
 use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD, unwrap_reply, wrap_command};
@@ -240,6 +240,74 @@ fn planned_reboots_resume_from_the_moment_that_two_voters_die() {
     }
 }
 
+/// The second node gets its signal `delay_ticks` after the first, and each loses power once it is prepared.
+fn shut_down_two_nodes(cluster: &mut Cluster, nodes: [u64; 2], delay_ticks: u64) {
+    let second_signal_tick = cluster.tick + delay_ticks;
+    cluster.send_input(nodes[0], Input::PrepareStop);
+    cluster.wait_until(|cluster| {
+        if cluster.tick == second_signal_tick {
+            cluster.send_input(nodes[1], Input::PrepareStop);
+        }
+        for (node, has_signal) in nodes.into_iter().zip([true, cluster.tick >= second_signal_tick]) {
+            if has_signal && cluster.get_node_status(node).is_some_and(|status| status.is_prepared_to_stop) {
+                cluster.cut_power(node);
+            }
+        }
+        nodes.iter().all(|&node| cluster.get_node_status(node).is_none())
+    });
+}
+
+#[test]
+fn two_machines_resume_after_planned_stops_that_overlap_while_a_zone_of_two_is_down() {
+    let delays = [0, 1, 2, 5, 20, LONG_WAIT_TICKS];
+    for (roles, delay_ticks) in
+        [[0, 1], [1, 0], [1, 2]].into_iter().flat_map(|roles| delays.map(|delay| (roles, delay)))
+    {
+        for (restriction_delay, fault) in [(Some(DELAY_TICKS), Fault::OldDisk), (NO_RESTRICTION, Fault::Reboot)] {
+            let mut cluster = Cluster::create_with_five_replicas(5, restriction_delay);
+            let nodes = cluster.get_five_roles();
+            let backups = nodes.map(|node| cluster.copy_disk(node));
+            nodes[3..].iter().for_each(|&node| cluster.kill_node(node));
+            wait_for_ensemble_size(&mut cluster, 3);
+            if restriction_delay != NO_RESTRICTION {
+                wait_until_restricted(&mut cluster, &nodes[..3]);
+            }
+            let mut ledger = open_ledger(&mut cluster);
+            assert!(commit_directly(&mut cluster, &mut ledger, &nodes[..3]));
+            shut_down_two_nodes(&mut cluster, roles.map(|role| nodes[role]), delay_ticks);
+            roles.iter().for_each(|&role| inject_fault(&mut cluster, nodes[role], fault, &backups[role]));
+            assert_takeover_in_time(&mut cluster, &ledger);
+        }
+    }
+}
+
+#[test]
+fn planned_reboot_resumes_beside_the_registration_of_a_stopped_voter() {
+    let mut cluster = Cluster::create_with_five_replicas(5, NO_RESTRICTION);
+    let nodes @ [_, second, third, fourth, _] = cluster.get_five_roles();
+    nodes[3..].iter().for_each(|&node| cluster.kill_node(node));
+    cluster.shut_down_node(second);
+    cluster.start_node(fourth);
+    cluster.assert_nothing_lost();
+    cluster.shut_down_node(third);
+    cluster.start_node(third);
+    cluster.assert_nothing_lost();
+}
+
+/// Four live voters are no bare majority, so none of them is restricted.
+#[test]
+#[should_panic(expected = "timed out")]
+fn known_issue_two_empty_disks_resume_long_after_one_voter_has_died() {
+    let mut cluster = Cluster::create_with_five_replicas(5, Some(DELAY_TICKS));
+    let [_, second, third, _, fifth] = cluster.get_five_roles();
+    cluster.kill_node(fifth);
+    cluster.run_ticks(LONG_WAIT_TICKS + DELAY_TICKS);
+    [second, third]
+        .into_iter()
+        .for_each(|node| inject_fault(&mut cluster, node, Fault::EmptyDisk, &DiskImage::default()));
+    cluster.assert_nothing_lost();
+}
+
 #[test]
 fn partner_that_stops_as_planned_releases_both_others_first() {
     let mut cluster = Cluster::create_with_five_replicas(5, Some(DELAY_TICKS));
@@ -351,4 +419,28 @@ fn replica_count_changes_in_both_directions_and_a_dead_voter_of_five_is_replaced
     let [leader, ..] = cluster.get_roles();
     cluster.kill_node(leader);
     cluster.assert_nothing_lost();
+}
+
+#[track_caller]
+fn wait_for_ensemble_size(cluster: &mut Cluster, expected_size: usize) {
+    cluster.wait_until(|cluster| {
+        let replica = cluster.find_leader(SHARD).and_then(|leader| cluster.get_replica(leader, SHARD));
+        replica.is_some_and(|replica| replica.ensemble.len() == expected_size)
+    });
+}
+
+/// The control group has yet to declare the two nodes lost, so the placement of three may keep either.
+#[test]
+fn change_to_three_replicas_beside_two_dead_voters_keeps_a_quorum() {
+    for dead_nodes in (1..5).flat_map(|first| (first + 1..=5).map(move |second| [first, second])) {
+        let mut cluster = Cluster::create_with_five_replicas(5, NO_RESTRICTION);
+        dead_nodes.into_iter().for_each(|node| cluster.kill_node(node));
+        wait_for_ensemble_size(&mut cluster, 3);
+        cluster.change_cluster(ControlCommand::SetReplicaCount(ReplicaCount::Three));
+        cluster.run_ticks(RECOVERY_TICKS);
+        for group in [SHARD, GroupId::CONTROL] {
+            assert!(cluster.find_leader(group).is_some(), "group {group} has no leader without nodes {dead_nodes:?}");
+        }
+        cluster.assert_nothing_lost();
+    }
 }
