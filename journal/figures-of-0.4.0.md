@@ -1,7 +1,7 @@
 # The figures of release 0.4.0, against their goals
 
 **Problem.** Workers, interactive transactions, the stream and the changes to the store were all built on a machine with a load average of 30 to 140. None had been timed on a quiet one.
-[docs/benchmarks.md](../docs/benchmarks.md#post-invoice) has the method and the tables. The build was `99f9cd8a`, and alternated three times with release 0.3.0, PostgreSQL and DBOS.
+[docs/benchmarks.md](../docs/benchmarks.md#post-invoice) has the method, and had the tables until commit `6532f3be`. The build was `99f9cd8a`, and alternated three times with release 0.3.0, PostgreSQL and DBOS.
 
 **These runs favour every system.** A rate lasted 2.5 s instead of 30, on ledgers aged by 200,000 steps instead of 10 million. They say nothing about S4.
 

@@ -45,7 +45,7 @@ With TLS and the backup, at 50,000 a second on ledgers aged by 2 million steps, 
 One ledger alone reached 20,000 a second at a p50 of 25 ms, where the earlier build did 18,000.
 
 **The write pacer is a trade-off.** At 100,000 it saves the server and the client about 10 us each, and adds 0.7 to 2.5 ms to the median; the only run within 10 ms at that rate was without it. At 60,000 it added 0.4 ms and saved
-almost nothing. So it now needs 12 unanswered requests instead of 6, which by Little's law leaves it mostly off at 60,000. That threshold was not measured.
+almost nothing. So it now needs 12 unanswered requests instead of 6, which by Little's law leaves it mostly off at 60,000. With that threshold it [did not change the p99 at full size](where-the-time-goes.md#the-flush-size-and-the-write-pacer).
 
 ## Where the time went, and what each change gained
 

@@ -51,6 +51,72 @@ Of the serving processes' 11 cores at 60,000, 2.5 ran on threads that exited dur
 
 On young ledgers, interactive transactions at 20,000 a second have a p90 of 7.7 ms and a p99 of 1,211 with 6 of 15 cores busy, and all of the slowest 1% are on the ten busiest ledgers. There the cores wait for one row.
 
+## Post invoice at `6532f3be`
+
+This build has [whole batches](whole-batches.md) and the [cheaper step path](step-path.md). The layout was the same, on another machine of that type: 1,530 MiB/s, 0.17 ms for an fsync and 0.12 ms for a round trip.
+The builds did not alternate, so part of each difference may be the machine's. Four clusters ran 8 s a rate, and every ledger matched. Runs 1 and 3 had the default flush size, and 2 and 4 had 16 MiB.
+Run 1 was the first on a new virtual machine, whose cores waited 20 s for the host, against 1 to 2 s in the others. [docs/benchmarks.md](../docs/benchmarks.md#post-invoice) has each rate.
+
+| | Before | Runs 1 and 3 | Runs 2 and 4 | Limit |
+| --- | --- | --- | --- | --- |
+| Aging, s | 148, 139, 134 | 123, 108 | 114, 120 | 23 |
+| Completed of 100,000 a second, the highest rate offered | 75,100, 75,900 | 99,800, 99,400 | 99,300, 99,600 | 440,000 |
+| Highest rate with p99 <= 10 ms | Under 20,000; under 40,000; 40,000 | Under 20,000; 60,000 | 60,000; 40,000 | |
+| p50 at 2,000 a second, ms | 1.34 | 1.27 | 1.29 | 0.45 |
+
+| p50, p90, p99 | Run 1, 20,000 | Run 1, 60,000 | Run 3, 60,000, no pacer | Run 1, 100,000, no pacer |
+| --- | --- | --- | --- | --- |
+| **The step** | 2.9, 7.5, 23 | 4.0, 7.5, 15 | 3.3, 5.1, 12 | 47, 101, 153 |
+| Of that, in the serving process | 2.2, 6.0, 23 | 2.8, 5.4, 11 | 2.5, 3.7, 7.7 | 44, 96, 188 |
+| Tokio's queue | 0.01, 0.12, 0.67 | 0.02, 0.33, 1.4 | 0.01, 0.23, 0.97 | 0.13, 1.6, 5.9 |
+| Execution | 0.08, 0.14, 0.24 | 0.08, 0.13, 0.21 | 0.08, 0.13, 0.21 | 0.08, 0.12, 0.21 |
+| Waiting for a batch | 0.47, 1.1, 6.2 | 0.51, 1.0, 1.7 | 0.51, 0.99, 1.7 | 7.1, 32, 66 |
+| The quorum's round trip | 1.3, 4.9, 19 | 1.8, 3.7, 8.3 | 1.5, 2.5, 5.3 | 31, 65, 95 |
+| Of that, a store's queue | 0.29, 1.5, 12 | 0.39, 1.3, 5.0 | 0.33, 0.84, 1.8 | 7.5, 22, 48 |
+| Of that, its write and fsync | 0.47, 0.99, 7.8 | 0.58, 1.3, 3.8 | 0.54, 0.96, 1.7 | 9.0, 29, 63 |
+| The receipt | 0.05, 0.23, 1.0 | 0.07, 0.23, 1.4 | 0.06, 0.21, 1.3 | 0.36, 1.9, 5.0 |
+
+Phases are interpolated from histogram buckets, so one can exceed the step. The stack samples are from 5 s of a further period at 60,000, whose p99 was 25 ms in run 1 and 13 in run 2.
+
+| | Serving, run 1 | Run 2 | Stores, run 1 | Run 2 |
+| --- | --- | --- | --- | --- |
+| Computing | 53% | 51% | 39% | 47% |
+| Sending and receiving | 4.5% | 4.3% | 6.7% | 6.3% |
+| Files and disk, in the kernel | 1.4% | 0.9% | 15% | 11% |
+| Scheduling, page faults, other | 5.8% | 4.9% | 6.5% | 5.3% |
+| Idle | 35% | 39% | 33% | 31% |
+| CPU time a step | 162 us | 153 us | 57 us | 56 us |
+
+### The flush size and the write pacer
+
+Both were suspected of raising the p99. A temporary switch turned the client's pacer off for one of two periods at each rate, in either order. Cells are the p99 in ms with the pacer, and without.
+
+| Steps/s | Run 1, default | Run 3, default | Run 2, 16 MiB | Run 4, 16 MiB |
+| --- | --- | --- | --- | --- |
+| 40,000 | 11.1, 10.4 | 7.0, 7.4 | 7.8, 7.8 | 8.2, 7.8 |
+| 60,000 | 15.2, 12.5 | 8.7, 11.9 | 9.6, 9.9 | 11.5, 10.7 |
+| 80,000 | 19, 17 | 89, 21 | 74, 36 | 18, 78 |
+| 100,000 | 97, 153 | 92, 68 | 142, 83 | 81, 138 |
+| At 60,000: the p99.9 | 29, 25 | 16, 47 | 14, 17 | 22, 14 |
+| The stores' CPU time, us | 54, 52 | 50, 50 | 56, 57 | 60, 58 |
+| The disk's kB a step | 6.9, 5.9 | 6.2, 6.9 | 7.2, 7.3 | 7.2, 7.1 |
+| The serving processes' CPU time, us | 155, 158 | 146, 154 | 148, 151 | 159, 164 |
+
+**The pacer stays.** The p99 was lower with it in 7 of 16 pairs. It saved the serving processes 3 to 8 us at 60,000, and 3 to 23 at 80,000, and added at most 0.22 ms to the median at 60,000.
+
+**The large flushes stay, on weak evidence.** They save a tenth of the stores' CPU time and of the bytes, and two runs of each size do not separate their p99. At 60,000 the default had both the lowest and the highest.
+Its rare stalls look longer: the slowest step at 60,000 took 35 to 69 ms, against 19 to 36. The only retries, 849 with a slowest step of 2.1 s and 91,600 steps a second completed, came in run 3 at 100,000 without the pacer. Their cause was not traced. This build still dropped an append that a follower had held for 200 ms, which `9c72faea` fixed.
+
+Temporary timers cleared the Raft thread: starting a large flush held it for 2 ms in the median and 5.6 at most, and starting a small one for up to 5.4. Finishing one never took 0.3 ms. A large flush's write took 1 s in the median and up to 5.7, against 0.25 and 2.3.
+In run 1, copying into the page cache took 4.4% of the stores' cores, against under 1% in run 2. The host must back each page that a new virtual machine first touches, so that may be the run's order and not its flush size. No size between the two was run.
+
+### What stands in the way
+
+- **From 80,000 a second, the stores' writes.** In the last column a write and its fsync take 9 ms in the median, while the stores' threads run on 3.3 of 5 cores and the serving processes on 12.7 of 15. Eight of the 16 periods from 80,000 had a median
+  over 14 ms. In those the disk wrote 450 to 590 MB/s and was 85 to 96% busy, and in the others it wrote up to 760. No trace separates its host's load from the flushes. Half of the bytes are flushes and compaction.
+- **At 60,000, no single phase.** The quorum's p99 is 4 to 8 ms, and Tokio's queue, the batch and the receipt have 1 to 2 each. The stores' log threads were runnable without a core for 0.6 to 1.1 times as long as they ran, with a third of the cores idle.
+- **CPU time** is 146 to 182 us a step at 100,000, or 3.2 to 4 times the limit. The serving processes have four fifths of it, in a [flat profile](step-path.md#what-stands-in-the-way).
+
 ## Fifteen and sixty machines at `f00a4736`
 
 **Question.** Why do 60 serving machines do only 2.4 times the work of 15, and is their tail a few slow machines? One machine cannot tell: its processes share cores and a loopback device.

@@ -95,4 +95,4 @@ The wrong guess was that later flushes would reach about 8 times the record. The
 - **S2.** At 100,000 a second a node takes about 10 us for a record: 6.3 on the Raft thread, 1.9 for the log and 1.6 for the flush. Of the Raft thread's part, 1.4 is the state machine, mostly cache misses, 1.0 the kernel, 0.7 the buffer, 0.6 decoding and 0.6 copies.
   No symbol has over 5%. At 20,000 the three nodes still take 2.2 cores, so most of the cost is for each batch and each fsync, and only fewer of those would lower it.
 - **S1.** Without SQL and compaction the store nodes hold a p99 of 3 to 4 ms at 100,000. With both, at 60,000, the round trip's p99 is under 6 ms in 12 of 27 periods, switches included, but above 8 in 15 and above 20 in 6.
-  The old code had none of 9 under 7, 4 above 8 and 1 above 20. So **slow periods may have become more frequent**. No trace separates the host's load on the disk from the bursts of flushes and compaction, which are now fewer and longer.
+  The old code had none of 9 under 7, 4 above 8 and 1 above 20. So **slow periods may have become more frequent**. No trace separates the host's load on the disk from the bursts of flushes and compaction, which are now fewer and longer. [A later comparison of both sizes](where-the-time-goes.md#the-flush-size-and-the-write-pacer) did not separate their p99 either.
