@@ -138,9 +138,12 @@ proptest! {
     }
 }
 
+fn get_budget_gib(machine: &ControlMachine) -> u64 {
+    machine.get_map().settings.hot_budget_bytes / GIB
+}
+
 #[test]
 fn automatic_budget_grows_with_new_nodes_and_falls_only_when_a_disk_could_fill() {
-    let get_budget_gib = |machine: &ControlMachine| machine.get_map().settings.hot_budget_bytes / GIB;
     let mut machine = create_machine(3, 3);
     record_usage(&mut machine, &[300; 3], []);
     assert_eq!(get_budget_gib(&machine), 1);
@@ -171,4 +174,28 @@ fn automatic_budget_grows_with_new_nodes_and_falls_only_when_a_disk_could_fill()
     machine.apply(ControlCommand::SetHotBudget { hot_budget_bytes: 500 * GIB }).unwrap();
     record_usage(&mut machine, &[300; 6], []);
     assert_eq!(get_budget_gib(&machine), 500);
+}
+
+fn create_machine_with_automatic_budget() -> ControlMachine {
+    let mut machine = create_machine(3, 3);
+    machine.apply(ControlCommand::SetHotBudget { hot_budget_bytes: AUTOMATIC_HOT_BUDGET }).unwrap();
+    machine
+}
+
+#[test]
+fn automatic_budget_does_not_depend_on_the_order_of_the_first_reports() {
+    let mut machine = create_machine_with_automatic_budget();
+    record_usage(&mut machine, &[3000, 3000], []);
+    record_usage(&mut machine, &[3000, 3000, 300], []);
+    assert_eq!(get_budget_gib(&machine), 97);
+}
+
+#[test]
+fn automatic_budget_does_not_outgrow_the_disk_of_a_lost_node_that_keeps_its_replicas() {
+    let mut machine = create_machine_with_automatic_budget();
+    record_usage(&mut machine, &[3000, 3000, 300], []);
+    for is_lost in [true, false] {
+        set_lost(&mut machine, &[3], is_lost);
+        assert_eq!((list_counts(&machine), get_budget_gib(&machine)), (vec![24; 3], 97));
+    }
 }
