@@ -104,3 +104,14 @@ an offload without its tail, and a coldness that a restart forgets. The fault ha
 
 **Cost:** an offloaded ledger fails during a bucket outage, and the backup holds no second copy of its object. The [outage benchmark](hot-tier-pressure.md) at 91% use was not repeated, and will have failed steps of small
 ledgers unless it sets `--keep-idle-sessions-hot`.
+
+A tester ran a scaled-down `f3` once each way, side by side on a machine with a load average near 100: 300 small ledgers and four of 32 MiB, 150 steps/s, the backup on, a budget of 1.5 times the hot bytes, 40 s of slow bucket and 20 s without it.
+No step failed after the client's retries, and every ledger was right.
+
+| During the fault | Small ledgers' p99 | Large ledgers' p99 | Retries in the run | Peak use of a shard |
+| --- | --- | --- | --- | --- |
+| Default | 2,204 ms | 19,038 ms | 174 | 73.8% |
+| `--keep-idle-sessions-hot` | 19 ms | 18 ms | 0 | 74.0% |
+
+So offloading costs the tail where the ledgers would have fitted. The waits fell in the outage. One cause was reproduced by itself: an offload cached the indexes of its new packs, but not of those that it kept, so a large ledger
+with a complete local copy got `bulk_unavailable`. It now caches both. The table is from before that fix, and the small ledgers' waits were not traced.

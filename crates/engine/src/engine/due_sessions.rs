@@ -137,6 +137,11 @@ async fn wake_sessions(engine: &Arc<Engine>, due_sessions: &[DueSession]) {
             return;
         }
         let _permit = engine.pacing.wake_permits.acquire().await;
+        // A due session stays open while it waits for bulk storage, so wake-ups leave a part of the table to requests.
+        let max_open_count = engine.config.max_open_sessions + engine.config.max_open_sessions / 2;
+        if engine.sessions.count_sessions() > max_open_count && !engine.sessions.contains(&due.session) {
+            return;
+        }
         match engine.open_session(&due.session, false).await {
             Ok(session) => engine.wake_if_due(&session),
             Err(error) => tracing::debug!(session = %due.session, %error, "cannot open a due session"),

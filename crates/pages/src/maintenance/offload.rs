@@ -58,6 +58,9 @@ pub(super) async fn offload_session(guard: &JobGuard) -> Result<()> {
     quirelog_faults::reach("offload.published");
     metrics::counter!("quirelog_offloads_total").increment(1);
     tail.into_iter().for_each(CapturedTail::finish);
+    for info in view.0.packs.manifest().packs.iter().filter(|info| info.tier == Tier::Bulk && !is_input(info)) {
+        services.pack_store.cache_hot_index(info).await;
+    }
     Ok(())
 }
 

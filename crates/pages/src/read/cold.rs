@@ -116,6 +116,16 @@ impl Pack {
 }
 
 impl PackStore {
+    /// Keeps the local copy of a bulk pack readable once the pack is cold. After a failure, a wake reads the index from
+    /// the object.
+    pub(crate) async fn cache_hot_index(&self, info: &PackInfo) {
+        if self.0.disk.is_some()
+            && let Ok(index) = self.read_hot_blob(info).await
+        {
+            self.0.cold_indexes.insert_index(info, &index);
+        }
+    }
+
     /// Caches the indexes of the cold packs of `manifest`, and saves its small packs and warm set on disk. Nothing keeps
     /// the packs alive, so `Missing` is no evidence of damage.
     pub async fn prefetch_cold_packs(&self, uid: SessionUid, manifest: &Manifest) -> Result<(), PackError> {

@@ -136,3 +136,66 @@ async fn timer_of_an_offloaded_session_fires_without_waiting_for_bulk_storage() 
     assert_eq!(api.get(&format!("{path}?wait_ms=50000")).await.expect_ok()["status"], "completed");
     assert_eq!(api.query_value("a", COUNT_SQL).await, 101);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn due_sessions_that_wait_for_bulk_storage_do_not_fill_the_table_of_open_sessions() {
+    const SLEEP_MS: u64 = 300_000;
+    const MAX_OPEN_SESSIONS: usize = 8;
+    let mut cluster = Cluster::start(1).await;
+    let (api, mut epochs) = (cluster.api(0), Vec::new());
+    let ids: Vec<_> = (0..3 * MAX_OPEN_SESSIONS).map(|index| format!("due-{index}")).collect();
+    let steps = json!([{"sleep_ms": SLEEP_MS, "statements": [{"sql": "CREATE TABLE items(value)"}]}]);
+    let start = json!({"name": "sql_script", "input": {"steps": steps}}).to_string();
+    for id in &ids {
+        let path = format!("/v1/sessions/{id}/workflows/script");
+        api.send("PUT", &path, None, start.clone()).await.expect_ok();
+        wait_until(async || api.get(&format!("{path}/journal")).await.expect_ok().to_string().contains("timer")).await;
+        api.run_maintenance(id, "offload").await;
+        epochs.push(api.get_status(id).await["epoch"].take());
+    }
+    cluster.crash_node(0);
+    cluster.nodes.clear();
+    cluster.add_node("server-0", App::new(), |config| config.max_open_sessions = MAX_OPEN_SESSIONS).await;
+    let api = cluster.api(0);
+
+    cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::from_secs(600));
+    cluster.clock.offset_ms.store(SLEEP_MS, Ordering::Relaxed);
+    wait_until(async || {
+        let mut opened_count = 0;
+        for (id, epoch) in ids.iter().zip(&epochs) {
+            opened_count += usize::from(api.get_status(id).await["epoch"] != *epoch);
+        }
+        opened_count > MAX_OPEN_SESSIONS
+    })
+    .await;
+    api.transact("hot", &["CREATE TABLE items(value)"]).await.expect_ok();
+
+    cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::ZERO);
+    for id in &ids {
+        let path = format!("/v1/sessions/{id}/workflows/script");
+        wait_until(async || api.get(&path).await.json()["status"] == "completed").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_session_with_a_local_copy_wakes_without_bulk_storage() {
+    let directory = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start_with(1, |config| {
+        config.pages.read.disk_cache = Some(DiskCacheConfig { directory: directory.path().into(), size_bytes: None });
+        config.max_open_sessions = 1;
+    })
+    .await;
+    let api = cluster.api(0);
+    api.transact("a", &["CREATE TABLE items(value)", &build_bulk_insert(12_000)]).await.expect_ok();
+    api.run_maintenance("a", "promote").await;
+    api.run_maintenance("a", "offload").await;
+    // A second open session makes the process close the first.
+    wait_until(async || {
+        api.transact("b", &["CREATE TABLE IF NOT EXISTS items(value)"]).await.expect_ok();
+        api.get_status("a").await["hot_bytes"] == 0
+    })
+    .await;
+    assert_eq!(api.get_status("a").await["uncached_bytes"], 0);
+    cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::from_secs(600));
+    assert_eq!(api.query_value("a", COUNT_SQL).await, 12_000);
+}
