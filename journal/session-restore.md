@@ -47,5 +47,5 @@ lower bound sequences with the current one. A client that still waits binds agai
 ## What stays open
 
 - Other sessions are not changed, so a message of a step that is not repeated stays delivered. The journal has no target for a `send`, so the list counts such messages and does not name their sessions.
-- `continue_as_new` prunes a run's journal, with the signals that it took.
+- `continue_as_new` prunes a run's journal, with the signals that it took. The restore is then refused: see [the first test's finds](bug-session-restore-silent-results.md).
 - The comparison runs under the session's lock, and its time follows the undone steps and the unfinished workflows.

@@ -52,7 +52,7 @@ export interface PastPoint {
 }
 
 export interface RestoreOptions extends PastPoint, CallOptions {
-  /** Allows undoing steps that are older than the servers' `--retention`. */
+  /** Allows undoing what no release brings back, as the refusal of the restore describes it. */
   acceptUnlisted?: boolean;
 }
 

@@ -66,7 +66,8 @@ pub enum UndoneKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum UndoneAction {
-    /// They take the undone steps again, under the same keys. Those that had failed, paused or been cancelled are paused.
+    /// They take the undone steps again, under the same keys. Those that had failed, paused or been cancelled are paused,
+    /// as are requested and received ones that had continued as new.
     Rerun,
     Pause,
     /// By force.

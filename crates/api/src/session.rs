@@ -139,7 +139,8 @@ pub struct RestoreOptions {
     /// A past LSN, instead of `at`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lsn: Option<u64>,
-    /// Also undoes steps that are older than `--retention`, although their keys and workflows may be unlisted.
+    /// Also undoes what no release brings back: steps that are older than `--retention`, signals that a workflow consumed before
+    /// it continued as new, the retries of called workflows, and a later session with this id that was deleted too.
     pub accept_unlisted: bool,
 }
 

@@ -138,6 +138,20 @@ impl SessionHistory<'_> {
         Ok(None)
     }
 
+    /// Whether an incarnation after `uid` has been deleted.
+    pub async fn has_deleted_successor(&mut self, uid: SessionUid) -> Result<bool> {
+        for index in (0..self.bases.len()).rev() {
+            let incarnations = self.list_incarnations(index, Lsn(0), 0, &mut BTreeSet::new()).await?;
+            if incarnations.iter().any(|(other_uid, incarnation)| *other_uid > uid && incarnation.is_deleted) {
+                return Ok(true);
+            }
+            if incarnations.contains_key(&uid) {
+                break;
+            }
+        }
+        Ok(false)
+    }
+
     /// Finds the state of the incarnation `uid` at `lsn`.
     pub async fn find_state(&mut self, uid: SessionUid, lsn: Lsn) -> Result<Option<PastState>> {
         let (mut end_index, mut next) = (self.bases.len(), Listing::default());

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quirelog_api::session::{RestoreOptions, RestoreReply};
-use quirelog_engine::error::{Error, ErrorCode, Result};
+use quirelog_engine::error::{Error, Result};
 use quirelog_engine::task::run_to_completion;
 use quirelog_engine::{Engine, PastPoint};
 use quirelog_format::PageSource;
@@ -52,20 +52,19 @@ async fn restore_on_owner(
     let permit = acquire_copy_memory(engine, &context.session, PAST_STATE_HOT_BYTES).await;
     let past = TemporaryPin::create_past(engine, &context.session, point).await?;
     let uid = past.view.get_uid();
-    if exists && uid != session.pages().uid() {
-        let detail = format!(
-            "that state is from before session {:?} was deleted and created again; delete the current session first, or \
-                 clone the state to another id",
-            context.session.as_str()
-        );
-        return Err(Error::new(ErrorCode::AlreadyExists, detail));
+    if exists {
+        RestoreRequest::check_incarnation(&session, uid).await?;
     }
-    let deleted = if exists { None } else { Some(TemporaryPin::create_deleted(engine, &context.session, uid).await?) };
+    let deleted = if exists {
+        None
+    } else {
+        Some(TemporaryPin::create_deleted(engine, &context.session, uid, options.accept_unlisted).await?)
+    };
     let restore = async move {
         let (_permit, restored_lsn, sequence) = (permit, past.view.state().lsn, past.get_sequence());
         let deleted = deleted.as_ref().map(|pin| &pin.view);
         let replace = session.replace_database(&past.view, deleted, move |session, step, replaced| {
-            request.merge_tables(session, step, &replaced, restored_lsn, sequence)
+            request.merge_tables(session, step, &replaced, uid, restored_lsn, sequence)
         });
         let reply = replace.await.map_err(TemporaryPin::convert_error)?;
         tracing::warn!(session = %session.id(), ?reply, "restored the session to a past state");

@@ -211,9 +211,14 @@ impl TemporaryPin {
         Ok(Self { view, pin, engine: engine.clone() })
     }
 
-    /// Pins the last state of the deleted incarnation `uid`.
-    pub async fn create_deleted(engine: &Arc<Engine>, session: &SessionId, uid: SessionUid) -> Result<Self> {
-        let (pin, view) = engine.create_deleted_snapshot(session, uid, DEFAULT_TTL_MS).await?;
+    /// Pins the last state of the deleted incarnation `uid`, which must be the last one unless `accepts_successor`.
+    pub async fn create_deleted(
+        engine: &Arc<Engine>,
+        session: &SessionId,
+        uid: SessionUid,
+        accepts_successor: bool,
+    ) -> Result<Self> {
+        let (pin, view) = engine.create_deleted_snapshot(session, uid, accepts_successor, DEFAULT_TTL_MS).await?;
         Ok(Self { view, pin, engine: engine.clone() })
     }
 

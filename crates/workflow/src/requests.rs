@@ -17,7 +17,7 @@ use super::actions::{StartRequest, validate_signal};
 use super::request_hash::hash_request;
 use super::runtime::{Runtime, Task, WakeGuard, WorkflowSession, try_short_run};
 use super::tables::lifecycle::{self, WorkflowRow, build_ended_error};
-use super::tables::{self, import_marks, listing, signals};
+use super::tables::{self, import_marks, listing, signals, undone};
 use super::time::convert_to_ms;
 use super::{Status, WorkflowInfo, events};
 use crate::{JournalPage, WorkflowPage};
@@ -329,6 +329,7 @@ impl SessionWorkflows<'_> {
             }
             if row.status == Status::Paused || row.deferred_at_ms.is_some() {
                 import_marks::delete_marks_after_pause(step.get_engine_connection(), row.key)?;
+                undone::delete_messages_after_pause(step.get_engine_connection(), row.key)?;
                 row.mark_running(step.get_engine_connection(), step.now_ms())?;
                 tasks.push(Task::Execute(row.key));
             }

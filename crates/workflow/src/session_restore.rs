@@ -6,15 +6,18 @@ use quirelog_api::session::RestoreReply;
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_engine::journal::{copy_undone_entries, has_expired_entries};
 use quirelog_engine::session::{ReplacedState, Session, Step};
-use quirelog_format::Lsn;
+use quirelog_format::{Lsn, SessionUid};
 use quirelog_protocol::shard::ShardSequence;
 
+use crate::tables::undone::Losses;
 use crate::tables::{self, holds, restore, signals, undone};
 use crate::time::convert_to_ms;
 
 const JOURNAL_KIND: &str = "restore";
 /// A signal stays accepted, because the restore copies it. The others changed nothing that a repeat could miss.
 const LASTING_KINDS: [&str; 3] = [JOURNAL_KIND, signals::JOURNAL_KIND, "workflow_refusal"];
+/// How many signals or workflows a refusal names.
+const MAX_NAMED_LOSS_COUNT: usize = 10;
 
 pub struct RestoreRequest {
     pub idempotency_key: String,
@@ -38,12 +41,28 @@ impl RestoreRequest {
         read.await?.wait().await?
     }
 
-    /// Runs on the past state at `restored_lsn`. The shard must have allocated `sequence` after the request arrived.
+    /// Fails unless the existing `session` is the incarnation `uid`, or has been restored from it.
+    pub async fn check_incarnation(session: &Session, uid: SessionUid) -> Result<()> {
+        let read = session.read(|step| holds::continues_incarnation(step.get_engine_connection(), uid));
+        if uid == session.pages().uid() || read.await?.wait().await?? {
+            return Ok(());
+        }
+        let detail = format!(
+            "that state is from before session {:?} was deleted and created again; delete the current session first, which \
+             discards its rows, workflows and messages, or clone the state to another id",
+            session.id().as_str()
+        );
+        Err(Error::new(ErrorCode::AlreadyExists, detail))
+    }
+
+    /// Runs on the past state at `restored_lsn` of the incarnation `uid`. The shard must have allocated `sequence` after the
+    /// request arrived.
     pub fn merge_tables(
         &self,
         session: &Session,
         step: &mut Step<'_>,
         replaced: &ReplacedState<'_>,
+        uid: SessionUid,
         restored_lsn: Lsn,
         sequence: ShardSequence,
     ) -> Result<RestoreReply> {
@@ -53,10 +72,11 @@ impl RestoreRequest {
         let undone_step_count = copy_undone_entries(replaced.connection, db, restored_lsn, &LASTING_KINDS)?;
         tables::ensure_tables(db, session.id())?;
         if tables::has_tables(replaced.connection)? {
-            undone::record_undone_workflows(db, restored_lsn, replaced)?;
+            self.check_losses(&undone::record_undone_workflows(db, restored_lsn, replaced)?)?;
         }
         restore::restore_workflows(session, step)?;
         holds::record_restore_sequence(db, sequence)?;
+        holds::record_incarnations(db, replaced.connection, uid)?;
         let is_held = step.summary().is_held() || holds::has_work(db)?;
         if is_held { holds::hold_workflows(step) } else { tables::update_summary(step) }?;
 
@@ -75,6 +95,33 @@ impl RestoreRequest {
         };
         let json = serde_json::to_vec(&reply).expect("a reply serializes to JSON");
         step.append_keyed_journal(JOURNAL_KIND, key, self.hash, &json).map(|()| reply)
+    }
+
+    fn check_losses(&self, Losses { signal_lsns, retried_callee_ids }: &Losses) -> Result<()> {
+        let mut problems = Vec::new();
+        if !signal_lsns.is_empty() {
+            problems.push(format!(
+                "{} signals cannot be delivered again, because a workflow has continued as new since, starting with those that \
+                 arrived at the LSNs {:?}",
+                signal_lsns.len(),
+                &signal_lsns[..signal_lsns.len().min(MAX_NAMED_LOSS_COUNT)]
+            ));
+        }
+        if !retried_callee_ids.is_empty() {
+            problems.push(format!(
+                "{} called workflows would stay failed, although their callers have retried them since, starting with {:?}",
+                retried_callee_ids.len(),
+                &retried_callee_ids[..retried_callee_ids.len().min(MAX_NAMED_LOSS_COUNT)]
+            ));
+        }
+        if self.accepts_unlisted || problems.is_empty() {
+            return Ok(());
+        }
+        Err(Error::invalid_request(format!(
+            "the restore would undo work that no release brings back: {}; choose a later state, or pass accept_unlisted=true \
+             and repeat that work yourself, under new keys",
+            problems.join("; ")
+        )))
     }
 
     fn check_retention(&self, step: &Step<'_>, replaced: &ReplacedState<'_>, restored_lsn: Lsn) -> Result<()> {

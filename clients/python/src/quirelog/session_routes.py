@@ -138,7 +138,7 @@ class SessionRoutes:
         """Replaces the session, which may have been deleted, with a past state, and holds its workflows.
 
         Returns `lsn`, `restored_lsn`, `replaced_lsn`, `undone_step_count` and `is_held`. `accept_unlisted` allows
-        undoing steps that are older than the servers' `--retention`.
+        undoing what no release brings back, as the refusal of the restore describes it.
         """
         body = encode_json({**encode_past_point(at, lsn), "accept_unlisted": accept_unlisted})
         path = f"{self._path}/restore"

@@ -70,7 +70,7 @@ pub enum SessionCommand {
         session: String,
         #[command(flatten)]
         past: super::snapshot::PastOptions,
-        /// Also undo steps that are older than the servers' --retention, whose keys and workflows may be unlisted
+        /// Also undo what no release brings back, as the refusal of the restore describes it
         #[arg(long)]
         accept_unlisted: bool,
     },

@@ -141,18 +141,27 @@ impl Engine {
         }
     }
 
-    /// Holds the last state of the deleted incarnation `uid` of `session`.
+    /// Holds the last state of the deleted incarnation `uid` of `session`, which must be the last one unless `accepts_successor`.
     pub async fn create_deleted_snapshot(
         &self,
         session: &SessionId,
         uid: SessionUid,
+        accepts_successor: bool,
         ttl_ms: u64,
     ) -> Result<(PinId, View)> {
         let _permit = self.backup.images.search_permits.acquire().await;
         let search = self.start_search(session, ttl_ms).await?;
         let status = fetch_status(&*self.store, search.shard).await?;
         search.wait_for_events(&status).await?;
-        match search.archive.open_history(session, status.generation).await?.find_deleted_state(uid).await? {
+        let mut history = search.archive.open_history(session, status.generation).await?;
+        if !accepts_successor && history.has_deleted_successor(uid).await? {
+            return Err(Error::invalid_request(format!(
+                "session {:?} was created and deleted again after that state, and the restore would not list what it received \
+                 then; if a restore created it, restore one of its states first, or else pass accept_unlisted=true",
+                session.as_str()
+            )));
+        }
+        match history.find_deleted_state(uid).await? {
             Some(state) => search.hold_state(&state).await,
             None => {
                 let cause = "Without it, a restore cannot list what it undoes; clone the earlier state instead. ";

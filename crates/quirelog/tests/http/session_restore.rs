@@ -56,7 +56,42 @@ fn create_app(call_keys: Arc<Mutex<Vec<String>>>) -> App {
     };
     let post = async |context: Context, item: String| post_item(&context, &item).await;
     let fail = async |_: Context, (): ()| Err::<(), _>(quirelog::Error::new("declined"));
+    let transfer = async |context: Context, (): ()| {
+        let deadline = context.now().await + Duration::from_millis(HOUR_MS);
+        context.wait_for_signal::<()>("approval").await?;
+        post_item(&context, "debit").await?;
+        match context.call_with_deadline::<usize>("b", "post", &"credit", deadline).await {
+            Err(error) if error.is_not_run() => post_item(&context, "refund").await,
+            result => result,
+        }
+    };
+    let collect = async |context: Context, (): ()| {
+        for _ in 0..2 {
+            post_item(&context, &context.wait_for_signal::<String>("item").await?).await?;
+        }
+        context.continue_as_new::<()>(&()).await
+    };
+    let forward = async |context: Context, item: String| context.send_signal("a", "collector", "item", &item).await;
+    let confirm = async |context: Context, (): ()| {
+        let sql = "UPDATE items SET value = 'confirmed'";
+        context
+            .transact("confirm", |db| Ok(db.query_row(&format!("{sql} RETURNING 1"), [], |row| row.get::<_, i64>(0))?))
+            .await
+    };
+    let request = async |context: Context, (): ()| context.call::<i64>("a", "confirm", &()).await;
+    let refer = async |context: Context, (): ()| {
+        post_item(&context, "debit").await?;
+        let sql = "SELECT 'credit for ' || max(rowid) FROM items";
+        let item = context.transact("find", |db| Ok(db.query_row(sql, [], |row| row.get::<_, String>(0))?)).await?;
+        context.call::<usize>("b", "post", &item).await
+    };
     App::new()
+        .workflow("refer", refer)
+        .workflow("transfer", transfer)
+        .workflow("collect", collect)
+        .workflow("forward", forward)
+        .workflow("confirm", confirm)
+        .workflow("request", request)
         .workflow("dun", dun)
         .workflow("pay", pay)
         .workflow("tick", tick)
@@ -91,6 +126,24 @@ impl Fixture {
     async fn send_signal(&self, id: &str, name: &str, payload: Value) {
         let path = format!("/v1/sessions/a/workflows/{id}/signals/{name}");
         self.backup.api.send("POST", &path, Some(&format!("{id}-{name}")), payload.to_string()).await.expect_ok();
+    }
+
+    /// Returns once the workflow `collector` has posted `item` and waits again.
+    async fn send_item(&self, item: &str) {
+        let count_items = async || self.backup.api.query_value("a", "SELECT count(*) FROM items").await;
+        let old_count = count_items().await;
+        self.backup.api.post("/v1/sessions/a/workflows/collector/signals/item", json!(item)).await.expect_ok();
+        wait_until(async || count_items().await != old_count).await;
+        self.wait_for_status("a", "collector", "waiting").await;
+    }
+
+    /// Checks that the restore is refused with `expected_detail` and changes nothing, and then accepts the loss.
+    async fn restore_with_loss(&self, lsn: u64, expected_detail: &str) -> Value {
+        let (api, items) = (&self.backup.api, self.list_items("a").await);
+        let refusal = api.post(RESTORE_PATH, json!({"lsn": lsn})).await.expect_error(400, "invalid_request");
+        assert!(refusal["detail"].as_str().unwrap().contains(expected_detail), "{refusal}");
+        assert_eq!(self.list_items("a").await, items);
+        api.post(RESTORE_PATH, json!({"lsn": lsn, "accept_unlisted": true})).await.expect_ok()
     }
 
     async fn get_lsn(&self) -> u64 {
@@ -354,7 +407,8 @@ async fn deleted_session_returns_with_its_workflows_and_lists_its_later_ones() {
     api.post(RESTORE_PATH, point.clone()).await.expect_error(409, "already_exists");
     backup.delete_session().await;
 
-    api.post(RESTORE_PATH, point).await.expect_ok();
+    api.post(RESTORE_PATH, point.clone()).await.expect_error(400, "invalid_request");
+    api.post(RESTORE_PATH, json!({"at": point["at"], "accept_unlisted": true})).await.expect_ok();
     assert_eq!(fixture.get_undone_work().await["received_count"], 1);
     fixture.release(json!({"received": "rerun"})).await.expect_ok();
     fixture.wait_for_items("credit").await;
@@ -427,4 +481,149 @@ async fn restore_that_cannot_list_what_it_undoes_is_refused() {
 
     backup.run_in_gap(backup.delete_session()).await;
     backup.api.post(RESTORE_PATH, json!({"lsn": lsn})).await.expect_error(404, "not_found");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn call_that_is_repeated_after_its_deadline_is_not_run_only_if_it_never_ran() {
+    for (was_sent, expected_items) in [(true, json!(["debit", "credit"])), (false, json!(["debit,refund", null]))] {
+        let fixture = Fixture::start().await;
+        fixture.start_workflow("a", "payment", "transfer", Value::Null, "waiting").await;
+        let lsn = fixture.get_lsn().await;
+        if was_sent {
+            fixture.send_signal("payment", "approval", Value::Null).await;
+            fixture.wait_for_status("a", "payment", "completed").await;
+        }
+        fixture.restore(lsn).await;
+        fixture.advance_clock(2 * HOUR_MS);
+        fixture.send_signal("payment", "approval", Value::Null).await;
+        fixture.release(json!({"rewound": "rerun", "signals": "redeliver"})).await.expect_ok();
+        fixture.wait_for_status("a", "payment", "completed").await;
+        assert_eq!(json!([fixture.list_items("a").await, fixture.list_items("b").await]), expected_items);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_that_loses_the_signals_of_an_earlier_run_is_refused_and_its_undo_repeats_none() {
+    let fixture = Fixture::start().await;
+    fixture.start_workflow("a", "collector", "collect", Value::Null, "waiting").await;
+    fixture.send_item("1").await;
+    let lsn = fixture.get_lsn().await;
+    fixture.send_item("2").await;
+    fixture.send_item("3").await;
+    let reply = fixture.restore_with_loss(lsn, "1 signals cannot be delivered again").await;
+    assert_eq!(fixture.get_undone_work().await["signal_count"], 1);
+
+    fixture.restore(reply["replaced_lsn"].as_u64().unwrap()).await;
+    fixture.release(json!({"rewound": "rerun", "signals": "redeliver"})).await.expect_ok();
+    fixture.send_item("4").await;
+    assert_eq!(fixture.list_items("a").await, "1,2,3,4");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn signals_of_a_later_run_are_delivered_again_even_if_an_earlier_one_was_equal() {
+    let fixture = Fixture::start().await;
+    fixture.start_workflow("a", "collector", "collect", Value::Null, "waiting").await;
+    fixture.send_item("first").await;
+    // The hold keeps the next signal in the inbox of the first run.
+    fixture.restore(fixture.get_lsn().await).await;
+    fixture.send_signal("collector", "item", json!("equal")).await;
+    let lsn = fixture.get_lsn().await;
+    fixture.release(json!({})).await.expect_ok();
+    fixture.start_workflow("b", "forwarder", "forward", json!("equal"), "completed").await;
+    fixture.wait_for_items("first,equal,equal").await;
+
+    fixture.restore(lsn).await;
+    assert_eq!(fixture.get_undone_work().await["signal_count"], 1);
+    fixture.release(json!({"rewound": "rerun", "signals": "redeliver"})).await.expect_ok();
+    fixture.wait_for_items("first,equal,equal").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rerun_pauses_a_requested_workflow_whose_earlier_runs_it_would_skip() {
+    let fixture = Fixture::start().await;
+    let lsn = fixture.get_lsn().await;
+    fixture.start_workflow("a", "nightly", "tick", json!(1), "waiting").await;
+    fixture.backup.wait_for_backup().await;
+    fixture.advance_clock(HOUR_MS + HOUR_MS / 2);
+    fixture.wait_for_items("tick 1").await;
+    fixture.wait_for_status("a", "nightly", "waiting").await;
+    fixture.restore(lsn).await;
+    fixture.release(json!({"requested": "rerun"})).await.expect_ok();
+    let workflow = fixture.backup.api.get("/v1/sessions/a/workflows/nightly").await.expect_ok();
+    assert_eq!(workflow["status"], "paused");
+    assert!(workflow["error"].as_str().unwrap().contains("its earlier runs"), "{workflow}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_that_undoes_the_retry_of_a_callee_is_refused() {
+    let fixture = Fixture::start().await;
+    fixture.start_workflow("b", "caller", "request", Value::Null, "failed").await;
+    let lsn = fixture.backup.insert_values(&["order"]).await;
+    fixture.restore(lsn).await;
+    let work = fixture.backup.api.get("/v1/sessions/a/held_work").await.expect_ok();
+    assert_eq!(work.get("undone"), None);
+    fixture.release(json!({})).await.expect_ok();
+
+    fixture.backup.api.post("/v1/sessions/b/workflows/caller/retry", json!({})).await.expect_ok();
+    fixture.wait_for_status("b", "caller", "completed").await;
+    assert_eq!(fixture.list_items("a").await, "confirmed");
+    fixture.restore_with_loss(lsn, "1 called workflows would stay failed").await;
+    assert_eq!(fixture.list_items("a").await, "order");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_of_a_deleted_session_can_be_corrected_and_keeps_what_arrived_since() {
+    let fixture = Fixture::start().await;
+    let lsn = fixture.backup.insert_values(&["1", "2"]).await;
+    fixture.backup.delete_session().await;
+    assert_eq!(fixture.restore(lsn - 1).await["replaced_lsn"], lsn);
+    fixture.start_workflow("b", "payment", "pay", json!(["a", false]), "completed").await;
+    for (lsn, expected_items) in [(lsn, "1,2,credit"), (lsn - 1, "1,credit")] {
+        fixture.restore(lsn).await;
+        fixture.release(json!({"received": "rerun"})).await.expect_ok();
+        fixture.wait_for_items(expected_items).await;
+    }
+
+    // After a second delete, only the later incarnation knows the credit.
+    let later_lsn = fixture.get_lsn().await;
+    fixture.backup.delete_session().await;
+    fixture.backup.api.post(RESTORE_PATH, json!({"lsn": lsn})).await.expect_error(400, "invalid_request");
+    fixture.restore(later_lsn).await;
+    fixture.restore(lsn).await;
+    fixture.release(json!({"received": "rerun"})).await.expect_ok();
+    fixture.wait_for_items("1,2,credit").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rerun_pauses_before_it_sends_a_message_with_another_input() {
+    let fixture = Fixture::start().await;
+    let lsn = fixture.get_lsn().await;
+    fixture.backup.insert_values(&["mistake"]).await;
+    fixture.start_workflow("a", "payment", "refer", Value::Null, "completed").await;
+    // The second restore replaces a state in which the journal has no message.
+    for _ in 0..2 {
+        fixture.restore(lsn).await;
+    }
+    fixture.release(json!({"requested": "rerun"})).await.expect_ok();
+    let workflow = fixture.backup.api.get("/v1/sessions/a/workflows/payment?wait_ms=60000").await.expect_ok();
+    assert_eq!(fixture.list_items("b").await, "credit for 2");
+    assert!(workflow["error"].as_str().unwrap().contains("does not repeat its message"), "{workflow}");
+
+    fixture.backup.api.post("/v1/sessions/a/workflows/payment/resume", json!({})).await.expect_ok();
+    fixture.wait_for_status("a", "payment", "completed").await;
+    assert_eq!([fixture.list_items("a").await, fixture.list_items("b").await], ["debit", "credit for 2,credit for 1"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rerun_pauses_before_it_refunds_a_call_whose_target_was_deleted_after_it_ran() {
+    let fixture = Fixture::start().await;
+    fixture.start_workflow("a", "payment", "transfer", Value::Null, "waiting").await;
+    let lsn = fixture.get_lsn().await;
+    fixture.send_signal("payment", "approval", Value::Null).await;
+    fixture.wait_for_status("a", "payment", "completed").await;
+    fixture.backup.api.send("DELETE", "/v1/sessions/b", None, "").await.expect_ok();
+    fixture.restore(lsn).await;
+    fixture.release(json!({"rewound": "rerun", "signals": "redeliver"})).await.expect_ok();
+    let workflow = fixture.backup.api.get("/v1/sessions/a/workflows/payment?wait_ms=60000").await.expect_ok();
+    assert_eq!([&workflow["status"], &fixture.list_items("a").await], ["paused", "debit"]);
 }

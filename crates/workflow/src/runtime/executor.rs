@@ -29,6 +29,7 @@ use crate::message::{Message, OutgoingMessage, format_reply_inbox_name};
 use crate::operations::{Exit, OperationId, Operations};
 use crate::run::Run;
 use crate::tables::calls::{self, CalleeRetry};
+use crate::tables::undone::UnrepeatedMessages;
 use crate::tables::{journal, ordering};
 use crate::time::convert_to_ms;
 use crate::work::{AttemptStage, Queue, Work};
@@ -60,6 +61,7 @@ struct Executor<'a> {
     /// The inbox name of the reply to the call that was recorded last. It cannot arrive without a notification.
     last_reply_name: Option<String>,
     unsent_retries: Vec<CalleeRetry>,
+    unrepeated_messages: UnrepeatedMessages,
     /// Whether the tables describe the function's current wait.
     is_synchronized: bool,
     /// Delays a planned stop while attempts are in progress.
@@ -106,13 +108,14 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
             notify,
             run,
             writer: Writer::new(runtime, session, key, source.journal, entry_count),
-            recorder: Recorder::new(runtime, session, key, source.message_seed, source.identity),
+            recorder: Recorder::new(runtime, session, key, source.message_seed, source.identity, source.is_restored),
             workflow_id: source.id,
             inbox: InboxReader::default(),
             has_unread_events: is_cancel_requested,
             has_unread_rows: false,
             last_reply_name: None,
             unsent_retries,
+            unrepeated_messages: source.unrepeated_messages,
             is_synchronized: false,
             attempt_token: None,
             is_eviction_due: false,
@@ -397,6 +400,11 @@ impl Executor<'_> {
             return Ok(CONTINUE);
         }
         let (outcome, outgoing) = self.recorder.record(self.run.get_operations(), id);
+        if let Some(operation) = self.run.get_operations().get(id)
+            && let Err(defect) = self.unrepeated_messages.check_step(&operation.step, &outcome)
+        {
+            return Box::pin(self.exit(&Exit::Paused(defect))).await;
+        }
         if let Some(OutgoingMessage { message: Message::Start { workflow_id, .. }, .. }) = &outgoing {
             self.last_reply_name = Some(format_reply_inbox_name(workflow_id));
         }

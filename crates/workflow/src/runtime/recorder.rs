@@ -28,6 +28,8 @@ pub struct Recorder<'a> {
     workflow_key: i64,
     message_seed: MessageSeed,
     identity: RunIdentity,
+    /// That of `Source`.
+    is_restored: bool,
     /// By queued message, the binding or the step's error.
     checked_targets: FxHashMap<OperationId, Result<Binding, Error>>,
 }
@@ -39,8 +41,17 @@ impl<'a> Recorder<'a> {
         workflow_key: i64,
         message_seed: MessageSeed,
         identity: RunIdentity,
+        is_restored: bool,
     ) -> Self {
-        Self { runtime, session, workflow_key, message_seed, identity, checked_targets: FxHashMap::default() }
+        Self {
+            runtime,
+            session,
+            workflow_key,
+            message_seed,
+            identity,
+            is_restored,
+            checked_targets: FxHashMap::default(),
+        }
     }
 
     /// Whether `check_targets` must precede the record of operation `id`.
@@ -110,7 +121,9 @@ impl<'a> Recorder<'a> {
                 })
             }
             Work::Send(message) => return split_message(self.build_message(id, step, message, None)),
-            Work::Call { deadline_ms: Some(deadline_ms), .. } if *deadline_ms <= time_ms => {
+            // Only the target knows whether a restored workflow has made this call before. So that call is sent, and its
+            // cancellation follows at once.
+            Work::Call { deadline_ms: Some(deadline_ms), .. } if *deadline_ms <= time_ms && !self.is_restored => {
                 Err(Error::deadline_passed())
             }
             Work::Call { message, deadline_ms } => {

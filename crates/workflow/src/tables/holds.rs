@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use quirelog_engine::error::Result;
 use quirelog_engine::session::Step;
-use quirelog_format::{SessionId, WorkflowSummary};
+use quirelog_format::{SessionId, SessionUid, WorkflowSummary};
 use quirelog_protocol::shard::ShardSequence;
 use rusqlite::Connection;
 
@@ -106,6 +106,29 @@ pub fn has_work(db: &Connection) -> Result<bool> {
 /// The row `restore:` among the senders has a sequence that the shard allocated during the session's last restore.
 pub fn record_restore_sequence(db: &Connection, sequence: ShardSequence) -> Result<()> {
     execute(db, "REPLACE INTO _quirelog_workflow_senders VALUES ('restore:', ?1)", [sequence.0 as i64]).map(drop)
+}
+
+/// Records that `db` continues the incarnation `uid`, and all that `replaced` continues. Each is a row `incarnation:` among the
+/// senders. A restore of a deleted session begins a new incarnation, whose journal and keys follow those of the deleted one.
+pub fn record_incarnations(db: &Connection, replaced: &Connection, uid: SessionUid) -> Result<()> {
+    let mut origins = vec![format_incarnation_origin(uid)];
+    if super::has_tables(replaced)? {
+        let sql = "SELECT origin FROM _quirelog_workflow_senders WHERE origin GLOB 'incarnation:*'";
+        for origin in replaced.prepare(sql)?.query_map([], |row| row.get(0))? {
+            origins.push(origin?);
+        }
+    }
+    let sql = "REPLACE INTO _quirelog_workflow_senders VALUES (?1, 0)";
+    origins.iter().try_for_each(|origin| execute(db, sql, [origin]).map(drop))
+}
+
+pub fn continues_incarnation(db: &Connection, uid: SessionUid) -> Result<bool> {
+    let sql = "SELECT EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin = ?1)";
+    Ok(super::has_tables(db)? && query_value(db, sql, [format_incarnation_origin(uid)])?)
+}
+
+fn format_incarnation_origin(uid: SessionUid) -> String {
+    format!("incarnation:{}", uid.0)
 }
 
 pub fn find_restore_sequence(db: &Connection) -> Result<Option<ShardSequence>> {

@@ -50,9 +50,15 @@ pub fn count_signals(db: &Connection, key: i64) -> Result<u32> {
     query_value(db, "SELECT count(*) FROM _quirelog_workflow_inbox WHERE key = ?1 AND name GLOB 'signal:*'", [key])
 }
 
-/// Deletes the replies that the workflow has not taken, which are those to calls that lost a race.
-pub fn delete_replies(db: &Connection, key: i64) -> Result<()> {
-    execute(db, "DELETE FROM _quirelog_workflow_inbox WHERE key = ?1 AND name GLOB 'reply:*'", [key]).map(drop)
+/// Deletes the rows that end with a run: the replies to calls that lost a race, and the messages that a restore has undone.
+pub fn delete_run_rows(db: &Connection, key: i64) -> Result<()> {
+    for sql in [
+        "DELETE FROM _quirelog_workflow_inbox WHERE key = ?1 AND name GLOB 'reply:*'",
+        "DELETE FROM _quirelog_workflow_inbox WHERE key = ?1 AND name GLOB 'sent:*'",
+    ] {
+        execute(db, sql, [key])?;
+    }
+    Ok(())
 }
 
 /// Deletes at most `limit` of the workflow's rows, and returns their number.

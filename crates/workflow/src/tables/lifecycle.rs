@@ -6,6 +6,7 @@ use quirelog_faults::{Switch, has_switch};
 use rusqlite::{Connection, OptionalExtension, Params};
 
 use super::journal::{Journal, JournalVersion};
+use super::undone::UnrepeatedMessages;
 use super::{
     Json, Millis, build_corruption_error, calls, deadlines, execute, import_marks, inbox, journal, outbox, progress,
     query_page, query_value, schema,
@@ -64,6 +65,9 @@ pub struct Source {
     pub identity: RunIdentity,
     pub message_seed: MessageSeed,
     pub has_import_mark: bool,
+    /// Whether the workflow is older than a restore or an import, so that it may have sent its next messages already.
+    pub is_restored: bool,
+    pub unrepeated_messages: UnrepeatedMessages,
     /// When the current run began.
     pub started_at_ms: u64,
 }
@@ -146,8 +150,21 @@ pub fn read_source(db: &Connection, key: i64) -> Result<Source> {
         _ => MessageSeed { origin, journal_key, created_at_ms },
     };
     let identity = RunIdentity { workflow_id: id.clone(), start, number };
-    let has_import_mark = import_marks::has_mark(db, key)?;
-    Ok(Source { id, name, input, journal, identity, message_seed, has_import_mark, started_at_ms })
+    let (has_import_mark, is_restored) = (import_marks::has_mark(db, key)?, outbox::is_restored_key(db, key)?);
+    let unrepeated_messages =
+        if is_restored { UnrepeatedMessages::read_rows(db, key, journal_key)? } else { UnrepeatedMessages::default() };
+    Ok(Source {
+        id,
+        name,
+        input,
+        journal,
+        identity,
+        message_seed,
+        has_import_mark,
+        is_restored,
+        unrepeated_messages,
+        started_at_ms,
+    })
 }
 
 pub fn find_caller(db: &Connection, key: i64) -> Result<Option<Caller>> {
@@ -448,7 +465,7 @@ impl WorkflowRow {
         execute(db, sql, (self.key, journal_key, Millis(start_ms)))?;
         execute(db, "UPDATE _quirelog_workflow_inputs SET input = ?2 WHERE key = ?1", (self.key, input))?;
         calls::delete_all(db, self.key)?;
-        inbox::delete_replies(db, self.key)?;
+        inbox::delete_run_rows(db, self.key)?;
         match self.cancellation {
             Cancellation::Delivered => self.set_cancellation(db, Cancellation::None)?,
             Cancellation::RequestedAgain => self.set_cancellation(db, Cancellation::Requested)?,

@@ -124,6 +124,12 @@ pub(super) fn find_key_origin(db: &Connection, journal_key: i64) -> Result<Strin
     query_value(db, sql, [journal_key])
 }
 
+/// Whether the session had allocated `key` before its last restore or import.
+pub(super) fn is_restored_key(db: &Connection, key: i64) -> Result<bool> {
+    let sql = "SELECT EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin GLOB 'keys:*' AND sequence >= ?1)";
+    query_value(db, sql, [key])
+}
+
 pub(super) fn generate_origin() -> String {
     quirelog_random::draw_uuid().simple().to_string()
 }

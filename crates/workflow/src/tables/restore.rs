@@ -84,8 +84,8 @@ pub fn restore_workflows(session: &Session, step: &Step<'_>) -> Result<()> {
     outbox::record_first_origin(db, is_copy)?;
     outbox::replace_origin(db)?;
     copies::adopt_tables(db, session.id(), is_copy)?;
-    // The source may be another cluster, with other sequences.
-    execute(db, "DELETE FROM _quirelog_workflow_senders WHERE origin = 'restore:'", [])?;
+    // The source may be another cluster, with other sequences and uids.
+    execute(db, "DELETE FROM _quirelog_workflow_senders WHERE origin = 'restore:' OR origin GLOB 'incarnation:*'", [])?;
     // Both ends of a message or call within the session were restored together, so it continues in the new incarnation.
     holds::rebind_pending_work(db, session.id(), Binding::After(session.pages().last_delete().unwrap_or_default()))?;
     if has_calls_table(db)? {

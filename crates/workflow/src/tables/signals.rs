@@ -3,12 +3,17 @@
 //! A workflow's signal is tracked like a call, and its reply is the receipt. The session's journal keeps an accepted one under
 //! its id, as it keeps a client's under its key, so a sender that a restore has set back does not deliver it twice.
 
+use std::collections::BTreeMap;
+
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_engine::session::Step;
+use quirelog_format::Lsn;
+use rusqlite::Connection;
 
 use super::inbox;
 use super::lifecycle::{self, WorkflowRow};
 use crate::message::{Signal, format_signal_inbox_name};
+use crate::request_hash::hash_request;
 use crate::runtime::Task;
 
 pub const JOURNAL_KIND: &str = "workflow_signal";
@@ -62,5 +67,44 @@ fn accept_signal(step: &mut Step<'_>, signal: &Signal) -> Result<Option<Task>> {
     let row = lifecycle::find_by_id(step.get_engine_connection(), workflow_id)?;
     let row = row.ok_or_else(|| Error::not_found(format!("workflow {workflow_id:?} does not exist")))?;
     let task = buffer_signal(step, &row, workflow_id, name, payload)?;
-    step.append_keyed_journal(JOURNAL_KIND, id, REQUEST_HASH, &[]).map(|()| task)
+    step.append_keyed_journal(JOURNAL_KIND, id, REQUEST_HASH, &hash_contents(workflow_id, name, payload).to_le_bytes())
+        .map(|()| task)
+}
+
+/// The request hash that a client's signal with these contents has. The entry of a workflow's signal has it as its reply.
+fn hash_contents(workflow_id: &str, name: &str, payload: &str) -> u64 {
+    // A workflow may send a payload that is nested too deeply for a request.
+    hash_request(&[workflow_id, name], payload).unwrap_or_default()
+}
+
+/// The signals that have an entry in the session's journal after some LSN. Those that a transaction sends have none.
+pub struct AcceptedSignals {
+    lsns_by_hash: BTreeMap<u64, Vec<i64>>,
+}
+
+impl AcceptedSignals {
+    pub fn read_journal(db: &Connection, after_lsn: Lsn) -> Result<Self> {
+        let mut lsns_by_hash = BTreeMap::<_, Vec<_>>::new();
+        if db.table_exists(Some("main"), "_quirelog_journal")? {
+            let sql =
+                "SELECT lsn, request_hash, reply FROM _quirelog_journal WHERE lsn > ?1 AND kind = ?2 ORDER BY lsn";
+            for row in db.prepare(sql)?.query_map((after_lsn.0 as i64, JOURNAL_KIND), |row| row.try_into())? {
+                let (lsn, request_hash, reply): (i64, i64, Vec<u8>) = row?;
+                let hash = reply.try_into().map_or(request_hash as u64, u64::from_le_bytes);
+                lsns_by_hash.entry(hash).or_default().push(lsn);
+            }
+        }
+        Ok(Self { lsns_by_hash })
+    }
+
+    /// Removes the newest signal with these contents, and returns whether there was one.
+    pub fn remove_signal(&mut self, workflow_id: &str, name: &str, payload: &str) -> bool {
+        self.lsns_by_hash.get_mut(&hash_contents(workflow_id, name, payload)).and_then(Vec::pop).is_some()
+    }
+
+    pub fn into_sorted_lsns(self) -> Vec<i64> {
+        let mut lsns: Vec<_> = self.lsns_by_hash.into_values().flatten().collect();
+        lsns.sort_unstable();
+        lsns
+    }
 }

@@ -12,18 +12,33 @@ use quirelog_format::Lsn;
 use rusqlite::types::Value;
 use rusqlite::{Connection, params_from_iter};
 
+use super::messages::copy_messages;
 use super::{Mark, SCHEMA, StepCounts, find_mark, has_table};
 use crate::message::format_signal_inbox_name;
 use crate::tables::journal::{MAX_ENTRY_COUNT, compute_position};
 use crate::tables::lifecycle::{self, Cancellation, MESSAGE_START_HASH, WorkflowRow};
+use crate::tables::signals::AcceptedSignals;
 use crate::tables::{Millis, build_corruption_error, execute, inbox, outbox, query_value, schema};
 use crate::{EntryKind, Status};
 
 const PAUSE_REASON: &str = "the workflow was started after the state to which its session was restored, so its steps are \
     undone; resume it to take them again, or cancel it by force";
 
+const LATER_RUN_PAUSE_REASON: &str = "the workflow was started after the state to which its session was restored, and has \
+    continued as new, so the steps of its earlier runs are undone and cannot be taken again; resume it to take only those of \
+    its last run, or cancel it by force and start it again under another id";
+
+/// What other sessions and clients were told is durable, and no decision of the release brings back.
+#[derive(Default)]
+pub struct Losses {
+    /// The LSNs at which the signals arrived that runs may have consumed before they continued as new.
+    pub signal_lsns: Vec<i64>,
+    /// The called workflows that are failed in the restored state, although their callers have retried them since.
+    pub retried_callee_ids: Vec<String>,
+}
+
 struct Signal {
-    inbox_name: String,
+    name: String,
     payload: String,
     /// For a consumed signal, the time of its journal entry.
     arrival_ms: u64,
@@ -35,15 +50,32 @@ struct Comparison<'a> {
     replaced: &'a ReplacedState<'a>,
     has_replaced_marks: bool,
     has_restored_marks: bool,
+    /// Those after `restored_lsn` that have not been copied.
+    accepted_signals: AcceptedSignals,
+    has_pruned_runs: bool,
+    losses: Losses,
 }
 
 /// Both states must have the workflow tables.
-pub fn record_undone_workflows(restored: &Connection, restored_lsn: Lsn, replaced: &ReplacedState<'_>) -> Result<()> {
+pub fn record_undone_workflows(
+    restored: &Connection,
+    restored_lsn: Lsn,
+    replaced: &ReplacedState<'_>,
+) -> Result<Losses> {
     schema::ensure_added_columns(restored)?;
     let last_key: i64 = query_value(restored, "SELECT last_key FROM _quirelog_workflow_state", [])?;
     outbox::adopt_keys(restored, replaced.connection)?;
     let (has_replaced_marks, has_restored_marks) = (has_table(replaced.connection)?, has_table(restored)?);
-    let mut comparison = Comparison { restored, restored_lsn, replaced, has_replaced_marks, has_restored_marks };
+    let mut comparison = Comparison {
+        restored,
+        restored_lsn,
+        replaced,
+        has_replaced_marks,
+        has_restored_marks,
+        accepted_signals: AcceptedSignals::read_journal(replaced.connection, restored_lsn)?,
+        has_pruned_runs: false,
+        losses: Losses::default(),
+    };
     let sql = "SELECT key FROM _quirelog_workflows WHERE status != 'completed' AND status != 'cancelled' AND key > ?1";
     for key in list_keys(restored, sql, 0)? {
         comparison.compare_workflow(&read_row(restored, key)?, UndoneKind::Rewound)?;
@@ -55,7 +87,11 @@ pub fn record_undone_workflows(restored: &Connection, restored_lsn: Lsn, replace
             comparison.compare_workflow(&row, kind)?;
         }
     }
-    Ok(())
+    // Otherwise a release has discarded the remaining ones, or their workflows have ended in the restored state.
+    if comparison.has_pruned_runs {
+        comparison.losses.signal_lsns = comparison.accepted_signals.into_sorted_lsns();
+    }
+    Ok(comparison.losses)
 }
 
 impl Comparison<'_> {
@@ -75,6 +111,9 @@ impl Comparison<'_> {
         };
         mark.counts = self.count_undone_steps(row, &replaced_row, kind)?;
         mark.signal_sequences = self.copy_signals(row, &replaced_row)?;
+        if row.journal_key == replaced_row.journal_key {
+            copy_messages(self.replaced.connection, self.restored, key, row.journal_key)?;
+        }
         let is_newly_cancelled =
             row.cancellation == Cancellation::None && replaced_row.cancellation != Cancellation::None;
         let is_cancelling = is_newly_cancelled && !replaced_row.status.is_finished();
@@ -93,6 +132,14 @@ impl Comparison<'_> {
             mark.counts.external_call_count += earlier.counts.external_call_count;
             mark.counts.message_count += earlier.counts.message_count;
             mark.counts.has_continued_as_new |= earlier.counts.has_continued_as_new;
+        }
+        self.has_pruned_runs |= mark.counts.has_continued_as_new;
+        if row.status == Status::Failed
+            && mark.replaced_status != Some(Status::Failed)
+            && (mark.counts.step_count > 0 || mark.replaced_status == Some(Status::Completed))
+            && lifecycle::find_caller(self.restored, key)?.is_some()
+        {
+            self.losses.retried_callee_ids.push(read_id(self.restored, key)?);
         }
         if kind != UndoneKind::Rewound || has_progressed || earlier_mark.is_some() || !mark.signal_sequences.is_empty()
         {
@@ -137,51 +184,65 @@ impl Comparison<'_> {
 
     /// Adds the signals that only `replaced_row` has received to the inbox of `row`, and returns their sequence numbers. They
     /// keep their arrival times, so a timeout that has passed since does not overtake them.
-    fn copy_signals(&self, row: &WorkflowRow, replaced_row: &WorkflowRow) -> Result<Vec<i64>> {
-        let mut signals = list_signals(self.replaced.connection, replaced_row, true)?;
-        let mut known_counts = BTreeMap::<_, u32>::new();
-        // The replaced state has no record of what an earlier run consumed.
-        for signal in list_signals(self.restored, row, row.journal_key >= replaced_row.journal_key)? {
-            *known_counts.entry((signal.inbox_name, signal.payload)).or_default() += 1;
-        }
-        signals.retain(|signal| {
-            let count = known_counts.get_mut(&(signal.inbox_name.clone(), signal.payload.clone()));
-            count.filter(|count| **count > 0).map(|count| *count -= 1).is_none()
-        });
+    fn copy_signals(&mut self, row: &WorkflowRow, replaced_row: &WorkflowRow) -> Result<Vec<i64>> {
+        let mut signals = self.list_later_signals(row, replaced_row)?;
         // A consumed signal arrived before the later ones of its name.
         let mut next_arrivals_ms = BTreeMap::new();
         for signal in signals.iter_mut().rev() {
-            let next_arrival_ms = next_arrivals_ms.entry(signal.inbox_name.clone()).or_insert(u64::MAX);
+            let next_arrival_ms = next_arrivals_ms.entry(signal.name.clone()).or_insert(u64::MAX);
             *next_arrival_ms = signal.arrival_ms.min(*next_arrival_ms);
             signal.arrival_ms = *next_arrival_ms;
         }
         signals.sort_by_key(|signal| signal.arrival_ms);
-        let sql = "SELECT coalesce(max(sequence), 0) FROM _quirelog_workflow_inbox WHERE key = ?1";
+        let sql =
+            "SELECT coalesce(max(sequence), 0) FROM _quirelog_workflow_inbox WHERE key = ?1 AND name NOT GLOB 'sent:*'";
         let mut sequence = query_value(self.restored, sql, [row.key])?;
-        let insert_signal = |Signal { inbox_name, payload, arrival_ms }| {
+        let insert_signal = |Signal { name, payload, arrival_ms }| {
+            let inbox_name = format_signal_inbox_name(&name);
             sequence = inbox::insert_past_row(self.restored, row.key, &inbox_name, &payload, arrival_ms, sequence)?;
             Ok(sequence)
         };
         signals.into_iter().map(insert_signal).collect()
     }
+
+    /// The signals of `replaced_row` that `row` has not received.
+    fn list_later_signals(&mut self, row: &WorkflowRow, replaced_row: &WorkflowRow) -> Result<Vec<Signal>> {
+        let mut signals = list_signals(self.replaced.connection, replaced_row)?;
+        let is_same_run = row.journal_key == replaced_row.journal_key;
+        if is_same_run {
+            let mut known_counts = BTreeMap::<_, u32>::new();
+            for signal in list_signals(self.restored, row)? {
+                *known_counts.entry((signal.name, signal.payload)).or_default() += 1;
+            }
+            signals.retain(|signal| {
+                let count = known_counts.get_mut(&(signal.name.clone(), signal.payload.clone()));
+                count.filter(|count| **count > 0).map(|count| *count -= 1).is_none()
+            });
+        }
+        // Neither state has what the earlier runs consumed, so between two runs only the session's journal tells what is new.
+        let id = read_id(self.restored, row.key)?;
+        signals.reverse();
+        signals.retain(|signal| self.accepted_signals.remove_signal(&id, &signal.name, &signal.payload) || is_same_run);
+        signals.reverse();
+        Ok(signals)
+    }
 }
 
-/// The signals of the workflow's inbox, after those that its current run has consumed if `includes_consumed`.
-fn list_signals(db: &Connection, row: &WorkflowRow, includes_consumed: bool) -> Result<Vec<Signal>> {
+/// The signals of the workflow's inbox, after those that its current run has consumed.
+fn list_signals(db: &Connection, row: &WorkflowRow) -> Result<Vec<Signal>> {
     let mut signals = Vec::new();
-    if includes_consumed {
-        let sql = "SELECT name, iif(kind = 'signal', output, substr(output, 2, length(output) - 2)), committed_at_ms \
-            FROM _quirelog_workflow_journal WHERE position BETWEEN ?1 AND ?2 AND error IS NULL \
-            AND (kind = 'signal' OR kind = 'signal_check' AND output != '[]') ORDER BY position";
-        for entry in db.prepare_cached(sql)?.query_map(compute_journal_range(row.journal_key), |row| row.try_into())? {
-            let (name, payload, Millis(arrival_ms)): (String, _, _) = entry?;
-            signals.push(Signal { inbox_name: format_signal_inbox_name(&name), payload, arrival_ms });
-        }
+    let sql = "SELECT name, iif(kind = 'signal', output, substr(output, 2, length(output) - 2)), committed_at_ms \
+        FROM _quirelog_workflow_journal WHERE position BETWEEN ?1 AND ?2 AND error IS NULL \
+        AND (kind = 'signal' OR kind = 'signal_check' AND output != '[]') ORDER BY position";
+    for entry in db.prepare_cached(sql)?.query_map(compute_journal_range(row.journal_key), |row| row.try_into())? {
+        let (name, payload, Millis(arrival_ms)): (String, _, _) = entry?;
+        signals.push(Signal { name, payload, arrival_ms });
     }
-    let sql = "SELECT name, output, sequence FROM _quirelog_workflow_inbox WHERE key = ?1 AND name GLOB 'signal:*' ORDER BY sequence";
+    let sql = "SELECT substr(name, length('signal:') + 1), output, sequence FROM _quirelog_workflow_inbox \
+        WHERE key = ?1 AND name GLOB 'signal:*' ORDER BY sequence";
     for inbox_row in db.prepare_cached(sql)?.query_map([row.key], |row| row.try_into())? {
-        let (inbox_name, payload, sequence) = inbox_row?;
-        signals.push(Signal { inbox_name, payload, arrival_ms: inbox::extract_arrival_ms(sequence) });
+        let (name, payload, sequence) = inbox_row?;
+        signals.push(Signal { name, payload, arrival_ms: inbox::extract_arrival_ms(sequence) });
     }
     Ok(signals)
 }
@@ -189,8 +250,7 @@ fn list_signals(db: &Connection, row: &WorkflowRow, includes_consumed: bool) -> 
 /// Inserts the workflow `key` of `replaced` as it was at the start of its current run, and pauses it. Returns `None` if an
 /// unfinished workflow of `restored` has its id. That one has been pruned in `replaced`, and is marked for it.
 fn copy_start(replaced: &Connection, restored: &Connection, key: i64) -> Result<Option<WorkflowRow>> {
-    let id: String = query_value(replaced, "SELECT id FROM _quirelog_workflows WHERE key = ?1", [key])?;
-    match lifecycle::find_by_id(restored, &id)? {
+    match lifecycle::find_by_id(restored, &read_id(replaced, key)?)? {
         Some(earlier) if earlier.status.is_finished() => {
             lifecycle::prune_workflows(restored, &[earlier.key], u32::MAX)?
         }
@@ -201,7 +261,8 @@ fn copy_start(replaced: &Connection, restored: &Connection, key: i64) -> Result<
     copy_row(replaced, restored, "_quirelog_workflow_inputs", key)?;
     let sql = "UPDATE _quirelog_workflows SET status = 'running', cancellation = 0, sender = NULL WHERE key = ?1";
     execute(restored, sql, [key])?;
-    read_row(restored, key)?.mark_paused(restored, PAUSE_REASON, None)?;
+    let row = read_row(restored, key)?;
+    row.mark_paused(restored, if row.journal_key == key { PAUSE_REASON } else { LATER_RUN_PAUSE_REASON }, None)?;
     read_row(restored, key).map(Some)
 }
 
@@ -214,12 +275,16 @@ fn copy_row(source: &Connection, target: &Connection, table: &str, key: i64) -> 
     execute(target, &sql, params_from_iter(values)).map(drop)
 }
 
-fn compute_journal_range(journal_key: i64) -> (i64, i64) {
+pub(super) fn compute_journal_range(journal_key: i64) -> (i64, i64) {
     (compute_position(journal_key, 0), compute_position(journal_key, MAX_ENTRY_COUNT))
 }
 
 fn list_keys(db: &Connection, sql: &str, after_key: i64) -> Result<Vec<i64>> {
     Ok(db.prepare(sql)?.query_map([after_key], |row| row.get(0))?.collect::<rusqlite::Result<_>>()?)
+}
+
+fn read_id(db: &Connection, key: i64) -> Result<String> {
+    query_value(db, "SELECT id FROM _quirelog_workflows WHERE key = ?1", [key])
 }
 
 pub(super) fn read_row(db: &Connection, key: i64) -> Result<WorkflowRow> {

@@ -33,7 +33,7 @@ pub fn apply_choices(step: &Step<'_>, choices: &ReleaseChoices, retention_ms: u6
         // A wait that ends without an entry must be recorded, also before a pause.
         read_row(db, key)?.wake(db, now_ms)?;
         let row = read_row(db, key)?;
-        match choose_action(&mark, choices).filter(|_| mark.needs_action(row.status)) {
+        match choose_action(&mark, &row, choices).filter(|_| mark.needs_action(row.status)) {
             Some(UndoneAction::Cancel) => {
                 row.cancel_by_force(step, retention_ms)?;
                 row.release_successor(db, now_ms)?;
@@ -50,13 +50,16 @@ pub fn apply_choices(step: &Step<'_>, choices: &ReleaseChoices, retention_ms: u6
 }
 
 /// A client or a caller may have acted on a failure or a cancellation, as with a refund, so a rerun must not reverse it unasked.
-fn choose_action(mark: &Mark, choices: &ReleaseChoices) -> Option<UndoneAction> {
+/// Nor may it skip runs unasked, as that of a workflow which the restore has copied in a later run than its first.
+fn choose_action(mark: &Mark, row: &WorkflowRow, choices: &ReleaseChoices) -> Option<UndoneAction> {
     let action = match mark.kind {
         UndoneKind::Rewound => choices.rewound,
         UndoneKind::Requested => choices.requested,
         UndoneKind::Received => choices.received,
     };
-    let may_rerun = mark.replaced_status.is_some_and(|status| status.is_active() || status == Status::Completed);
+    let skips_runs = mark.kind != UndoneKind::Rewound && row.journal_key != row.key;
+    let may_rerun =
+        !skips_runs && mark.replaced_status.is_some_and(|status| status.is_active() || status == Status::Completed);
     action.map(|action| if action == UndoneAction::Rerun && !may_rerun { UndoneAction::Pause } else { action })
 }
 

@@ -3,9 +3,11 @@
 
 mod comparison;
 mod decisions;
+mod messages;
 
-pub use comparison::record_undone_workflows;
+pub use comparison::{Losses, record_undone_workflows};
 pub use decisions::apply_choices;
+pub use messages::{UnrepeatedMessages, delete_messages_after_pause};
 use quirelog_api::hold::{UndoneKind, UndoneWork, UndoneWorkflow};
 use quirelog_engine::error::Result;
 use rusqlite::{Connection, OptionalExtension, Row};

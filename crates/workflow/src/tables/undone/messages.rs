@@ -1,0 +1,93 @@
+//! The messages that a workflow sent in undone steps. Its target recognizes a repeat by an id that covers the message's input,
+//! so a rerun that sends another input, such as a new rowid, would take effect twice. The workflow pauses instead.
+//!
+//! Each message is a row of the workflow's inbox, which no step awaits: its name is `sent:` and the step's name, and its output
+//! is that of the step. The rows end with the run.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quirelog_engine::error::Result;
+use rusqlite::Connection;
+
+use super::comparison::compute_journal_range;
+use crate::entry::{Defect, EntryKind, Outcome, StepId};
+use crate::tables::{execute, inbox};
+
+const PAUSE_REASON_PREFIX: &str = "the workflow does not repeat its message";
+
+macro_rules! select_journaled_messages {
+    () => {
+        "SELECT name, output FROM _quirelog_workflow_journal WHERE position BETWEEN ?2 AND ?3 \
+        AND kind IN ('send', 'call', 'send_signal') AND error IS NULL"
+    };
+}
+
+macro_rules! select_undone_messages {
+    () => {
+        "SELECT substr(name, length('sent:') + 1), output FROM _quirelog_workflow_inbox WHERE key = ?1 AND name GLOB 'sent:*'"
+    };
+}
+
+/// The name and the output of each step that has sent a message.
+type Messages = BTreeSet<(String, String)>;
+
+fn list_messages(db: &Connection, sql: &str, key: i64, journal_key: i64) -> Result<Messages> {
+    let (first_position, last_position) = compute_journal_range(journal_key);
+    let mut statement = db.prepare_cached(sql)?;
+    let messages = statement.query_map([key, first_position, last_position], |row| row.try_into())?;
+    Ok(messages.collect::<rusqlite::Result<_>>()?)
+}
+
+/// Adds the messages that only `replaced` knows. Both states must have the workflow `key` in the run `journal_key`.
+pub(super) fn copy_messages(replaced: &Connection, restored: &Connection, key: i64, journal_key: i64) -> Result<()> {
+    let sql = concat!(select_undone_messages!(), " UNION ALL ", select_journaled_messages!());
+    let known_messages = list_messages(restored, sql, key, journal_key)?;
+    for (name, output) in list_messages(replaced, sql, key, journal_key)?.difference(&known_messages) {
+        inbox::insert_row(restored, key, &format!("sent:{name}"), &Ok(output.clone()), 0)?;
+    }
+    Ok(())
+}
+
+/// Call it at a resume, which accepts the changed messages of a workflow that has paused for one.
+pub fn delete_messages_after_pause(db: &Connection, key: i64) -> Result<()> {
+    let sql = "DELETE FROM _quirelog_workflow_inbox WHERE key = ?1 AND name GLOB 'sent:*' \
+        AND (SELECT instr(error, ?2) = 1 FROM _quirelog_workflows WHERE key = ?1)";
+    execute(db, sql, (key, PAUSE_REASON_PREFIX)).map(drop)
+}
+
+/// Those of one run that it has not sent again.
+#[derive(Default)]
+pub struct UnrepeatedMessages {
+    outputs_by_name: BTreeMap<String, BTreeSet<String>>,
+}
+
+impl UnrepeatedMessages {
+    pub fn read_rows(db: &Connection, key: i64, journal_key: i64) -> Result<Self> {
+        let sql = concat!(
+            select_undone_messages!(),
+            " AND (substr(name, length('sent:') + 1), output) NOT IN (",
+            select_journaled_messages!(),
+            ")"
+        );
+        let mut outputs_by_name = BTreeMap::<_, BTreeSet<_>>::new();
+        for (name, output) in list_messages(db, sql, key, journal_key)? {
+            outputs_by_name.entry(name).or_default().insert(output);
+        }
+        Ok(Self { outputs_by_name })
+    }
+
+    /// Fails if `step` sends a new message or cannot send one, before the run has repeated all messages of that name.
+    pub fn check_step(&mut self, step: &StepId, outcome: &Outcome) -> Result<(), Defect> {
+        let is_message = matches!(step.kind, EntryKind::Send | EntryKind::Call | EntryKind::SendSignal);
+        let Some(outputs) = self.outputs_by_name.get_mut(&*step.name).filter(|_| is_message) else { return Ok(()) };
+        match (outcome.as_ref().is_ok_and(|output| outputs.remove(output)), outputs.first()) {
+            (false, Some(earlier_id)) => Err(Defect(format!(
+                "{PAUSE_REASON_PREFIX} {:?}: before the restore of its session it sent {earlier_id}, and now the target or the \
+                 input differs, or the target is gone; resume it to continue although its earlier messages stay in effect, or \
+                 cancel it by force",
+                step.name
+            ))),
+            _ => Ok(()),
+        }
+    }
+}
