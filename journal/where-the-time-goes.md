@@ -141,3 +141,8 @@ At a p99 of 100 ms, 60 machines did about 108,000 steps a second and 15 did 63,0
 
 **The machines are busy sending.** With twelve shards a batch holds 1.1 to 1.5 records, against 3.4 with three, so a step costs 3.1 to 5.4 packets instead of 1.3, and the tunnel takes more of a serving machine than Quirelog's own code.
 **The last machines are slower ones.** The three slowest had 25 to 52% of their time stolen by their host, and less than the median's load. Slots do not move away from a machine that is only two or three times slower.
+
+## Questions for many machines
+
+1. Does pacing a process's commits, or moving slots from slow machines, raise the 1.7 times? Both act on packets and on differences between machines, which one machine lacks.
+2. Does one cluster hold a million ledgers, and where does the time of its wakes and its month end go? One machine has created only 130,000.
