@@ -17,7 +17,9 @@ An entry's area follows from the words in its file name.
 - [Backup](backup.md)
 - [Cuts get an upper bound of their time](cut-confirmations.md)
 - [Erasing overwritten rows when the retention is shortened](discarding-history.md)
+- [A first commit that does not wait for the whole restore](restore-on-demand.md)
 - [Records of the latest upload in a versioned bucket](rotating-backup-records.md)
+- [Restoring one session in place](session-restore.md)
 
 ### Clients and the HTTP API
 
@@ -61,10 +63,13 @@ An entry's area follows from the words in its file name.
 ### Serving processes
 
 - [One admission component](admission.md)
+- [Transactions on one busy row](contended-rows.md)
+- [Coordinating hundreds of serving processes](coordination-at-scale.md)
 - [Intermittent failures of the end-to-end tests](end-to-end-failures.md)
 - [A workflow core without a language, and branches that the engine owns](engine-owned-branches.md)
 - [Damage, engine faults and a step's own failures](error-classes.md)
 - [The timeline of a failover](failover-timeline.md)
+- [A base that does not copy idle sessions](idle-images.md)
 - [Interactive transactions](interactive-transactions.md)
 - [The latency of ordinary ledgers beside a heavy one](isolation-latency.md)
 - [One form for keys, exact numbers, and strict queries](keys-and-values.md)
@@ -84,12 +89,16 @@ An entry's area follows from the words in its file name.
 - [Slot assignment and failure detection](slot-assignment.md)
 - [A default archive state left its predecessor on disk](stale-archive-state.md)
 - [Comparing replicas by an incremental hash](state-hashes.md)
+- [A step's path through the serving process and the client](step-path.md)
 - [Code that holds its thread](stuck-workers.md)
+- [What a takeover waits for](takeover-cost.md)
 - [Numbers in the TypeScript client](typescript-numbers.md)
 - [The losers of a race in TypeScript](typescript-races.md)
 - [Turns and guards in the TypeScript SDK](typescript-turns.md)
 - [The CPU time of a TypeScript worker](typescript-worker-cpu.md)
 - [Serving processes that are alive but hung or slow](unhealthy-servers.md)
+- [Where the time goes](where-the-time-goes.md)
+- [Whole batches, and later flushes](whole-batches.md)
 - [Failures of workers](worker-failures.md)
 - [The worker protocol](worker-protocol.md)
 - [Retention under a wrong clock, and slow DNS](wrong-clocks.md)
@@ -101,6 +110,7 @@ An entry's area follows from the words in its file name.
 - [Commits that go directly to a quorum](direct-commits.md)
 - [Error correction in a store's files](error-correction.md)
 - [A store node that is silent, slow or lossy](faulty-store-nodes.md)
+- [Five replicas, and life without the control group](five-replicas.md)
 - [Replicas with old or empty disks](old-disks.md)
 - [One upgrade that stops all nodes](one-stop-upgrade.md)
 - [Many Raft groups on one log](raft-topology.md)
@@ -159,6 +169,7 @@ An entry's area follows from the words in its file name.
 
 - [Calls with a deadline](call-deadlines.md)
 - [The stream and transactions in Python and TypeScript](client-streams-and-transactions.md)
+- [Closures and replay](closures-and-replay.md)
 - [Finding the code that ends a serving process](crash-attribution.md)
 - [Starts and pauses during a deployment](deployments.md)
 - [What a shard checks about a merge](merge-order-rule.md)
@@ -168,6 +179,7 @@ An entry's area follows from the words in its file name.
 - [Signals between workflows](signals-between-workflows.md)
 - [One stream for requests and workers](stream-protocol.md)
 - [When a waiting workflow leaves memory](workflow-eviction.md)
+- [The index of workflows](workflow-index.md)
 - [Messages between sessions](workflow-outbox.md)
 - [Matching a replay to the journal](workflow-replay.md)
 - [Pruning, repeats and message sizes](workflow-retention.md)
@@ -189,7 +201,7 @@ An entry's area follows from the words in its file name.
 - [A restore could not be repeated if a forced recovery had undone it in one shard (partly open)](bug-recovered-shard-awaits-finished-restore.md)
 - [A large step blocked its session for ten minutes while its upload was refused](bug-refused-upload-blocks-session.md)
 - [A statement without a loop ignored the step timeout](bug-statement-without-loop-ignores-timeout.md)
-- [What a TypeScript step's function captures is not checked](bug-typescript-closures-are-unchecked.md)
+- [Some of what a step's closure captures is not checked](bug-typescript-closures-are-unchecked.md)
 - [Crashes that name no code are counted late, or not at all](bug-uncounted-crashes.md)
 - [One unreadable file stopped a store node at every start](bug-unreadable-sector-stops-store.md)
 - [A shard waits for its third node although two intact ones are up](bug-wait-for-a-third-node.md)
