@@ -14,6 +14,9 @@ use super::session::SessionRecord;
 const BUSY_TAIL_BYTES: u64 = 64 << 10;
 /// Up to this use, one commit is enough. It is below the use at which sessions are offloaded.
 const SPARE_USE_PERCENT: u64 = 40;
+/// Every owner's listing walks the shard's whole list, and a month end wakes tens of thousands of a shard's sessions at
+/// once. A return frees no space, so the others can wait for these.
+const MAX_RETURNING_COUNT: usize = 256;
 
 /// How much a session has written since its offload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,7 +69,7 @@ impl ShardMachine {
             used_bytes += if does_fit { size_bytes } else { 0 };
             Some(does_fit.then_some(session))
         };
-        self.index.by_woken_activity.iter().map_while(fit_session).flatten()
+        self.index.by_woken_activity.iter().map_while(fit_session).flatten().take(MAX_RETURNING_COUNT)
     }
 
     /// Roughly smallest first, and no more than fit.

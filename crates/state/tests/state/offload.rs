@@ -190,6 +190,26 @@ fn offloaded_session_returns_after_one_commit_only_while_the_shard_has_spare_cap
 }
 
 #[test]
+fn burst_of_woken_sessions_is_listed_for_its_return_in_bounded_parts() {
+    let mut shard = Shard::with_settings(ClusterSettings { hot_budget_bytes: 1 << 40, ..SETTINGS });
+    let wake_session = |index| {
+        let id = format!("s{index}");
+        shard.create_offloaded_session(&id);
+        let mut owner = shard.open_session(&id, 1);
+        shard.commit_record(&mut owner, 100).unwrap();
+        owner
+    };
+    let owners: Vec<_> = (0..300).map(wake_session).collect();
+    let count_listed = |shard: &Shard| {
+        let reply = shard.query(Query::ListDue { slots: list_all_slots(), until_ms: 0, limit: 1_024 });
+        expect_reply!(reply, Reply::Due { sessions, .. } => sessions.len())
+    };
+    assert_eq!(count_listed(&shard), 256);
+    owners[..256].iter().for_each(|owner| shard.close_session(owner));
+    assert_eq!(count_listed(&shard), 44);
+}
+
+#[test]
 fn pages_of_waking_sessions_list_each_offloaded_one_once() {
     let mut shard = create_shard();
     let mut expected = Vec::new();
