@@ -12,6 +12,8 @@
 | A credit that a retry had completed was gone, and the release needed no decision | A failed workflow takes no action, and a callee cannot be retried alone | The restore is refused |
 | The restore of a deleted session could not be corrected. After the advised delete, the credits since were lost | The restore begins a new incarnation, and only one incarnation was compared | The session records the incarnations that it continues, and restores to them in place. A later incarnation that was deleted too refuses the restore |
 
+A run under kills also left one of 1,156 transfers paused. It had got a signal between a restore and its undo, and the second restore took the first one's pause for the workflow's own. It now uses the status from before that pause.
+
 **Options that were not taken.** A changed message could reuse the first id, but a changed amount would then be dropped as a duplicate. The signals of pruned runs could be read from the backup, with one past state for each.
 That would remove the refusal, but needs a second pass outside the session's lock. A callee's retry could be repeated by truncating its journal, but the retries of its own calls need a replay.
 

@@ -627,3 +627,16 @@ async fn rerun_pauses_before_it_refunds_a_call_whose_target_was_deleted_after_it
     let workflow = fixture.backup.api.get("/v1/sessions/a/workflows/payment?wait_ms=60000").await.expect_ok();
     assert_eq!([&workflow["status"], &fixture.list_items("a").await], ["paused", "debit"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rerun_continues_a_workflow_that_only_an_undone_restore_had_paused() {
+    let fixture = Fixture::start().await;
+    let lsn = fixture.get_lsn().await;
+    fixture.start_workflow("a", "dunning", "dun", Value::Null, "waiting").await;
+    let replaced_lsn = fixture.restore(lsn).await["replaced_lsn"].as_u64().unwrap();
+    fixture.send_signal("dunning", "paid", json!("paid")).await;
+    fixture.restore(replaced_lsn).await;
+    assert_eq!(fixture.get_undone_work().await["workflows"][0]["replaced_status"], "waiting");
+    fixture.release(json!({"rewound": "rerun", "signals": "redeliver"})).await.expect_ok();
+    fixture.wait_for_items("paid").await;
+}

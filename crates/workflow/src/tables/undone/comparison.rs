@@ -124,6 +124,12 @@ impl Comparison<'_> {
 
         // No workflow runs during a hold, so an earlier restore's mark still describes steps that nobody has decided on.
         let earlier_mark = if self.has_replaced_marks { find_mark(self.replaced.connection, key)? } else { None };
+        // The pause of a copied start is the earlier restore's own, and nobody has compensated for it.
+        if let Some(earlier) = earlier_mark.as_ref().filter(|earlier| earlier.kind != UndoneKind::Rewound)
+            && mark.replaced_status == Some(Status::Paused)
+        {
+            mark.replaced_status = earlier.replaced_status;
+        }
         let earlier_mark = earlier_mark.filter(|earlier| (self.restored_lsn.0 as i64) < earlier.replaced_lsn);
         if let Some(earlier) = &earlier_mark {
             mark.replaced_lsn = earlier.replaced_lsn;
