@@ -17,7 +17,8 @@ A run under kills also left one of 1,156 transfers paused. It had got a signal b
 **Options that were not taken.** A changed message could reuse the first id, but a changed amount would then be dropped as a duplicate. The signals of pruned runs could be read from the backup, with one past state for each.
 That would remove the refusal, but needs a second pass outside the session's lock. A callee's retry could be repeated by truncating its journal, but the retries of its own calls need a replay.
 
-**What stays open.** The ids of the messages of pruned runs are unknown, so a workflow that has continued as new does not pause for a changed one. `held-work` marks it.
+**What stays open.** The ids of the messages of pruned runs are unknown, so a workflow that has continued as new cannot pause for a changed one. So `rerun` pauses it at once, and an operator resumes it.
+A release more than `--retention` after the past state can repeat a message whose target has pruned its workflow. That is not refused, and has no test.
 
 **Cost.** One indexed lookup for each load of a workflow, and one hash of each signal between workflows. Neither was timed.
 

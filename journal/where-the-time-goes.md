@@ -142,7 +142,49 @@ At a p99 of 100 ms, 60 machines did about 108,000 steps a second and 15 did 63,0
 **The machines are busy sending.** With twelve shards a batch holds 1.1 to 1.5 records, against 3.4 with three, so a step costs 3.1 to 5.4 packets instead of 1.3, and the tunnel takes more of a serving machine than Quirelog's own code.
 **The last machines are slower ones.** The three slowest had 25 to 52% of their time stolen by their host, and less than the median's load. Slots do not move away from a machine that is only two or three times slower.
 
-## Questions for many machines
+## Sixty machines after the new write path
 
-1. Does pacing a process's commits, or moving slots from slow machines, raise the 1.7 times? Both act on packets and on differences between machines, which one machine lacks.
-2. Does one cluster hold a million ledgers, and where does the time of its wakes and its month end go? One machine has created only 130,000.
+**Question.** Does pacing a process's commits, or moving slots from slow machines, raise the 1.7 times? **These runs do not tell.** They had other machines, on which the probe's p50 was twice as long, and `f00a4736` did not run on them.
+Cells are the generators' median p50 and p99 in ms, from one run. No request failed. In the first three runs one generator was out of step with the others.
+
+| Pacing of a process's flushes | 108,000 a second | 156,000 | Packets a second on a serving machine, at 108,000 |
+| --- | --- | --- | --- |
+| Fixed, as before | 34, 117 | 55, 4,446 | 7,500 |
+| By the store nodes written (kept) | 33, 142 | 49, 440 | 6,700 |
+| That, by round trips too, and slots weighted by slowness (not kept) | 30, 84 | 56, 1,267 | 7,100 |
+| By the store nodes written, with `9c72faea` | 44, 244 | 88, 2,165 | 7,100 |
+
+The seconds led to [an append that was dropped after 200 ms](bug-slow-round-trip-stops-the-log.md). But the last run has that fix, and still had seconds and 15,000 retries at 156,000, where `f00a4736` had a p99 of 0.2 s at 180,000 on the faster machines.
+Each store node computed for 0.93 cores there, so its one Raft thread was nearly full. **Whether overload now ends worse than before is open**, and needs both builds on the same machines.
+
+## A million ledgers
+
+**Question.** Does one cluster hold a million ledgers, and where does the time of its month end go? One machine had created only 130,000.
+
+[docs/benchmarks.md](../docs/benchmarks.md#a-million-ledgers) has the workload and its results. The build was `575bd27a` with two experimental changes, pacing by round trips and slots weighted by slowness. Creating 900,000 idle ledgers took 155 s.
+The month end offers 60,000 steps a second for 100 s, and 10,000 timers a second for 60 of them. It ran twice. Before the second, the store nodes got `9c72faea` and the fix below and were restarted, and the backup was turned off for lack of room
+in the bucket, so the difference has several causes. Cells of three are the median machine, the 90th percentile and the last, from 6 s while the timers were due.
+
+| | 10,000 a second | First month end | Second month end |
+| --- | --- | --- | --- |
+| Commits a second | 11,400 | 36,500 | 67,100 |
+| Small ledgers' p50; share that failed | 11 ms; 0 | 1,016 ms; 4.7% | 59 ms; 1.2% |
+| Requests that were never sent | 0 | 3.6 million | 1.6 million |
+| The quorum's round trip, p50 in ms | 4.1, 4.8, 7.4 | 195, 226, 235 | 29, 61, 76 |
+| A serving machine is busy | 32, 43, 64% | 54, 70, 95% | 92, 98, 100% |
+| Its medians: computing; in system calls; the tunnel and interrupts; stolen | 12; 6; 14; 1% | 25; 8; 20; 2% | 43; 13; 28; 9% |
+| A store node computes, in cores | 0.43, 0.46, 0.49 | 0.98, 1.06, 1.07 | 0.86, 0.96, 0.97 |
+| Its queue, p50 in ms | 0.3, 0.6, 0.9 | 77, 123, 142 | 5.3, 12, 34 |
+
+**First the serving processes waited for one thread of each store node.** That thread stayed full for minutes after the last commit, and reads of idle ledgers fell to 2,000 a second. On the saturated nodes over half of the samples were in one iterator, `SessionId::slot` and a hash lookup.
+Each timer's commit had made its offloaded ledger due to return to the hot tier, up to 37,000 in a shard, and each of 60 owners' listings walked that whole list for its own slots. A shard now offers 256 at a time. With that, 900,000 ledgers were read at 23,700 a second.
+No test on one machine could show it, since the cost is the product of woken ledgers and serving processes.
+
+**Then the serving machines were busy.** A commit took 1.0 ms of a serving process's CPU time, and the tunnel half as much again. The limit at that cost is about 73,000 commits a second on 120 cores, and month end needs about 80,000; at
+[45 us](#post-invoice-at-f00a4736) it would need 4 cores. The cost includes 8 million retries, 10,000 opens a second and the fleet's reports, and was not profiled. Ledgers that had outgrown the promotion threshold, which are the busiest, failed most: 6.3%.
+The slowest timers were 104 s late, because refused workflow tasks back off.
+
+The first step of an idle ledger had a p99 of 6.9 s against a limit of about 0.2 s, one GET at the bucket's p99. The serving machines were 41% busy and the store nodes 54%. Large ledgers, which also read the bucket, slowed to 3.1 s, and the
+stand-in answered some requests with errors after 9 to 13 s. So that run probably measured the one machine that stood in for the bucket, which was not sampled.
+
+Two imports or clones of the setup failed because the control group had removed their process as slow, on machines with heavy steal time.

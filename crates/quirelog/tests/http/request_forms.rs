@@ -56,7 +56,10 @@ async fn unknown_query_parameter_is_refused_on_every_route() {
     cluster.create_ledger("a", 0).await;
     // Another workflow route has this parameter.
     let problem = api.get("/v1/sessions/a/workflows?force=true").await.expect_error(400, "invalid_request");
-    assert!(problem["detail"].to_string().contains("takes cursor, journal_version, limit, name, status"), "{problem}");
+    assert!(
+        problem["detail"].to_string().contains("takes cursor, journal_version, keep_open, limit, name, status"),
+        "{problem}"
+    );
     api.get("/v1/sessions/a/workflows?&%73tatus=failed&").await.expect_ok();
 }
 

@@ -386,11 +386,14 @@ async fn schedule_repeats_its_undone_runs_and_a_restore_of_the_replaced_state_ne
 
     fixture.restore(replaced_lsn).await;
     assert_eq!((fixture.get_undone_work().await, fixture.list_items("a").await), (Value::Null, json!("tick 1")));
-    fixture.restore(lsn).await;
-    fixture.release(json!({"rewound": "pause"})).await.expect_ok();
-    assert_eq!(fixture.get_workflow_status("a", "nightly").await, "paused");
-    fixture.backup.api.post("/v1/sessions/a/workflows/nightly/resume", json!({})).await.expect_ok();
-    fixture.wait_for_items("tick 1").await;
+    for action in ["pause", "rerun"] {
+        fixture.restore(lsn).await;
+        fixture.release(json!({"rewound": action})).await.expect_ok();
+        assert_eq!(fixture.get_workflow_status("a", "nightly").await, "paused");
+        fixture.backup.api.post("/v1/sessions/a/workflows/nightly/resume", json!({})).await.expect_ok();
+        fixture.wait_for_items("tick 1").await;
+        fixture.wait_for_status("a", "nightly", "waiting").await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -535,6 +538,7 @@ async fn signals_of_a_later_run_are_delivered_again_even_if_an_earlier_one_was_e
     fixture.restore(lsn).await;
     assert_eq!(fixture.get_undone_work().await["signal_count"], 1);
     fixture.release(json!({"rewound": "rerun", "signals": "redeliver"})).await.expect_ok();
+    fixture.backup.api.post("/v1/sessions/a/workflows/collector/resume", json!({})).await.expect_ok();
     fixture.wait_for_items("first,equal,equal").await;
 }
 

@@ -58,8 +58,11 @@ fn choose_action(mark: &Mark, row: &WorkflowRow, choices: &ReleaseChoices) -> Op
         UndoneKind::Received => choices.received,
     };
     let skips_runs = mark.kind != UndoneKind::Rewound && row.journal_key != row.key;
-    let may_rerun =
-        !skips_runs && mark.replaced_status.is_some_and(|status| status.is_active() || status == Status::Completed);
+    // The messages of pruned runs are unknown, so a rerun could not pause before one that has changed.
+    let has_pruned_runs = mark.kind == UndoneKind::Rewound && mark.counts.has_continued_as_new;
+    let may_rerun = !skips_runs
+        && !has_pruned_runs
+        && mark.replaced_status.is_some_and(|status| status.is_active() || status == Status::Completed);
     action.map(|action| if action == UndoneAction::Rerun && !may_rerun { UndoneAction::Pause } else { action })
 }
 
