@@ -197,7 +197,9 @@ def divide_by_zero(db: Transaction) -> float:
 
 
 async def cancel_statement(db: AsyncTransaction) -> None:
-    statement = asyncio.create_task(db.execute("SELECT 1"))
+    # Slow, because a statement whose reply arrives before the next one begins causes no pause.
+    sql = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 3000000) SELECT count(*) FROM n"
+    statement = asyncio.create_task(db.execute(sql))
     await asyncio.sleep(0)
     statement.cancel()
     await asyncio.wait([statement])
