@@ -18,6 +18,7 @@ An entry's area follows from the words in its file name.
 - [Cuts get an upper bound of their time](cut-confirmations.md)
 - [Erasing overwritten rows when the retention is shortened](discarding-history.md)
 - [A first commit that does not wait for the whole restore](restore-on-demand.md)
+- [A restore into another shard count](restore-with-another-shard-count.md)
 - [Records of the latest upload in a versioned bucket](rotating-backup-records.md)
 - [Restoring one session in place](session-restore.md)
 
@@ -192,6 +193,7 @@ An entry's area follows from the words in its file name.
 
 - [An attempt with long polls overran its timeout many times](bug-attempt-timeout-overruns.md)
 - [A jump of the clock during a zone's outage stopped all workflows](bug-clock-check-asks-one-zone.md)
+- [The checks of closures pause correct workflows](bug-closure-checks-pause-correct-code.md)
 - [A closure that ignores every SQL error never sees its interruption](bug-closure-ignores-interruption.md)
 - [Damage to one replica's queue leaves a gap in the backup](bug-damaged-queue-chunk-causes-backup-gap.md)
 - [A workflow pauses for a value that was meant to be `null`](bug-intended-null-pauses-workflow.md)
@@ -200,7 +202,9 @@ An entry's area follows from the words in its file name.
 - [A damaged session that kept committing could not be opened after a restore](bug-rebuilt-image-exceeds-a-frame.md)
 - [A restore could not be repeated if a forced recovery had undone it in one shard (partly open)](bug-recovered-shard-awaits-finished-restore.md)
 - [A large step blocked its session for ten minutes while its upload was refused](bug-refused-upload-blocks-session.md)
+- [A session's restore lost or repeated work without saying so](bug-session-restore-silent-results.md)
 - [A statement without a loop ignored the step timeout](bug-statement-without-loop-ignores-timeout.md)
+- [Two empty disks wait for a voter that died long before](bug-two-empty-disks-wait-for-a-dead-voter.md)
 - [Some of what a step's closure captures is not checked](bug-typescript-closures-are-unchecked.md)
 - [Crashes that name no code are counted late, or not at all](bug-uncounted-crashes.md)
 - [One unreadable file stopped a store node at every start](bug-unreadable-sector-stops-store.md)
@@ -250,6 +254,7 @@ An entry's area follows from the words in its file name.
 - [A complete copy of the prefix was refused after a gap in the backup](bug-queued-base-counts-as-missing-segment.md)
 - [A repeated restore deleted the backup's only copy of lost sessions](bug-repeated-restore-deletes-lost-history.md)
 - [A replaced or moved replica outlived the erasure](bug-replaced-replica-outlives-erasure.md)
+- [Two requests that waited for a restore got the wrong reply](bug-requests-that-wait-for-a-restore.md)
 - [A node that restarted often never erased deleted data](bug-restarts-postpone-erasure.md)
 - [A restore after a forced recovery deleted the backup of the lost steps](bug-restore-expires-lost-history.md)
 - [A restore never finished under `SlowDown`](bug-restore-fails-under-slow-down.md)
@@ -409,6 +414,7 @@ An entry's area follows from the words in its file name.
 - [A posting scanned the ledger beside a key with two collations](bug-collated-key-scans-each-posting.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
 - [Dropping and adding columns committed orphan rows](bug-column-change-commits-orphan-rows.md)
 - [DDL reported changed rows](bug-ddl-reports-changed-rows.md)
+- [Due sessions filled the table of open sessions during a bucket outage](bug-due-sessions-filled-the-session-table.md)
 - [An UPDATE of a tree with an expression index committed an orphan](bug-expression-index-hides-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
 - [With rusqlite's `extra_check`, every DDL step failed](bug-extra-check-breaks-ddl.md)
 - [No FTS5 option could be set](bug-fts5-option-refused.md)
@@ -440,6 +446,7 @@ An entry's area follows from the words in its file name.
 
 ### Serving processes
 
+- [The automatic budget ignored the smallest disk](bug-automatic-budget-ignored-a-disk.md)
 - [Concurrent clones took memory outside every budget](bug-concurrent-clones-exceed-memory.md)
 - [A time omitted a correctly timed step that followed one from a fast clock](bug-corrected-clock-omits-steps.md)
 - [A delete during an outage of the bucket forgot the session's keys](bug-delete-in-an-outage-forgets-keys.md)
@@ -448,6 +455,7 @@ An entry's area follows from the words in its file name.
 - [A drained serving process took slots again](bug-drain-forgotten.md)
 - [Equal concurrent changes failed with `superseded`](bug-equal-concurrent-changes-fail.md)
 - [A move did not finish while a tenth of the bucket's requests failed](bug-errors-restart-the-wait-for-a-move.md)
+- [A gap in an overload excluded serving processes](bug-gap-in-overload-excludes-servers.md)
 - [A lost reply reported a live session as deleted](bug-live-session-reported-deleted.md) (see [a rule for reused ids](reuse-of-deleted-ids.md))
 - [A ledger that served normally dropped out of the backup](bug-lost-index-omits-session.md)
 - [A probe for the leader that got no response was never repeated](bug-lost-probe-is-never-repeated.md)
@@ -458,6 +466,7 @@ An entry's area follows from the words in its file name.
 - [`query-all` omitted live sessions without an error](bug-query-all-omits-live-session.md)
 - [The previous release took a recorded refusal for a success](bug-refusal-reads-as-success.md)
 - [A change that was refused with `not_committed` took effect later](bug-refused-change-takes-effect.md) (see [the upgrade that stops all nodes](one-stop-upgrade.md#a-sequenced-set-version))
+- [A restart moved an acknowledged record behind a collection's cursor](bug-restart-moved-a-record-behind-the-cursor.md)
 - [The status of a shard lacked a documented field](bug-shard-status-lacks-enforced-budget.md)
 - [A small skew put a later step into a past state](bug-skew-includes-later-step.md)
 - [A slow step ran twice, and its failure became an unknown outcome](bug-slow-step-ran-twice.md)
@@ -476,6 +485,7 @@ An entry's area follows from the words in its file name.
 - [A cut log made a node delete a replica that had returned](bug-cut-log-deletes-returned-replica.md)
 - [The cluster status showed a dead store node as alive](bug-dead-store-shown-alive.md)
 - [A failed `stat` at a start overwrote the log](bug-failed-stat-overwrites-log.md)
+- [Five replicas stopped where three would not, beside two dead nodes](bug-five-replicas-stop-beside-two-dead-nodes.md)
 - [Founding nodes with different options lost acknowledged steps](bug-founders-with-different-options.md) (see [the comparison of replicas](state-hashes.md))
 - [A kill lost the last lines of a log file](bug-kill-loses-log-lines.md)
 - [A missing log file was not counted as a loss](bug-missing-log-file-is-no-loss.md)
@@ -485,6 +495,7 @@ An entry's area follows from the words in its file name.
 - [A power loss marked the replicas of a new node as lost](bug-power-loss-marks-new-node-as-lost.md)
 - [A redirected upload counted as stored](bug-redirected-upload-counts-as-stored.md)
 - [Short tails kept a shard full during an upgrade](bug-short-tails-block-promotions-during-upgrade.md)
+- [A slow round trip between store nodes stopped the log](bug-slow-round-trip-stops-the-log.md)
 - [The offer of a snapshot deleted a map that was unreadable for a moment](bug-snapshot-offer-deletes-unreadable-map.md)
 - [A follower with a stalled log queued all traffic in memory](bug-stalled-follower-queues-without-bound.md)
 - [A leader with a stalled disk kept its shard down](bug-stalled-leader-keeps-leadership.md)
