@@ -18,8 +18,24 @@ A run under kills also left one of 1,156 transfers paused. It had got a signal b
 That would remove the refusal, but needs a second pass outside the session's lock. A callee's retry could be repeated by truncating its journal, but the retries of its own calls need a replay.
 
 **What stays open.** The ids of the messages of pruned runs are unknown, so a workflow that has continued as new cannot pause for a changed one. So `rerun` pauses it at once, and an operator resumes it.
-A release more than `--retention` after the past state can repeat a message whose target has pruned its workflow. That is not refused, and has no test.
 
-**Cost.** One indexed lookup for each load of a workflow, and one hash of each signal between workflows. Neither was timed.
+## A repeat that its target has pruned
+
+A target recognized a repeat only by its id, which it prunes after `--retention`. A late release, a paused workflow or a late signal then credited twice.
+
+| Option | Result |
+| --- | --- |
+| Refuse a late release | A release in time does not bound when the message leaves |
+| Send the time of the past state, and let the target compare it with its retention | Wrong once `--retention` has been raised, and it needs clocks |
+| Drop the repeat at the sender | A message that was still in the outbox may never have arrived, and an operator can abandon an acknowledged one |
+| Keep ids for good | Unbounded, in every session |
+| **Mark the repeat** (`tables/undone/repeats.rs`) | Chosen. It needs no clock, and nothing of a session that was never restored |
+
+The restore knows which messages the replaced state had sent, and which of them were unacknowledged. For those it passes the outbox position, which a target keeps for good. A target that lacks the id of a marked message, although a copy
+may have arrived, pauses the workflow of a `send`. It answers a `call` or a signal with an unknown outcome: a paused callee would answer `not_run` at the call's deadline, and the caller would refund.
+All messages of a pruned run are marked, which also stops a changed one. A refused signal now has a journal entry, or its repeat would look like a pruned one.
+An import has no replaced state, so it marks nothing.
+
+**Cost.** One indexed lookup for each load of a workflow, three more for one that is older than a restore, and one hash of each signal between workflows. Neither was timed.
 
 **Tests.** quirelog `http/session_restore.rs`, from `call_that_is_repeated_after_its_deadline_is_not_run_only_if_it_never_ran` on.

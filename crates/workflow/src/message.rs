@@ -70,6 +70,23 @@ impl Binding {
     }
 }
 
+/// Identifies one copy of a message. Its target keeps the highest `sequence` of each `origin` for good.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutboxPosition {
+    pub origin: String,
+    pub sequence: i64,
+}
+
+/// What a restored session knows of a message that it repeats.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EarlierCopies {
+    /// The target has acknowledged one, or the session no longer knows.
+    Delivered,
+    /// Only these can have arrived.
+    Unacknowledged(Vec<OutboxPosition>),
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Message {
@@ -80,6 +97,8 @@ pub enum Message {
         caller: Option<Caller>,
         #[serde(default)]
         binding: Binding,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        earlier_copies: Option<EarlierCopies>,
     },
     Reply {
         workflow_key: i64,
@@ -122,6 +141,8 @@ pub struct Signal {
     pub payload: String,
     pub sender: Caller,
     pub binding: Binding,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_copies: Option<EarlierCopies>,
 }
 
 impl Message {
@@ -133,6 +154,23 @@ impl Message {
             }
             Self::Reply { .. } | Self::ResendReply { .. } | Self::Cancel { .. } => None,
         }
+    }
+
+    /// Returns the message's id too. `None` for a message that has no effect when it is repeated.
+    pub fn get_earlier_copies_mut(&mut self) -> Option<(&str, &mut Option<EarlierCopies>)> {
+        match self {
+            Self::Start { workflow_id: id, earlier_copies, .. } | Self::Signal(Signal { id, earlier_copies, .. }) => {
+                Some((id, earlier_copies))
+            }
+            Self::Reply { .. } | Self::ResendReply { .. } | Self::Retry { .. } | Self::Cancel { .. } => None,
+        }
+    }
+
+    pub fn is_repeat(&self) -> bool {
+        matches!(
+            self,
+            Self::Start { earlier_copies: Some(_), .. } | Self::Signal(Signal { earlier_copies: Some(_), .. })
+        )
     }
 
     /// Whether this is a call whose deadline has passed at `now_ms`, which must not be sent.

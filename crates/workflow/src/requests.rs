@@ -406,7 +406,12 @@ impl SessionWorkflows<'_> {
             let Some(refusal_key) = refusal_key else { return Err(error) };
             let refusal = serde_json::json!([error.code, error.detail]).to_string();
             step.remove_size_limit();
-            step.append_keyed_journal("workflow_refusal", refusal_key, request.get_refusal_hash(), refusal.as_bytes())?;
+            step.append_keyed_journal(
+                signals::REFUSAL_JOURNAL_KIND,
+                refusal_key,
+                request.get_refusal_hash(),
+                refusal.as_bytes(),
+            )?;
             Ok(Err(error))
         });
         write.await

@@ -15,7 +15,7 @@ use crate::time::convert_to_ms;
 
 const JOURNAL_KIND: &str = "restore";
 /// A signal stays accepted, because the restore copies it. The others changed nothing that a repeat could miss.
-const LASTING_KINDS: [&str; 3] = [JOURNAL_KIND, signals::JOURNAL_KIND, "workflow_refusal"];
+const LASTING_KINDS: [&str; 3] = [JOURNAL_KIND, signals::JOURNAL_KIND, signals::REFUSAL_JOURNAL_KIND];
 /// How many signals or workflows a refusal names.
 const MAX_NAMED_LOSS_COUNT: usize = 10;
 

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use quirelog::server::EngineConfig;
 use quirelog::{App, Context};
 use quirelog_engine::clock::format_time;
 use serde_json::{Value, json};
@@ -85,7 +86,22 @@ fn create_app(call_keys: Arc<Mutex<Vec<String>>>) -> App {
         let item = context.transact("find", |db| Ok(db.query_row(sql, [], |row| row.get::<_, String>(0))?)).await?;
         context.call::<usize>("b", "post", &item).await
     };
+    let announce = async |context: Context, repeats: bool| {
+        let item = context.wait_for_signal::<String>("item").await?;
+        context.send("b", "post", &item).await?;
+        if repeats { context.continue_as_new::<()>(&repeats).await } else { Ok(()) }
+    };
+    let relay = async |context: Context, (): ()| {
+        let item = context.wait_for_signal::<String>("item").await?;
+        match context.send_signal("b", "collector", "item", &item).await {
+            Err(error) if error.is_not_run() => post_item(&context, "refused").await,
+            Err(error) if error.is_outcome_unknown() => post_item(&context, "unknown").await,
+            result => result.map(|()| 0),
+        }
+    };
     App::new()
+        .workflow("announce", announce)
+        .workflow("relay", relay)
         .workflow("refer", refer)
         .workflow("transfer", transfer)
         .workflow("collect", collect)
@@ -102,8 +118,16 @@ fn create_app(call_keys: Arc<Mutex<Vec<String>>>) -> App {
 impl Fixture {
     /// Requests go to server 0, and server 1 owns the session `a`.
     async fn start() -> Self {
+        Self::start_with(|_| {}).await
+    }
+
+    async fn start_with_short_retention() -> Self {
+        Self::start_with(|config| config.limits.retention = Duration::from_millis(HOUR_MS)).await
+    }
+
+    async fn start_with(configure: impl Fn(&mut EngineConfig)) -> Self {
         let call_keys = Arc::<Mutex<_>>::default();
-        let backup = BackupCluster::start_app(2, || create_app(call_keys.clone()), |_| {}).await;
+        let backup = BackupCluster::start_app(2, || create_app(call_keys.clone()), configure).await;
         backup.cluster.create_ledger("a", 1).await;
         backup.cluster.create_ledger("b", 0).await;
         Self { backup, call_keys }
@@ -168,6 +192,32 @@ impl Fixture {
 
     async fn wait_for_items(&self, expected: &str) {
         wait_until(async || self.list_items("a").await == expected).await;
+    }
+
+    /// Lets the short retention pass, and returns once `b` has pruned its finished workflows and its keys.
+    async fn prune_target(&self) {
+        let api = &self.backup.api;
+        self.advance_clock(2 * HOUR_MS);
+        let sql = "SELECT (SELECT count(*) FROM _quirelog_workflows WHERE status = 'completed') \
+            + (SELECT count(*) FROM _quirelog_journal WHERE kind = 'workflow_signal')";
+        wait_until(async || {
+            api.transact("b", &["SELECT 1"]).await.expect_ok();
+            api.query_value("b", sql).await == 0
+        })
+        .await;
+    }
+
+    async fn wait_for_empty_outbox(&self) {
+        let sql = "SELECT count(*) FROM _quirelog_workflow_outbox";
+        wait_until(async || self.backup.api.query_value("a", sql).await == 0).await;
+    }
+
+    /// Returns the workflows of `b` once every message of `a` has arrived there, and none is running.
+    async fn list_target_workflows(&self) -> Vec<Value> {
+        self.wait_for_empty_outbox().await;
+        let sql = "SELECT count(*) FROM _quirelog_workflows WHERE status IN ('running', 'waiting')";
+        wait_until(async || self.backup.api.query_value("b", sql).await == 0).await;
+        self.backup.api.get("/v1/sessions/b/workflows").await.expect_ok()["workflows"].as_array().unwrap().clone()
     }
 
     fn advance_clock(&self, duration_ms: u64) {
@@ -538,6 +588,8 @@ async fn signals_of_a_later_run_are_delivered_again_even_if_an_earlier_one_was_e
     fixture.restore(lsn).await;
     assert_eq!(fixture.get_undone_work().await["signal_count"], 1);
     fixture.release(json!({"rewound": "rerun", "signals": "redeliver"})).await.expect_ok();
+    assert_eq!(fixture.get_workflow_status("a", "collector").await, "paused");
+    assert_eq!(fixture.list_items("a").await, "first");
     fixture.backup.api.post("/v1/sessions/a/workflows/collector/resume", json!({})).await.expect_ok();
     fixture.wait_for_items("first,equal,equal").await;
 }
@@ -611,6 +663,7 @@ async fn rerun_pauses_before_it_sends_a_message_with_another_input() {
     fixture.release(json!({"requested": "rerun"})).await.expect_ok();
     let workflow = fixture.backup.api.get("/v1/sessions/a/workflows/payment?wait_ms=60000").await.expect_ok();
     assert_eq!(fixture.list_items("b").await, "credit for 2");
+    assert_eq!(workflow["status"], "paused");
     assert!(workflow["error"].as_str().unwrap().contains("does not repeat its message"), "{workflow}");
 
     fixture.backup.api.post("/v1/sessions/a/workflows/payment/resume", json!({})).await.expect_ok();
@@ -643,4 +696,82 @@ async fn rerun_continues_a_workflow_that_only_an_undone_restore_had_paused() {
     assert_eq!(fixture.get_undone_work().await["workflows"][0]["replaced_status"], "waiting");
     fixture.release(json!({"rewound": "rerun", "signals": "redeliver"})).await.expect_ok();
     fixture.wait_for_items("paid").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeated_send_whose_workflow_was_pruned_is_paused_in_its_target() {
+    for (continues_as_new, is_release_late) in [(false, true), (false, false), (true, true), (true, false)] {
+        let fixture = Fixture::start_with_short_retention().await;
+        let api = &fixture.backup.api;
+        fixture.start_workflow("a", "sender", "announce", json!(continues_as_new), "waiting").await;
+        let lsn = fixture.get_lsn().await;
+        let send_item = async |item| api.post("/v1/sessions/a/workflows/sender/signals/item", json!(item)).await;
+        send_item("credit").await.expect_ok();
+        wait_until(async || fixture.list_items("b").await == "credit").await;
+        fixture.wait_for_empty_outbox().await;
+        api.post(RESTORE_PATH, json!({"lsn": lsn, "accept_unlisted": true})).await.expect_ok();
+
+        if is_release_late {
+            fixture.prune_target().await;
+        }
+        fixture.release(json!({"rewound": "pause", "signals": "discard"})).await.expect_ok();
+        api.post("/v1/sessions/a/workflows/sender/resume", json!({})).await.expect_ok();
+        if !is_release_late {
+            fixture.prune_target().await;
+        }
+        send_item("credit").await.expect_ok();
+        wait_until(async || !fixture.list_target_workflows().await.is_empty()).await;
+        let workflows = fixture.list_target_workflows().await;
+        assert_eq!([&workflows[0]["status"], &fixture.list_items("b").await], ["paused", "credit"]);
+        assert!(workflows[0]["error"].as_str().unwrap().contains("may have sent it before"), "{workflows:?}");
+
+        // The run that the restore has replaced had sent nothing.
+        if continues_as_new {
+            send_item("new").await.expect_ok();
+            wait_until(async || fixture.list_items("b").await == "credit,new").await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeated_call_whose_workflow_was_pruned_has_an_unknown_outcome() {
+    let fixture = Fixture::start_with_short_retention().await;
+    fixture.start_workflow("a", "payment", "transfer", Value::Null, "waiting").await;
+    let lsn = fixture.get_lsn().await;
+    fixture.send_signal("payment", "approval", Value::Null).await;
+    fixture.wait_for_status("a", "payment", "completed").await;
+    fixture.restore(lsn).await;
+    fixture.prune_target().await;
+    fixture.release(json!({"rewound": "rerun", "signals": "redeliver"})).await.expect_ok();
+    let workflow = fixture.backup.api.get("/v1/sessions/a/workflows/payment?wait_ms=60000").await.expect_ok();
+    assert_eq!([fixture.list_items("a").await, fixture.list_items("b").await], ["debit", "credit"]);
+    assert!(workflow["error"].as_str().unwrap().contains("no longer exists"), "{workflow}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeated_signal_gets_its_first_receipt_or_an_unknown_outcome() {
+    for (has_receiver, is_pruned, expected_items) in [
+        (true, false, json!([null, "credit"])),
+        (true, true, json!(["unknown", "credit"])),
+        (false, false, json!(["refused", null])),
+    ] {
+        let fixture = Fixture::start_with_short_retention().await;
+        if has_receiver {
+            fixture.start_workflow("b", "collector", "collect", Value::Null, "waiting").await;
+        }
+        fixture.start_workflow("a", "sender", "relay", Value::Null, "waiting").await;
+        let lsn = fixture.get_lsn().await;
+        fixture.send_signal("sender", "item", json!("credit")).await;
+        fixture.wait_for_status("a", "sender", "completed").await;
+        fixture.restore(lsn).await;
+        if is_pruned {
+            fixture.prune_target().await;
+        }
+        fixture.release(json!({"rewound": "rerun", "signals": "redeliver"})).await.expect_ok();
+        fixture.wait_for_status("a", "sender", "completed").await;
+        if has_receiver {
+            fixture.wait_for_status("b", "collector", "waiting").await;
+        }
+        assert_eq!(json!([fixture.list_items("a").await, fixture.list_items("b").await]), expected_items);
+    }
 }

@@ -23,6 +23,17 @@ use crate::tables::{self, deadlines, holds, inbox, outbox, signals};
 use crate::time::convert_to_ms;
 use crate::{Status, events};
 
+const PRUNED_REPEAT_REASON: &str = "the session that sent this workflow was restored, and may have sent it before, so it may have \
+    run and been pruned after --retention; cancel it by force if it has run, or resume it to run it now";
+
+/// The workflows whose status a batch has changed without their executors.
+#[derive(Default)]
+struct StatusChanges {
+    /// The key and the id of each.
+    ended_callees: Vec<(i64, String)>,
+    paused_ids: Vec<String>,
+}
+
 pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, target: &SessionId) -> Result<()> {
     loop {
         let read = session.read(|step| {
@@ -194,28 +205,31 @@ async fn apply_messages(
         // Every message is work that the cluster has accepted, and a refused one would block the replies behind it.
         step.remove_size_limit();
         let db = step.get_engine_connection();
-        let (mut tasks, mut accepted_messages, mut ended_callees) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut tasks, mut accepted_messages, mut changes) = (Vec::new(), Vec::new(), StatusChanges::default());
         if needs_tables || tables::has_tables(db)? {
             tables::ensure_tables(db, target)?;
             for (sequence, message) in messages {
                 if outbox::accept_sequence(step.get_engine_connection(), &batch.origin, *sequence)? {
-                    tasks.extend(apply_message(step, batch, message, plans, retention_ms, &mut ended_callees)?);
+                    tasks.extend(apply_message(step, batch, message, plans, retention_ms, &mut changes)?);
                     accepted_messages.push(message);
                 }
             }
             tables::update_summary(step)?;
         }
         wake_guard.tasks = tasks;
-        Ok::<_, Error>((accepted_messages, ended_callees))
+        Ok::<_, Error>((accepted_messages, changes))
     });
     let (result, gate) = write.await?.split();
-    let (accepted_messages, ended_callees) = result?;
+    let (accepted_messages, changes) = result?;
     for message in accepted_messages {
         if let Message::Start { workflow_id, name, .. } = message {
             events::report_start(target, workflow_id, name);
         }
     }
-    for (key, id) in ended_callees {
+    for id in changes.paused_ids {
+        events::report_pause(target, &id, PRUNED_REPEAT_REASON);
+    }
+    for (key, id) in changes.ended_callees {
         events::report_finish(target, &id, Some(&crate::Error::cancelled()));
         session.workflows().notify_watchers(key);
     }
@@ -229,14 +243,15 @@ fn apply_message(
     message: &Message,
     plans: &CalleePlans,
     retention_ms: u64,
-    ended_callees: &mut Vec<(i64, String)>,
+    changes: &mut StatusChanges,
 ) -> Result<Vec<Task>> {
     let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
     let task = match message {
-        Message::Start { workflow_id: id, name, input, caller, .. } => {
-            if lifecycle::find_by_id(db, id)?.is_some() {
-                // A sender that was restored from an export has repeated its step.
-                tracing::info!(workflow_id = id, "a message starts a workflow that exists");
+        Message::Start { workflow_id: id, name, input, caller, earlier_copies, .. } => {
+            let may_have_run = outbox::may_have_received(db, earlier_copies.as_ref())?;
+            // The caller of a pruned workflow gets an unknown outcome.
+            if lifecycle::find_by_id(db, id)?.is_some() || (may_have_run && caller.is_some()) {
+                tracing::info!(workflow_id = id, "a restored sender repeats a message");
                 let task = caller.as_ref().map(|caller| lifecycle::resend_reply(step, id, caller, None)).transpose()?;
                 return Ok(Vec::from_iter(task.flatten()));
             }
@@ -244,8 +259,12 @@ fn apply_message(
                 (Some(batch.first_origin.as_ref().unwrap_or(&batch.origin).as_str()), caller.as_ref());
             let workflow =
                 NewWorkflow { id, name, input, start_hash: MESSAGE_START_HASH, start_key_hash: None, sender, caller };
-            let task = lifecycle::insert_workflow(db, &workflow, now_ms)?;
-            Ok(task)
+            if may_have_run {
+                lifecycle::insert_paused_workflow(db, &workflow, PRUNED_REPEAT_REASON, now_ms)?;
+                changes.paused_ids.push(id.clone());
+                return Ok(Vec::new());
+            }
+            lifecycle::insert_workflow(db, &workflow, now_ms)
         }
         Message::Reply { workflow_key, callee_id, outcome, is_tracked, call_created_at_ms } => {
             let is_awaited = !is_tracked || calls::delete_call(db, *workflow_key, callee_id, *call_created_at_ms)?;
@@ -263,7 +282,9 @@ fn apply_message(
         }
         Message::Retry { callee_id, caller, .. } => return retry_callee(step, callee_id, caller, plans),
         Message::Signal(signal) => return signals::receive_signal(step, signal),
-        Message::Cancel { callee_id } => return deadlines::cancel_callee(step, callee_id, retention_ms, ended_callees),
+        Message::Cancel { callee_id } => {
+            return deadlines::cancel_callee(step, callee_id, retention_ms, &mut changes.ended_callees);
+        }
     };
     task.map(Vec::from_iter)
 }

@@ -29,7 +29,7 @@ use crate::message::{Message, OutgoingMessage, format_reply_inbox_name};
 use crate::operations::{Exit, OperationId, Operations};
 use crate::run::Run;
 use crate::tables::calls::{self, CalleeRetry};
-use crate::tables::undone::UnrepeatedMessages;
+use crate::tables::undone::{RepeatedMessages, UnrepeatedMessages};
 use crate::tables::{journal, ordering};
 use crate::time::convert_to_ms;
 use crate::work::{AttemptStage, Queue, Work};
@@ -62,6 +62,7 @@ struct Executor<'a> {
     last_reply_name: Option<String>,
     unsent_retries: Vec<CalleeRetry>,
     unrepeated_messages: UnrepeatedMessages,
+    repeated_messages: RepeatedMessages,
     /// Whether the tables describe the function's current wait.
     is_synchronized: bool,
     /// Delays a planned stop while attempts are in progress.
@@ -116,6 +117,7 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
             last_reply_name: None,
             unsent_retries,
             unrepeated_messages: source.unrepeated_messages,
+            repeated_messages: source.repeated_messages,
             is_synchronized: false,
             attempt_token: None,
             is_eviction_due: false,
@@ -399,11 +401,14 @@ impl Executor<'_> {
         if !self.run.confirm_awaited(id) || self.run.get_operations().get(id).is_none() {
             return Ok(CONTINUE);
         }
-        let (outcome, outgoing) = self.recorder.record(self.run.get_operations(), id);
+        let (outcome, mut outgoing) = self.recorder.record(self.run.get_operations(), id);
         if let Some(operation) = self.run.get_operations().get(id)
             && let Err(defect) = self.unrepeated_messages.check_step(&operation.step, &outcome)
         {
             return Box::pin(self.exit(&Exit::Paused(defect))).await;
+        }
+        if let Some(outgoing) = &mut outgoing {
+            self.repeated_messages.mark_message(&mut outgoing.message);
         }
         if let Some(OutgoingMessage { message: Message::Start { workflow_id, .. }, .. }) = &outgoing {
             self.last_reply_name = Some(format_reply_inbox_name(workflow_id));

@@ -151,8 +151,14 @@ impl<'a> Recorder<'a> {
         let binding = self.checked_targets.remove(&id).unwrap_or(Ok(Binding::Unresolved))?;
         let input = std::mem::take(&mut request.input);
         let workflow_id = self.message_seed.derive_callee_id(self.session.id(), step, &target, &input);
-        let message =
-            Message::Start { workflow_id: workflow_id.clone(), name: step.name.to_string(), input, caller, binding };
+        let message = Message::Start {
+            workflow_id: workflow_id.clone(),
+            name: step.name.to_string(),
+            input,
+            caller,
+            binding,
+            earlier_copies: None,
+        };
         Ok((workflow_id, OutgoingMessage { target, message }))
     }
 
@@ -171,7 +177,15 @@ impl<'a> Recorder<'a> {
         let id = self.message_seed.derive_callee_id(self.session.id(), step, &target, &arguments);
         let sender = Caller::new(self.session.id().clone(), self.workflow_key, None);
         let (workflow_id, name) = (workflow_id.to_owned(), step.name.to_string());
-        let message = Message::Signal(Signal { id: id.clone(), workflow_id, name, payload, sender, binding });
+        let message = Message::Signal(Signal {
+            id: id.clone(),
+            workflow_id,
+            name,
+            payload,
+            sender,
+            binding,
+            earlier_copies: None,
+        });
         Ok((id, OutgoingMessage { target, message }))
     }
 }

@@ -6,7 +6,7 @@ use quirelog_faults::{Switch, has_switch};
 use rusqlite::{Connection, OptionalExtension, Params};
 
 use super::journal::{Journal, JournalVersion};
-use super::undone::UnrepeatedMessages;
+use super::undone::{RepeatedMessages, UnrepeatedMessages};
 use super::{
     Json, Millis, build_corruption_error, calls, deadlines, execute, import_marks, inbox, journal, outbox, progress,
     query_page, query_value, schema,
@@ -68,6 +68,7 @@ pub struct Source {
     /// Whether the workflow is older than a restore or an import, so that it may have sent its next messages already.
     pub is_restored: bool,
     pub unrepeated_messages: UnrepeatedMessages,
+    pub repeated_messages: RepeatedMessages,
     /// When the current run began.
     pub started_at_ms: u64,
 }
@@ -151,8 +152,10 @@ pub fn read_source(db: &Connection, key: i64) -> Result<Source> {
     };
     let identity = RunIdentity { workflow_id: id.clone(), start, number };
     let (has_import_mark, is_restored) = (import_marks::has_mark(db, key)?, outbox::is_restored_key(db, key)?);
-    let unrepeated_messages =
-        if is_restored { UnrepeatedMessages::read_rows(db, key, journal_key)? } else { UnrepeatedMessages::default() };
+    let (unrepeated_messages, repeated_messages) = match is_restored {
+        true => (UnrepeatedMessages::read_rows(db, key, journal_key)?, RepeatedMessages::read_rows(db, key)?),
+        false => Default::default(),
+    };
     Ok(Source {
         id,
         name,
@@ -163,6 +166,7 @@ pub fn read_source(db: &Connection, key: i64) -> Result<Source> {
         has_import_mark,
         is_restored,
         unrepeated_messages,
+        repeated_messages,
         started_at_ms,
     })
 }
@@ -229,6 +233,13 @@ pub fn insert_workflow(db: &Connection, workflow: &NewWorkflow<'_>, now_ms: u64)
     let is_runnable = workflow.sender.map_or(Ok(None), |sender| find_first_from_sender(db, sender))?.is_none();
     let key = insert_row(db, workflow, now_ms, is_runnable.then_some(now_ms), None)?;
     Ok(is_runnable.then_some(Task::Execute(key)))
+}
+
+/// The workflow holds back no other from its sender.
+pub fn insert_paused_workflow(db: &Connection, workflow: &NewWorkflow<'_>, reason: &str, now_ms: u64) -> Result<()> {
+    let key = insert_row(db, &NewWorkflow { sender: None, ..*workflow }, now_ms, None, None)?;
+    let row = find_by_key(db, key)?.ok_or_else(|| build_corruption_error(format!("workflow {key} has no row")))?;
+    row.mark_paused(db, reason, None)
 }
 
 /// For a workflow without a sender or a caller that has returned `output` already. Updates the summary, and returns the

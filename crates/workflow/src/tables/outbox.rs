@@ -5,8 +5,8 @@ use quirelog_engine::session::Step;
 use quirelog_format::{Epoch, SessionId, get_generation, get_generation_start};
 use rusqlite::{Connection, OptionalExtension};
 
-use super::{Json, Millis, build_corruption_error, calls, execute, query_page, query_value};
-use crate::message::{Message, MessageBatch, OutgoingMessage};
+use super::{Json, Millis, build_corruption_error, calls, execute, query_page, query_value, undone};
+use crate::message::{EarlierCopies, Message, MessageBatch, OutgoingMessage};
 
 const MAX_BATCH_MESSAGE_COUNT: u32 = 128;
 /// Exceeds the number of messages in a lost history. It is far below the size of a generation, so that the sequence
@@ -18,8 +18,13 @@ const MIN_SKIP_PER_GENERATION: i64 = 1 << 32;
 pub fn enqueue_message(step: &Step<'_>, outgoing: &OutgoingMessage) -> Result<()> {
     let db = step.get_engine_connection();
     advance_sequence(db, step.epoch())?;
+    let mut repeat = outgoing.message.is_repeat().then(|| outgoing.message.clone());
+    if let Some((id, earlier_copies)) = repeat.as_mut().and_then(Message::get_earlier_copies_mut) {
+        *earlier_copies = Some(undone::take_earlier_copies(db, id)?);
+    }
+    let message = repeat.as_ref().unwrap_or(&outgoing.message);
     let sql = "INSERT INTO _quirelog_workflow_outbox SELECT last_sequence, ?1, ?2, ?3 FROM _quirelog_workflow_state";
-    execute(db, sql, (outgoing.target.as_str(), Millis(step.now_ms()), Json(&outgoing.message)))?;
+    execute(db, sql, (outgoing.target.as_str(), Millis(step.now_ms()), Json(message)))?;
     calls::track_call(step, &outgoing.target, &outgoing.message)
 }
 
@@ -58,14 +63,8 @@ pub fn read_batch(db: &Connection, target: &SessionId) -> Result<MessageBatch> {
     let sql = "SELECT sequence, message FROM _quirelog_workflow_outbox WHERE target = ?1 ORDER BY sequence LIMIT ?2";
     let parameters = (target.as_str(), MAX_BATCH_MESSAGE_COUNT);
     let mut messages = query_page(db, sql, parameters, |row| Ok((row.get(0)?, row.get::<_, Json<_>>(1)?.0)))?;
-    let former_origin = find_former_origin(db, messages.first().map_or(i64::MAX, |(sequence, _)| *sequence))?;
-    let origin = match former_origin {
-        Some((origin, last_sequence)) => {
-            messages.retain(|(sequence, _)| *sequence <= last_sequence);
-            origin
-        }
-        None => query_value(db, "SELECT origin FROM _quirelog_workflow_state", [])?,
-    };
+    let (origin, last_sequence) = find_origin(db, messages.first().map_or(i64::MAX, |(sequence, _)| *sequence))?;
+    messages.retain(|(sequence, _)| *sequence <= last_sequence);
     let sql = "SELECT (SELECT substr(origin, 7) FROM _quirelog_workflow_senders WHERE origin GLOB 'first:*')";
     let first_origin = query_value(db, sql, [])?;
     Ok(MessageBatch { origin, first_origin, messages })
@@ -134,6 +133,14 @@ pub(super) fn generate_origin() -> String {
     quirelog_random::draw_uuid().simple().to_string()
 }
 
+/// The origin of message `sequence`, and the last sequence number that can have that origin.
+pub(super) fn find_origin(db: &Connection, sequence: i64) -> Result<(String, i64)> {
+    match find_former_origin(db, sequence)? {
+        Some(former_origin) => Ok(former_origin),
+        None => Ok((query_value(db, "SELECT origin FROM _quirelog_workflow_state", [])?, i64::MAX)),
+    }
+}
+
 /// If message `sequence` was enqueued before a restore, returns its origin and that origin's last sequence number.
 fn find_former_origin(db: &Connection, sequence: i64) -> Result<Option<(String, i64)>> {
     let sql = "SELECT substr(origin, 5), sequence FROM _quirelog_workflow_senders \
@@ -151,6 +158,19 @@ pub fn accept_sequence(db: &Connection, origin: &str, sequence: i64) -> Result<b
     let sql = "INSERT INTO _quirelog_workflow_senders VALUES (?1, ?2) \
         ON CONFLICT DO UPDATE SET sequence = ?2 WHERE sequence < ?2";
     Ok(execute(db, sql, (origin, sequence))? > 0)
+}
+
+/// Whether one of a message's `earlier_copies` may have arrived.
+pub fn may_have_received(db: &Connection, earlier_copies: Option<&EarlierCopies>) -> Result<bool> {
+    let Some(EarlierCopies::Unacknowledged(positions)) = earlier_copies else { return Ok(earlier_copies.is_some()) };
+    let mut statement =
+        db.prepare_cached("SELECT 1 FROM _quirelog_workflow_senders WHERE origin = ?1 AND sequence >= ?2")?;
+    for position in positions {
+        if statement.exists((&position.origin, position.sequence))? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 #[cfg(test)]

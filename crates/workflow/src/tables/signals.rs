@@ -1,7 +1,7 @@
 //! The receiver's side of a signal. See journal/signals-between-workflows.md.
 //!
-//! A workflow's signal is tracked like a call, and its reply is the receipt. The session's journal keeps an accepted one under
-//! its id, as it keeps a client's under its key, so a sender that a restore has set back does not deliver it twice.
+//! A workflow's signal is tracked like a call, and its reply is the receipt. The session's journal keeps the decision under
+//! its id, as it keeps a client's under its key, so a sender that a restore has set back gets the same receipt again.
 
 use std::collections::BTreeMap;
 
@@ -10,16 +10,19 @@ use quirelog_engine::session::Step;
 use quirelog_format::Lsn;
 use rusqlite::Connection;
 
-use super::inbox;
 use super::lifecycle::{self, WorkflowRow};
+use super::{inbox, outbox};
+use crate::entry::Outcome;
 use crate::message::{Signal, format_signal_inbox_name};
 use crate::request_hash::hash_request;
 use crate::runtime::Task;
 
 pub const JOURNAL_KIND: &str = "workflow_signal";
+pub const REFUSAL_JOURNAL_KIND: &str = "workflow_refusal";
 const MAX_BUFFERED_SIGNAL_COUNT: u32 = 10_000;
 /// The id of a signal is derived from all of its parts, so its request hash need not cover them.
 const REQUEST_HASH: u64 = 0;
+const REFUSAL_HASH: u64 = !REQUEST_HASH;
 
 /// Adds a signal to the inbox of workflow `id`, and returns the task that must see it. A refusal changes nothing.
 pub fn buffer_signal(step: &Step<'_>, row: &WorkflowRow, id: &str, name: &str, payload: &str) -> Result<Option<Task>> {
@@ -45,30 +48,54 @@ pub fn is_accepted(step: &mut Step<'_>, signal_id: &str) -> Result<bool> {
 
 /// Applies a `Message::Signal`, which must be the step's last message. Returns the tasks to wake.
 pub fn receive_signal(step: &mut Step<'_>, signal: &Signal) -> Result<Vec<Task>> {
-    use ErrorCode::{IdempotencyConflict, NotFound, Overloaded, WorkflowEnded};
-    let (task, receipt) = match accept_signal(step, signal) {
-        Ok(task) => (task, Ok("null".into())),
-        Err(error) if matches!(error.code, NotFound | WorkflowEnded | Overloaded | IdempotencyConflict) => {
-            // The sender may have stopped waiting for the receipt.
-            tracing::warn!(sender = %signal.sender.session, name = signal.name, %error, "refusing a workflow's signal");
-            (None, Err(crate::Error::signal_refused(error.detail)))
-        }
-        Err(error) => return Err(error),
+    let (task, receipt) = match find_earlier_receipt(step, signal)? {
+        Some(receipt) => (None, receipt),
+        None => decide_on_signal(step, signal)?,
     };
+    if let Err(error) = &receipt {
+        // The sender may have stopped waiting for the receipt.
+        tracing::warn!(sender = %signal.sender.session, name = signal.name, %error, "refusing a workflow's signal");
+    }
     let delivery = lifecycle::enqueue_reply(step, signal.sender.clone(), signal.id.clone(), &receipt, None)?;
     Ok(task.into_iter().chain([delivery]).collect())
 }
 
-fn accept_signal(step: &mut Step<'_>, signal: &Signal) -> Result<Option<Task>> {
-    let Signal { id, workflow_id, name, payload, .. } = signal;
-    if step.find_keyed_step(id, REQUEST_HASH)?.is_some() {
-        return Ok(None);
+/// Returns `None` if the session has never decided on `signal`.
+fn find_earlier_receipt(step: &mut Step<'_>, signal: &Signal) -> Result<Option<Outcome>> {
+    if is_accepted(step, &signal.id)? {
+        return Ok(Some(Ok("null".into())));
     }
+    let error = match step.find_keyed_step(&signal.id, REFUSAL_HASH) {
+        Ok(Some(refusal)) => crate::Error::signal_refused(String::from_utf8_lossy(&refusal.reply).into_owned()),
+        Ok(None) if outbox::may_have_received(step.get_engine_connection(), signal.earlier_copies.as_ref())? => {
+            crate::Error::outcome_unknown(
+                "the signal may have been sent before the restore of this session, and its receiver no longer has a record of it",
+            )
+        }
+        Ok(None) => return Ok(None),
+        Err(error) if error.code == ErrorCode::IdempotencyConflict => crate::Error::signal_refused(error.detail),
+        Err(error) => return Err(error),
+    };
+    Ok(Some(Err(error)))
+}
+
+/// Buffers or refuses a new signal, and records that under its id. Returns the task that must see it, and the receipt.
+fn decide_on_signal(step: &mut Step<'_>, signal: &Signal) -> Result<(Option<Task>, Outcome)> {
+    let Signal { id, workflow_id, name, payload, .. } = signal;
     let row = lifecycle::find_by_id(step.get_engine_connection(), workflow_id)?;
-    let row = row.ok_or_else(|| Error::not_found(format!("workflow {workflow_id:?} does not exist")))?;
-    let task = buffer_signal(step, &row, workflow_id, name, payload)?;
-    step.append_keyed_journal(JOURNAL_KIND, id, REQUEST_HASH, &hash_contents(workflow_id, name, payload).to_le_bytes())
-        .map(|()| task)
+    let row = row.ok_or_else(|| Error::not_found(format!("workflow {workflow_id:?} does not exist")));
+    match row.and_then(|row| buffer_signal(step, &row, workflow_id, name, payload)) {
+        Ok(task) => {
+            let hash = hash_contents(workflow_id, name, payload);
+            step.append_keyed_journal(JOURNAL_KIND, id, REQUEST_HASH, &hash.to_le_bytes())?;
+            Ok((task, Ok("null".into())))
+        }
+        Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::WorkflowEnded | ErrorCode::Overloaded) => {
+            step.append_keyed_journal(REFUSAL_JOURNAL_KIND, id, REFUSAL_HASH, error.detail.as_bytes())?;
+            Ok((None, Err(crate::Error::signal_refused(error.detail))))
+        }
+        Err(error) => Err(error),
+    }
 }
 
 /// The request hash that a client's signal with these contents has. The entry of a workflow's signal has it as its reply.

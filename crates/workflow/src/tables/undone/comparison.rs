@@ -13,6 +13,7 @@ use rusqlite::types::Value;
 use rusqlite::{Connection, params_from_iter};
 
 use super::messages::copy_messages;
+use super::repeats::{record_sent_messages, record_unacknowledged_messages};
 use super::{Mark, SCHEMA, StepCounts, find_mark, has_table};
 use crate::message::format_signal_inbox_name;
 use crate::tables::journal::{MAX_ENTRY_COUNT, compute_position};
@@ -65,6 +66,7 @@ pub fn record_undone_workflows(
     schema::ensure_added_columns(restored)?;
     let last_key: i64 = query_value(restored, "SELECT last_key FROM _quirelog_workflow_state", [])?;
     outbox::adopt_keys(restored, replaced.connection)?;
+    record_unacknowledged_messages(replaced.connection, restored)?;
     let (has_replaced_marks, has_restored_marks) = (has_table(replaced.connection)?, has_table(restored)?);
     let mut comparison = Comparison {
         restored,
@@ -106,7 +108,9 @@ impl Comparison<'_> {
             counts: StepCounts::default(),
             signal_sequences: Vec::new(),
         };
-        let Some(replaced_row) = lifecycle::find_by_key(self.replaced.connection, key)? else {
+        let replaced_row = lifecycle::find_by_key(self.replaced.connection, key)?;
+        record_sent_messages(self.replaced.connection, replaced_row.as_ref(), self.restored, row)?;
+        let Some(replaced_row) = replaced_row else {
             return if row.status.is_finished() { Ok(()) } else { self.write_mark(&mark) };
         };
         mark.counts = self.count_undone_steps(row, &replaced_row, kind)?;
@@ -200,8 +204,8 @@ impl Comparison<'_> {
             signal.arrival_ms = *next_arrival_ms;
         }
         signals.sort_by_key(|signal| signal.arrival_ms);
-        let sql =
-            "SELECT coalesce(max(sequence), 0) FROM _quirelog_workflow_inbox WHERE key = ?1 AND name NOT GLOB 'sent:*'";
+        let sql = "SELECT coalesce(max(sequence), 0) FROM _quirelog_workflow_inbox \
+            WHERE key = ?1 AND name NOT GLOB 'sent:*' AND name NOT GLOB 'repeat:*'";
         let mut sequence = query_value(self.restored, sql, [row.key])?;
         let insert_signal = |Signal { name, payload, arrival_ms }| {
             let inbox_name = format_signal_inbox_name(&name);

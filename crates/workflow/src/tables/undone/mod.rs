@@ -4,12 +4,14 @@
 mod comparison;
 mod decisions;
 mod messages;
+mod repeats;
 
 pub use comparison::{Losses, record_undone_workflows};
 pub use decisions::apply_choices;
 pub use messages::{UnrepeatedMessages, delete_messages_after_pause};
 use quirelog_api::hold::{UndoneKind, UndoneWork, UndoneWorkflow};
 use quirelog_engine::error::Result;
+pub use repeats::{RepeatedMessages, take_earlier_copies};
 use rusqlite::{Connection, OptionalExtension, Row};
 
 use super::{Json, execute};
