@@ -67,7 +67,8 @@ async fn create_export(cluster: &Cluster) -> (Value, Bytes) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn restored_keys_commit_once_and_restored_timers_fire_without_a_request() {
-    let mut cluster = Cluster::start(2).await;
+    // A transaction that exceeds the inline budget is repeated after a replay, which first commits the timer's entry alone.
+    let mut cluster = Cluster::start_with(2, |config| config.limits.inline_budget = Duration::from_secs(60)).await;
     let (first_reply, file) = create_export(&cluster).await;
     let api = cluster.api(1);
     let journal = api.get("/v1/sessions/a/journal").await.expect_ok();
@@ -86,13 +87,7 @@ async fn restored_keys_commit_once_and_restored_timers_fire_without_a_request() 
     cluster.crash_node(0);
     cluster.clock.offset_ms.store(HOUR_MS as _, Ordering::Relaxed);
     // The status route does not open the session.
-    // A crash of the owner before the released workflow sleeps again can add a commit.
-    let has_fired = |status: serde_json::Value| {
-        let wake_at = status["wake_at"].as_str().map(|text| text.parse::<jiff::Timestamp>().unwrap());
-        let now_ms = jiff::Timestamp::now().as_millisecond() + HOUR_MS as i64;
-        status["lsn"].as_u64() >= Some(lsn + 6) && wake_at.is_none_or(|time| time.as_millisecond() > now_ms)
-    };
-    wait_until(async || has_fired(api.get("/v1/sessions/a").await.json())).await;
+    wait_until(async || api.get("/v1/sessions/a").await.json()["lsn"] == lsn + 6).await;
     assert_eq!(api.query_value("a", "SELECT count(*) FROM items").await, 3);
     assert_eq!(api.run_maintenance("a", "verify").await["ok"], true);
 }
