@@ -50,3 +50,27 @@ one store node on 6 cores of a virtual machine; one run of 5 s per rate.
 | Whole pages | 30.5 KB | 143 | 8.4 ms, 22 ms, 931 us | 3,200/s |
 
 Encoding deltas takes 6 to 10 us of a step. Whole pages lose even at a low rate, so there is no switch.
+
+## Version 2: edits and periodic literals
+
+**Problem.** Each byte of a record reaches the disks about ten times, counting the checkpoints that it brings forward, and the disk was the first suspect for
+[the p99 from 80,000 steps/s](where-the-time-goes.md#what-stands-in-the-way). With post invoice's own schema, a page that only gained a cell took about 20 bytes of operations for an index cell of 8,
+a journal row repeated most of the row before it, and the 2% of pages that SQLite rebalanced had a quarter of the bytes.
+
+A throwaway program ran post invoice's statements and journal rows in stock SQLite, and applied every delta. Cells are the mean bytes of a step's deltas. The last column weights the ages by their rough share of the steps of 50,000 ledgers after 10 million.
+
+| Variant | After 70 steps | 250 | 1,000 | 5,000 | 20,000 | Weighted |
+| --- | --- | --- | --- | --- | --- | --- |
+| Version 1 | 436 | 536 | 567 | 645 | 775 | 573 |
+| Edits: new pointers, new cells masked against their neighbour, and patches | 289 | 390 | 415 | 487 | 610 | 421 |
+| Edits, and zstd for rebalanced index pages after subtracting each pointer from the previous one | 289 | 386 | 413 | 456 | 561 | 406 |
+| **Edits, and long literals masked against their own period** | 286 | 359 | 378 | 433 | 513 | **381** |
+| That, without the hash table of the base | 286 | 384 | 542 | 616 | 671 | 472 |
+
+- The first edits had no patches. They missed most index pages of older ledgers, because after a rebalance SQLite puts new cells into free blocks.
+- zstd added 2 to 4 us a step from 1,000 steps on, and gained less than the periodic literals, which need no library. LZ4 gained less still.
+- The guess was that edits would also halve the encoding time. They did on young ledgers, 7.9 to 4.7 us. From 1,000 steps on it was the same within the noise, 8 to 14 us, since the rebalanced pages take most of it.
+- Page hashes are now a fifth of the bytes. Shorter ones would weaken the check of a delta's base, and the cache's key.
+- An edit's encoder compares every byte that it omits, so it is lossless for any page. With debug assertions, as in all tests, the simulator and the fault harness, each record is also decoded and compared.
+
+**The cost.** A tail is [checkpointed by its bytes](checkpoint-frequency.md), so it now holds more steps, and an open applies more deltas.

@@ -5,7 +5,7 @@ use std::ops::{BitXor, BitXorAssign, Range};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::page_contents::PageContents;
+use crate::page_contents::{PageContents, ZERO_PAGE};
 use crate::simd::prefetch_bytes;
 use crate::{DatabaseState, PageNumber};
 
@@ -71,6 +71,16 @@ impl Page {
     pub(crate) fn get_gap(&self) -> Range<usize> {
         let (head, gap_bytes, _) = self.contents.split_at_gap();
         head.len()..head.len() + gap_bytes
+    }
+
+    /// The bytes from `offset` that are contiguous in memory. They are empty only at the end of the page.
+    pub(crate) fn get_segment(&self, offset: usize) -> &[u8] {
+        let (head, gap_bytes, tail) = self.contents.split_at_gap();
+        match offset.checked_sub(head.len()) {
+            None => &head[offset..],
+            Some(offset) if offset < gap_bytes => &ZERO_PAGE[..gap_bytes - offset],
+            Some(offset) => &tail[offset - gap_bytes..],
+        }
     }
 
     /// Starts to load the page into the CPU's cache. Nothing depends on the loads, so those of many pages overlap.

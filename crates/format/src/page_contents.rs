@@ -15,6 +15,8 @@ use crate::simd::{CHUNK_BYTES, compare_chunks};
 /// A smaller gap would not lower the allocator's size class.
 const MIN_GAP_DIVISOR: usize = 4;
 
+pub(crate) static ZERO_PAGE: [u8; 65_536] = [0; 65_536];
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum PageContents {
     Dense(Bytes),

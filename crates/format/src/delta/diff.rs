@@ -8,8 +8,10 @@ use std::ops::Range;
 
 use fearless_simd::{Level, Simd, dispatch};
 
+use super::mask::{count_masked_bytes, write_masked};
 use super::operation::Operation;
-use crate::simd::{CHUNK_BYTES, compare_chunks};
+use crate::page_contents::ZERO_PAGE;
+use crate::simd::{CHUNK_BYTES, compare_chunks, count_common_prefix};
 
 const WORD_BYTES: usize = 8;
 /// A shorter unchanged run costs less as part of a literal.
@@ -23,8 +25,10 @@ const SEARCH_THRESHOLD_BYTES: usize = 128;
 /// Distance between the base offsets in the hash table.
 const SEARCH_STRIDE_BYTES: usize = 4;
 const SEARCH_TABLE_BITS: u32 = 11;
-
-static ZERO_PAGE: [u8; 65_536] = [0; 65_536];
+/// A shorter literal is not searched for a period.
+const MIN_PERIODIC_BYTES: usize = 32;
+const MAX_PERIOD_BYTES: usize = 24;
+const PERIODIC_HEADER_BYTES: usize = 4;
 
 /// Appends the operations for `after` to `output`, and returns whether they read `before`. Both versions are
 /// zeros in `common_gap`.
@@ -60,14 +64,14 @@ fn diff_page_with<S: Simd>(
         let source = match operation {
             Operation::Copy { source_offset } => &base[..source_offset],
             Operation::Keep => &base[..offset],
-            Operation::Zero | Operation::Literal(_) => &ZERO_PAGE[..offset],
+            _ => &ZERO_PAGE[..offset],
         };
         let earlier_bytes = count_common_suffix(source, &after[literal_start..offset]);
         (offset, length) = (offset - earlier_bytes, length + earlier_bytes);
         if let Operation::Copy { source_offset } = &mut operation {
             *source_offset -= earlier_bytes;
         }
-        write_literal(&after[literal_start..offset], output);
+        write_literal(simd, after, literal_start..offset, output);
         reads_base |= !matches!(operation, Operation::Zero);
         offset += length;
         literal_start = offset;
@@ -75,14 +79,50 @@ fn diff_page_with<S: Simd>(
             operation.encode(length, output);
         }
     }
-    write_literal(&after[literal_start..], output);
+    write_literal(simd, after, literal_start..after.len(), output);
     reads_base && before.is_some()
 }
 
-fn write_literal(bytes: &[u8], output: &mut Vec<u8>) {
+#[inline(always)]
+fn write_literal<S: Simd>(simd: S, page: &[u8], range: Range<usize>, output: &mut Vec<u8>) {
+    let bytes = &page[range.clone()];
+    if bytes.len() >= MIN_PERIODIC_BYTES
+        && let Some(period_bytes) = find_period(simd, page, &range)
+    {
+        // The start of a page has no reference.
+        let (head, bytes) = bytes.split_at(period_bytes.saturating_sub(range.start));
+        let reference = &page[range.start + head.len() - period_bytes..];
+        if count_masked_bytes(bytes, reference) + PERIODIC_HEADER_BYTES < bytes.len() {
+            write_plain_literal(head, output);
+            let mut masked_bytes = Vec::new();
+            write_masked(bytes, reference, &mut masked_bytes);
+            return Operation::Periodic { period_bytes, masked_bytes: &masked_bytes }.encode(bytes.len(), output);
+        }
+    }
+    write_plain_literal(bytes, output);
+}
+
+fn write_plain_literal(bytes: &[u8], output: &mut Vec<u8>) {
     if !bytes.is_empty() {
         Operation::Literal(bytes).encode(bytes.len(), output);
     }
+}
+
+/// The distance at which the bytes in the middle of `range` repeat most, if they do. Cells that come from a sibling
+/// page are sorted, and mostly have one size.
+#[inline(always)]
+fn find_period<S: Simd>(simd: S, page: &[u8], range: &Range<usize>) -> Option<usize> {
+    let start = (range.start.midpoint(range.end).saturating_sub(CHUNK_BYTES / 2))
+        .clamp(MAX_PERIOD_BYTES, page.len() - CHUNK_BYTES);
+    let (mut best_period_bytes, mut best_count) = (None, CHUNK_BYTES as u32 / 4);
+    for period_bytes in 2..=MAX_PERIOD_BYTES {
+        let count = compare_chunks(simd, &page[start..][..CHUNK_BYTES], &page[start - period_bytes..][..CHUNK_BYTES])
+            .count_ones();
+        if count > best_count {
+            (best_period_bytes, best_count) = (Some(period_bytes), count);
+        }
+    }
+    best_period_bytes
 }
 
 struct Matcher<'a, S> {
@@ -160,22 +200,4 @@ fn read_word(bytes: &[u8], offset: usize) -> Option<u64> {
 
 fn count_common_suffix(left: &[u8], right: &[u8]) -> usize {
     left.iter().rev().zip(right.iter().rev()).take_while(|(left, right)| left == right).count()
-}
-
-#[inline(always)]
-fn count_common_prefix<S: Simd>(simd: S, left: &[u8], right: &[u8]) -> usize {
-    let size_bytes = left.len().min(right.len());
-    let (left, right, mut offset) = (&left[..size_bytes], &right[..size_bytes], 0);
-    while offset < size_bytes {
-        // The last chunk overlaps bytes that are known to be equal.
-        let Some(start) = size_bytes.checked_sub(CHUNK_BYTES).map(|last_start| last_start.min(offset)) else {
-            return left.iter().zip(right).take_while(|(left, right)| left == right).count();
-        };
-        let equal_bits = compare_chunks(simd, &left[start..][..CHUNK_BYTES], &right[start..][..CHUNK_BYTES]);
-        if equal_bits != u64::MAX {
-            return start + equal_bits.trailing_ones() as usize;
-        }
-        offset += CHUNK_BYTES;
-    }
-    size_bytes
 }

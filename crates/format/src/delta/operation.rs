@@ -1,6 +1,7 @@
 //! The operations of a page delta. Each produces the next `length` bytes of the page; bytes after the last one are
 //! kept. A delta that needs no base is applied to a page of zeros.
 
+use super::mask::read_masked;
 use crate::FormatError;
 use crate::encoding::{Decoder, ensure_well_formed, write_varint};
 
@@ -20,6 +21,11 @@ pub(super) enum Operation<'a> {
         source_offset: usize,
     },
     Zero,
+    /// Masked against the resulting page's own bytes, `period_bytes` earlier. Its header follows that of an empty literal.
+    Periodic {
+        period_bytes: usize,
+        masked_bytes: &'a [u8],
+    },
 }
 
 impl<'a> Operation<'a> {
@@ -32,6 +38,12 @@ impl<'a> Operation<'a> {
                 write_varint(output, header | LITERAL);
                 output.extend_from_slice(bytes);
             }
+            Self::Periodic { period_bytes, masked_bytes } => {
+                for value in [LITERAL as usize, length, period_bytes, masked_bytes.len()] {
+                    write_varint(output, value as u32);
+                }
+                output.extend_from_slice(masked_bytes);
+            }
             Self::Copy { source_offset } => {
                 write_varint(output, header | COPY);
                 write_varint(output, source_offset as u32);
@@ -41,6 +53,12 @@ impl<'a> Operation<'a> {
 
     fn decode(decoder: &mut Decoder<'a>) -> Result<(Self, usize), FormatError> {
         let header = decoder.read_varint()?;
+        if header == LITERAL {
+            let [length, period_bytes, size_bytes] =
+                [(); 3].map(|()| decoder.read_varint().map(|value| value as usize));
+            let masked_bytes = decoder.read_bytes(size_bytes?)?;
+            return Ok((Self::Periodic { period_bytes: period_bytes?, masked_bytes }, length?));
+        }
         let length = (header >> KIND_BITS) as usize;
         let operation = match header & ((1 << KIND_BITS) - 1) {
             KEEP => Self::Keep,
@@ -83,6 +101,10 @@ pub(super) fn apply_operations(
             Operation::Literal(bytes) => target.copy_from_slice(bytes),
             Operation::Copy { .. } => target.copy_from_slice(sources.read_bytes(length)?),
             Operation::Zero => target.fill(0),
+            Operation::Periodic { period_bytes, masked_bytes } => {
+                ensure_well_formed!(period_bytes <= offset, "period of {period_bytes} bytes at offset {offset}");
+                read_masked(&mut Decoder(masked_bytes), page, offset..offset + length, offset - period_bytes)?;
+            }
         }
         offset += length;
     }
