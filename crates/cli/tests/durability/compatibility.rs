@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quirelog_client::{PastPoint, Session, Statement};
 use quirelog_protocol::version::PROTOCOL_VERSION;
-use quirelog_testkit::TestCluster;
+use quirelog_testkit::{TestCluster, wait_until};
 use serde_json::json;
 
 use crate::bucket::{assert_bucket_is_exact, delete_objects, list_all_keys};
@@ -110,20 +110,69 @@ async fn copy_of_a_live_backup_is_intact_at_an_earlier_time() {
 async fn backup_of_format_version_1_is_restored_from_the_bucket_alone() {
     let source = load_fixture("v5", &["s3"]).await;
     for shard_count in [1, 3] {
-        let target = source.start_neighbor(|options| {
-            (options.servers, options.stores, options.shard_count) = (1, Some(1), Some(shard_count))
-        });
-        let target = target.await.unwrap();
-        let output = source.run_backup_command(&["restore", &target.get_stores_option().unwrap()]).await.unwrap();
-        assert!(output.status.success(), "{output:?}");
-        target.client.release_workflows().await.unwrap();
-
+        let target = restore_backup(&source, shard_count).await;
         Ledger { session: target.client.session("acme"), row_count: ROW_COUNT }.assert_intact().await;
         finish_stored_workflow(&target.client.session("acme")).await;
         for id in ["closed", "erased"] {
             assert_eq!(target.client.session(id).get_status().await.unwrap_err().code(), Some("not_found"));
         }
     }
+}
+
+/// Release 0.1.0 had no backup.
+#[tokio::test]
+async fn data_of_format_version_4_is_backed_up_and_restored_into_any_shard_count() {
+    let mut cluster = load_fixture("v4", &STORED_NODES).await;
+    resume_cluster(&mut cluster).await;
+    assert_eq!(cluster.get_backup_status().await.unwrap()["state"], "off");
+    cluster.client.set_backup_retention(Duration::from_secs(3600)).await.unwrap();
+    cluster.wait_for_backup().await;
+    for shard_count in [1, 3] {
+        continue_stored_ledger(&restore_backup(&cluster, shard_count).await).await;
+    }
+}
+
+#[tokio::test]
+async fn continued_backup_of_format_version_1_is_restored_before_and_after_its_next_base() {
+    let mut cluster = load_fixture("v5", &STORED_NODES).await;
+    resume_cluster(&mut cluster).await;
+    let ledger = continue_stored_ledger(&cluster).await;
+    cluster.wait_for_backup().await;
+    ledger.with_client(&restore_backup(&cluster, 3).await.client).assert_intact().await;
+
+    cluster.client.discard_backup_history(Duration::from_secs(3600)).await.unwrap();
+    wait_until("the earlier history is discarded", async || {
+        (cluster.get_backup_status().await.ok()?["pending_purge_count"] == 0).then_some(())
+    })
+    .await;
+    let point = PastPoint::Lsn(FIRST_ROWS_LSN);
+    let error = ledger.session.create_past_snapshot(&point, Duration::from_secs(600)).await.unwrap_err();
+    assert_eq!(error.code(), Some("not_found"));
+    ledger.with_client(&restore_backup(&cluster, 2).await.client).assert_intact().await;
+}
+
+#[tokio::test]
+async fn sessions_are_restored_in_place_from_a_backup_of_format_version_1() {
+    let mut cluster = load_fixture("v5", &STORED_NODES).await;
+    resume_cluster(&mut cluster).await;
+    continue_stored_ledger(&cluster).await;
+    for (id, row_count) in [("acme", BULK_ROW_COUNT), ("closed", STEP_ROW_COUNT)] {
+        let ledger = Ledger { session: cluster.client.session(id), row_count };
+        ledger.session.restore(PastPoint::Lsn(FIRST_ROWS_LSN)).await.unwrap();
+        ledger.assert_intact().await;
+    }
+}
+
+/// Returns a new cluster with `shard_count` shards that has the latest state of the backup of `source`.
+async fn restore_backup(source: &TestCluster, shard_count: u16) -> TestCluster {
+    let target = source.start_neighbor(|options| {
+        (options.servers, options.stores, options.shard_count) = (1, Some(1), Some(shard_count))
+    });
+    let target = target.await.unwrap();
+    let output = source.run_backup_command(&["restore", &target.get_stores_option().unwrap()]).await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    target.client.release_workflows().await.unwrap();
+    target
 }
 
 async fn assert_stored_history_is_readable(cluster: &TestCluster) {

@@ -253,24 +253,72 @@ async fn upgrade_resumes_after_crashes() -> Result<()> {
     finish_workflows(&cluster).await
 }
 
+/// Returns a new cluster with `shard_count` shards that has the latest state of the backup of `source`.
+async fn restore_backup(source: &TestCluster, shard_count: u16) -> Result<TestCluster> {
+    let configure_target = |options: &mut DevOptions| {
+        configure_cluster(options);
+        options.shard_count = Some(shard_count);
+    };
+    let target = source.start_neighbor(configure_target).await?;
+    let output = source.run_backup_command(&["restore", &target.get_stores_option()?]).await?;
+    ensure!(output.status.success(), "{output:?}");
+    target.client.release_workflows().await?;
+    Ok(target)
+}
+
 #[tokio::test]
 async fn backup_is_restored_from_the_bucket_alone_into_any_shard_count() -> Result<()> {
     let mut source = load_cluster().await?;
     source.start_node("s3")?;
     source.wait_until_ready().await?;
     for shard_count in [2, 1, 3, 8] {
-        let configure_target = |options: &mut DevOptions| {
-            configure_cluster(options);
-            options.shard_count = Some(shard_count);
-        };
-        let target = source.start_neighbor(configure_target).await?;
-        let output = source.run_backup_command(&["restore", &target.get_stores_option()?]).await?;
-        ensure!(output.status.success(), "{output:?}");
-        target.client.release_workflows().await?;
-
+        let target = restore_backup(&source, shard_count).await?;
         continue_sessions(&target, &read_expected_data()?.backup_row_counts).await?;
         assert_deleted_sessions_stay_deleted(&target).await?;
         finish_workflows(&target).await?;
     }
+    Ok(())
+}
+
+/// The queue of the crashed cluster has steps that the bucket lacks, and the base is the earlier release's.
+#[tokio::test]
+async fn continued_backup_is_restored_with_the_steps_of_both_releases() -> Result<()> {
+    let mut source = load_cluster().await?;
+    resume_cluster(&mut source).await?;
+    let mut row_counts = read_expected_data()?.row_counts;
+    for (id, row_count) in &mut row_counts {
+        append_row(&source.client.session(id), *row_count).await?;
+        *row_count += 1;
+    }
+    for id in ["acme", "archive", "busy-0"] {
+        source.client.session(id).run_maintenance("offload").await?;
+    }
+    source.wait_for_backup().await;
+
+    let target = restore_backup(&source, 3).await?;
+    continue_sessions(&target, &row_counts).await?;
+    assert_deleted_sessions_stay_deleted(&target).await?;
+    finish_workflows(&target).await
+}
+
+#[tokio::test]
+async fn sessions_are_restored_in_place_to_states_of_the_earlier_release() -> Result<()> {
+    let mut cluster = load_cluster().await?;
+    resume_cluster(&mut cluster).await?;
+    let ExpectedData { past_state, deleted_lsns, row_counts, .. } = read_expected_data()?;
+    let [archive, closed, erased] = ["archive", "closed", "erased"].map(|id| cluster.client.session(id));
+    let row_count = row_counts["archive"] + 1;
+    append_row(&archive, row_count - 1).await?;
+
+    let reply = archive.restore(PastPoint::Time(past_state.at)).await?;
+    assert_eq!((reply.restored_lsn, reply.undone_step_count), (past_state.lsn, row_count - past_state.row_count));
+    assert_rows(&archive, past_state.row_count..=past_state.row_count).await?;
+    archive.restore(PastPoint::Lsn(reply.replaced_lsn)).await?;
+    assert_rows(&archive, row_count..=row_count).await?;
+
+    closed.restore(PastPoint::Lsn(deleted_lsns["closed"])).await?;
+    assert_rows(&closed, DELETED_ROW_COUNT..=DELETED_ROW_COUNT).await?;
+    let error = erased.restore(PastPoint::Lsn(deleted_lsns["erased"])).await.unwrap_err();
+    assert_eq!(error.code(), Some("not_found"));
     Ok(())
 }
