@@ -45,6 +45,12 @@ impl Pacer {
         self.controller.lock().record_commit(now - sent_at, now);
     }
 
+    /// A staged commit pays for the promotion of its hot packs, all of which the backup copies again with the session's
+    /// next staged commit.
+    pub fn record_staged_commit(&self, hot_bytes: u64) {
+        self.controller.lock().credit_bytes += hot_bytes as f64;
+    }
+
     /// Waits for the earlier jobs, and then for `cost_bytes` of credit.
     pub async fn wait_for_turn(&self, cost_bytes: u64, get_usage: impl Fn() -> ShardUsage) {
         let _turn = self.queue.lock().await;

@@ -35,7 +35,10 @@ impl PageSession {
             self.write_packs(&state, pages).await
         };
         let (packs, _memory) = packs.await.map_err(CommitError::not_committed)?;
-        self.publish_commit(base, state, summary, Removal::Packs(&[]), packs).await
+        let hot_bytes = packs.iter().map(|pack| pack.info.hot_size_bytes()).sum();
+        let gate = self.publish_commit(base, state, summary, Removal::Packs(&[]), packs).await?;
+        self.services.job_limits.get_pacer(self.shard()).record_staged_commit(hot_bytes);
+        Ok(gate)
     }
 
     /// An edit that commits needs an empty tail.

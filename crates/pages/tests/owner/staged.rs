@@ -4,7 +4,7 @@ use futures::FutureExt;
 use quirelog_format::{
     Checksum, Lsn, Page, PageNumber, PageSource, PageWrite, Tier, WorkflowSummary, WriteSet, WrittenPages,
 };
-use quirelog_pages::{Error, Outcome, OwnedSession};
+use quirelog_pages::{Error, Outcome, OwnedSession, PagesConfig};
 use tokio::time::Instant;
 
 use crate::faulty_store::{Delivery, is_edit};
@@ -209,4 +209,22 @@ async fn staged_commit_fails_after_the_demand_timeout_if_bulk_storage_is_silent(
         "the session's other steps waited {:?}",
         started_at.elapsed()
     );
+}
+
+/// The backup copies all hot packs for each staged commit, so it would grow with the square of a promotion's delay.
+#[tokio::test(start_paused = true)]
+async fn promotion_keeps_up_with_consecutive_staged_commits() {
+    const PROMOTION_THRESHOLD_BYTES: u64 = 2 << 20;
+    const COMMIT_PAGE_COUNT: u32 = 512;
+    let cluster = Cluster::with_limits(1 << 30, PROMOTION_THRESHOLD_BYTES);
+    let server = cluster.start_server(PagesConfig { max_blob_bytes: 512 << 10, ..create_config() });
+    let (session, mut model) = (server.open_session("a").await, Model::new(1));
+    for _ in 0..64 {
+        let write_set = model.create_write_set(model.page_count() + COMMIT_PAGE_COUNT, []);
+        start_commit(&session, spill(write_set, None)).await.unwrap().await.unwrap();
+        tokio::time::sleep(Duration::from_millis(25)).await;
+        let hot_bytes: u64 = cluster.list_packs("a", Tier::Hot).await.iter().map(|pack| pack.size_bytes).sum();
+        assert!(hot_bytes < 2 * PROMOTION_THRESHOLD_BYTES, "the hot packs have {hot_bytes} bytes");
+    }
+    model.assert_session_matches(&session).await;
 }
