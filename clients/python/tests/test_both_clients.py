@@ -382,6 +382,7 @@ def test_late_copy_of_any_write_is_refused_by_a_later_incarnation(
         "cancel_workflow": lambda: session.cancel_workflow("w"),
         "resume_workflow": lambda: session.resume_workflow("w"),
         "retry_workflow": lambda: session.retry_workflow("w"),
+        "retry_workflow_now": lambda: session.retry_workflow_now("w"),
     }
     # A snapshot's id is never used again, so its release needs no protection. `begin` sends nothing.
     other_prefixes = ("_", "get_", "list_", "query", "export_", "release_snapshot", "begin")

@@ -77,7 +77,7 @@ export function getField<T>(body: JsonObject, name: string): T {
   return body[name] as T;
 }
 
-/** Renames the API's fields to camel case, except within a workflow's `output`. */
+/** Renames the API's fields to camel case, except within a workflow's `input` and `output`. */
 export function convertFieldNames<T>(value: unknown): T {
   if (Array.isArray(value)) {
     return value.map(convertFieldNames) as T;
@@ -87,7 +87,7 @@ export function convertFieldNames<T>(value: unknown): T {
   }
   const fields = Object.entries(value).map(([name, member]) => [
     name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase()),
-    name === "output" ? member : convertFieldNames(member),
+    name === "input" || name === "output" ? member : convertFieldNames(member),
   ]);
   return Object.fromEntries(fields);
 }

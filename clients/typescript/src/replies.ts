@@ -46,6 +46,8 @@ export interface StepEntry {
   key: string | null;
   name: string | null;
   committedAt: string;
+  /** The name of the token whose request took the step. */
+  tokenName?: string;
 }
 
 export type WorkflowStatus = "running" | "waiting" | "paused" | "completed" | "failed" | "cancelled";
@@ -57,7 +59,8 @@ export interface Workflow<Output = unknown> {
   /** Null unless it has completed, and in a listing. */
   output: Output | null;
   error: string | null;
-  waitingFor: { kind: string; name: string }[];
+  /** A `call` has the session that runs the called workflow. */
+  waitingFor: { kind: string; name: string; session?: string }[];
   isCancelRequested: boolean;
   createdAt: string;
   wakeAt: string | null;
@@ -65,6 +68,41 @@ export interface Workflow<Output = unknown> {
   warning: string | null;
   /** Only from `startWorkflow`: whether that call started it. */
   isStarted?: boolean;
+  /** The workflow that started it with `send` or `call`. A call of a release up to 0.3.0 has no `id`. Not in a listing. */
+  parent?: { session: string; id?: string };
+  /** The name of the token whose request started it. Not in a listing. */
+  tokenName?: string;
+  /** That of its current run. Only from `getWorkflow` with `includeInput`. */
+  input?: unknown;
+}
+
+/** A workflow that another has started, as the parent's session knows it. */
+export interface WorkflowChild {
+  /** That of its entry in the parent's journal. */
+  index: number;
+  kind: "call" | "send";
+  /** Null if a release up to 0.3.0 started it, unless it is awaited. */
+  session: string | null;
+  id: string;
+  name: string;
+  /** Whether it is a call of an unfinished parent whose reply has not arrived. Null if that was not recorded. */
+  isAwaited: boolean | null;
+}
+
+export interface WorkflowTreeNode {
+  /** 0 for the root, whose `kind` and `isAwaited` are null. */
+  depth: number;
+  session: string | null;
+  id: string;
+  name: string;
+  kind: "call" | "send" | null;
+  isAwaited: boolean | null;
+  /** Its state, without input and output. Null if there is a `readError`. */
+  workflow: Workflow | null;
+  /** Why the workflow could not be read, such as a session that the token excludes. */
+  readError: string | null;
+  /** Whether the limits of the tree may have left out some of its children. */
+  hasMoreChildren: boolean;
 }
 
 export interface WorkflowJournalEntry {
@@ -75,6 +113,8 @@ export interface WorkflowJournalEntry {
   output: unknown;
   error: string | null;
   committedAt: string;
+  /** The target of a `send`, `call` or `send_signal`. */
+  session?: string;
 }
 
 export interface Snapshot {

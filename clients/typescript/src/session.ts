@@ -22,8 +22,10 @@ import type {
   SnapshotStatus,
   StepEntry,
   Workflow,
+  WorkflowChild,
   WorkflowJournalEntry,
   WorkflowStatus,
+  WorkflowTreeNode,
 } from "./replies.js";
 import { encodeWorkflowActions, Transaction, type TransactionOptions, type WorkflowActions } from "./transaction.js";
 import type { Transport } from "./transport.js";
@@ -277,10 +279,37 @@ export class Session {
   /** Returns the workflow once it has finished, or as it is after `waitMs`. */
   async getWorkflow<Output = unknown>(
     workflowId: string,
-    { waitMs = 0, signal }: CallOptions & { waitMs?: number } = {},
+    { waitMs = 0, includeInput, signal }: CallOptions & { waitMs?: number; includeInput?: boolean } = {},
   ): Promise<Workflow<Output>> {
-    const path = `${buildWorkflowPath(workflowId)}?wait_ms=${Math.round(waitMs)}`;
+    const query = { wait_ms: Math.round(waitMs), include_input: includeInput };
+    const path = appendQuery(buildWorkflowPath(workflowId), query);
     return await this.#run("GET", path, { decode: decodeWorkflow<Output>, waitMs, signal });
+  }
+
+  /**
+   * Returns the workflow and its descendants in all sessions, each followed by its own descendants. `limit` is the most
+   * nodes: 100 by default, and up to 1,000. Awaited children are chosen first, and with `awaited` no others are.
+   */
+  async getWorkflowTree(
+    workflowId: string,
+    { awaited, limit, signal }: CallOptions & { awaited?: boolean; limit?: number } = {},
+  ): Promise<WorkflowTreeNode[]> {
+    const path = appendQuery(`${buildWorkflowPath(workflowId)}/tree`, { awaited, limit });
+    const decode = (response: Response) =>
+      convertFieldNames<WorkflowTreeNode[]>(getField(response.parseBody(), "nodes"));
+    return await this.#run("GET", path, { decode, isLongRunning: true, signal });
+  }
+
+  /** Yields the workflows that its current run has started, or with `awaited` the calls that have no reply yet. */
+  listWorkflowChildren(
+    workflowId: string,
+    { awaited }: { awaited?: boolean } = {},
+  ): AsyncGenerator<WorkflowChild, void> {
+    return this.#iterate({
+      path: `${buildWorkflowPath(workflowId)}/children`,
+      itemsField: "children",
+      query: { awaited },
+    });
   }
 
   /** Yields the session's workflows, oldest first, without their outputs. */
@@ -324,6 +353,11 @@ export class Session {
   /** Continues a failed workflow from the step that failed. */
   retryWorkflow(workflowId: string): Promise<Workflow> {
     return this.#runWorkflowAction(workflowId, "retry");
+  }
+
+  /** Makes the next attempt of each `run` step that is in its backoff. It is refused if there is none. */
+  retryWorkflowNow(workflowId: string): Promise<Workflow> {
+    return this.#runWorkflowAction(workflowId, "retry_now");
   }
 
   async #runWorkflowAction(workflowId: string, action: string): Promise<Workflow> {

@@ -16,6 +16,7 @@ mod sqlite;
 pub mod transaction;
 pub mod worker;
 pub mod workflow;
+pub mod workflow_tree;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};

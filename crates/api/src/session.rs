@@ -68,6 +68,9 @@ pub struct StepEntry {
     pub key: Option<String>,
     pub name: Option<String>,
     pub committed_at: String,
+    /// The name of the token whose request took the step. Absent without a token, and in the steps of releases up to 0.3.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token_name: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -50,6 +50,16 @@ pub struct Wait {
     pub kind: WaitKind,
     /// The name of the step or signal, of the called workflow, or else of this workflow.
     pub name: String,
+    /// Only for a `call` of a workflow: the session that runs it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub session: Option<String>,
+}
+
+impl Wait {
+    /// A wait that concerns no other session.
+    pub fn new(kind: WaitKind, name: String) -> Self {
+        Self { kind, name, session: None }
+    }
 }
 
 /// The kind of event that a workflow waits for.
@@ -75,6 +85,12 @@ pub enum WaitKind {
     Release,
     /// A worker that runs workflows of this name.
     Worker,
+}
+
+impl fmt::Display for WaitKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
 }
 
 /// The state of one workflow.
@@ -108,6 +124,26 @@ pub struct WorkflowInfo {
     /// If false, the id was in use and nothing was started.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub is_started: Option<bool>,
+    /// The workflow that started it with `send` or `call`. Lists leave it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parent: Option<WorkflowParent>,
+    /// The name of the token whose request started it. Lists leave it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token_name: Option<String>,
+    /// The JSON input of its current run. Only with `include_input`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub input: Option<Box<RawValue>>,
+}
+
+/// The workflow that started another one.
+// Messages and workflow tables store it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct WorkflowParent {
+    /// The session that it ran in.
+    pub session: String,
+    /// Its id in that session. Absent if a release up to 0.3.0 made the call.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id: Option<String>,
 }
 
 /// What a journal entry records.
@@ -173,6 +209,9 @@ pub struct JournalEntry {
     /// The time of the transaction that wrote the entry.
     #[schemars(with = "String", extend("format" = "date-time"))]
     pub committed_at: Timestamp,
+    /// The target of a `send`, `call` or `send_signal`. Absent in the entries of releases up to 0.3.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub session: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -208,6 +247,16 @@ impl NewWorkflow<'_> {
 pub struct WaitOptions {
     /// How long the reply waits for the workflow to finish or pause. The default is 0.
     pub wait_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct GetWorkflowOptions {
+    /// How long the reply waits for the workflow to finish or pause. The default is 0.
+    pub wait_ms: Option<u64>,
+    /// Adds `input` to the reply.
+    #[serde(default)]
+    pub include_input: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]

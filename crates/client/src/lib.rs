@@ -41,6 +41,7 @@ mod types;
 mod upload;
 mod workers;
 mod workflow_search;
+mod workflow_tree;
 
 pub use client::{Client, ClientOptions, Request};
 pub use error::{Error, Outcome, Problem, TransportError};
@@ -52,12 +53,15 @@ pub use quirelog_api::hold::{
     UndoneWorkflow,
 };
 pub use quirelog_api::migration::{MigrationList, MigrationRegistration, NewMigration, RegisteredMigration};
-pub use quirelog_api::session::{EngineState, ImportOptions, SessionStatus, Verification};
+pub use quirelog_api::session::{EngineState, ImportOptions, SessionStatus, StepEntry, StepPage, Verification};
 pub use quirelog_api::session::{RestoreOptions, RestoreReply};
 pub use quirelog_api::snapshot::{Snapshot, SnapshotList, SnapshotStatus};
 pub use quirelog_api::sql::{SessionVersion, StatementResult, StepReply};
+pub use quirelog_api::workflow::WorkflowParent;
+pub use quirelog_api::workflow_tree::{ChildListOptions, ChildPage, TreeOptions, WorkflowChild};
 pub use reqwest::{Body, Method, Response};
 pub use session::{Session, build_file_body, encode_path_segment};
 pub use transaction::Transaction;
 pub use types::{PastPoint, Statement, TransactionOptions, Wait, Workflow};
 pub use workflow_search::{FoundWorkflow, WorkflowFilter, WorkflowPage};
+pub use workflow_tree::{TreeNode, WorkflowTree};

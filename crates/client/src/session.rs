@@ -14,7 +14,7 @@ use tokio_util::io::ReaderStream;
 use crate::parameter::{BodyFields, StatementsBody};
 use crate::{
     Client, EngineState, Error, HeldWork, ImportOptions, Outcome, PastPoint, ReleaseChoices, Request, SessionStatus,
-    Snapshot, SnapshotList, Statement, StepReply, TransactionOptions, Verification, Workflow,
+    Snapshot, SnapshotList, Statement, StepPage, StepReply, TransactionOptions, Verification, Workflow,
 };
 
 const RESERVED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
@@ -102,6 +102,12 @@ impl Session {
 
     pub async fn get_status(&self) -> Result<SessionStatus, Error> {
         self.client.call(self.build_request(Method::GET, "")?).await
+    }
+
+    /// Returns the first page of the session's committed steps, or the page at `cursor`, a previous page's `next_cursor`.
+    pub async fn list_journal(&self, cursor: Option<&str>) -> Result<StepPage, Error> {
+        let path = format!("/journal?cursor={}", encode_path_segment(cursor.unwrap_or_default()));
+        self.client.call(self.build_request(Method::GET, &path)?).await
     }
 
     /// Not retried after an unknown outcome, because a retry could delete a re-created session.
@@ -259,6 +265,10 @@ impl Session {
         self.client.call(self.build_workflow_request(Method::GET, workflow_id, "")?).await
     }
 
+    pub async fn get_workflow_with_input(&self, workflow_id: &str) -> Result<Workflow, Error> {
+        self.client.call(self.build_workflow_request(Method::GET, workflow_id, "?include_input=true")?).await
+    }
+
     /// Returns the workflow once it has finished, or as it is after `timeout`.
     pub async fn wait_for_workflow(&self, workflow_id: &str, timeout: Duration) -> Result<Workflow, Error> {
         let request =
@@ -283,6 +293,11 @@ impl Session {
     /// Continues a failed workflow from the step that failed.
     pub async fn retry_workflow(&self, workflow_id: &str) -> Result<Workflow, Error> {
         self.client.call(self.build_workflow_request(Method::POST, workflow_id, "/retry")?).await
+    }
+
+    /// Makes the next attempt of each `run` step that is in its backoff. It is refused if there is none.
+    pub async fn retry_workflow_now(&self, workflow_id: &str) -> Result<Workflow, Error> {
+        self.client.call(self.build_workflow_request(Method::POST, workflow_id, "/retry_now")?).await
     }
 
     async fn upload_database(&self, path: &str, database: Body) -> Result<u64, Error> {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use quirelog_api::sql::SessionVersion;
 use quirelog_api::transaction::WorkflowActions;
+use quirelog_api::workflow::WorkflowParent;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -70,6 +71,15 @@ pub struct Workflow {
     /// Only from `start_workflow`: whether that call started it. If false, the id was in use and nothing was started.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub is_started: Option<bool>,
+    /// The workflow that started it with `send` or `call`. A search leaves it out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub parent: Option<WorkflowParent>,
+    /// The name of the token whose request started it. A search leaves it out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token_name: Option<String>,
+    /// That of its current run, parsed as `output` is. Null except from `get_workflow_with_input`.
+    #[serde(skip_serializing_if = "Value::is_null")]
+    pub input: Value,
 }
 
 /// An event that a workflow cannot continue without.
@@ -78,6 +88,9 @@ pub struct Wait {
     /// `timer`, `signal`, `retry`, `call`, `code`, `migration` or `predecessor`.
     pub kind: String,
     pub name: String,
+    /// Only for a `call` of a workflow: the session that runs it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub session: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -93,12 +106,27 @@ struct WorkflowReply {
     journal_version: Option<u32>,
     warning: Option<String>,
     is_started: Option<bool>,
+    parent: Option<WorkflowParent>,
+    token_name: Option<String>,
+    input: Option<Box<RawValue>>,
 }
 
 impl From<WorkflowReply> for Workflow {
     fn from(reply: WorkflowReply) -> Self {
-        let WorkflowReply { id, name, status, output, error, waiting_for, journal_version, warning, is_started } =
-            reply;
+        let WorkflowReply {
+            id,
+            name,
+            status,
+            output,
+            error,
+            waiting_for,
+            journal_version,
+            warning,
+            is_started,
+            parent,
+            token_name,
+            input,
+        } = reply;
         let output_json = output.as_deref().map_or("null", RawValue::get).to_owned();
         Self {
             id,
@@ -111,6 +139,9 @@ impl From<WorkflowReply> for Workflow {
             journal_version,
             warning,
             is_started,
+            parent,
+            token_name,
+            input: input.map_or(Value::Null, |input| parse_output(input.get(), 0)),
         }
     }
 }

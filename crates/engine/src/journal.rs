@@ -6,12 +6,14 @@
 
 mod commit_times;
 mod key_filters;
+mod kind;
 mod undone;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 pub use commit_times::{find_earliest_time_ms, has_table as has_commit_times};
 use key_filters::{FilterId, Insertion};
+pub use kind::StepKind;
 use quirelog_api::session::StepEntry;
 use quirelog_format::Lsn;
 use rusqlite::{Connection, OptionalExtension, params};
@@ -76,7 +78,7 @@ pub struct NewEntry<'a> {
     pub committed_at_ms: u64,
     /// A lower bound for the commit time, if `committed_at_ms` may be late. Requires cluster version 4.
     pub earliest_ms: Option<u64>,
-    pub kind: &'a str,
+    pub kind: StepKind<'a>,
     /// The idempotency key if there is a `record`.
     pub name: &'a str,
     pub record: Option<IdempotencyRecord<'a>>,
@@ -137,7 +139,7 @@ impl Journal {
         let reply = entry.record.as_ref().map(|record| record.reply);
         connection
             .prepare_cached("INSERT INTO _quirelog_journal VALUES (?1, ?2, ?3, ?4, ?5, ?6)")?
-            .execute(params![lsn, entry.committed_at_ms as i64, entry.kind, &*name, request_hash, reply])?;
+            .execute(params![lsn, entry.committed_at_ms as i64, &*entry.kind.encode(), &*name, request_hash, reply])?;
         if let Some(earliest_ms) = entry.earliest_ms {
             commit_times::insert_earliest_time(connection, entry.lsn, earliest_ms)?;
         }
@@ -277,7 +279,15 @@ pub fn list_entries(connection: &Connection, after_lsn: i64, limit: u32) -> Resu
     let entries = statement.query_map(params![after_lsn, limit], |row| {
         let (lsn, committed_at_ms, kind, name, is_keyed) = <(i64, i64, String, String, bool)>::try_from(row)?;
         let (key, name) = if is_keyed { (Some(name), None) } else { (None, Some(name)) };
-        Ok(StepEntry { lsn, kind, key, name, committed_at: format_time(committed_at_ms as u64) })
+        let (kind, committed_at) = (StepKind::decode(&kind), format_time(committed_at_ms as u64));
+        Ok(StepEntry {
+            lsn,
+            kind: kind.name.into(),
+            key,
+            name,
+            committed_at,
+            token_name: kind.token_name.map(Into::into),
+        })
     })?;
     Ok(entries.collect::<rusqlite::Result<_>>()?)
 }
@@ -364,7 +374,7 @@ mod tests {
     fn append_key(connection: &Connection, lsn: u64, cutoff_ms: u64, defer_task: impl FnMut(JournalTask) -> bool) {
         let record = Some(IdempotencyRecord { request_hash: lsn, reply: b"" });
         let name = &format!("key-{lsn}");
-        let entry = NewEntry { lsn: Lsn(lsn), committed_at_ms: lsn, earliest_ms: None, kind: "", name, record };
+        let entry = NewEntry { lsn: Lsn(lsn), committed_at_ms: lsn, earliest_ms: None, kind: "".into(), name, record };
         Journal::default().append(connection, &entry, cutoff_ms, defer_task).unwrap();
     }
 
@@ -410,7 +420,7 @@ mod tests {
                 lsn: Lsn(lsn),
                 committed_at_ms: 10 * lsn,
                 earliest_ms: Some(lsn),
-                kind: "",
+                kind: "".into(),
                 name: "",
                 record: None,
             };

@@ -1,9 +1,12 @@
 //! The API's own headers, and the `RequestOptions` that they carry.
 
 use http::{HeaderMap, HeaderName, HeaderValue, request};
+use percent_encoding::percent_decode;
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::idempotency_key::{encode_forwarded_key, parse_key_header};
 use quirelog_service::{Forwarding, RequestContext, RequestId, RequestOptions};
+
+use crate::route::encode_segment;
 
 /// Marks a forwarded request. See `Forwarding`.
 pub const ASSIGNMENT_VERSION: HeaderName = HeaderName::from_static("quirelog-assignment-version");
@@ -11,10 +14,11 @@ pub const BOUND_SEQUENCE: HeaderName = HeaderName::from_static("quirelog-bound-s
 pub const CHANGE_SEQUENCE: HeaderName = HeaderName::from_static("quirelog-change-sequence");
 pub const CLUSTER_IDENTITY: HeaderName = HeaderName::from_static("quirelog-cluster-identity");
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
-/// These three carry the fields of `Forwarding`.
+/// These four carry the fields of `Forwarding`.
 const UNBOUND: HeaderName = HeaderName::from_static("quirelog-unbound");
 const CLIENT_KEY: HeaderName = HeaderName::from_static("quirelog-client-key");
 const TOKEN_ID: HeaderName = HeaderName::from_static("quirelog-token-id");
+const TOKEN_NAME: HeaderName = HeaderName::from_static("quirelog-token-name");
 const REQUEST_ID: HeaderName = HeaderName::from_static("quirelog-request-id");
 const COPY_OF: HeaderName = HeaderName::from_static("quirelog-copy-of");
 
@@ -32,6 +36,7 @@ pub fn read_request_options(headers: &HeaderMap, request_id: Option<RequestId>) 
         is_unbound: headers.contains_key(UNBOUND),
         has_client_key: headers.contains_key(CLIENT_KEY),
         token_id,
+        token_name: headers.get(TOKEN_NAME).map(|name| percent_decode(name.as_bytes()).decode_utf8_lossy().into()),
     });
     let keys = headers.get_all(IDEMPOTENCY_KEY).iter().map(HeaderValue::as_bytes);
     Ok(RequestOptions {
@@ -59,6 +64,9 @@ pub fn write_forwarding_headers(
     }
     if context.token_id != 0 {
         builder = builder.header(TOKEN_ID, context.token_id);
+    }
+    if let Some(token_name) = &context.token_name {
+        builder = builder.header(TOKEN_NAME, encode_segment(token_name));
     }
     builder
         .header(IDEMPOTENCY_KEY, encode_forwarded_key(&context.idempotency_key))

@@ -56,9 +56,12 @@ declare_routes! {
     GetWorkflow: GET "/v1/sessions/{session}/workflows/{id}";
     ListWorkflows: GET "/v1/sessions/{session}/workflows";
     ListWorkflowJournal: GET "/v1/sessions/{session}/workflows/{id}/journal";
+    ListWorkflowChildren: GET "/v1/sessions/{session}/workflows/{id}/children";
+    GetWorkflowTree: GET "/v1/sessions/{session}/workflows/{id}/tree";
     CancelWorkflow: POST "/v1/sessions/{session}/workflows/{id}/cancel";
     ResumeWorkflow: POST "/v1/sessions/{session}/workflows/{id}/resume";
     RetryWorkflow: POST "/v1/sessions/{session}/workflows/{id}/retry";
+    RetryWorkflowNow: POST "/v1/sessions/{session}/workflows/{id}/retry_now";
     ListJournal: GET "/v1/sessions/{session}/journal";
     GetSequence: GET "/v1/sessions/{session}/sequence";
     CreateSnapshot: POST "/v1/sessions/{session}/snapshots";

@@ -121,6 +121,17 @@ fn dispatch_boxed<'a>(
         Route::RetryWorkflow => {
             encode_reply(async move { service.retry_workflow(context, &decode("{id}")?, &parse_query(uri)?).await })
         }
+        Route::RetryWorkflowNow => {
+            encode_reply(async move { service.retry_workflow_now(context, &decode("{id}")?, &parse_query(uri)?).await })
+        }
+        Route::ListWorkflowChildren => {
+            encode_reply(
+                async move { service.list_workflow_children(context, &decode("{id}")?, &parse_query(uri)?).await },
+            )
+        }
+        Route::GetWorkflowTree => {
+            encode_value(async move { service.get_workflow_tree(context, &decode("{id}")?, &parse_query(uri)?).await })
+        }
         Route::ListWorkflows => encode_reply(async move { service.list_workflows(context, &parse_query(uri)?).await }),
         Route::ListWorkflowJournal => {
             encode_reply(
@@ -220,6 +231,8 @@ pub fn encode_request(session: &SessionId, request: OwnerRequest<'_>) -> Result<
         | CancelWorkflow { id, .. }
         | ResumeWorkflow { id }
         | RetryWorkflow { id, .. }
+        | RetryWorkflowNow { id, .. }
+        | ListWorkflowChildren { id, .. }
         | ListWorkflowJournal { id, .. } => route.format_path(&[session, id]),
         _ => route.format_path(&[session]),
     };
@@ -230,7 +243,9 @@ pub fn encode_request(session: &SessionId, request: OwnerRequest<'_>) -> Result<
         Interactive(body) => (String::new(), body.json.clone().into()),
         StartWorkflow { workflow, options, .. } => (encode_query(options), encode_body(workflow)),
         SignalWorkflow { payload, .. } => (String::new(), encode_body(payload)),
-        GetWorkflow { options, .. } | RetryWorkflow { options, .. } => (encode_query(options), Body::empty()),
+        GetWorkflow { options, .. } => (encode_query(options), Body::empty()),
+        ListWorkflowChildren { options, .. } => (encode_query(options), Body::empty()),
+        RetryWorkflow { options, .. } | RetryWorkflowNow { options, .. } => (encode_query(options), Body::empty()),
         CancelWorkflow { options, .. } => (encode_query(options), Body::empty()),
         ListJournal(options) | ListWorkflowJournal { options, .. } => (encode_query(options), Body::empty()),
         ListWorkflows(options) => (encode_query(options), Body::empty()),

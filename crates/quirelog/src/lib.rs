@@ -22,7 +22,7 @@ pub mod security {
 #[doc = include_str!("../../../docs/workflows.md")]
 pub mod workflow {
     pub use quirelog_workflow::{
-        EntryKind, Error, JournalEntry, Result, Schedule, Status, Wait, WaitKind, WorkflowInfo,
+        EntryKind, Error, JournalEntry, Result, Schedule, Status, Wait, WaitKind, WorkflowInfo, WorkflowParent,
     };
     pub use quirelog_workflow_rust::{
         Attempt, Context, Join, JoinAll, Race, RaceAll, RetryPolicy, TryJoin, TryJoinAll, Winner, join, join_all,

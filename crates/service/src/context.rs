@@ -1,5 +1,6 @@
 //! What every request for a session carries besides its operation's arguments.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use quirelog_engine::error::{Error, Result};
@@ -24,7 +25,7 @@ pub struct RequestOptions {
     pub forwarding: Option<Forwarding>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Forwarding {
     /// Names the only assignment of the session's slot under which the request may run.
     pub assignment_version: u64,
@@ -34,6 +35,8 @@ pub struct Forwarding {
     pub has_client_key: bool,
     /// `RequestContext::token_id` in the forwarding process.
     pub token_id: u64,
+    /// `RequestContext::token_name` in the forwarding process.
+    pub token_name: Option<Arc<str>>,
 }
 
 pub struct RequestContext {
@@ -46,6 +49,8 @@ pub struct RequestContext {
     pub has_client_key: bool,
     /// Tells the client's token from the others. It is 0 without one.
     pub token_id: u64,
+    /// The name of the client's token, which journals record.
+    pub token_name: Option<Arc<str>>,
     pub request_id: Option<RequestId>,
     pub reply_memory: ReplyMemory,
     /// Whether other steps wait until the client has answered the reply.
@@ -62,6 +67,7 @@ pub struct RequestContext {
 impl RequestContext {
     pub(crate) fn new(engine: &Engine, session: SessionId, grant: Grant, options: RequestOptions) -> Self {
         let RequestOptions { idempotency_key, bound_sequence, request_id, forwarding } = options;
+        let forwarding = forwarding.as_ref();
         // The journal indexes a version 7 UUID cheaply.
         let generate_key = || quirelog_random::draw_time_ordered_uuid(engine.clock.now_ms()).to_string();
         Self {
@@ -71,6 +77,7 @@ impl RequestContext {
             is_unbound: forwarding.map_or(bound_sequence.is_none(), |forwarding| forwarding.is_unbound),
             has_client_key: forwarding.map_or(idempotency_key.is_some(), |forwarding| forwarding.has_client_key),
             token_id: forwarding.map_or(grant.get_token_id(), |forwarding| forwarding.token_id),
+            token_name: forwarding.map_or_else(|| grant.get_token_name(), |forwarding| forwarding.token_name.clone()),
             idempotency_key: idempotency_key.unwrap_or_else(generate_key),
             request_id,
             grant,

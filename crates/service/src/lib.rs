@@ -40,6 +40,7 @@ mod transactions;
 mod transfer;
 mod workers;
 mod workflow_search;
+mod workflow_tree;
 mod workflows;
 
 pub use admission::{AdmissionError, REQUEST_OVERHEAD_BYTES, RequestAdmission, reserve_parsed_memory};

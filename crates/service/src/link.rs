@@ -8,7 +8,8 @@ use quirelog_api::PageOptions;
 use quirelog_api::hold::ReleaseChoices;
 use quirelog_api::session::{ImportOptions, RestoreOptions};
 use quirelog_api::worker::WorkerInfo;
-use quirelog_api::workflow::{CancelOptions, NewWorkflow, WaitOptions, WorkflowListOptions};
+use quirelog_api::workflow::{CancelOptions, GetWorkflowOptions, NewWorkflow, WaitOptions, WorkflowListOptions};
+use quirelog_api::workflow_tree::ChildListOptions;
 use quirelog_engine::PastPoint;
 use quirelog_engine::error::Result;
 use quirelog_format::SessionId;
@@ -50,11 +51,13 @@ pub enum OwnerRequest<'a> {
     Interactive(&'a InteractiveBody),
     ListJournal(&'a PageOptions),
     StartWorkflow { id: &'a str, workflow: &'a NewWorkflow<'a>, options: &'a WaitOptions },
-    GetWorkflow { id: &'a str, options: &'a WaitOptions },
+    GetWorkflow { id: &'a str, options: &'a GetWorkflowOptions },
     SignalWorkflow { id: &'a str, name: &'a str, payload: &'a RawValue },
     CancelWorkflow { id: &'a str, options: &'a CancelOptions },
     ResumeWorkflow { id: &'a str },
     RetryWorkflow { id: &'a str, options: &'a WaitOptions },
+    RetryWorkflowNow { id: &'a str, options: &'a WaitOptions },
+    ListWorkflowChildren { id: &'a str, options: &'a ChildListOptions },
     ListWorkflows(&'a WorkflowListOptions),
     ListWorkflowJournal { id: &'a str, options: &'a PageOptions },
     DeliverMessages(&'a MessageBatch),
@@ -115,6 +118,8 @@ impl OwnerRequest<'_> {
             Self::CancelWorkflow { .. } => Operation::CancelWorkflow,
             Self::ResumeWorkflow { .. } => Operation::ResumeWorkflow,
             Self::RetryWorkflow { .. } => Operation::RetryWorkflow,
+            Self::RetryWorkflowNow { .. } => Operation::RetryWorkflowNow,
+            Self::ListWorkflowChildren { .. } => Operation::ListWorkflowChildren,
             Self::ListWorkflows(_) => Operation::ListWorkflows,
             Self::ListWorkflowJournal { .. } => Operation::ListWorkflowJournal,
             Self::DeliverMessages(_) => Operation::DeliverMessages,

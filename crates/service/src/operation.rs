@@ -39,9 +39,13 @@ declare_operations! {
     GetWorkflow: Session(Read), Reads, Owner;
     ListWorkflows: Session(Read), Reads, Owner;
     ListWorkflowJournal: Session(Read), Reads, Owner;
+    ListWorkflowChildren: Session(Read), Reads, Owner;
+    // Each of its nodes needs the access of `GetWorkflow`.
+    GetWorkflowTree: Session(Read), Reads, Receiver;
     CancelWorkflow: Session(Write), Writes, Owner;
     ResumeWorkflow: Session(Write), Writes, Owner;
     RetryWorkflow: Session(Write), Writes, Owner;
+    RetryWorkflowNow: Session(Write), Writes, Owner;
     ListJournal: Session(Read), Reads, Owner;
     GetSequence: Session(Read), Reads, Receiver;
     CreateSnapshot: Session(Read), Writes, Receiver;

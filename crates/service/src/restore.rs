@@ -39,6 +39,7 @@ async fn restore_on_owner(
     let point = point.ok_or_else(|| Error::invalid_request("a restore needs at or lsn"))?;
     let request = RestoreRequest {
         idempotency_key: context.idempotency_key.clone(),
+        token_name: context.token_name.clone(),
         hash: hash_point(point),
         client_sequence: context.get_client_sequence(),
         accepts_unlisted: options.accept_unlisted,

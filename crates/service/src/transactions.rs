@@ -7,6 +7,7 @@ use quirelog_api::PageOptions;
 use quirelog_api::session::StepPage;
 use quirelog_api::sql::{SessionVersion, StatementList, StepReply};
 use quirelog_engine::error::{Error, ErrorCode, Result};
+use quirelog_engine::journal::StepKind;
 use quirelog_engine::session::{Session, Step};
 use quirelog_engine::sql::{hash_statements, restore_results, shorten_results};
 use quirelog_engine::{Engine, journal};
@@ -86,13 +87,16 @@ impl SessionService {
         };
         session.warm_up_statements(&list.borrow_dependent().statements).await;
         if !session.is_busy() {
-            return commit_statements(engine, &session, key, &context.reply_memory, list, actions, migration).await;
+            let sender = (key.as_str(), context.token_name.as_deref());
+            return commit_statements(engine, &session, sender, &context.reply_memory, list, actions, migration).await;
         }
         let (engine, queued_session, key) = (engine.clone(), session.clone(), key.clone());
+        let token_name = context.token_name.clone();
         let step = async move {
+            let sender = (key.as_str(), token_name.as_deref());
             let reply_memory = ReplyMemory::new(queued_session.get_key());
             (
-                commit_statements(&engine, &queued_session, &key, &reply_memory, list, actions, migration).await,
+                commit_statements(&engine, &queued_session, sender, &reply_memory, list, actions, migration).await,
                 reply_memory,
             )
         };
@@ -126,7 +130,7 @@ impl SessionService {
 async fn commit_statements(
     engine: &Engine,
     session: &Arc<Session>,
-    key: &str,
+    (key, token_name): (&str, Option<&str>),
     reply_memory: &ReplyMemory,
     decoded: Arc<DecodedStatements>,
     actions: Option<PreparedActions>,
@@ -153,7 +157,8 @@ async fn commit_statements(
         step.execute_statements(&list.statements, &mut reply)?;
         append_timeline(&mut reply, timeline);
         writer.as_mut().map_or(Ok(()), |writer| writer.write_actions(step))?;
-        step.append_keyed_journal("transaction", key, request_hash, &shorten_results(&reply[results_offset..]))?;
+        let kind = StepKind::new("transaction", token_name);
+        step.append_keyed_journal(kind, key, request_hash, &shorten_results(&reply[results_offset..]))?;
         finish_reply(engine, reply_memory, reply)
     };
     let gated = session.write_with_prefetch(run_statements, Some(&|| start_prefetch(session, &decoded))).await?;

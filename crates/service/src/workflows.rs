@@ -6,8 +6,10 @@ use futures::future::BoxFuture;
 use quirelog_api::hold::{HeldWork, ReleaseChoices};
 use quirelog_api::transaction::WorkflowActions;
 use quirelog_api::workflow::{
-    CancelOptions, JournalPage, NewWorkflow, WaitOptions, WorkflowInfo, WorkflowListOptions, WorkflowPage,
+    CancelOptions, GetWorkflowOptions, JournalPage, NewWorkflow, WaitOptions, WorkflowInfo, WorkflowListOptions,
+    WorkflowPage,
 };
+use quirelog_api::workflow_tree::{ChildListOptions, ChildPage};
 use quirelog_api::{EmptyReply, PageOptions};
 use quirelog_engine::error::{Error, Result};
 use quirelog_format::SessionId;
@@ -36,7 +38,7 @@ impl SessionService {
         let serve = || async {
             let validation = self.peers.validate_start(&context.session, workflow).await;
             let (name, input, key) = (&workflow.name, workflow.get_input_json(), &context.idempotency_key);
-            let workflows = SessionWorkflows { runtime: &self.workflows, target: context.get_start_target() };
+            let workflows = SessionWorkflows { target: context.get_start_target(), ..self.select_for_write(context) };
             workflows
                 .start_workflow(id, name, input, key, validation, get_wait_timeout(options))
                 .await
@@ -49,10 +51,15 @@ impl SessionService {
         &self,
         context: &RequestContext,
         id: &str,
-        options: &WaitOptions,
+        options: &GetWorkflowOptions,
     ) -> Result<Reply<WorkflowInfo>> {
         let serve = || async {
-            self.select_for_read(context).get_workflow(id, get_wait_timeout(options)).await.map(Reply::Value)
+            let (workflows, wait_timeout) =
+                (self.select_for_read(context), Duration::from_millis(options.wait_ms.unwrap_or(0)));
+            match options.include_input {
+                true => workflows.get_workflow_with_input(id, wait_timeout).await.map(Reply::Value),
+                false => workflows.get_workflow(id, wait_timeout).await.map(Reply::Value),
+            }
         };
         self.router.route_to_owner(context, OwnerRequest::GetWorkflow { id, options }, serve).await
     }
@@ -105,6 +112,33 @@ impl SessionService {
             workflows.retry_workflow(id, &context.idempotency_key, get_wait_timeout(options)).await.map(Reply::Value)
         };
         self.router.route_to_owner(context, OwnerRequest::RetryWorkflow { id, options }, serve).await
+    }
+
+    /// Ends the backoffs of the workflow's `run` steps.
+    pub async fn retry_workflow_now(
+        &self,
+        context: &RequestContext,
+        id: &str,
+        options: &WaitOptions,
+    ) -> Result<Reply<WorkflowInfo>> {
+        let serve = || async {
+            let workflows = self.select_for_write(context);
+            workflows
+                .retry_workflow_now(id, &context.idempotency_key, get_wait_timeout(options))
+                .await
+                .map(Reply::Value)
+        };
+        self.router.route_to_owner(context, OwnerRequest::RetryWorkflowNow { id, options }, serve).await
+    }
+
+    pub async fn list_workflow_children(
+        &self,
+        context: &RequestContext,
+        id: &str,
+        options: &ChildListOptions,
+    ) -> Result<Reply<ChildPage>> {
+        let serve = || async { self.select_for_read(context).list_children(id, options).await.map(Reply::Value) };
+        self.router.route_to_owner(context, OwnerRequest::ListWorkflowChildren { id, options }, serve).await
     }
 
     pub async fn list_workflows(
@@ -181,15 +215,27 @@ impl SessionService {
             async move { self.peers.validate_start(&context.session, &workflow).await }
         };
         // The future would enlarge that of every step.
-        Box::pin(PreparedActions::new(&self.workflows, actions, idempotency_key, validate_start)).await.map(Some)
+        Box::pin(PreparedActions::new(
+            &self.workflows,
+            actions,
+            idempotency_key,
+            context.token_name.clone(),
+            validate_start,
+        ))
+        .await
+        .map(Some)
     }
 
     fn select_for_read<'a>(&'a self, context: &'a RequestContext) -> SessionWorkflows<'a> {
-        SessionWorkflows { runtime: &self.workflows, target: context.get_read_target() }
+        SessionWorkflows { runtime: &self.workflows, target: context.get_read_target(), token_name: None }
     }
 
     fn select_for_write<'a>(&'a self, context: &'a RequestContext) -> SessionWorkflows<'a> {
-        SessionWorkflows { runtime: &self.workflows, target: context.get_write_target() }
+        SessionWorkflows {
+            runtime: &self.workflows,
+            target: context.get_write_target(),
+            token_name: context.token_name.as_ref(),
+        }
     }
 }
 

@@ -53,6 +53,7 @@ impl PeerLink for DirectLink {
                     is_unbound: context.is_unbound,
                     has_client_key: context.has_client_key,
                     token_id: context.token_id,
+                    token_name: context.token_name.clone(),
                 }),
             };
             let owner = self.find_service(owner_url)?;
@@ -168,11 +169,18 @@ async fn service_enforces_the_scope_and_prefix_of_a_grant() {
         scope,
         prefix: "acme/".into(),
         token_id: 1,
+        token_name: None,
         worker_scope: None,
     });
     let (own, foreign) = (create_context(service, "acme/a", &writer), create_context(service, "other", &writer));
     let read_only = create_context(service, "acme/a", &reader);
-    let forwarding = Some(Forwarding { assignment_version: 1, is_unbound: false, has_client_key: false, token_id: 0 });
+    let forwarding = Some(Forwarding {
+        assignment_version: 1,
+        is_unbound: false,
+        has_client_key: false,
+        token_id: 0,
+        token_name: None,
+    });
     let options = RequestOptions { forwarding, ..RequestOptions::default() };
     let forwarded = service.create_context(own.session.clone(), writer.clone(), options);
     let clone_to = |target: &str| CloneOptions { target: target.into(), ..CloneOptions::default() };

@@ -6,6 +6,7 @@ use std::time::Duration;
 use quirelog_api::transaction::WorkflowActions;
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_engine::idempotency_key::canonicalize_key;
+use quirelog_engine::journal::StepKind;
 use quirelog_engine::session::{Session, Step};
 use quirelog_format::SessionId;
 use serde_json::value::RawValue;
@@ -34,13 +35,22 @@ pub(crate) struct StartRequest {
     hash: i64,
     /// Tells a retry of the request that started the workflow from another request.
     pub key_hash: i64,
+    /// No hash covers it, so a repeat may use another token.
+    pub token_name: Option<Arc<str>>,
     /// Whether some process can run the workflow. It does not matter for a repeat.
     validation: Result<()>,
 }
 
 impl StartRequest {
     /// `input` must be valid JSON.
-    pub fn new(id: &str, name: &str, input: &str, idempotency_key: &str, validation: Result<()>) -> Result<Self> {
+    pub fn new(
+        id: &str,
+        name: &str,
+        input: &str,
+        idempotency_key: &str,
+        token_name: Option<Arc<str>>,
+        validation: Result<()>,
+    ) -> Result<Self> {
         check_name("workflow id", id)?;
         check_size("input", input, MAX_VALUE_BYTES)?;
         let hash = hash_request(&[name], input)? as i64;
@@ -49,7 +59,16 @@ impl StartRequest {
         let key_time = Uuid::try_parse(&key).ok().and_then(|uuid| uuid.get_timestamp()).map(|time| time.to_unix());
         let created_at_ms =
             key_time.map(|(seconds, nanoseconds)| Duration::new(seconds, nanoseconds)).map(convert_to_ms);
-        Ok(Self { id: id.into(), name: name.into(), input: input.into(), created_at_ms, hash, key_hash, validation })
+        Ok(Self {
+            id: id.into(),
+            name: name.into(),
+            input: input.into(),
+            created_at_ms,
+            hash,
+            key_hash,
+            token_name,
+            validation,
+        })
     }
 
     pub fn is_valid(&self) -> bool {
@@ -58,7 +77,22 @@ impl StartRequest {
 
     pub fn describe_workflow(&self) -> NewWorkflow<'_> {
         let (Self { id, name, input, .. }, start_key_hash) = (self, Some(self.key_hash));
-        NewWorkflow { id, name, input, start_hash: self.hash, start_key_hash, sender: None, caller: None }
+        NewWorkflow {
+            id,
+            name,
+            input,
+            start_hash: self.hash,
+            start_key_hash,
+            sender: None,
+            caller: None,
+            token_name: self.token_name.as_deref(),
+            parent: None,
+        }
+    }
+
+    /// For a start that is a step of its own.
+    pub fn append_journal(&self, step: &mut Step<'_>) -> Result<()> {
+        step.append_journal(StepKind::new("workflow_start", self.token_name.as_deref()), &self.id)
     }
 
     /// Returns the workflow's key, and false if it had been started before.
@@ -108,6 +142,7 @@ impl PreparedActions {
         runtime: &Arc<Runtime>,
         actions: &'a WorkflowActions,
         idempotency_key: &str,
+        token_name: Option<Arc<str>>,
         validate_start: impl Fn(&'a str, Option<&'a RawValue>) -> F,
     ) -> Result<Self> {
         let action_count = actions.start.len() + actions.signal.len();
@@ -120,8 +155,14 @@ impl PreparedActions {
         let (mut starts, mut signals, mut hash) = (Vec::new(), Vec::new(), actions.start.len() as u64);
         for start in &actions.start {
             let validation = validate_start(&start.name, start.input.as_deref()).await;
-            let request =
-                StartRequest::new(&start.id, &start.name, get_json(&start.input), idempotency_key, validation)?;
+            let request = StartRequest::new(
+                &start.id,
+                &start.name,
+                get_json(&start.input),
+                idempotency_key,
+                token_name.clone(),
+                validation,
+            )?;
             hash = xxh3_64_with_seed(&request.hash.to_le_bytes(), xxh3_64_with_seed(start.id.as_bytes(), hash));
             starts.push(request);
         }

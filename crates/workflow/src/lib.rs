@@ -34,7 +34,9 @@ pub use entry::{Defect, Entry, EntryKind};
 pub use instance::{Definition, Instance};
 pub use message::{MAX_BATCH_BYTES, MessageBatch, check_message};
 pub use operations::{Exit, OperationId, Operations};
-pub use quirelog_api::workflow::{JournalEntry, JournalPage, Status, Wait, WaitKind, WorkflowInfo, WorkflowPage};
+pub use quirelog_api::workflow::{
+    JournalEntry, JournalPage, Status, Wait, WaitKind, WorkflowInfo, WorkflowPage, WorkflowParent,
+};
 pub use quirelog_workflow_protocol::{Error, Result};
 pub use registry::{Registry, Release};
 pub use requests::{PageRange, SessionWorkflows};

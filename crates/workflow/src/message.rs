@@ -6,6 +6,7 @@ use quirelog_protocol::shard::{ShardSequence, Tombstone};
 use quirelog_workflow_protocol::MessageRequest;
 use serde::{Deserialize, Serialize};
 
+use super::WorkflowParent;
 use super::entry::{Outcome, StepId};
 use super::run_identity::hash_parts;
 
@@ -99,6 +100,9 @@ pub enum Message {
         binding: Binding,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         earlier_copies: Option<EarlierCopies>,
+        /// Absent in the messages of releases up to 0.3.0.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        parent: Option<WorkflowParent>,
     },
     Reply {
         workflow_key: i64,

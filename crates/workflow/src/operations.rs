@@ -139,6 +139,21 @@ impl Operations {
         });
     }
 
+    /// Makes the attempts due that are scheduled for one of `end_times_ms`, including the suspended ones.
+    pub(crate) fn end_backoffs(&mut self, end_times_ms: &BTreeSet<u64>) {
+        let find_stage = |(id, operation): (OperationId, &Operation)| match &operation.work {
+            Work::Attempt(Attempt { stage: AttemptStage::Scheduled { not_before_ms, last_error }, .. })
+                if end_times_ms.contains(not_before_ms) =>
+            {
+                Some((id, AttemptStage::Scheduled { not_before_ms: 0, last_error: last_error.clone() }))
+            }
+            _ => None,
+        };
+        for (id, stage) in Vec::from_iter(self.iterate().filter_map(find_stage)) {
+            self.set_attempt_stage(id, stage);
+        }
+    }
+
     fn update(&mut self, id: OperationId, change: impl FnOnce(&mut Operation)) {
         self.dequeue(id);
         self.pending.entry(id).and_modify(change);
@@ -261,7 +276,11 @@ impl Operations {
                 Work::Receive { row: AwaitedRow::Reply(_) | AwaitedRow::SignalReceipt, .. } => WaitKind::Call,
                 _ => WaitKind::Signal,
             };
-            waits.push(Wait { kind, name: step.name.to_string() });
+            let session = match work {
+                Work::Receive { row: AwaitedRow::Reply(call), .. } => Some(call.target.to_string()),
+                _ => None,
+            };
+            waits.push(Wait { kind, name: step.name.to_string(), session });
         }
         (waits, error.map(Error::to_string))
     }

@@ -5,9 +5,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use quirelog_api::workflow::WorkflowListOptions;
+use quirelog_api::workflow_tree::{ChildListOptions, ChildPage};
 use quirelog_engine::BoundSession;
 use quirelog_engine::error::{Error, ErrorCode, Outcome, Result};
 use quirelog_engine::idempotency_key::canonicalize_key;
+use quirelog_engine::journal::StepKind;
 use quirelog_engine::session::{Session, Step};
 use rusqlite::Connection;
 use tokio::time::Instant;
@@ -17,7 +19,7 @@ use super::actions::{StartRequest, validate_signal};
 use super::request_hash::hash_request;
 use super::runtime::{Runtime, Task, WakeGuard, WorkflowSession, try_short_run};
 use super::tables::lifecycle::{self, WorkflowRow, build_ended_error};
-use super::tables::{self, import_marks, listing, signals, undone};
+use super::tables::{self, backoffs, import_marks, lineage, listing, signals, undone};
 use super::time::convert_to_ms;
 use super::{Status, WorkflowInfo, events};
 use crate::{JournalPage, WorkflowPage};
@@ -109,6 +111,8 @@ impl<'a> KeyedRequest<'a> {
 pub struct SessionWorkflows<'a> {
     pub runtime: &'a Arc<Runtime>,
     pub target: BoundSession<'a>,
+    /// That of the request, which its writes record.
+    pub token_name: Option<&'a Arc<str>>,
 }
 
 impl SessionWorkflows<'_> {
@@ -155,7 +159,8 @@ impl SessionWorkflows<'_> {
         validation: Result<()>,
         mut wait_timeout: Duration,
     ) -> Result<WorkflowInfo> {
-        let request = Arc::new(StartRequest::new(id, name, input, idempotency_key, validation)?);
+        let request =
+            Arc::new(StartRequest::new(id, name, input, idempotency_key, self.token_name.cloned(), validation)?);
         let session = self.runtime.engine.open_or_create_session(self.target).await?;
         // The reply to a start that does not wait must not depend on the speed of the workflow's code.
         if !wait_timeout.is_zero() {
@@ -169,7 +174,7 @@ impl SessionWorkflows<'_> {
         let write = self.write(&session, |step, tasks| {
             let (key, is_new) = request.insert_workflow(step, session.id(), tasks)?;
             if is_new {
-                step.append_journal("workflow_start", id)?;
+                request.append_journal(step)?;
             }
             is_inserted.store(is_new, Ordering::Relaxed);
             let is_own = is_new || lifecycle::is_started_by(step.get_engine_connection(), key, request.key_hash)?;
@@ -193,6 +198,19 @@ impl SessionWorkflows<'_> {
         });
         let workflow = read.await?.wait().await??;
         self.wait_for_workflow(&session, workflow, wait_timeout).await
+    }
+
+    pub async fn get_workflow_with_input(&self, id: &str, wait_timeout: Duration) -> Result<WorkflowInfo> {
+        if !wait_timeout.is_zero() {
+            self.get_workflow(id, wait_timeout).await?;
+        }
+        let session = self.open_session().await?;
+        let read = session.read(|step| {
+            let key = find_workflow(step.get_engine_connection(), id)?.key;
+            let input = Some(listing::read_input(step.get_engine_connection(), key)?);
+            Ok(WorkflowInfo { input, ..listing::read_workflow(step, key)? })
+        });
+        read.await?.wait().await?
     }
 
     /// Returns the workflow once it has finished or paused, or as it is after `timeout`.
@@ -245,6 +263,16 @@ impl SessionWorkflows<'_> {
                 first_index,
                 limit,
             )
+        });
+        read.await?.wait().await?
+    }
+
+    pub async fn list_children(&self, id: &str, options: &ChildListOptions) -> Result<ChildPage> {
+        let (first_index, limit) = PageRange { cursor: &options.cursor, limit: options.limit }.parse()?;
+        let session = self.open_session().await?;
+        let read = session.read(|step| {
+            let db = step.get_engine_connection();
+            lineage::list_children(db, &find_workflow(db, id)?, options.awaited, first_index, limit)
         });
         read.await?.wait().await?
     }
@@ -369,6 +397,37 @@ impl SessionWorkflows<'_> {
         workflow.map_err(|error| error.with_outcome(Outcome::Unknown))
     }
 
+    /// Makes the next attempt of each `run` step that is in its backoff, once for each `idempotency_key`.
+    pub async fn retry_workflow_now(
+        &self,
+        id: &str,
+        idempotency_key: &str,
+        wait_timeout: Duration,
+    ) -> Result<WorkflowInfo> {
+        let request =
+            KeyedRequest::new(id, "workflow_retry_now", hash_request(&[id], r#""retry_now""#)?, idempotency_key);
+        let session = self.open_for_request(request).await?;
+        let write = self.write_once(&session, request, |step, row, tasks| {
+            step.remove_size_limit();
+            let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
+            let reason = match row.status {
+                Status::Running | Status::Waiting if backoffs::end_backoffs(db, row, now_ms)? => {
+                    tasks.extend(row.wake(db, now_ms)?);
+                    return Ok(());
+                }
+                Status::Running | Status::Waiting => {
+                    "its attempt may have begun already, or the step may belong to a workflow that it has called".into()
+                }
+                Status::Failed => "it has failed; use retry".into(),
+                Status::Paused => "it is paused; use resume".into(),
+                status => format!("it is {status}"),
+            };
+            Err(Error::invalid_request(format!("workflow {id:?} has no step in a backoff: {reason}")))
+        });
+        let workflow = self.wait_for_workflow(&session, write.await?, wait_timeout).await;
+        workflow.map_err(|error| error.with_outcome(Outcome::Unknown))
+    }
+
     /// Commits `body` unless a copy of `request` has been answered. A key is recorded even if `body` changes nothing, since
     /// a copy may arrive after the workflow has been retried, or after its id has been used again. `body` must not change
     /// anything before it fails with `invalid_request` or `workflow_ended`.
@@ -380,6 +439,7 @@ impl SessionWorkflows<'_> {
     ) -> Result<(i64, WorkflowInfo)> {
         let refusals = session.workflows().refusals.get().expect("open_for_request has read the refusals");
         let is_refused = request.compute_identity_hash().is_some_and(|hash| refusals.contains(&hash));
+        let build_kind = |name| StepKind::new(name, self.token_name.map(|token_name| &**token_name));
         let write = self.write(session, |step, tasks| {
             let is_applied = request.check_repeat(step)?;
             let row = find_workflow(step.get_engine_connection(), request.workflow_id);
@@ -392,7 +452,7 @@ impl SessionWorkflows<'_> {
             };
             let error = match row.and_then(|row| body(step, &row, tasks).map(|()| row.key)) {
                 Ok(key) => {
-                    step.append_keyed_journal(request.kind, request.idempotency_key, request.hash, &[])?;
+                    step.append_keyed_journal(build_kind(request.kind), request.idempotency_key, request.hash, &[])?;
                     return Ok(Ok(key));
                 }
                 Err(error) => error,
@@ -407,7 +467,7 @@ impl SessionWorkflows<'_> {
             let refusal = serde_json::json!([error.code, error.detail]).to_string();
             step.remove_size_limit();
             step.append_keyed_journal(
-                signals::REFUSAL_JOURNAL_KIND,
+                build_kind(signals::REFUSAL_JOURNAL_KIND),
                 refusal_key,
                 request.get_refusal_hash(),
                 refusal.as_bytes(),

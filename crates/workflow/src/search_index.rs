@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::requests::check_journal_version;
 use crate::tables::{self, listing};
-use crate::{PageRange, Status, Wait, WorkflowInfo, WorkflowPage, convert_to_timestamp};
+use crate::{PageRange, Status, Wait, WaitKind, WorkflowInfo, WorkflowPage, convert_to_timestamp};
 
 /// With more workflows of one kind than this, a session matches every search for that kind.
 const MAX_SCANNED_COUNT: usize = 256;
@@ -30,7 +30,8 @@ struct Row {
     name: String,
     status: Status,
     error: Option<String>,
-    waiting_for: Vec<Wait>,
+    /// The fields of each `Wait`, whose own encoding omits an absent one.
+    waiting_for: Vec<(WaitKind, String, Option<String>)>,
     is_cancel_requested: bool,
     created_at_ms: u64,
     wake_at_ms: Option<u64>,
@@ -51,7 +52,7 @@ impl Row {
             name,
             status,
             error,
-            waiting_for,
+            waiting_for: waiting_for.into_iter().map(|Wait { kind, name, session }| (kind, name, session)).collect(),
             is_cancel_requested,
             created_at_ms,
             wake_at_ms,
@@ -67,13 +68,20 @@ impl Row {
             status: self.status,
             output: None,
             error: self.error,
-            waiting_for: self.waiting_for,
+            waiting_for: self
+                .waiting_for
+                .into_iter()
+                .map(|(kind, name, session)| Wait { kind, name, session })
+                .collect(),
             is_cancel_requested: self.is_cancel_requested,
             created_at: convert_to_timestamp(self.created_at_ms),
             wake_at: self.wake_at_ms.map(convert_to_timestamp),
             journal_version: self.journal_version,
             warning: self.warning,
             is_started: None,
+            parent: None,
+            token_name: None,
+            input: None,
         }
     }
 

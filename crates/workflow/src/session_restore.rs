@@ -1,10 +1,11 @@
 //! The step that restores a session to one of its past states. See journal/session-restore.md.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use quirelog_api::session::RestoreReply;
 use quirelog_engine::error::{Error, ErrorCode, Result};
-use quirelog_engine::journal::{copy_undone_entries, has_expired_entries};
+use quirelog_engine::journal::{StepKind, copy_undone_entries, has_expired_entries};
 use quirelog_engine::session::{ReplacedState, Session, Step};
 use quirelog_format::{Lsn, SessionUid};
 use quirelog_protocol::shard::ShardSequence;
@@ -21,6 +22,7 @@ const MAX_NAMED_LOSS_COUNT: usize = 10;
 
 pub struct RestoreRequest {
     pub idempotency_key: String,
+    pub token_name: Option<Arc<str>>,
     pub hash: u64,
     /// The shard's sequence at the start of the client's call, if the client has sent it.
     pub client_sequence: Option<ShardSequence>,
@@ -94,7 +96,8 @@ impl RestoreRequest {
             is_held,
         };
         let json = serde_json::to_vec(&reply).expect("a reply serializes to JSON");
-        step.append_keyed_journal(JOURNAL_KIND, key, self.hash, &json).map(|()| reply)
+        step.append_keyed_journal(StepKind::new(JOURNAL_KIND, self.token_name.as_deref()), key, self.hash, &json)
+            .map(|()| reply)
     }
 
     fn check_losses(&self, Losses { signal_lsns, retried_callee_ids }: &Losses) -> Result<()> {

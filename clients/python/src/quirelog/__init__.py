@@ -13,8 +13,11 @@ from .values import (
     SqlValue,
     Statement,
     Workflow,
+    WorkflowChild,
+    WorkflowParent,
     WorkflowSignal,
     WorkflowStart,
+    WorkflowTreeNode,
 )
 from .workflow.context import Context
 from .workflow.definition import WorkflowDefinition
@@ -45,8 +48,11 @@ __all__ = [
     "Transaction",
     "Workflow",
     "WorkflowCancelledError",
+    "WorkflowChild",
     "WorkflowDefinition",
     "WorkflowError",
+    "WorkflowParent",
     "WorkflowSignal",
     "WorkflowStart",
+    "WorkflowTreeNode",
 ]

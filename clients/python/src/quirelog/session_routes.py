@@ -17,10 +17,14 @@ from .values import (
     SessionVersion,
     Statement,
     Workflow,
+    WorkflowChild,
     WorkflowSignal,
     WorkflowStart,
+    WorkflowTreeNode,
     decode_reply,
     decode_workflow,
+    decode_workflow_child,
+    decode_workflow_tree,
     encode_batch_fields,
     encode_statement,
     encode_workflow_input,
@@ -241,10 +245,29 @@ class SessionRoutes:
         return Operation("PUT", path, self._decode_workflow, body, generate_key(), wait_s=wait_s)
 
     @declare_operation
-    def get_workflow(self, workflow_id: str, wait_s: float = 0) -> Operation[Workflow]:
+    def get_workflow(self, workflow_id: str, wait_s: float = 0, *, include_input: bool = False) -> Operation[Workflow]:
         """Returns the workflow once it has finished, or as it is after `wait_s`."""
         path = f"{self._build_workflow_path(workflow_id)}?wait_ms={round(wait_s * 1000)}"
+        path += "&include_input=true" if include_input else ""
         return Operation("GET", path, self._decode_workflow, wait_s=wait_s)
+
+    @declare_operation
+    def get_workflow_tree(
+        self, workflow_id: str, *, awaited: bool = False, limit: int = 100
+    ) -> Operation[list[WorkflowTreeNode]]:
+        """Returns the workflow and its descendants in all sessions, each followed by its own descendants.
+
+        `limit` is the most nodes, up to 1,000. Awaited children are chosen first, and with `awaited` no others are.
+        """
+        query = urlencode({"awaited": json.dumps(awaited), "limit": limit})
+        path = f"{self._build_workflow_path(workflow_id)}/tree?{query}"
+        return Operation("GET", path, decode_workflow_tree, is_long_running=True)
+
+    @declare_listing
+    def list_workflow_children(self, workflow_id: str, *, awaited: bool = False) -> Listing[WorkflowChild]:
+        """Yields the workflows that its current run has started, or with `awaited` the calls that have no reply yet."""
+        path = f"{self._build_workflow_path(workflow_id)}/children"
+        return Listing(path, "children", decode_workflow_child, {"awaited": json.dumps(awaited)})
 
     @declare_listing
     def list_workflows(
@@ -281,6 +304,11 @@ class SessionRoutes:
     def retry_workflow(self, workflow_id: str) -> Operation[Workflow]:
         """Continues a failed workflow from the step that failed."""
         return self._build_workflow_action(workflow_id, "retry")
+
+    @declare_operation
+    def retry_workflow_now(self, workflow_id: str) -> Operation[Workflow]:
+        """Makes the next attempt of each `run` step that is in its backoff. It is refused if there is none."""
+        return self._build_workflow_action(workflow_id, "retry_now")
 
     def _build_workflow_path(self, workflow_id: str) -> str:
         return f"{self._path}/workflows/{encode_id(workflow_id)}"

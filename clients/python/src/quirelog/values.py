@@ -98,6 +98,13 @@ class Reply:
 
 
 @dataclass(frozen=True)
+class WorkflowParent:
+    session: str
+    id: str | None = None
+    """None if a release up to 0.3.0 made the call."""
+
+
+@dataclass(frozen=True)
 class Workflow:
     id: str
     name: str
@@ -109,6 +116,44 @@ class Workflow:
     """Only from `start_workflow`: whether that call started it."""
     journal_version: int | None = None
     warning: str | None = None
+    parent: WorkflowParent | None = None
+    """The workflow that started it with `send` or `call`. Listings leave it out."""
+    token_name: str | None = None
+    """The name of the token whose request started it. Listings leave it out."""
+    input: Any = None
+    """That of its current run. Only from `get_workflow` with `include_input`."""
+
+
+@dataclass(frozen=True)
+class WorkflowChild:
+    """A workflow that another has started, as the parent's session knows it."""
+
+    index: int
+    """That of its entry in the parent's journal."""
+    kind: Literal["call", "send"]
+    session: str | None
+    """None if a release up to 0.3.0 started it, unless it is awaited."""
+    id: str
+    name: str
+    is_awaited: bool | None
+    """Whether it is a call of an unfinished parent whose reply has not arrived. None if that was not recorded."""
+
+
+@dataclass(frozen=True)
+class WorkflowTreeNode:
+    depth: int
+    """0 for the root, which has no `kind` and no `is_awaited`."""
+    session: str | None
+    id: str
+    name: str
+    kind: Literal["call", "send"] | None
+    is_awaited: bool | None
+    workflow: Workflow | None
+    """Its state, without input and output. None if there is a `read_error`."""
+    read_error: str | None
+    """Why the workflow could not be read, such as a session that the token excludes."""
+    has_more_children: bool
+    """Whether the limits of the tree may have left out some of its children."""
 
 
 def parse_payload(response: Response, uses_decimals: bool) -> Any:
@@ -232,6 +277,7 @@ def decode_reply(response: Response) -> Reply:
 
 
 def decode_workflow(body: dict[str, Any]) -> Workflow:
+    parent = body.get("parent")
     return Workflow(
         body["id"],
         body["name"],
@@ -242,4 +288,28 @@ def decode_workflow(body: dict[str, Any]) -> Workflow:
         body.get("is_started"),
         body.get("journal_version"),
         body.get("warning"),
+        parent and WorkflowParent(parent["session"], parent.get("id")),
+        body.get("token_name"),
+        body.get("input"),
     )
+
+
+def decode_workflow_child(body: dict[str, Any]) -> WorkflowChild:
+    return WorkflowChild(body["index"], body["kind"], body["session"], body["id"], body["name"], body["is_awaited"])
+
+
+def decode_workflow_tree(response: Response) -> list[WorkflowTreeNode]:
+    return [
+        WorkflowTreeNode(
+            node["depth"],
+            node["session"],
+            node["id"],
+            node["name"],
+            node["kind"],
+            node["is_awaited"],
+            node["workflow"] and decode_workflow(node["workflow"]),
+            node["read_error"],
+            node["has_more_children"],
+        )
+        for node in response.parse_json()["nodes"]
+    ]

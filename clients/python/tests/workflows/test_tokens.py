@@ -71,7 +71,8 @@ async def run_workflow(cluster: SecureCluster, name: str, prefix: str, token: st
 
 
 def test_worker_runs_the_workflows_of_its_token(cluster: SecureCluster) -> None:
-    assert asyncio.run(run_workflow(cluster, "post_invoice", "eu/", cluster.token)).output == 1_000_000
+    workflow = asyncio.run(run_workflow(cluster, "post_invoice", "eu/", cluster.token))
+    assert (workflow.output, workflow.token_name) == (1_000_000, "billing")
 
 
 @pytest.mark.parametrize(

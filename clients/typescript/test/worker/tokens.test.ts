@@ -61,6 +61,7 @@ test("a worker runs what its token allows, and stops when that is refused or rev
   const session = new Client(url, { token, caFile }).getSession("eu/acme");
   await session.startWorkflow("w", "count");
   assert.equal((await session.getWorkflow("w", { waitMs: 120_000 })).output, 0);
+  assert.equal((await session.getWorkflow("w")).tokenName, "eu");
 
   await assert.rejects(app.startWorker(url, { ...options, token: "wrong" }), /unauthenticated/);
   app.workflow("other", () => {});

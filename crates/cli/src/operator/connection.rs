@@ -70,19 +70,31 @@ impl Connection {
         field: &str,
         limit: ListLimit,
     ) -> anyhow::Result<Vec<Box<RawValue>>> {
-        self.fetch_readable_items(request, field, limit, |error| Err(error.into())).await
+        self.fetch_items_from(request, field, String::new(), limit).await
     }
 
-    /// As `fetch_items`. `handle_error` gets each error after which the listing can continue.
+    /// As `fetch_items`, from the percent-encoded `cursor`.
+    pub async fn fetch_items_from(
+        &self,
+        request: Request,
+        field: &str,
+        cursor: String,
+        limit: ListLimit,
+    ) -> anyhow::Result<Vec<Box<RawValue>>> {
+        self.fetch_readable_items(request, field, cursor, limit, |error| Err(error.into())).await
+    }
+
+    /// As `fetch_items_from`. `handle_error` gets each error after which the listing can continue.
     pub async fn fetch_readable_items(
         &self,
         request: Request,
         field: &str,
+        mut cursor: String,
         limit: ListLimit,
         mut handle_error: impl FnMut(quirelog_client::Error) -> anyhow::Result<()>,
     ) -> anyhow::Result<Vec<Box<RawValue>>> {
         let (limit, separator) = (limit.limit.get(), if request.path.contains('?') { '&' } else { '?' });
-        let (mut items, mut cursor) = (Vec::new(), String::new());
+        let mut items = Vec::new();
         while items.len() < limit {
             let page_size = MAX_PAGE_SIZE.min(limit - items.len());
             let path = format!("{}{separator}limit={page_size}&cursor={cursor}", request.path);

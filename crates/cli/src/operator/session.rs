@@ -23,6 +23,7 @@ use super::output::{format_items, format_object, run_with_spinner, start_progres
 
 const UPLOAD_CHUNK_BYTES: usize = 1 << 20;
 const LIST_FIELDS: &[&str] = &["id", "owner", "lsn", "size_bytes", "hot_bytes", "bulk_bytes"];
+const JOURNAL_FIELDS: &[&str] = &["lsn", "committed_at", "kind", "token_name", "key", "name"];
 const STATUS_FIELDS: &[&str] = &[
     "id",
     "owner",
@@ -54,6 +55,15 @@ pub enum SessionCommand {
     },
     /// Show a session's owner, size and tier layout
     Status { session: String },
+    /// Show a session's committed steps, oldest first, with the tokens that requested them
+    Journal {
+        session: String,
+        /// Only the steps after this LSN
+        #[arg(long, value_name = "LSN", default_value = "0")]
+        after: u64,
+        #[command(flatten)]
+        limit: ListLimit,
+    },
     /// Create a session from a SQLite file
     Import {
         session: String,
@@ -130,6 +140,13 @@ pub async fn run_command(command: SessionCommand, connection: &Connection) -> an
     let Connection { client, output } = connection;
     let print_lsn = |text: String, lsn: u64| output.print_message(&json!({"lsn": lsn}), format!("{text} at LSN {lsn}"));
     match command {
+        SessionCommand::Journal { session, after, limit } => {
+            let request = client.session(session).build_request(Method::GET, "/journal")?;
+            output.print_items(
+                &connection.fetch_items_from(request, "entries", after.to_string(), limit).await?,
+                JOURNAL_FIELDS,
+            )
+        }
         SessionCommand::List { prefix, workflows, limit } => {
             let filter = workflows.map(|filter| format!("&workflows={filter}")).unwrap_or_default();
             let path = format!("/v1/sessions?prefix={}{filter}", encode_path_segment(&prefix.unwrap_or_default()));

@@ -1,12 +1,13 @@
 //! `quirelog workflow`.
 
 mod bulk;
+mod tree;
 
 use std::time::Duration;
 
 use anyhow::Context;
 use bulk::{Action, Filter};
-use quirelog_client::{Client, Method, Request, encode_path_segment};
+use quirelog_client::{Client, Method, Request, TreeOptions, encode_path_segment};
 use quirelog_process::{parse_duration, read_text_file};
 use serde_json::value::{RawValue, to_raw_value};
 
@@ -15,10 +16,12 @@ use super::output::{RawObject, run_with_spinner};
 
 const STATUS_FIELDS: &[&str] =
     &["id", "name", "status", "created_at", "waiting_for", "wake_at", "output", "error", "warning"];
+const LINEAGE_FIELDS: &[&str] = &["parent", "token_name", "input"];
+const CHILD_FIELDS: &[&str] = &["index", "kind", "session", "id", "name", "is_awaited"];
 const LIST_FIELDS: &[&str] = &["id", "name", "status", "created_at", "waiting_for", "wake_at", "error", "warning"];
 const SEARCH_FIELDS: &[&str] = &["session", "id", "name", "status", "waiting_for", "wake_at", "error", "warning"];
 const STATUSES: [&str; 6] = ["running", "waiting", "paused", "completed", "failed", "cancelled"];
-const JOURNAL_FIELDS: &[&str] = &["index", "name", "kind", "committed_at", "output", "error"];
+const JOURNAL_FIELDS: &[&str] = &["index", "name", "kind", "session", "committed_at", "output", "error"];
 
 #[derive(clap::Args)]
 pub struct WorkflowReference {
@@ -68,12 +71,33 @@ pub enum WorkflowCommand {
         #[command(flatten)]
         limit: ListLimit,
     },
-    /// Show a workflow's status and output
+    /// Show a workflow's status, output and input, and what started it
     Status {
         #[command(flatten)]
         workflow: WorkflowReference,
         #[command(flatten)]
         wait: WaitOption,
+    },
+    /// Show a workflow and its descendants in all sessions, with what each waits for
+    Tree {
+        #[command(flatten)]
+        workflow: WorkflowReference,
+        /// Follow only the calls whose reply has not arrived
+        #[arg(long)]
+        awaited: bool,
+        /// Most workflows to print, up to 1000. Awaited ones are chosen first
+        #[arg(long, value_name = "COUNT", default_value = "100")]
+        limit: u32,
+    },
+    /// List the workflows that a workflow has started
+    Children {
+        #[command(flatten)]
+        workflow: WorkflowReference,
+        /// Only the calls whose reply has not arrived
+        #[arg(long)]
+        awaited: bool,
+        #[command(flatten)]
+        limit: ListLimit,
     },
     /// Show a workflow's committed steps
     Journal {
@@ -111,6 +135,13 @@ pub enum WorkflowCommand {
         #[command(flatten)]
         wait: WaitOption,
     },
+    /// Make the next attempt of each step that is in its backoff
+    RetryNow {
+        #[command(flatten)]
+        workflow: WorkflowReference,
+        #[command(flatten)]
+        wait: WaitOption,
+    },
     /// Retry every failed workflow that matches
     RetryAll(Filter),
     /// Resume every paused workflow that matches
@@ -130,7 +161,17 @@ pub enum WorkflowCommand {
 pub async fn run_command(command: WorkflowCommand, connection: &Connection) -> anyhow::Result<()> {
     let Connection { client, output } = connection;
     let is_cancel = matches!(command, WorkflowCommand::Cancel { .. });
+    let is_status = matches!(command, WorkflowCommand::Status { .. });
     let request = match command {
+        WorkflowCommand::Tree { workflow, awaited, limit } => {
+            let options = TreeOptions { awaited, limit: Some(limit) };
+            let request = client.session(workflow.session).build_tree_request(&workflow.id, options)?;
+            return tree::print_tree(connection, request).await;
+        }
+        WorkflowCommand::Children { workflow, awaited, limit } => {
+            let request = workflow.build_request(client, Method::GET, &format!("/children?awaited={awaited}"))?;
+            return output.print_items(&connection.fetch_items(request, "children", limit).await?, CHILD_FIELDS);
+        }
         WorkflowCommand::List { session, status, journal_version, limit } => {
             let status = status.map(|status| format!("status={status}"));
             let parameters =
@@ -143,7 +184,7 @@ pub async fn run_command(command: WorkflowCommand, connection: &Connection) -> a
         WorkflowCommand::Search { status, filter, limit } => {
             let request = filter.with_status(status).build_request();
             let mut errors = Vec::new();
-            let search = connection.fetch_readable_items(request, "workflows", limit, |error| {
+            let search = connection.fetch_readable_items(request, "workflows", String::new(), limit, |error| {
                 errors.push(error.to_string());
                 Ok(())
             });
@@ -168,7 +209,9 @@ pub async fn run_command(command: WorkflowCommand, connection: &Connection) -> a
             let body = RawObject::from([("name".into(), to_raw_value(&name)?), ("input".into(), input)]);
             wait.apply_to(workflow.build_request(client, Method::PUT, "")?).with_raw_body(to_raw_value(&body)?)
         }
-        WorkflowCommand::Status { workflow, wait } => wait.apply_to(workflow.build_request(client, Method::GET, "")?),
+        WorkflowCommand::Status { workflow, wait } => {
+            wait.apply_to(workflow.build_request(client, Method::GET, "?include_input=true")?)
+        }
         WorkflowCommand::Signal { workflow, name, payload, key } => {
             let request =
                 workflow.build_request(client, Method::POST, &format!("/signals/{}", encode_path_segment(&name)))?;
@@ -181,9 +224,12 @@ pub async fn run_command(command: WorkflowCommand, connection: &Connection) -> a
         WorkflowCommand::Retry { workflow, wait } => {
             wait.apply_to(workflow.build_request(client, Method::POST, "/retry")?)
         }
+        WorkflowCommand::RetryNow { workflow, wait } => {
+            wait.apply_to(workflow.build_request(client, Method::POST, "/retry_now")?)
+        }
     };
     let workflow = run_with_spinner("waiting for the workflow", client.call::<RawObject>(request)).await?;
-    output.print_object(&workflow, STATUS_FIELDS)?;
+    output.print_object(&workflow, &[STATUS_FIELDS, if is_status { LINEAGE_FIELDS } else { &[] }].concat())?;
     if workflow.get("is_started").is_some_and(|is_started| is_started.get() == "false") {
         eprintln!("nothing was started, because the workflow above has this id; to run it again, choose another id");
     }
@@ -202,7 +248,11 @@ impl WorkflowReference {
 impl WaitOption {
     fn apply_to(self, request: Request) -> Request {
         let Some(wait) = self.wait else { return request };
-        Request { path: format!("{}?wait_ms={}", request.path, wait.as_millis()), ..request.without_timeout() }
+        let separator = if request.path.contains('?') { '&' } else { '?' };
+        Request {
+            path: format!("{}{separator}wait_ms={}", request.path, wait.as_millis()),
+            ..request.without_timeout()
+        }
     }
 }
 

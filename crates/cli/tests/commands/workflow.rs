@@ -130,3 +130,26 @@ async fn imported_sessions_are_held_until_their_release() {
     assert_eq!(cli.expect_json(&["workflow", "status", "target", "held", "--wait", "1m"])["status"], "completed");
     assert_eq!(cli.expect_text(&["sql", "target", "SELECT count(*) FROM item"]), "count(*)\n1");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn workflow_shows_its_input_its_tree_and_its_entry_in_the_session_journal() {
+    let (_cluster, cli) = start_cluster(1).await;
+    let script = json!({"steps": [{"signal": "approval"}]});
+    cli.expect_text(&["sql", "books", "CREATE TABLE items(n)"]);
+    cli.expect_text(&["workflow", "start", "books", "w", "sql_script", &script.to_string(), "--wait", "10ms"]);
+    assert_eq!(cli.expect_json(&["workflow", "status", "books", "w", "--wait", "10ms"])["input"], script);
+    let is_waiting =
+        async || (cli.expect_json(&["workflow", "status", "books", "w"])["status"] == "waiting").then_some(());
+    quirelog_testkit::wait_until("the workflow waits", is_waiting).await;
+    let tree = cli.expect_text(&["workflow", "tree", "books", "w", "--awaited"]);
+    assert_eq!(
+        tree,
+        "WORKFLOW SESSION ID RELATION STATUS DETAIL\nsql_script books w - waiting waits for signal approval"
+    );
+    assert_eq!(cli.expect_json(&["workflow", "children", "books", "w"]), json!([]));
+    cli.expect_error(&["workflow", "tree", "books", "w", "--limit", "1001"], "limit must be 1 to 1000");
+    cli.expect_error(&["workflow", "retry-now", "books", "w"], "no step in a backoff");
+    let journal = cli.expect_json(&["session", "journal", "books", "--after", "1"]);
+    let kinds = Vec::from_iter(journal.as_array().unwrap().iter().map(|entry| &entry["kind"]));
+    assert_eq!(kinds, ["workflow_start", "workflow_refusal"]);
+}

@@ -4,7 +4,7 @@
 use quirelog_format::Lsn;
 use rusqlite::{Connection, OptionalExtension};
 
-use super::{IdempotencyRecord, Journal, NewEntry, find_earliest_time_ms, has_commit_times, has_schema};
+use super::{IdempotencyRecord, Journal, NewEntry, StepKind, find_earliest_time_ms, has_commit_times, has_schema};
 use crate::error::{Error, ErrorCode, Result};
 
 /// `find_keyed_row` tests for it.
@@ -33,7 +33,7 @@ pub fn copy_undone_entries(
             Option<i64>,
             Option<Vec<u8>>,
         ) = row?;
-        if !kind.starts_with(KIND_PREFIX) && !lasting_kinds.contains(&kind.as_str()) {
+        if !kind.starts_with(KIND_PREFIX) && !lasting_kinds.contains(&StepKind::decode(&kind).name) {
             kind.insert_str(0, KIND_PREFIX);
             (reply, undone_count) = (None, undone_count + 1);
         }
@@ -42,7 +42,7 @@ pub fn copy_undone_entries(
             lsn,
             committed_at_ms: committed_at_ms as u64,
             earliest_ms: if has_earliest_times { find_earliest_time_ms(replaced, lsn)? } else { None },
-            kind: &kind,
+            kind: StepKind::decode(&kind),
             name: &name,
             record: request_hash.map(|hash| IdempotencyRecord { request_hash: hash as u64, reply: &reply }),
         };

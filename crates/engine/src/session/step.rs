@@ -10,7 +10,7 @@ use rusqlite::Connection;
 use super::{RunHistory, SessionExecutor};
 use crate::clock::ClockReading;
 use crate::error::{Error, Result};
-use crate::journal::{IdempotencyRecord, KeyedStep, NewEntry, has_commit_times};
+use crate::journal::{IdempotencyRecord, KeyedStep, NewEntry, StepKind, has_commit_times};
 use crate::sql::{Statement, execute_statements};
 
 /// In a `read`, every write fails.
@@ -149,13 +149,19 @@ impl<'a> Step<'a> {
     }
 
     /// Adds this step to the session's journal, at most once per step.
-    pub fn append_journal(&mut self, kind: &str, name: &str) -> Result<()> {
-        self.append_entry(kind, name, None)
+    pub fn append_journal<'k>(&mut self, kind: impl Into<StepKind<'k>>, name: &str) -> Result<()> {
+        self.append_entry(kind.into(), name, None)
     }
 
     /// Adds this step to the session's journal under `key`, which `find_keyed_step` did not find.
-    pub fn append_keyed_journal(&mut self, kind: &str, key: &str, request_hash: u64, reply: &[u8]) -> Result<()> {
-        self.append_entry(kind, key, Some(IdempotencyRecord { request_hash, reply }))
+    pub fn append_keyed_journal<'k>(
+        &mut self,
+        kind: impl Into<StepKind<'k>>,
+        key: &str,
+        request_hash: u64,
+        reply: &[u8],
+    ) -> Result<()> {
+        self.append_entry(kind.into(), key, Some(IdempotencyRecord { request_hash, reply }))
     }
 
     pub fn summary(&self) -> WorkflowSummary {
@@ -178,7 +184,7 @@ impl<'a> Step<'a> {
         Ok(self.read_database_size_bytes()? <= limit_bytes.max(self.initial_size_bytes))
     }
 
-    fn append_entry(&mut self, kind: &str, name: &str, record: Option<IdempotencyRecord<'_>>) -> Result<()> {
+    fn append_entry(&mut self, kind: StepKind<'_>, name: &str, record: Option<IdempotencyRecord<'_>>) -> Result<()> {
         assert!(!std::mem::replace(&mut self.is_journaled, true), "a step is journaled once");
         let (time, retention) = (self.read_time(), self.executor.resources.limits.retention);
         let commit_time = self.executor.resources.clock.read_commit_time();

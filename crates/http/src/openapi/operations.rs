@@ -16,9 +16,10 @@ use quirelog_api::sql::{MigrationOptions, StatementList, StepReply};
 use quirelog_api::transaction::{InteractiveReply, InteractiveRequest};
 use quirelog_api::worker::WorkerList;
 use quirelog_api::workflow::{
-    CancelOptions, JournalPage, NewWorkflow, SearchOptions, SearchPage, WaitOptions, WorkflowInfo, WorkflowListOptions,
-    WorkflowPage,
+    CancelOptions, GetWorkflowOptions, JournalPage, NewWorkflow, SearchOptions, SearchPage, WaitOptions, WorkflowInfo,
+    WorkflowListOptions, WorkflowPage,
 };
+use quirelog_api::workflow_tree::{ChildListOptions, ChildPage, TreeOptions, WorkflowTree};
 use quirelog_api::{EmptyReply, PageOptions};
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::Value;
@@ -127,7 +128,11 @@ pub fn get_operation(route: Route) -> Option<Operation> {
         Route::StartWorkflow => define_operation::<WorkflowInfo>("Start a workflow, once per id").with_key()
             .with_body::<NewWorkflow>().with_query::<WaitOptions>(),
         Route::GetWorkflow => define_operation::<WorkflowInfo>("Get a workflow")
-            .with_query::<WaitOptions>(),
+            .with_query::<GetWorkflowOptions>(),
+        Route::ListWorkflowChildren => define_operation::<ChildPage>("List the workflows that a workflow has started")
+            .with_query::<ChildListOptions>(),
+        Route::GetWorkflowTree => define_operation::<WorkflowTree>("Get a workflow and its descendants, across sessions")
+            .with_query::<TreeOptions>(),
         Route::ListWorkflowJournal => define_operation::<JournalPage>("List a workflow's steps")
             .with_query::<PageOptions>(),
         Route::SignalWorkflow => define_operation::<WorkflowInfo>("Send a signal")
@@ -136,6 +141,8 @@ pub fn get_operation(route: Route) -> Option<Operation> {
             .with_query::<CancelOptions>(),
         Route::ResumeWorkflow => define_operation::<WorkflowInfo>("Resume a paused workflow").with_key(),
         Route::RetryWorkflow => define_operation::<WorkflowInfo>("Continue a failed workflow from the step that failed")
+            .with_key().with_query::<WaitOptions>(),
+        Route::RetryWorkflowNow => define_operation::<WorkflowInfo>("End the backoffs of a workflow's `run` steps")
             .with_key().with_query::<WaitOptions>(),
         Route::SearchWorkflows => define_operation::<SearchPage>("Find workflows across sessions")
             .with_query::<SearchOptions>(),

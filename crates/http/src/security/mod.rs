@@ -72,7 +72,13 @@ impl Security {
         };
         let grant = match &self.tokens {
             Some(tokens) if access != Access::Public => authenticate_request(tokens, parts)?,
-            _ => Grant::Client { scope: Scope::Admin, prefix: String::new(), token_id: 0, worker_scope: None },
+            _ => Grant::Client {
+                scope: Scope::Admin,
+                prefix: String::new(),
+                token_id: 0,
+                token_name: None,
+                worker_scope: None,
+            },
         };
         let route = route?;
         match access {

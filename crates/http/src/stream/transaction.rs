@@ -159,8 +159,9 @@ mod tests {
 
     #[test]
     fn request_that_may_need_an_error_is_declined() {
-        let create_grant =
-            |scope, prefix: &str| Some(Grant::Client { scope, prefix: prefix.into(), token_id: 1, worker_scope: None });
+        let create_grant = |scope, prefix: &str| {
+            Some(Grant::Client { scope, prefix: prefix.into(), token_id: 1, token_name: None, worker_scope: None })
+        };
         assert!(scan_text(MESSAGE, usize::MAX, create_grant(Scope::Write, "a")).is_some());
         for grant in [None, create_grant(Scope::Read, "a"), create_grant(Scope::Write, "b")] {
             assert!(scan_text(MESSAGE, usize::MAX, grant).is_none());

@@ -151,11 +151,19 @@ impl TestEngine {
         .await
     }
 
+    /// Ends the backoffs of a workflow's `run` steps.
+    pub async fn retry_workflow_now(&mut self, session: &str, id: &str) -> Result<WorkflowInfo> {
+        self.call_service(session, async |service, context| {
+            service.retry_workflow_now(context, id, &NO_WAIT).await?.into_value()
+        })
+        .await
+    }
+
     /// Runs until idle, and returns the workflow's state.
     pub async fn get_workflow(&mut self, session: &str, id: &str) -> Result<WorkflowInfo> {
         self.run_until_idle().await?;
         self.call_service(session, async |service, context| {
-            service.get_workflow(context, id, &NO_WAIT).await?.into_value()
+            service.get_workflow(context, id, &Default::default()).await?.into_value()
         })
         .await
     }

@@ -63,5 +63,6 @@ mod workers;
 mod workflow_actions;
 mod workflow_limits;
 mod workflow_search;
+mod workflow_tree;
 mod workflows;
 mod write_routes;

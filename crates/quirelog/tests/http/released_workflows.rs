@@ -385,3 +385,18 @@ async fn write_workflow_fixture() {
     std::fs::create_dir_all(path.parent().unwrap()).unwrap();
     std::fs::write(path, export_session(&api, SESSION).await).unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn released_workflow_leaves_its_backoffs_on_request_with_its_recorded_keys() {
+    let cluster = start_cluster(create_app).await;
+    let (api, file) = (cluster.api(0), std::fs::read(get_fixture_path()).unwrap().into());
+    // The recorded backoffs may have ended by now.
+    let sql = "UPDATE _quirelog_workflow_journal SET error = json_replace(error, '$.retry_at_ms', 1 << 45) WHERE kind = 'run'";
+    restore_session(&api, SESSION, edit_file(&file, sql)).await;
+    let mut workflow = api.post(&format_path("/narrow/retry_now?wait_ms=50000"), Value::Null).await.expect_ok();
+    assert_eq!(workflow["status"], "completed", "{workflow}");
+    assert_eq!(
+        list_recorded_receipts(&api, "narrow").await,
+        serde_json::from_value(workflow["output"].take()).unwrap()
+    );
+}

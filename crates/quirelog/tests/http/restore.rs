@@ -293,6 +293,9 @@ async fn undelivered_call_in_the_tables_of_the_first_release_completes() {
         ALTER TABLE _quirelog_workflows DROP COLUMN restarted_at_ms;
         ALTER TABLE _quirelog_workflow_journal DROP COLUMN branch;
         ALTER TABLE _quirelog_workflow_journal DROP COLUMN argument_hash;
+        ALTER TABLE _quirelog_workflows DROP COLUMN token_name;
+        ALTER TABLE _quirelog_workflows DROP COLUMN parent;
+        ALTER TABLE _quirelog_workflow_journal DROP COLUMN target;
         UPDATE _quirelog_workflow_state SET version = 1; \
         UPDATE _quirelog_workflow_outbox SET message = json_remove(message, '$.start.binding', '$.start.caller.is_tracked')",
     )

@@ -20,6 +20,7 @@ use tokio::net::{TcpListener, TcpStream};
 use crate::harness::{HttpReply, wait_until};
 use crate::stream::{RawStream, add_handshake_headers, build_request};
 use crate::workers::{ScriptedWorker, build_hello, start_send};
+use crate::workflow_tree;
 
 const SELECT: &str = r#"{"statements": [{"sql": "SELECT 1"}]}"#;
 const CREATE: &str = r#"{"statements": [{"sql": "CREATE TABLE IF NOT EXISTS items(value)"}]}"#;
@@ -48,6 +49,9 @@ const SESSION_ROUTES: &[Route] = &[
     ("GET", "/workflows", "", Scope::Read, 200),
     ("GET", "/workflows/w", "", Scope::Read, 200),
     ("GET", "/workflows/w/journal", "", Scope::Read, 200),
+    ("GET", "/workflows/w/children", "", Scope::Read, 200),
+    ("GET", "/workflows/w/tree", "", Scope::Read, 200),
+    ("POST", "/workflows/w/retry_now", "", Scope::Write, 400),
     ("POST", "/workflows/w/signals/query", "1", Scope::Write, 200),
     ("POST", "/%77orkflows/w/resume", "", Scope::Write, 200),
     ("POST", "/workflows/w/retry", "", Scope::Write, 400),
@@ -131,6 +135,10 @@ pub async fn send_request(request: RequestBuilder) -> HttpReply {
 
 impl SecureCluster {
     async fn start() -> Self {
+        Self::start_app(App::new).await
+    }
+
+    async fn start_app(create_app: fn() -> App) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let (tls, token_path) = (create_certificates(&directory), directory.path().join("tokens.toml"));
         let create = |scope, prefix| create_token(&token_path, &format!("{scope:?}{prefix}"), scope, prefix).unwrap();
@@ -145,7 +153,10 @@ impl SecureCluster {
             let config = EngineConfig { name, url, peer_tls: tls.load_client_config().unwrap(), ..Default::default() };
             let security = Security::load(&tls, Some(&token_path)).unwrap();
             let mut server = Server::listen(listener, &config.limits, security).unwrap();
-            server.join_cluster(App::new(), store.clone(), bulk.clone(), Arc::new(SystemClock), config).await.unwrap();
+            server
+                .join_cluster(create_app(), store.clone(), bulk.clone(), Arc::new(SystemClock), config)
+                .await
+                .unwrap();
             servers.push(server);
         }
         let (client, admin_token) = (build_client(&tls, None), tokens[2].0.clone());
@@ -501,4 +512,109 @@ async fn libsql_statements_need_the_scope_of_their_operations() {
         assert_eq!(read_result["error"]["code"].as_str(), is_write.then_some("FORBIDDEN"), "{sql}");
         assert_eq!(send(&cluster.tokens[1].1, sql).await.json()["results"][0]["type"], "ok", "{sql}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn steps_and_workflows_record_the_name_of_their_first_token() {
+    const NAME: &str = "büro: 100%";
+    let cluster = SecureCluster::start().await;
+    cluster.create_session(BOOKS).await;
+    let token = create_token(&cluster.token_path, NAME, Scope::Write, "acme/").unwrap();
+    for node_index in 0..2 {
+        let build_request = || cluster.build_request(node_index, "GET", BOOKS, "").bearer_auth(&token);
+        wait_until(async || send_request(build_request()).await.status == 200).await;
+    }
+    let batch = r#"{"statements": [], "workflows": {"start": [{"id": "batch", "name": "sql_script", "input": {"steps": []}}]}}"#;
+    let interactive = r#"{"statements": [{"sql": "INSERT INTO items VALUES (1)"}], "end": "commit"}"#;
+    let requests = [
+        ("POST", "/transactions", batch),
+        ("POST", "/transactions/interactive", interactive),
+        ("PUT", "/workflows/short?wait_ms=30000", r#"{"name": "sql_script", "input": {"steps": []}}"#),
+        ("PUT", "/workflows/long", START),
+        ("POST", "/workflows/long/signals/other", ""),
+    ];
+    // `server-1` forwards the first request, and the owner gets its repeat under another token.
+    for (method, path, body) in requests {
+        let mut replies = Vec::new();
+        for (node_index, token) in [(1, &token), (0, &cluster.admin_token)] {
+            let request = cluster.build_request(node_index, method, &format!("{BOOKS}{path}"), body);
+            let reply = send_request(request.bearer_auth(token).header("Idempotency-Key", path)).await.expect_ok();
+            replies.push(["lsn", "commit", "is_started", "token_name"].map(|field| reply[field].clone()));
+        }
+        assert_eq!(replies[0], replies[1], "{path}");
+    }
+    let get =
+        async |path: &str| cluster.send(&cluster.admin_token, "GET", &format!("{BOOKS}{path}"), "").await.expect_ok();
+    let journal = get("/journal").await;
+    let entries =
+        journal["entries"].as_array().unwrap().iter().map(|entry| json!([entry["kind"], entry["token_name"]]));
+    let expected_entries = json!([
+        ["transaction", "Admin"],
+        ["transaction", NAME],
+        ["transaction", NAME],
+        ["workflow_start", NAME],
+        ["workflow_start", NAME],
+        ["workflow_signal", NAME]
+    ]);
+    assert_eq!(entries.collect::<Value>(), expected_entries);
+    for id in ["batch", "short", "long"] {
+        assert_eq!(get(&format!("/workflows/{id}")).await["token_name"], NAME, "{id}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tree_shows_a_token_nothing_of_the_sessions_that_it_excludes() {
+    let cluster = SecureCluster::start_app(workflow_tree::create_app).await;
+    let start = json!({"name": "close_group", "input": [["acme/eu", 1], ["other/eu", 1], ["other/deleted", 0]]});
+    let (path, prefixed_token) = (format!("{BOOKS}/workflows/w"), &cluster.tokens[0].1);
+    cluster.send(&cluster.admin_token, "PUT", &path, &start.to_string()).await.expect_ok();
+    let fetch_nodes =
+        async |token: &str| cluster.send(token, "GET", &format!("{path}/tree"), "").await.expect_ok()["nodes"].take();
+    wait_until(async || {
+        let nodes = fetch_nodes(&cluster.admin_token).await;
+        [1, 2].map(|index| nodes[index]["workflow"]["error"] == "the bank is down") == [true; 2]
+            && nodes[3]["is_awaited"] == false
+    })
+    .await;
+    let nodes = fetch_nodes(prefixed_token).await;
+    assert_eq!(nodes[1]["workflow"]["error"], "the bank is down");
+    for (index, session) in [(2, "other/eu"), (3, "other/deleted")] {
+        let read_error = format!(r#"the token is limited to the session prefix "acme/", which excludes "{session}""#);
+        assert_eq!((&nodes[index]["workflow"], &nodes[index]["read_error"]), (&Value::Null, &json!(read_error)));
+    }
+    cluster.send(&cluster.admin_token, "DELETE", "/v1/sessions/other%2Fdeleted", "").await.expect_ok();
+    assert_eq!(fetch_nodes(prefixed_token).await[3], nodes[3]);
+    // The parent's token does not reach the sessions of its children.
+    assert_eq!((&nodes[0]["workflow"]["token_name"], nodes[1]["workflow"].get("token_name")), (&json!("Admin"), None));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_recognizes_the_signals_of_a_token_and_keeps_its_name() {
+    async fn collect(context: quirelog::Context, run_number: u32) -> quirelog::Result<()> {
+        context.wait_for_signal::<()>("item").await?;
+        context.continue_as_new(&(run_number + 1)).await
+    }
+    let cluster = SecureCluster::start_app(|| App::new().workflow("collect", collect)).await;
+    let (admin_token, writer_token) = (&cluster.admin_token, &cluster.tokens[1].1);
+    cluster.send(admin_token, "PUT", "/v1/cluster/backup", r#"{"retention_ms": 3600000}"#).await.expect_ok();
+    let get = async |path: &str| cluster.send(admin_token, "GET", path, "").await.expect_ok();
+    wait_until(async || get("/v1/cluster").await["backup"]["state"] == "on").await;
+    cluster.create_session(BOOKS).await;
+    let (path, lsn) = (format!("{BOOKS}/workflows/w"), get(BOOKS).await["lsn"].take());
+    cluster.send(writer_token, "PUT", &path, r#"{"name": "collect", "input": 0}"#).await.expect_ok();
+    cluster.send(writer_token, "POST", &format!("{path}/signals/item"), "").await.expect_ok();
+    wait_until(async || get(&format!("{path}?include_input=true")).await["input"] == 1).await;
+
+    let restore =
+        async |body: Value| cluster.send(admin_token, "POST", &format!("{BOOKS}/restore"), &body.to_string()).await;
+    let refusal = restore(json!({"lsn": lsn})).await.expect_error(400, "invalid_request");
+    assert!(refusal["detail"].as_str().unwrap().contains("1 signals cannot be delivered again"), "{refusal}");
+    restore(json!({"lsn": lsn, "accept_unlisted": true})).await.expect_ok();
+    let journal = get(&format!("{BOOKS}/journal?cursor={lsn}")).await;
+    let entries =
+        journal["entries"].as_array().unwrap().iter().map(|entry| json!([entry["kind"], entry["token_name"]]));
+    let expected_entries =
+        json!([["undone_workflow_start", "Writeacme/"], ["workflow_signal", "Writeacme/"], ["restore", "Admin"]]);
+    assert_eq!(entries.collect::<Value>(), expected_entries);
+    assert_eq!(get(&path).await["token_name"], "Writeacme/");
 }

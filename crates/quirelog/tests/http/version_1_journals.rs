@@ -339,3 +339,23 @@ async fn write_version_1_fixtures() {
     std::fs::write(get_fixture_path(SESSION), export_session(&api, SESSION).await).unwrap();
     IS_SUPPLIER_LOCKED.store(false, Ordering::Relaxed);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stored_workflows_show_only_the_lineage_that_was_recorded() {
+    let cluster = start_cluster().await;
+    let api = cluster.api(0);
+    for session in [SUPPLIER, SESSION] {
+        let file = std::fs::read(get_fixture_path(session)).unwrap();
+        import_session(&api, session, "?engine_state=keep", file.into()).await.expect_ok();
+    }
+    let fetch_nodes =
+        async |id: &str| api.get(&format_path(SESSION, &format!("/{id}/tree"))).await.expect_ok()["nodes"].take();
+    let nodes = fetch_nodes("pending-call").await;
+    assert_eq!((&nodes[1]["session"], &nodes[1]["is_awaited"]), (&SUPPLIER.into(), &true.into()));
+    assert_eq!(nodes[1]["workflow"]["parent"], serde_json::json!({"session": SESSION}));
+    assert_eq!(["parent", "token_name"].map(|field| nodes[0]["workflow"].get(field)), [None; 2]);
+
+    let nodes = fetch_nodes("failed-call").await;
+    assert_eq!((&nodes[1]["name"], &nodes[1]["session"]), (&"post_credit".into(), &Value::Null));
+    assert!(nodes[1]["read_error"].as_str().unwrap().contains("did not record its session"));
+}

@@ -20,6 +20,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::harness::{Api, Cluster, OperatorCommand, build_statements, wait_until};
 use crate::stream::RawStream;
+use crate::workflow_tree::close_ledger;
 
 const SESSION_PATH: &str = "/v1/sessions/a";
 const WORKFLOW_PATH: &str = "/v1/sessions/a/workflows/w";
@@ -61,7 +62,11 @@ async fn list_write_routes() -> Vec<WriteRoute> {
 
 /// Server 0 owns the session `a`, which lacks the application's migration.
 async fn start_cluster() -> Cluster {
-    let create_app = || App::new().migration(1, Migration::from_sql("CREATE TABLE migrated(value)"));
+    let create_app = || {
+        App::new()
+            .migration(1, Migration::from_sql("CREATE TABLE migrated(value)"))
+            .workflow("close_ledger", close_ledger)
+    };
     let cluster = Cluster::start_app(2, create_app, |config| config.failover_timeout = Duration::ZERO).await;
     cluster.api(0).post("/v1/sessions/a/transactions?migrate=false", build_statements(&[CREATE])).await.expect_ok();
     cluster.move_session("a", 0).await;
@@ -142,6 +147,11 @@ async fn prepare_write(api: &Api, route: &WriteRoute) -> (String, Bytes) {
         "retry_workflow" => {
             let start = build_start(build_statements(&["INSERT INTO absent VALUES (1)"]));
             assert_eq!(put(api, &format!("{WORKFLOW_PATH}?wait_ms=30000"), start).await["status"], "failed");
+            Value::Null
+        }
+        "retry_workflow_now" => {
+            put(api, WORKFLOW_PATH, json!({"name": "close_ledger", "input": 10})).await;
+            wait_until(async || api.get(WORKFLOW_PATH).await.json()["waiting_for"][0]["kind"] == "retry").await;
             Value::Null
         }
         "release_snapshot" => {
@@ -476,7 +486,7 @@ async fn unbound_retry_of_a_start_does_not_recreate_a_deleted_session() {
 /// Returns the actions whose copy takes effect, if each was refused because `session` lacked the workflow.
 async fn list_effective_copies_of_refused_actions(session: &str, uses_stream: bool) -> Vec<&'static str> {
     let mut actions = Vec::new();
-    for action in ["signals/other", "cancel", "resume", "retry"] {
+    for action in ["signals/other", "cancel", "resume", "retry", "retry_now"] {
         let cluster = start_cluster().await;
         let (api, last_write) = (cluster.api(0), LastWrite::default());
         let url = start_recording_proxy(cluster.api(1), last_write.clone()).await;

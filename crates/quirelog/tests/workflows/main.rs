@@ -25,6 +25,7 @@ mod retry;
 mod retry_as_outage;
 mod retry_deadlines;
 mod retry_nesting;
+mod retry_now;
 mod routes;
 mod sent_signals;
 mod short_runs;

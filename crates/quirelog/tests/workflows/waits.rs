@@ -17,7 +17,7 @@ async fn wait_for_each_kind(context: Context, (): ()) -> quirelog::Result<()> {
 async fn list_waits(engine: &mut TestEngine, session: &str) -> Result<Vec<(WaitKind, String)>> {
     engine.run_until_idle().await?;
     let waits = engine.list_workflows(session, None).await?.into_iter().flat_map(|workflow| workflow.waiting_for);
-    Ok(waits.map(|Wait { kind, name }| (kind, name)).collect())
+    Ok(waits.map(|Wait { kind, name, .. }| (kind, name)).collect())
 }
 
 #[tokio::test]

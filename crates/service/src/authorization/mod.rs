@@ -39,7 +39,13 @@ pub enum Grant {
     /// Another node, or this process itself.
     Peer,
     /// `prefix` is the start of every session id that the client may use. `token_id` is part of the token's hash.
-    Client { scope: Scope, prefix: String, token_id: u64, worker_scope: Option<Arc<WorkerScope>> },
+    Client {
+        scope: Scope,
+        prefix: String,
+        token_id: u64,
+        token_name: Option<Arc<str>>,
+        worker_scope: Option<Arc<WorkerScope>>,
+    },
 }
 
 impl Grant {
@@ -112,6 +118,13 @@ impl Grant {
         match self {
             Self::Peer => 0,
             Self::Client { token_id, .. } => *token_id,
+        }
+    }
+
+    pub(crate) fn get_token_name(&self) -> Option<Arc<str>> {
+        match self {
+            Self::Peer => None,
+            Self::Client { token_name, .. } => token_name.clone(),
         }
     }
 

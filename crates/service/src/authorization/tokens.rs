@@ -95,6 +95,7 @@ impl TokenFile {
             scope: entry.scope,
             prefix: entry.prefix.clone(),
             token_id,
+            token_name: Some(entry.name.as_str().into()),
             worker_scope: (!entry.workflows.is_empty()).then(|| {
                 Arc::new(WorkerScope {
                     workflows: entry.workflows.clone(),
@@ -140,6 +141,7 @@ pub fn create_worker_token(
     prefix: &str,
     worker_scope: WorkerScope,
 ) -> anyhow::Result<String> {
+    quirelog_workflow::check_name("a token's name", name)?;
     let WorkerScope { workflows, target_prefixes } = worker_scope;
     let token = format!("{TOKEN_PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>()));
     let entry = Entry {

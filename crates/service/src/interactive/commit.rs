@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use quirelog_api::transaction::{InteractiveRequest, TransactionCommit};
 use quirelog_engine::error::{Error, Result};
+use quirelog_engine::journal::StepKind;
 use quirelog_engine::session::{Ending, Session, Step};
 use quirelog_engine::sql::{restore_results, shorten_results};
 use quirelog_format::Lsn;
@@ -76,7 +77,8 @@ impl SessionService {
             let reply = build_reply(&results, step.lsn());
             context.reply_memory.reserve_bytes(&self.engine, reply.len())?;
             writer.as_mut().map_or(Ok(()), |writer| writer.write_actions(step))?;
-            step.append_keyed_journal("transaction", key, REQUEST_HASH, &shorten_results(&reply))?;
+            let kind = StepKind::new("transaction", context.token_name.as_deref());
+            step.append_keyed_journal(kind, key, REQUEST_HASH, &shorten_results(&reply))?;
             Ok::<_, Error>((reply, true))
         };
         let (result, gate) =

@@ -247,7 +247,7 @@ fn apply_message(
 ) -> Result<Vec<Task>> {
     let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
     let task = match message {
-        Message::Start { workflow_id: id, name, input, caller, earlier_copies, .. } => {
+        Message::Start { workflow_id: id, name, input, caller, earlier_copies, parent, .. } => {
             let may_have_run = outbox::may_have_received(db, earlier_copies.as_ref())?;
             // The caller of a pruned workflow gets an unknown outcome.
             if lifecycle::find_by_id(db, id)?.is_some() || (may_have_run && caller.is_some()) {
@@ -257,8 +257,17 @@ fn apply_message(
             }
             let (sender, caller) =
                 (Some(batch.first_origin.as_ref().unwrap_or(&batch.origin).as_str()), caller.as_ref());
-            let workflow =
-                NewWorkflow { id, name, input, start_hash: MESSAGE_START_HASH, start_key_hash: None, sender, caller };
+            let workflow = NewWorkflow {
+                id,
+                name,
+                input,
+                start_hash: MESSAGE_START_HASH,
+                start_key_hash: None,
+                sender,
+                caller,
+                token_name: None,
+                parent: parent.as_ref(),
+            };
             if may_have_run {
                 lifecycle::insert_paused_workflow(db, &workflow, PRUNED_REPEAT_REASON, now_ms)?;
                 changes.paused_ids.push(id.clone());

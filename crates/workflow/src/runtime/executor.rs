@@ -7,6 +7,7 @@ mod reruns;
 mod transact;
 mod worker_transact;
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, LazyLock};
 
@@ -30,7 +31,7 @@ use crate::operations::{Exit, OperationId, Operations};
 use crate::run::Run;
 use crate::tables::calls::{self, CalleeRetry};
 use crate::tables::undone::{RepeatedMessages, UnrepeatedMessages};
-use crate::tables::{journal, ordering};
+use crate::tables::{backoffs, journal, ordering};
 use crate::time::convert_to_ms;
 use crate::work::{AttemptStage, Queue, Work};
 use crate::{Release, events};
@@ -436,6 +437,8 @@ impl Executor<'_> {
             || operations.has_queued(Queue::SignalCheck)
             || wake_at_ms.is_some_and(|deadline| deadline <= now_ms);
         let (is_cancellable, (waits, last_error)) = (operations.is_cancellable(), operations.describe_waits());
+        let has_backoffs = operations.list_queue(Queue::StartAttempt).any(|(due_ms, _)| due_ms > now_ms);
+        let mut ended_backoffs = BTreeSet::new();
         let write = self.writer.write(|transaction| {
             if let Some(entry) = transaction.take_cancellation(is_cancellable)? {
                 return Ok(Some(entry));
@@ -443,7 +446,10 @@ impl Executor<'_> {
             if let Some(entry) = self.inbox.take_awaited_row(transaction, &mut *self.run, now_ms)? {
                 return Ok(Some(entry));
             }
-            if has_attempts || is_busy {
+            if has_backoffs {
+                ended_backoffs = backoffs::take_notices(transaction.get_connection(), self.key)?;
+            }
+            if has_attempts || is_busy || !ended_backoffs.is_empty() {
                 transaction.mark_running()?;
             } else {
                 transaction.row.mark_waiting(
@@ -464,6 +470,10 @@ impl Executor<'_> {
             None => return Ok(STOP),
             Some(Some(entry)) => return Ok(self.deliver(entry)),
             Some(None) => (self.has_unread_events, self.has_unread_rows, self.is_synchronized) = (false, false, true),
+        }
+        if !ended_backoffs.is_empty() {
+            self.run.get_operations().end_backoffs(&ended_backoffs);
+            self.is_synchronized = false;
         }
         if starts_attempts {
             // The gate proves the epoch too: by the acceptance of the commit, or by a check if nothing was written.

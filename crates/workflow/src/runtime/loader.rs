@@ -107,12 +107,12 @@ pub async fn load_workflow(
         }
         let Some(mut run) = run.or_else(|| create_run(runtime, session, key, &mut stored.source, stored.order)) else {
             let reason = runtime.describe_missing_code(&stored.source.name);
-            let wait = Wait { kind: WaitKind::Code, name: stored.source.name };
+            let wait = Wait::new(WaitKind::Code, stored.source.name);
             return defer_workflow(session, key, &reason, wait).await.map(|()| None);
         };
         if let Err(error) = session.migrate(&runtime.registry.migrations).await? {
             let kind = if error.code == ErrorCode::MigrationFailed { WaitKind::Migration } else { WaitKind::Code };
-            let wait = Wait { kind, name: stored.source.name };
+            let wait = Wait::new(kind, stored.source.name);
             return defer_workflow(session, key, &error.detail, wait).await.map(|()| None);
         }
         if let Some(size_bytes) =

@@ -17,7 +17,7 @@ use crate::operations::{Operation, OperationId, Operations};
 use crate::run_identity::{RunIdentity, RunNumber};
 use crate::time::convert_to_timestamp;
 use crate::work::{Attempt, AttemptStage, Queue, Work};
-use crate::{Error, Schedule};
+use crate::{Error, Schedule, WorkflowParent};
 
 /// Bounds the concurrent lookups of a wide fan-out, and the time between a lookup and its message.
 const MAX_CHECKED_TARGET_COUNT: usize = 256;
@@ -151,6 +151,10 @@ impl<'a> Recorder<'a> {
         let binding = self.checked_targets.remove(&id).unwrap_or(Ok(Binding::Unresolved))?;
         let input = std::mem::take(&mut request.input);
         let workflow_id = self.message_seed.derive_callee_id(self.session.id(), step, &target, &input);
+        let parent = Some(WorkflowParent {
+            session: self.session.id().to_string(),
+            id: Some(self.identity.workflow_id.clone()),
+        });
         let message = Message::Start {
             workflow_id: workflow_id.clone(),
             name: step.name.to_string(),
@@ -158,6 +162,7 @@ impl<'a> Recorder<'a> {
             caller,
             binding,
             earlier_copies: None,
+            parent,
         };
         Ok((workflow_id, OutgoingMessage { target, message }))
     }

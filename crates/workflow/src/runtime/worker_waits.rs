@@ -20,7 +20,7 @@ pub fn describe_missing_worker(name: &str) -> String {
 }
 
 pub async fn defer_until_worker(runtime: &Arc<Runtime>, session: &Arc<Session>, key: i64, name: &str) -> Result<()> {
-    let (reason, wait) = (describe_missing_worker(name), Wait { kind: WaitKind::Worker, name: name.into() });
+    let (reason, wait) = (describe_missing_worker(name), Wait::new(WaitKind::Worker, name.into()));
     let write = session.write(|step| {
         step.remove_size_limit();
         let db = step.get_engine_connection();

@@ -17,7 +17,7 @@ use crate::entry::Entry;
 use crate::message::OutgoingMessage;
 use crate::tables::journal::{Journal, JournalVersion};
 use crate::tables::lifecycle::{self, Cancellation, WorkflowRow};
-use crate::tables::{self, journal, ordering, outbox, progress};
+use crate::tables::{self, journal, lineage, ordering, outbox, progress};
 
 const MAX_BUFFERED_ENTRY_COUNT: usize = 256;
 const MAX_BUFFERED_BYTES: usize = 1 << 20;
@@ -194,6 +194,8 @@ impl<'a> Writer<'a> {
             transaction.append_entry_at(entry, *time_ms)?;
             if let Some(outgoing) = outgoing {
                 outbox::enqueue_message(transaction.step, outgoing)?;
+                let index = transaction.entry_count - 1;
+                lineage::record_target(transaction.get_connection(), self.journal.key, index, &outgoing.target)?;
                 transaction.is_summary_stale = true;
             }
         }

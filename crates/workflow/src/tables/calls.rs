@@ -13,7 +13,6 @@ use quirelog_engine::session::Step;
 use quirelog_format::SessionId;
 use rusqlite::Connection;
 
-use super::schema::SchemaVersion;
 use super::{Json, Millis, execute, outbox, query_page, query_value, schema};
 use crate::message::{Binding, Caller, Message, OutgoingMessage, Signal};
 
@@ -97,7 +96,8 @@ fn insert_call(
 
 pub fn list_unsent_retries(db: &Connection, workflow_key: i64) -> Result<Vec<CalleeRetry>> {
     // No earlier release has such rows.
-    if schema::read_version(db)? != (SchemaVersion { has_calls_table: true, has_added_columns: true }) {
+    let version = schema::read_version(db)?;
+    if !(version.has_calls_table && version.has_added_columns) {
         return Ok(Vec::new());
     }
     let sql = "SELECT json_quote(target), callee_id, binding, deadline_ms FROM _quirelog_workflow_calls \
@@ -133,6 +133,17 @@ pub fn delete_call(db: &Connection, workflow_key: i64, callee_id: &str, created_
     let sql =
         "DELETE FROM _quirelog_workflow_calls WHERE key = ?1 AND callee_id = ?2 AND coalesce(created_at_ms = ?3, 1)";
     Ok(has_table(db)? && execute(db, sql, (workflow_key, callee_id, created_at_ms.map(Millis)))? > 0)
+}
+
+/// The target of the call, if it awaits a reply. The table must exist.
+pub(super) fn find_target(db: &Connection, workflow_key: i64, callee_id: &str) -> Result<Option<String>> {
+    let sql = "SELECT (SELECT target FROM _quirelog_workflow_calls WHERE key = ?1 AND callee_id = ?2)";
+    query_value(db, sql, (workflow_key, callee_id))
+}
+
+pub(super) fn has_calls(db: &Connection, workflow_key: i64) -> Result<bool> {
+    let sql = "SELECT EXISTS (SELECT 1 FROM _quirelog_workflow_calls WHERE key = ?1)";
+    Ok(has_table(db)? && query_value(db, sql, [workflow_key])?)
 }
 
 pub fn delete_all(db: &Connection, workflow_key: i64) -> Result<()> {

@@ -50,11 +50,13 @@ pub fn count_signals(db: &Connection, key: i64) -> Result<u32> {
     query_value(db, "SELECT count(*) FROM _quirelog_workflow_inbox WHERE key = ?1 AND name GLOB 'signal:*'", [key])
 }
 
-/// Deletes the rows that end with a run: the replies to calls that lost a race, and the messages that a restore has undone.
+/// Deletes the rows that end with a run: the replies to calls that lost a race, the messages that a restore has undone, and
+/// the notices of ended backoffs.
 pub fn delete_run_rows(db: &Connection, key: i64) -> Result<()> {
     for sql in [
         "DELETE FROM _quirelog_workflow_inbox WHERE key = ?1 AND name GLOB 'reply:*'",
         "DELETE FROM _quirelog_workflow_inbox WHERE key = ?1 AND name GLOB 'sent:*'",
+        "DELETE FROM _quirelog_workflow_inbox WHERE key = ?1 AND name = 'backoffs:'",
     ] {
         execute(db, sql, [key])?;
     }

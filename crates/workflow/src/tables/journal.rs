@@ -58,7 +58,10 @@ pub fn append_entry(db: &Connection, journal: Journal, index: u32, entry: &Entry
     }
     let branch = (!branch.is_root()).then(|| branch.as_str());
     let row = (position, kind, name, occurrence, time, error, output, branch, entry.argument_hash);
-    execute(db, "INSERT INTO _quirelog_workflow_journal VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9)", row).map(drop)
+    let sql = "INSERT INTO _quirelog_workflow_journal \
+        (position, kind, name, occurrence, committed_at_ms, error, output, branch, argument_hash) \
+        VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9)";
+    execute(db, sql, row).map(drop)
 }
 
 pub fn count_entries(db: &Connection, journal_key: i64) -> Result<u32> {

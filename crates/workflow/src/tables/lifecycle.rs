@@ -8,14 +8,14 @@ use rusqlite::{Connection, OptionalExtension, Params};
 use super::journal::{Journal, JournalVersion};
 use super::undone::{RepeatedMessages, UnrepeatedMessages};
 use super::{
-    Json, Millis, build_corruption_error, calls, deadlines, execute, import_marks, inbox, journal, outbox, progress,
-    query_page, query_value, schema,
+    Json, Millis, build_corruption_error, calls, deadlines, execute, import_marks, inbox, journal, lineage, outbox,
+    progress, query_page, query_value, schema,
 };
 use crate::entry::Outcome;
 use crate::message::{Caller, MAX_PAYLOAD_BYTES, Message, MessageSeed, OutgoingMessage};
 use crate::run_identity::{RunIdentity, RunNumber};
 use crate::runtime::Task;
-use crate::{Error, Release, Status, Wait};
+use crate::{Error, Release, Status, Wait, WorkflowParent};
 
 /// Expiry times are rounded up to this fraction of the retention period, so that one wake-up prunes many workflows.
 const EXPIRY_BUCKET_COUNT: u64 = 45;
@@ -55,6 +55,8 @@ pub struct NewWorkflow<'a> {
     pub start_key_hash: Option<i64>,
     pub sender: Option<&'a str>,
     pub caller: Option<&'a Caller>,
+    pub token_name: Option<&'a str>,
+    pub parent: Option<&'a WorkflowParent>,
 }
 
 pub struct Source {
@@ -270,7 +272,7 @@ fn insert_row(
     wake_at_ms: Option<u64>,
     output: Option<&str>,
 ) -> Result<i64> {
-    let NewWorkflow { id, name, input, start_hash, start_key_hash, sender, caller } = *workflow;
+    let NewWorkflow { id, name, input, start_hash, start_key_hash, sender, caller, token_name, parent } = *workflow;
     let (key, wake_at, caller) = (allocate_journal_key(db)?, wake_at_ms.map(Millis), caller.map(Json));
     let status = if output.is_some() { Status::Completed } else { Status::Running };
     let sql = "INSERT INTO _quirelog_workflows \
@@ -283,6 +285,7 @@ fn insert_row(
         (key, id, name, status, wake_at, sender, Millis(now_ms), start_hash, caller, start_key_hash, output),
     )?;
     execute(db, "INSERT INTO _quirelog_workflow_inputs VALUES (?1, ?2)", (key, input))?;
+    lineage::record_start(db, key, token_name, parent)?;
     Ok(key)
 }
 

@@ -6,7 +6,7 @@ use quirelog_engine::session::Step;
 use rusqlite::{Connection, Row};
 use serde_json::value::RawValue;
 
-use super::{Json, Millis, build_corruption_error, journal, lifecycle, ordering, query_page};
+use super::{Json, Millis, build_corruption_error, journal, lifecycle, lineage, ordering, query_page, query_value};
 use crate::time::convert_to_timestamp;
 use crate::{JournalEntry, Status, Wait, WaitKind, WorkflowInfo};
 use crate::{JournalPage, WorkflowPage};
@@ -31,11 +31,11 @@ fn convert_row(row: &Row<'_>, is_held: bool) -> rusqlite::Result<(WorkflowInfo, 
     let status: Status = row.get(2)?;
     let (wake_at, deferred_at): (Option<Millis>, Option<Millis>) = (row.get(6)?, row.get(10)?);
     let waiting_for = match status {
-        _ if is_held && status.is_active() => vec![Wait { kind: WaitKind::Release, name: row.get(1)? }],
-        Status::Running if wake_at.is_none() => vec![Wait { kind: WaitKind::Predecessor, name: row.get(1)? }],
+        _ if is_held && status.is_active() => vec![Wait::new(WaitKind::Release, row.get(1)?)],
+        Status::Running if wake_at.is_none() => vec![Wait::new(WaitKind::Predecessor, row.get(1)?)],
         // The column is only informative, so a value that does not decode must not fail the request.
         _ if let Ok(Json(waits)) = row.get(9) => waits,
-        _ if deferred_at.is_some() => vec![Wait { kind: WaitKind::Code, name: row.get(1)? }],
+        _ if deferred_at.is_some() => vec![Wait::new(WaitKind::Code, row.get(1)?)],
         _ => Vec::new(),
     };
     let wake_at = wake_at.filter(|time| status == Status::Waiting && time.0 != lifecycle::WORKER_WAKE_AT_MS);
@@ -53,6 +53,9 @@ fn convert_row(row: &Row<'_>, is_held: bool) -> rusqlite::Result<(WorkflowInfo, 
         journal_version: if version_1_key.is_some() { 1 } else { 2 },
         warning: None,
         is_started: None,
+        parent: None,
+        token_name: None,
+        input: None,
     };
     Ok((workflow, version_1_key))
 }
@@ -65,7 +68,13 @@ fn add_warning(db: &Connection, (workflow, version_1_key): (WorkflowInfo, Option
 pub fn read_workflow(step: &Step<'_>, key: i64) -> Result<WorkflowInfo> {
     let (db, is_held) = (step.get_engine_connection(), step.summary().is_held());
     let mut statement = db.prepare_cached(select_info!("CASE status WHEN 'completed' THEN output END", "key = ?2"))?;
-    add_warning(db, statement.query_row([journal::read_last_version_1_key(db)?, key], |row| convert_row(row, is_held))?)
+    let row = statement.query_row([journal::read_last_version_1_key(db)?, key], |row| convert_row(row, is_held))?;
+    let (token_name, parent) = lineage::read_start(db, key)?;
+    Ok(WorkflowInfo { token_name, parent, ..add_warning(db, row)? })
+}
+
+pub fn read_input(db: &Connection, key: i64) -> Result<Box<RawValue>> {
+    query_value(db, "SELECT input FROM _quirelog_workflow_inputs WHERE key = ?1", [key]).map(|Json(input)| input)
 }
 
 /// Lists the workflows that match `filter`, in the order in which they were started.
@@ -134,7 +143,10 @@ pub fn list_names(db: &Connection, is_completed: bool, limit: usize) -> Result<V
 
 pub fn list_journal(db: &Connection, journal_key: i64, first_index: u32, limit: u32) -> Result<JournalPage> {
     let mut entries = Vec::new();
-    for stored in journal::read_entries(db, journal::find_journal(db, journal_key)?, first_index, limit)? {
+    let stored_entries = journal::read_entries(db, journal::find_journal(db, journal_key)?, first_index, limit)?;
+    let next_index = first_index + stored_entries.len() as u32;
+    let mut targets = lineage::list_targets(db, journal_key, first_index..next_index)?;
+    for stored in stored_entries {
         let (output, error) = match stored.entry.outcome {
             Ok(json) => (Some(RawValue::from_string(json).map_err(build_corruption_error)?), None),
             Err(error) => (None, Some(error.to_string())),
@@ -149,9 +161,9 @@ pub fn list_journal(db: &Connection, journal_key: i64, first_index: u32, limit: 
             output,
             error,
             committed_at,
+            session: targets.remove(&stored.index),
         });
     }
-    let next_index = first_index + entries.len() as u32;
     let next_cursor = (next_index < journal::count_entries(db, journal_key)?).then(|| next_index.to_string());
     Ok(JournalPage { entries, next_cursor })
 }

@@ -4,6 +4,7 @@
 //! The shard's `WorkflowSummary` is derived from them: call `update_summary` in each transaction that changes a
 //! status, a wake time, the outbox or the calls.
 
+pub mod backoffs;
 pub mod calls;
 pub mod copies;
 pub mod deadlines;
@@ -12,6 +13,7 @@ pub mod import_marks;
 pub mod inbox;
 pub mod journal;
 pub mod lifecycle;
+pub mod lineage;
 pub mod listing;
 pub mod ordering;
 pub mod outbox;

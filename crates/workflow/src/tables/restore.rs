@@ -10,7 +10,7 @@ use serde::de::IgnoredAny;
 use super::schema::{self, SchemaVersion};
 use super::{Json, Millis, calls, copies, execute, holds, outbox, query_value, undone};
 use crate::message::{Binding, Caller, Message};
-use crate::{EntryKind, Status};
+use crate::{EntryKind, Status, WorkflowParent};
 
 pub const UNFINISHED_WORK_SQL: &str = "SELECT 1 FROM _quirelog_workflows \
     WHERE status != 'completed' AND status IN ('running', 'waiting', 'paused') \
@@ -58,7 +58,9 @@ const INVARIANTS: [(&str, &str); 6] = [
 pub fn list_schemas<'a>(find_definition: impl Fn(&str) -> Option<&'a str>) -> Vec<&'static str> {
     find_definition("_quirelog_workflows").map_or_else(Vec::new, |definition| {
         let has_calls_table = find_definition("_quirelog_workflow_calls").is_some();
-        let version = SchemaVersion { has_calls_table, has_added_columns: definition.contains("run_number") };
+        let (has_added_columns, has_lineage_columns) =
+            (definition.contains("run_number"), definition.contains("token_name"));
+        let version = SchemaVersion { has_calls_table, has_added_columns, has_lineage_columns };
         let mut schemas = schema::list_definitions(version);
         schemas.extend(find_definition(undone::TABLE_NAME).map(|_| undone::SCHEMA));
         schemas
@@ -143,8 +145,10 @@ fn check_columns(db: &Connection) -> Result<()> {
 
     let has_calls = has_calls_table(db)?;
     let has_added_columns = db.column_exists(None, "_quirelog_workflows", "run_number")?;
+    let has_lineage_columns = db.column_exists(None, "_quirelog_workflows", "token_name")?;
     let version: i64 = query_value(db, "SELECT version FROM _quirelog_workflow_state", [])?;
-    let expected_version = SchemaVersion { has_calls_table: has_calls, has_added_columns }.encode();
+    let expected_version =
+        SchemaVersion { has_calls_table: has_calls, has_added_columns, has_lineage_columns }.encode();
     if version != expected_version {
         return Err(Error::invalid_request(format!(
             "the workflow tables have version {version}, expected {expected_version}"
@@ -155,6 +159,10 @@ fn check_columns(db: &Connection) -> Result<()> {
         check!("start_key_hash, run_number FROM _quirelog_workflows", Option<i64>, Option<u32>);
         check!("key, restarted_at_ms FROM _quirelog_workflows", i64, Option<Millis>);
         check!("branch, argument_hash FROM _quirelog_workflow_journal", Option<String>, Option<i64>);
+    }
+    if has_lineage_columns {
+        check!("token_name, parent FROM _quirelog_workflows", Option<String>, Option<Json<WorkflowParent>>);
+        check!("position, target FROM _quirelog_workflow_journal", i64, Option<String>);
     }
     if has_added_columns && has_calls {
         check!("key, deadline_ms FROM _quirelog_workflow_calls", i64, Option<Millis>);

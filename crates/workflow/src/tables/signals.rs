@@ -113,8 +113,9 @@ impl AcceptedSignals {
     pub fn read_journal(db: &Connection, after_lsn: Lsn) -> Result<Self> {
         let mut lsns_by_hash = BTreeMap::<_, Vec<_>>::new();
         if db.table_exists(Some("main"), "_quirelog_journal")? {
-            let sql =
-                "SELECT lsn, request_hash, reply FROM _quirelog_journal WHERE lsn > ?1 AND kind = ?2 ORDER BY lsn";
+            // The name of a token may follow the kind.
+            let sql = "SELECT lsn, request_hash, reply FROM _quirelog_journal \
+                WHERE lsn > ?1 AND instr(kind, ?2) = 1 ORDER BY lsn";
             for row in db.prepare(sql)?.query_map((after_lsn.0 as i64, JOURNAL_KIND), |row| row.try_into())? {
                 let (lsn, request_hash, reply): (i64, i64, Vec<u8>) = row?;
                 let hash = reply.try_into().map_or(request_hash as u64, u64::from_le_bytes);

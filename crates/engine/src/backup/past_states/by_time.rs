@@ -318,7 +318,7 @@ mod tests {
         let (connection, journal) = (Connection::open_in_memory().unwrap(), Journal::default());
         for (lsn, offset_s) in (1..).map(Lsn).zip(offsets_s) {
             let committed_at_ms = TIME_MS.saturating_add_signed(offset_s * 1_000);
-            let entry = NewEntry { lsn, committed_at_ms, earliest_ms: None, kind: "", name: "", record: None };
+            let entry = NewEntry { lsn, committed_at_ms, earliest_ms: None, kind: "".into(), name: "", record: None };
             journal.append(&connection, &entry, 0, |_| false).unwrap();
         }
         read_neighbors(&connection, Lsn(0), TIME_MS, None).unwrap()

@@ -83,6 +83,10 @@ struct CompletedRun {
 type CommittedRun = (WorkflowInfo, Gated<()>);
 
 /// How the write of a run has ended, unless that is unknown.
+#[expect(
+    clippy::large_enum_variant,
+    reason = "the large variant is the usual one, and a box would cost it an allocation"
+)]
 enum Commit {
     Done(CommittedRun),
     RolledBack(Rollback),
@@ -234,7 +238,7 @@ impl ShortRun {
         for (index, entry) in (0..).zip(entries) {
             journal::append_entry(step.get_engine_connection(), journal, index, entry, *time_ms)?;
         }
-        step.append_journal("workflow_start", &request.id)?;
+        request.append_journal(step)?;
         Ok(WorkflowInfo {
             id: request.id.clone(),
             name: request.name.clone(),
@@ -248,6 +252,9 @@ impl ShortRun {
             journal_version: 2,
             warning: None,
             is_started: Some(true),
+            parent: None,
+            token_name: request.token_name.as_deref().map(Into::into),
+            input: None,
         })
     }
 }

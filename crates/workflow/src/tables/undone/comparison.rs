@@ -64,6 +64,10 @@ pub fn record_undone_workflows(
     replaced: &ReplacedState<'_>,
 ) -> Result<Losses> {
     schema::ensure_added_columns(restored)?;
+    // `copy_row` copies every column.
+    if schema::read_version(replaced.connection)?.has_lineage_columns {
+        schema::ensure_lineage_columns(restored)?;
+    }
     let last_key: i64 = query_value(restored, "SELECT last_key FROM _quirelog_workflow_state", [])?;
     outbox::adopt_keys(restored, replaced.connection)?;
     record_unacknowledged_messages(replaced.connection, restored)?;
