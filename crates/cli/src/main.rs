@@ -103,7 +103,9 @@ fn run_on_runtime(builder: &mut Builder, command: impl Future<Output = anyhow::R
     init_logging();
     report_exit(builder.enable_all().build().map_err(Into::into).and_then(|runtime| {
         let result = runtime.block_on(command);
-        runtime.shutdown_background();
+        // A shutdown without a wait detaches threads while they exit, which can crash in glibc: see
+        // journal/bug-crash-at-exit.md.
+        std::mem::forget(runtime);
         result
     }))
 }
