@@ -30,4 +30,8 @@ The hashes would suffice if the unrecorded entries were known to precede the req
 
 **Tests.** `lost_reply_is_retried_in_a_session_that_was_deleted_and_created_earlier`, for the Rust client and both Python clients.
 
-**Cost.** One write a second, and the first of each client, waits for one more round trip, or for up to 250 ms (1 s the first time) if its process is silent.
+**Cost.** One write a second, and the first of each client, waits for one more round trip, or for up to 250 ms (1 s the first time) for each silent process that it asks.
+
+**The fetch shared the write's fate.** It went to the write's own process, and a timeout counted as a refresh. So when that process was silent, a client that had not written since the delete kept its old sequence, and the write's copy
+got `session_deleted`: 9 of 9 calls in an independent check, 10 s after the delete. A failed fetch now goes to up to two other processes, or new connections. To retry it like any other read was rejected: a process that is slow but answers its probes
+would then delay the writes of all sessions. The test is `test_write_that_meets_a_silent_process_succeeds_in_a_session_that_was_created_again_earlier`.

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import time
+from contextlib import closing
 from pathlib import Path
 
 import httpx
@@ -133,17 +134,34 @@ def test_retry_does_not_run_after_a_delete(session: Session, proxy: Proxy, is_cr
     assert session.transact("SELECT 1").lsn == (2 if is_created_again else 1)
 
 
-def test_lost_reply_is_retried_in_a_session_that_was_created_again_earlier(
-    session: Session, proxy: Proxy, connect: Connect, servers: list[Server]
-) -> None:
-    url = build_session_url(proxy.target_url, session.id)
+def recreate_session_and_wait(server: Server, session_id: str) -> None:
+    """Returns once `server` knows a sequence from after the delete."""
+    url = build_session_url(server.url, session_id)
     recreate_session(url)
     status, deadline = httpx.get(url, timeout=60).json(), time.monotonic() + 60
     # Each process polls the sequence, and the uid is one of its values.
-    while httpx.get(f"{servers[0].url}/v1/slots").json()["sequences"][status["shard"]] < int(status["uid"], 16) % 2**48:
+    while httpx.get(f"{server.url}/v1/slots").json()["sequences"][status["shard"]] < int(status["uid"], 16) % 2**48:
         assert time.monotonic() < deadline
         time.sleep(0.05)
-    client = connect(proxy.url)
+
+
+def test_write_that_meets_a_silent_process_succeeds_in_a_session_that_was_created_again_earlier(
+    proxy: Proxy, connect: Connect, servers: list[Server], session_id: str
+) -> None:
+    connect(servers[1].url).get_session(session_id).transact("CREATE TABLE t (a)")
+    recreate_session_and_wait(servers[1], session_id)
+    proxy.is_silent = True
+    with closing(Proxy(servers[1].url)) as other_proxy:
+        # A new client asks its first URL for the sequences.
+        assert connect(proxy.url, other_proxy.url).get_session(session_id).transact(INSERT).lsn == 2
+        assert "0" not in {attempt.bound_sequence for attempt in proxy.attempts + other_proxy.attempts}
+
+
+def test_lost_reply_is_retried_in_a_session_that_was_created_again_earlier(
+    session: Session, proxy: Proxy, connect: Connect, servers: list[Server]
+) -> None:
+    recreate_session_and_wait(servers[0], session.id)
+    client, deadline = connect(proxy.url), time.monotonic() + 60
     # The client waits only briefly for the sequences, so on a loaded machine it may need another fetch.
     while not proxy.attempts or proxy.attempts[-1].bound_sequence == "0":
         assert time.monotonic() < deadline

@@ -93,6 +93,11 @@ export class Router {
     );
   }
 
+  /** Returns `failed` if no other endpoint is usable, as behind a load balancer. */
+  chooseOtherEndpoint(failed: Endpoint): Endpoint {
+    return this.#findUsableEndpoint(undefined, this.#turn++, failed) ?? failed;
+  }
+
   /** Throws `TransportError` for a response of another cluster. */
   recordResponse({ endpoint, slot }: Attempt, response: Response): void {
     if (!this.verifyResponse(endpoint, response)) {

@@ -12,6 +12,8 @@ const REFRESH_INTERVAL_MS = 1_000;
 // The first fetch also opens a connection.
 const FIRST_FETCH_TIMEOUT_MS = 1_000;
 const FETCH_TIMEOUT_MS = 250;
+// A process that fails a fetch may also lose the write's reply, so another one is asked.
+export const FETCH_ATTEMPT_COUNT = 3;
 // The known version omits the owners.
 const SEQUENCES_PATH = `/v1/slots?known_version=${2n ** 63n - 1n}`;
 const SESSION_CACHE_CAPACITY = 100_000;

@@ -11,7 +11,7 @@ import { QuirelogError } from "./errors.js";
 import { type Exchange, type Headers, type JsonObject, type Request, Response } from "./messages.js";
 import { appendQuery, convertFieldNames, encodeId, getField, type Listing, type Operation } from "./operations.js";
 import { isConfidential, Router } from "./router.js";
-import { Sequences } from "./sequences.js";
+import { FETCH_ATTEMPT_COUNT, Sequences } from "./sequences.js";
 import { computeSlot } from "./slots.js";
 import { StreamConnection, type WorkerHandler } from "./stream.js";
 import { ValueCodec } from "./values.js";
@@ -164,9 +164,15 @@ export class Transport {
   };
 
   async #fetchSequences(slot: number, path: string, timeoutMs: number): Promise<Response | undefined> {
-    const endpoint = this.#router.chooseEndpoint(slot);
-    const response = await this.#fetchPath(endpoint, path, timeoutMs, false);
-    return response && this.#router.verifyResponse(endpoint, response) ? response : undefined;
+    let endpoint = this.#router.chooseEndpoint(slot);
+    for (let attemptIndex = 0; attemptIndex < FETCH_ATTEMPT_COUNT; attemptIndex++) {
+      const response = await this.#fetchPath(endpoint, path, timeoutMs, false);
+      if (response && this.#router.verifyResponse(endpoint, response) && response.isSuccess) {
+        return response;
+      }
+      endpoint = this.#router.chooseOtherEndpoint(endpoint);
+    }
+    return undefined;
   }
 
   readonly #fetchPath = async (endpoint: Endpoint, path: string, timeoutMs: number, isBackground = true) => {

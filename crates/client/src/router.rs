@@ -17,7 +17,7 @@ use tokio::time::sleep;
 use crate::cluster_identity::ClusterIdentity;
 use crate::endpoint::{Endpoint, LATE_REPLY_DELAY, Origin};
 use crate::pools::Pools;
-use crate::shard_sequences::{SEQUENCES_PATH, ShardSequences};
+use crate::shard_sequences::{FETCH_ATTEMPT_COUNT, SEQUENCES_PATH, ShardSequences};
 use crate::{ClientOptions, Error, SlotMap};
 
 const SLOT_COUNT: usize = 16_384;
@@ -191,20 +191,41 @@ impl Router {
 
     async fn fetch_map(&self, source: &Endpoint) -> Option<SlotMap> {
         let path = format!("/v1/slots?known_version={}", self.table.read().map_version);
-        self.fetch_json(source, &path, MAP_FETCH_TIMEOUT).await
+        self.fetch_json(source, &path, MAP_FETCH_TIMEOUT, false).await
     }
 
     /// Returns a recent sequence of the shard of `session`, which it fetches from `source` if that is due.
-    pub async fn find_sequence(&self, source: &Endpoint, session: &str) -> u64 {
+    pub async fn find_sequence(&self, source: &Arc<Endpoint>, session: &str) -> u64 {
         if let Some(timeout) = self.sequences.start_fetch_if_due() {
-            let fetch = tokio::time::timeout(timeout, Box::pin(self.fetch_json(source, SEQUENCES_PATH, timeout)));
-            self.sequences.finish_fetch(fetch.await.ok().flatten());
+            self.sequences.finish_fetch(Box::pin(self.fetch_sequences(source.clone(), timeout)).await);
         }
         self.sequences.get_sequence(compute_slot(session))
     }
 
-    async fn fetch_json<T: DeserializeOwned>(&self, source: &Endpoint, path: &str, timeout: Duration) -> Option<T> {
-        let pool = if source.is_suspected() { self.pools.exclusive.clone() } else { source.get_shared_pool().await };
+    async fn fetch_sequences(&self, mut source: Arc<Endpoint>, timeout: Duration) -> Option<SlotMap> {
+        for attempt_index in 0..FETCH_ATTEMPT_COUNT {
+            let fetch = self.fetch_json(&source, SEQUENCES_PATH, timeout, attempt_index > 0);
+            if let Ok(Some(map)) = tokio::time::timeout(timeout, fetch).await {
+                return Some(map);
+            }
+            source = self.find_usable_endpoint(None, Some(&source)).unwrap_or(source);
+        }
+        None
+    }
+
+    /// A retry avoids the shared connection, which a load balancer may have tied to a silent process.
+    async fn fetch_json<T: DeserializeOwned>(
+        &self,
+        source: &Endpoint,
+        path: &str,
+        timeout: Duration,
+        is_retry: bool,
+    ) -> Option<T> {
+        let pool = if is_retry || source.is_suspected() {
+            self.pools.exclusive.clone()
+        } else {
+            source.get_shared_pool().await
+        };
         let response = self.add_headers(pool.get([&source.url, path].concat())).timeout(timeout).send().await.ok()?;
         self.verify_reply(source, &response).then_some(response)?.error_for_status().ok()?.json().await.ok()
     }

@@ -13,6 +13,8 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// The first fetch also opens a connection.
 const FIRST_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 const FETCH_TIMEOUT: Duration = Duration::from_millis(250);
+/// A process that fails a fetch may also lose the write's reply, so another one is asked.
+pub(crate) const FETCH_ATTEMPT_COUNT: usize = 3;
 
 /// The known version omits the owners.
 pub(crate) const SEQUENCES_PATH: &str = "/v1/slots?known_version=9223372036854775807";

@@ -2,7 +2,7 @@
 
 import ssl
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import Future
 from functools import partial
 from typing import TYPE_CHECKING
@@ -13,7 +13,7 @@ from .messages import Request, Response
 from .process import get_process_token
 from .retries import Call, RetryPolicy
 from .router import MAP_FETCH_TIMEOUT_S, BackgroundTasks, Router
-from .sequences import SEQUENCES_PATH, ShardSequences
+from .sequences import FETCH_ATTEMPT_COUNT, SEQUENCES_PATH, ShardSequences
 from .stream_policy import StreamPolicy
 from .values import parse_payload
 
@@ -66,8 +66,17 @@ class BaseTransport(BackgroundTasks, ABC):
             return None
         return self._cluster.add_header(Request("GET", SEQUENCES_PATH, timeout_s, self.policy.headers))
 
-    def _finish_sequence_fetch(self, source: Endpoint, response: Response | None) -> None:
-        self._sequences.finish_fetch(response if response and self._router.verify_response(source, response) else None)
+    def _iterate_sequence_sources(self, source: Endpoint) -> Iterator[Endpoint]:
+        """Yields an endpoint for each attempt. The caller stops iterating once `_accept_sequences` returns true."""
+        for _ in range(FETCH_ATTEMPT_COUNT):
+            yield source
+            source = self._router.choose_other_endpoint(source)
+        self._sequences.finish_fetch(None)
+
+    def _accept_sequences(self, source: Endpoint, response: Response) -> bool:
+        if is_accepted := self._router.verify_response(source, response) and response.is_success:
+            self._sequences.finish_fetch(response)
+        return is_accepted
 
     def _build_probe_request(self) -> Request:
         return self._cluster.add_header(Request("GET", "/healthz", PROBE_TIMEOUT_S, self.policy.headers))

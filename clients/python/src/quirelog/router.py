@@ -103,6 +103,10 @@ class Router:
         turn = next(self._turns)
         return self._find_usable_endpoint(session_id, turn) or rotate(self._given_endpoints, turn)[0]
 
+    def choose_other_endpoint(self, failed: Endpoint) -> Endpoint:
+        """Returns `failed` if no other endpoint is usable, as behind a load balancer."""
+        return self._find_usable_endpoint(None, next(self._turns), failed) or failed
+
     def record_response(self, attempt: Attempt, response: Response) -> None:
         """Raises `TransportError` for a response of another cluster."""
         source = attempt.endpoint

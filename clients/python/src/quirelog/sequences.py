@@ -16,6 +16,8 @@ REFRESH_INTERVAL_S = 1.0
 # The first fetch also opens a connection.
 FIRST_FETCH_TIMEOUT_S = 1.0
 FETCH_TIMEOUT_S = 0.25
+# A process that fails a fetch may also lose the write's reply, so another one is asked.
+FETCH_ATTEMPT_COUNT = 3
 # The known version omits the owners.
 SEQUENCES_PATH = f"/v1/slots?known_version={2**63 - 1}"
 

@@ -41,10 +41,10 @@ class Transport(BaseTransport):
                 call.handle_lookup_error(error)
         endpoint = self._router.choose_endpoint(session_id)
         if fetch_request := self._start_sequence_fetch_if_due(call):
-            try:
-                self._finish_sequence_fetch(endpoint, self._pool.send_request(endpoint.url, fetch_request))
-            except TransportError:
-                self._finish_sequence_fetch(endpoint, None)
+            for source in self._iterate_sequence_sources(endpoint):
+                with suppress(TransportError):
+                    if self._accept_sequences(source, self._pool.send_request(source.url, fetch_request)):
+                        break
         call.raise_sequence(self._sequences)
         # The first attempt that stalled can still succeed, so that a wrong suspicion does not restart a slow step.
         stalled_future: Future[Response] | None = None
