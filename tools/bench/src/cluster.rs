@@ -52,6 +52,9 @@ pub struct ClusterOptions {
     /// Turn the backup on, with this retention
     #[arg(long, value_name = "DURATION", value_parser = quirelog_process::parse_duration, conflicts_with = "urls")]
     pub backup_retention: Option<std::time::Duration>,
+    /// Use this S3 endpoint, as `quirelog dev` does, so that the bucket need not share the nodes' disk and cores
+    #[arg(long, value_name = "URL", conflicts_with = "urls")]
+    pub bulk_endpoint: Option<String>,
     /// Worker threads of each serving process
     #[arg(long, value_name = "COUNT", default_value_t = 5)]
     pub server_threads: u16,
@@ -104,6 +107,7 @@ impl BenchCluster {
             stores: Some(options.stores),
             shard_count: Some(options.shards),
             backup_retention: options.backup_retention,
+            bulk_endpoint: options.bulk_endpoint.clone(),
             server_arguments: options.server_arguments.clone(),
             store_arguments: options.store_arguments.clone(),
             wrapper: options.build_affinity_wrapper(),
