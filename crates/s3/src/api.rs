@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use s3s::dto::{self, ETag, StreamingBlob};
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 
-use crate::catalog::{Object, Record, is_counted_key};
+use crate::catalog::{Object, Record};
 use crate::faults::{Faults, sleep_ms};
 use crate::listing::list_objects;
 use crate::storage::{PendingFile, Storage};
@@ -86,7 +86,7 @@ impl Api {
     async fn delete_keys(&self, bucket: String, keys: Vec<String>) -> S3Result<()> {
         self.with_bucket(&bucket, |_| ())?;
         self.run_detached(self.faults.settings().mutation_delay_ms, move |storage| {
-            storage.request_stats.lock().delete_count += keys.iter().filter(|key| is_counted_key(key)).count() as u64;
+            keys.iter().for_each(|key| storage.counters.record_delete(key));
             storage.commit(keys.into_iter().map(|key| Record::Delete { bucket: bucket.clone(), key }))
         })
         .await
@@ -101,17 +101,12 @@ impl Api {
             writer = self.run_detached(0.0, move |_| writer.append_bytes(&chunk).map(|()| writer)).await?;
         }
         let file = writer.finish();
-        if is_counted_key(key) {
-            let mut stats = self.storage.request_stats.lock();
-            stats.put_count += 1;
-            stats.put_bytes += file.object.size_bytes;
-        }
+        self.storage.counters.record_put(key, file.object.size_bytes);
         Ok(file)
     }
 
     fn stream_range(&self, file: File, range: Range<u64>) -> StreamingBlob {
-        let is_corrupted = !range.is_empty() && rand::random_bool(self.faults.settings().corrupt_rate);
-        let corrupt_offset = is_corrupted.then(|| rand::random_range(range.clone()));
+        let bit_flip = self.faults.draw_bit_flip(range.clone());
         let (file, faults) = (Arc::new(file), self.faults.clone());
         let read_chunk = move |start: u64| {
             let (file, faults) = (file.clone(), faults.clone());
@@ -121,9 +116,7 @@ impl Api {
                 faults.wait_for_transfer(chunk.len()).await;
                 let read = move || file.read_exact_at(&mut chunk, start).map(|()| chunk);
                 let mut chunk = tokio::task::spawn_blocking(read).await??;
-                if let Some(offset) = corrupt_offset.filter(|offset| (start..end).contains(offset)) {
-                    chunk[(offset - start) as usize] ^= 1 << rand::random_range(0..8);
-                }
+                bit_flip.inspect(|bit_flip| bit_flip.apply(&mut chunk, start));
                 Ok::<_, io::Error>(Bytes::from(chunk))
             }
         };
@@ -224,12 +217,7 @@ impl S3 for Api {
         let (object, file) = opened_object.ok_or_else(|| s3_error!(NoSuchKey))?;
         let range = input.range.map_or(Ok(0..object.size_bytes), |range| range.check(object.size_bytes))?;
         let file = file.map_err(convert_io_error)?;
-        if is_counted_key(&input.key) {
-            *self.storage.get_bytes_by_key.lock().entry(input.key).or_default() += range.end - range.start;
-            let mut stats = self.storage.request_stats.lock();
-            stats.get_count += 1;
-            stats.get_bytes += range.end - range.start;
-        }
+        self.storage.counters.record_get(&input.key, range.end - range.start);
         respond(dto::GetObjectOutput {
             content_length: Some((range.end - range.start) as i64),
             content_range: input
@@ -262,7 +250,7 @@ impl S3 for Api {
         };
         let source = self.find_object(&bucket, &key)?;
         let file = self.run_detached(0.0, move |storage| storage.link_file(&source)).await?;
-        self.storage.request_stats.lock().copy_count += 1;
+        self.storage.counters.record_copy();
         let object = self.publish_object(input.bucket, input.key, file).await?;
         let result = dto::CopyObjectResult {
             e_tag: Some(format_etag(&object)),

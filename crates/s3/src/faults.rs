@@ -1,5 +1,6 @@
 //! Injected faults: the settings behind `PUT /_faults`, and the random decisions that they drive.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -66,6 +67,20 @@ pub async fn sleep_ms(duration_ms: f64) {
     }
 }
 
+#[derive(Clone, Copy)]
+pub struct BitFlip {
+    offset: u64,
+}
+
+impl BitFlip {
+    /// `chunk` starts at `chunk_offset` of the download.
+    pub fn apply(self, chunk: &mut [u8], chunk_offset: u64) {
+        if let Some(byte) = self.offset.checked_sub(chunk_offset).and_then(|index| chunk.get_mut(index as usize)) {
+            *byte ^= 1 << rand::random_range(0..8);
+        }
+    }
+}
+
 pub struct Faults {
     state: Mutex<(FaultSettings, Instant)>,
     settings_replaced: Notify,
@@ -83,6 +98,12 @@ impl Faults {
     pub fn replace_settings(&self, settings: FaultSettings) {
         *self.state.lock() = (settings, Instant::now());
         self.settings_replaced.notify_waiters();
+    }
+
+    /// Decides whether a download of `range` is corrupted, and at which offset.
+    pub fn draw_bit_flip(&self, range: Range<u64>) -> Option<BitFlip> {
+        let is_corrupted = !range.is_empty() && rand::random_bool(self.settings().corrupt_rate);
+        is_corrupted.then(|| BitFlip { offset: rand::random_range(range) })
     }
 
     /// Waits until the shared link has carried `size_bytes`, after every transfer that was queued earlier. New settings

@@ -1,4 +1,4 @@
-//! An S3 emulator for development and tests: the S3 API over a directory, with injected faults.
+//! An S3 emulator for development and tests: the S3 API over a directory or in front of another server, with injected faults.
 //!
 //! It checks no credentials, so it listens only on loopback unless told otherwise.
 
@@ -7,8 +7,10 @@ mod catalog;
 mod faults;
 mod listing;
 mod server;
+mod stats;
 mod storage;
+mod upstream;
 
 pub use faults::FaultSettings;
 pub use server::{S3Options, S3Server};
-pub use storage::Stats;
+pub use stats::Stats;

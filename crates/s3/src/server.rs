@@ -19,7 +19,9 @@ use tokio::net::TcpListener;
 use crate::api::Api;
 use crate::catalog::Record;
 use crate::faults::{FaultSettings, Faults};
-use crate::storage::{Stats, Storage};
+use crate::stats::{RequestCounters, Stats};
+use crate::storage::Storage;
+use crate::upstream::Upstream;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct S3Options {
@@ -35,6 +37,10 @@ pub struct S3Options {
     /// Listen beyond loopback, although anyone who can connect can read and delete every object
     #[arg(long)]
     pub allow_unauthenticated_network: bool,
+    /// For tests of another S3 server: forward requests to a new bucket there, with the credentials in AWS_ACCESS_KEY_ID and
+    /// AWS_SECRET_ACCESS_KEY, and only inject faults. The bucket is never deleted
+    #[arg(long, env = "QUIRELOG_S3_UPSTREAM", value_name = "URL")]
+    pub upstream: Option<String>,
 }
 
 /// A bound listener and an open directory.
@@ -43,9 +49,54 @@ pub struct S3Server {
     state: Arc<ServerState>,
 }
 
+enum Backend {
+    Directory { service: S3Service, storage: Arc<Storage> },
+    Upstream(Arc<Upstream>),
+}
+
+impl Backend {
+    async fn open(options: S3Options, counters: Arc<RequestCounters>, faults: Arc<Faults>) -> anyhow::Result<Self> {
+        if let Some(endpoint) = &options.upstream {
+            let upstream = Upstream::connect(endpoint, &options.data_dir, options.bucket, counters, faults).await;
+            return Ok(Self::Upstream(Arc::new(
+                upstream.with_context(|| format!("cannot use --upstream {endpoint}"))?,
+            )));
+        }
+        let storage = Storage::open(&options.data_dir, counters)
+            .with_context(|| format!("cannot open data directory {}", options.data_dir.display()))?;
+        storage.commit([Record::CreateBucket { bucket: options.bucket }])?;
+        let storage = Arc::new(storage);
+        Ok(Self::Directory { service: S3ServiceBuilder::new(Api::new(storage.clone(), faults)).build(), storage })
+    }
+
+    async fn get_stats(&self) -> Result<Stats, (StatusCode, String)> {
+        match self {
+            Self::Directory { storage, .. } => Ok(storage.get_stats()),
+            Self::Upstream(upstream) => upstream.get_stats().await.map_err(describe_upstream_error),
+        }
+    }
+
+    async fn handle_request(&self, request: Request) -> Response {
+        match self {
+            Self::Directory { service, .. } => match service.call(request.map(s3s::Body::http_body_unsync)).await {
+                Ok(response) => response.map(Body::new),
+                Err(_) => StatusCode::INTERNAL_SERVER_ERROR.into_response(),
+            },
+            Self::Upstream(upstream) => match upstream.clone().forward_request(request).await {
+                Ok(response) => response.unwrap_or_else(|| render_error(s3_error!(NoSuchBucket))),
+                Err(error) => describe_upstream_error(error).into_response(),
+            },
+        }
+    }
+}
+
+fn describe_upstream_error(error: anyhow::Error) -> (StatusCode, String) {
+    (StatusCode::BAD_GATEWAY, format!("{error:#}\n"))
+}
+
 struct ServerState {
-    service: S3Service,
-    storage: Arc<Storage>,
+    backend: Backend,
+    counters: Arc<RequestCounters>,
     faults: Arc<Faults>,
     is_loopback: bool,
 }
@@ -59,13 +110,10 @@ impl S3Server {
              on a private test network, pass --allow-unauthenticated-network",
             options.listen
         );
-        let storage = Storage::open(&options.data_dir)
-            .with_context(|| format!("cannot open data directory {}", options.data_dir.display()))?;
-        storage.commit([Record::CreateBucket { bucket: options.bucket }])?;
-        let listener = quirelog_process::bind_listener(options.listen)?;
-        let (storage, faults) = (Arc::new(storage), Arc::new(Faults::new()));
-        let service = S3ServiceBuilder::new(Api::new(storage.clone(), faults.clone())).build();
-        Ok(Self { listener, state: Arc::new(ServerState { service, storage, faults, is_loopback }) })
+        let (address, counters, faults) = (options.listen, Arc::<RequestCounters>::default(), Arc::new(Faults::new()));
+        let backend = Backend::open(options, counters.clone(), faults.clone()).await?;
+        let listener = quirelog_process::bind_listener(address)?;
+        Ok(Self { listener, state: Arc::new(ServerState { backend, counters, faults, is_loopback }) })
     }
 
     pub fn local_address(&self) -> std::io::Result<SocketAddr> {
@@ -122,18 +170,17 @@ async fn get_faults(State(state): State<Arc<ServerState>>) -> Json<FaultSettings
     Json(state.faults.settings())
 }
 
-async fn get_stats(State(state): State<Arc<ServerState>>) -> Json<Stats> {
-    Json(state.storage.get_stats())
+async fn get_stats(State(state): State<Arc<ServerState>>) -> Result<Json<Stats>, (StatusCode, String)> {
+    state.backend.get_stats().await.map(Json)
 }
 
 async fn sum_get_bytes(State(state): State<Arc<ServerState>>, Path(key_part): Path<String>) -> Json<u64> {
-    let bytes_by_key = state.storage.get_bytes_by_key.lock();
-    Json(bytes_by_key.iter().filter(|(key, _)| key.contains(&key_part)).map(|(_, size_bytes)| size_bytes).sum())
+    Json(state.counters.sum_get_bytes(&key_part))
 }
 
-async fn render_metrics(State(state): State<Arc<ServerState>>) -> String {
-    let stats = serde_json::json!(state.storage.get_stats());
-    stats.as_object().into_iter().flatten().map(|(name, value)| format!("quirelog_s3_{name} {value}\n")).collect()
+async fn render_metrics(State(state): State<Arc<ServerState>>) -> Result<String, (StatusCode, String)> {
+    let stats = serde_json::json!(state.backend.get_stats().await?);
+    Ok(stats.as_object().into_iter().flatten().map(|(name, value)| format!("quirelog_s3_{name} {value}\n")).collect())
 }
 
 async fn handle_s3_request(State(state): State<Arc<ServerState>>, mut request: Request) -> Response {
@@ -150,12 +197,12 @@ async fn handle_s3_request(State(state): State<Arc<ServerState>>, mut request: R
         return render_error(s3_error!(NotImplemented, "aws-chunked uploads are not supported"));
     }
     request.headers_mut().remove(header::AUTHORIZATION);
-    let response = state.service.call(request.map(s3s::Body::http_body_unsync)).await;
+    let response = state.backend.handle_request(request).await;
     if rand::random_bool(settings.drop_response_rate) {
         // The server drops this future when the client closes the connection.
         std::future::pending::<()>().await;
     }
-    response.map_or_else(|_| StatusCode::INTERNAL_SERVER_ERROR.into_response(), |response| response.map(Body::new))
+    response
 }
 
 fn render_error(error: S3Error) -> Response {

@@ -1,41 +1,25 @@
 //! Object files on disk. Every method blocks. A file is synced before the catalog names it, and the catalog is synced
 //! before a method returns. Files that the catalog does not name, unfinished uploads included, are removed at start.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use parking_lot::{Mutex, MutexGuard};
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::catalog::{Catalog, Object, Record};
+use crate::stats::{RequestCounters, Stats};
 
 const COPY_BUFFER_BYTES: usize = 1 << 20;
-
-/// The reply of `GET /_stats`. Request counts start at 0 with the process; the others are durable. Keys under
-/// `meta/` are not counted.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stats {
-    pub get_count: u64,
-    pub get_bytes: u64,
-    pub put_count: u64,
-    pub put_bytes: u64,
-    pub copy_count: u64,
-    pub delete_count: u64,
-    pub object_count: u64,
-    pub stored_bytes: u64,
-    /// PUTs of different bytes to a key that was ever used before.
-    pub overwrite_count: u64,
-}
 
 pub struct Storage {
     object_directory: PathBuf,
     catalog: Mutex<Catalog>,
-    pub request_stats: Mutex<Stats>,
-    pub get_bytes_by_key: Mutex<HashMap<String, u64>>,
+    pub counters: Arc<RequestCounters>,
 }
 
 /// A file that no catalog record names yet. Dropping it removes it.
@@ -78,7 +62,7 @@ impl FileWriter {
 }
 
 impl Storage {
-    pub fn open(data_directory: &Path) -> io::Result<Self> {
+    pub fn open(data_directory: &Path, counters: Arc<RequestCounters>) -> io::Result<Self> {
         let object_directory = data_directory.join("objects");
         quirelog_process::create_private_directory(&object_directory)?;
         let catalog = Catalog::open(&data_directory.join("catalog.jsonl"))?;
@@ -90,8 +74,7 @@ impl Storage {
                 fs::remove_file(entry.path())?;
             }
         }
-        let (request_stats, get_bytes_by_key) = Default::default();
-        Ok(Self { object_directory, catalog: Mutex::new(catalog), request_stats, get_bytes_by_key })
+        Ok(Self { object_directory, catalog: Mutex::new(catalog), counters })
     }
 
     pub fn lock_catalog(&self) -> MutexGuard<'_, Catalog> {
@@ -104,7 +87,7 @@ impl Storage {
             object_count: catalog.object_count,
             stored_bytes: catalog.stored_bytes,
             overwrite_count: catalog.overwrite_count,
-            ..*self.request_stats.lock()
+            ..self.counters.get_stats()
         }
     }
 

@@ -1,3 +1,5 @@
+//! With `QUIRELOG_S3_UPSTREAM` set, the same requests and faults are checked in front of that server.
+
 use std::path::Path as FilePath;
 use std::time::Duration;
 
@@ -20,6 +22,7 @@ fn build_options(directory: &FilePath, listen: &str) -> S3Options {
         listen: listen.parse().unwrap(),
         bucket: "books".into(),
         allow_unauthenticated_network: false,
+        upstream: std::env::var("QUIRELOG_S3_UPSTREAM").ok(),
     }
 }
 

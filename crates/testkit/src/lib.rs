@@ -2,6 +2,7 @@
 //! `cargo test --workspace` builds.
 
 mod backup;
+mod bucket;
 mod cluster;
 mod gateway;
 mod probes;
@@ -10,6 +11,7 @@ mod stored_data;
 mod tls;
 mod wait;
 
+pub use bucket::{StoredObject, read_test_s3_endpoint};
 pub use cluster::TestCluster;
 pub use gateway::{BucketGateway, build_s3_error};
 pub use probes::{BulkProbe, read_metric, sum_samples};

@@ -6,7 +6,7 @@ use quirelog_s3::{FaultSettings, Stats};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
 
-fn build_http_client() -> reqwest::Result<reqwest::Client> {
+pub(crate) fn build_http_client() -> reqwest::Result<reqwest::Client> {
     reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(PROBE_TIMEOUT).build()
 }
 

@@ -13,10 +13,7 @@ use crate::nodes::*;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub async fn list_all_keys(cluster: &TestCluster) -> Vec<String> {
-    let client = create_single_attempt_client(cluster, "s3", REQUEST_TIMEOUT);
-    let response = client.send(Request::new(Method::GET, "/quirelog?list-type=2")).await.unwrap();
-    let listing = response.text().await.unwrap();
-    listing.split("<Key>").skip(1).map(|rest| rest.split_once("</Key>").unwrap().0.to_owned()).collect()
+    cluster.get_bulk_probe().unwrap().list_keys().await.unwrap()
 }
 
 pub async fn delete_objects(cluster: &TestCluster, key_part: &str) {

@@ -6,7 +6,7 @@ use std::process::Output;
 use std::time::Duration;
 
 use quirelog_client::{PastPoint, Statement};
-use quirelog_testkit::{DevOptions, Role, TestCluster, read_metric, wait_until};
+use quirelog_testkit::{DevOptions, Role, StoredObject, TestCluster, read_metric, wait_until};
 use serde_json::Value;
 
 use crate::fixture::*;
@@ -37,19 +37,19 @@ fn assert_success(output: Output) {
     assert!(output.status.success(), "{output:?}");
 }
 
-/// The files in which the S3 emulator stores objects that contain `text`.
-fn find_object_files(cluster: &TestCluster, text: &str) -> Vec<PathBuf> {
-    find_files(&cluster.directory().join("s3/objects"), text)
+async fn find_objects(cluster: &TestCluster, text: &str) -> Vec<StoredObject> {
+    cluster.get_bulk_probe().unwrap().find_objects(text).await.unwrap()
 }
 
-/// Damages the file at `text`, or in its middle if it lacks that. Returns its former contents.
-fn flip_bit(path: &Path, text: &str) -> Vec<u8> {
-    let original = std::fs::read(path).unwrap();
-    let mut damaged = original.clone();
-    let text_offset = original.windows(text.len()).position(|window| window == text.as_bytes());
-    damaged[text_offset.unwrap_or(original.len() / 2)] ^= 1;
-    std::fs::write(path, damaged).unwrap();
-    original
+/// Damages the stored copy of `object` at `text`, or in its middle if it lacks that.
+async fn flip_bit(cluster: &TestCluster, object: &StoredObject, text: &str) {
+    let mut damaged = object.contents.clone();
+    damaged[object.find_text(text).unwrap_or(object.contents.len() / 2)] ^= 1;
+    cluster.get_bulk_probe().unwrap().put_object(&object.key, damaged).await.unwrap();
+}
+
+async fn repair_object(cluster: &TestCluster, object: StoredObject) {
+    cluster.get_bulk_probe().unwrap().put_object(&object.key, object.contents).await.unwrap();
 }
 
 fn find_files(directory: &Path, text: &str) -> Vec<PathBuf> {
@@ -227,13 +227,12 @@ async fn verification_finds_a_damaged_segment_and_a_damaged_bulk_pack() {
     cluster.wait_for_backup().await;
     assert_success(cluster.run_backup_command(&["verify"]).await.unwrap());
 
-    let pack_path =
-        find_object_files(&cluster, "\0").into_iter().max_by_key(|path| path.metadata().map_or(0, |file| file.len()));
-    let segment_path = find_object_files(&cluster, "text in a segment").remove(0);
-    for (path, expected_message) in [(segment_path, "fails the checksum"), (pack_path.unwrap(), "session \"large\"")] {
-        let original = flip_bit(&path, "text in a segment");
+    let pack = find_objects(&cluster, "\0").await.into_iter().max_by_key(|object| object.contents.len());
+    let segment = find_objects(&cluster, "text in a segment").await.remove(0);
+    for (object, expected_message) in [(segment, "fails the checksum"), (pack.unwrap(), "session \"large\"")] {
+        flip_bit(&cluster, &object, "text in a segment").await;
         assert_failure(cluster.run_backup_command(&["verify"]).await.unwrap(), expected_message);
-        std::fs::write(&path, original).unwrap();
+        repair_object(&cluster, object).await;
     }
 }
 
@@ -247,8 +246,8 @@ async fn interrupted_restore_serves_nothing_and_continues_with_the_same_cut() {
     source.wait_for_backup().await;
     let target = source.start_neighbor(configure_cluster).await.unwrap();
     let restore = async || source.run_backup_command(&["restore", &target.get_stores_option().unwrap()]).await.unwrap();
-    let path = find_object_files(&source, "text of ledger-7").remove(0);
-    let original = flip_bit(&path, "text of ledger-7");
+    let segment = find_objects(&source, "text of ledger-7").await.remove(0);
+    flip_bit(&source, &segment, "text of ledger-7").await;
     assert_failure(restore().await, "the same command continues it");
     assert_eq!(target.get_backup_status().await.unwrap()["state"], "restoring");
     for session in &sessions {
@@ -257,7 +256,7 @@ async fn interrupted_restore_serves_nothing_and_continues_with_the_same_cut() {
         assert!(error.to_string().contains("being restored"), "{error}");
     }
 
-    std::fs::write(&path, original).unwrap();
+    repair_object(&source, segment).await;
     execute_sql(&sessions[0], "DELETE FROM t").await;
     source.wait_for_backup().await;
     assert_success(restore().await);
@@ -292,14 +291,16 @@ async fn purge_erases_a_deleted_session_from_the_bucket_and_the_disks_and_keeps_
     assert_eq!(customer.purge().await.unwrap_err().code(), Some("not_found"));
     customer.delete().await.unwrap();
     execute_sql(&customer, "CREATE TABLE note AS SELECT 'successor' AS text").await;
-    assert!(!find_object_files(&cluster, "secret of customer").is_empty());
+    assert!(!find_objects(&cluster, "secret of customer").await.is_empty());
 
     customer.purge().await.unwrap();
     let is_purged =
         |status: &Value| status["backup"]["pending_purge_count"] == 0 && status["garbage_object_count"] == 0;
     let status = wait_for_status(&cluster, "the purge is complete", is_purged).await;
     assert_eq!(status["backup"]["retained_bulk_bytes"], 0);
-    assert_eq!(find_object_files(&cluster, "secret of customer"), [] as [PathBuf; 0]);
+    assert!(find_objects(&cluster, "secret of customer").await.is_empty());
+    // The emulator's files include the parts of unfinished uploads.
+    assert_eq!(find_files(&cluster.directory().join("s3/objects"), "secret of customer"), [] as [PathBuf; 0]);
     let error = customer.query_snapshot(&snapshot.snapshot_id, &[Statement::new("SELECT 1")]).await.unwrap_err();
     assert_eq!(error.code(), Some("snapshot_expired"));
     assert_eq!(customer.create_past_snapshot(&PastPoint::Lsn(2), TTL).await.unwrap_err().code(), Some("not_found"));

@@ -1,10 +1,9 @@
 //! Cluster settings and session operations that the tests share.
 
-use std::env;
 use std::time::Duration;
 
 use quirelog_client::{Client, ClientOptions, Session, SessionStatus, Statement};
-use quirelog_testkit::{DevOptions, FaultSettings, Role, TestCluster, wait_until};
+use quirelog_testkit::{DevOptions, FaultSettings, Role, TestCluster, read_test_s3_endpoint, wait_until};
 use serde_json::Value;
 
 pub const PROMOTION_THRESHOLD_BYTES: u64 = 256 << 10;
@@ -15,11 +14,7 @@ const LONG_TIMEOUT: Duration = Duration::from_secs(120);
 pub async fn start_tiering_cluster(configure: impl FnOnce(&mut DevOptions)) -> TestCluster {
     let cluster = TestCluster::start(|options| {
         options.promotion_threshold = Some(PROMOTION_THRESHOLD_BYTES);
-        if let Ok(endpoint) = env::var("QUIRELOG_TEST_S3_ENDPOINT") {
-            // Without static credentials the S3 client would ask the machine's metadata service.
-            for name in ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"] {
-                assert!(env::var(name).is_ok(), "QUIRELOG_TEST_S3_ENDPOINT requires {name}");
-            }
+        if let Some(endpoint) = read_test_s3_endpoint() {
             options.bulk_endpoint = Some(endpoint);
             options.server_arguments.push("--bulk-bucket=quirelog".into());
             options.server_arguments.push(format!("--bulk-prefix=test-{:016x}", rand::random::<u64>()));

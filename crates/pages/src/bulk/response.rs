@@ -75,6 +75,10 @@ pub fn is_range_missing(error: &object_store::Error) -> bool {
     has_error_code(error, "InvalidRange")
 }
 
+pub(super) fn is_argument_invalid(error: &object_store::Error) -> bool {
+    has_error_code(error, "InvalidArgument")
+}
+
 /// Whether bulk storage asked for fewer requests: S3 with 503 `SlowDown`, R2 and Google Cloud Storage with 429.
 pub(super) fn is_slow_down(error: &object_store::Error) -> bool {
     get_status(error) == Some(StatusCode::TOO_MANY_REQUESTS) || has_error_code(error, "SlowDown")

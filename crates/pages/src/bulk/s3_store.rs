@@ -18,12 +18,12 @@ use object_store::prefix::PrefixStore;
 use object_store::signer::Signer;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartId, MultipartUpload, ObjectMeta, ObjectStore,
-    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use serde::Deserialize;
 
 use super::download::resume_after_failures;
-use super::response::is_status_unavailable;
+use super::response::{is_argument_invalid, is_status_unavailable};
 use super::transport::Transport;
 
 pub(super) fn create_error(source: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
@@ -150,7 +150,11 @@ impl ObjectStore for S3Store {
     }
 
     async fn copy_opts(&self, source: &Path, target: &Path, options: CopyOptions) -> Result<()> {
-        self.objects.copy_opts(source, target, options).await
+        match self.objects.copy_opts(source, target, options).await {
+            // For a missing source SeaweedFS answers `InvalidArgument`, not `NoSuchKey`. That code has other causes too.
+            Err(error) if is_argument_invalid(&error) => self.head(source).await.and(Err(error)),
+            result => result,
+        }
     }
 }
 

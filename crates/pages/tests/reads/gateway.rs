@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use quirelog_format::{ObjectKey, PackId, SessionUid, Tier};
-use quirelog_pages::bulk::{BulkConfig, BulkOptions, BulkStore, Priority, RequestRunner};
+use quirelog_pages::bulk::{BulkConfig, BulkOptions, BulkStore, Priority, RequestRunner, is_object_missing};
 use quirelog_pages::read::{PackError, PackStore, ReadConfig};
 use quirelog_protocol::shard::{GarbageObject, PackStatus};
 use quirelog_s3::{S3Options, S3Server};
@@ -37,6 +37,7 @@ impl GatewayFixture {
             listen: "127.0.0.1:0".parse().unwrap(),
             bucket: "quirelog".into(),
             allow_unauthenticated_network: false,
+            upstream: None,
         });
         let server = server.await.unwrap();
         let gateway = BucketGateway::start(&format!("http://{}", server.local_address().unwrap())).await.unwrap();
@@ -193,6 +194,20 @@ async fn listing_sends_no_marker_outside_its_prefix() {
         is_outside.then(|| "<ListBucketResult></ListBucketResult>".into_response())
     });
     assert_eq!(fixture.packs.store.sweep_objects(UID.shard()).await, Ok(1));
+}
+
+/// SeaweedFS answers a copy of a missing object with `InvalidArgument`.
+#[tokio::test]
+async fn refused_copy_reports_a_missing_source_only_if_it_is_missing() {
+    let fixture = GatewayFixture::start().await;
+    fixture.add_dead_pack(1).await;
+    fixture.gateway.set_interceptor(|request| {
+        request.headers.contains_key("x-amz-copy-source").then(|| build_s3_error(400, "InvalidArgument"))
+    });
+    for (source_pack, is_missing) in [(1, false), (2, true)] {
+        let error = fixture.objects.copy(&get_pack_path(source_pack), &get_pack_path(3)).await.unwrap_err();
+        assert_eq!(is_object_missing(&error), is_missing, "{error}");
+    }
 }
 
 #[tokio::test]

@@ -165,6 +165,7 @@ async fn packs_round_trip_through_the_s3_api() {
         listen: "127.0.0.1:0".parse().unwrap(),
         bucket: "test".into(),
         allow_unauthenticated_network: false,
+        upstream: None,
     });
     let server = server.await.unwrap();
     let options = BulkOptions {

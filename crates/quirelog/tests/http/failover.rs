@@ -2,7 +2,6 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use futures::future::join_all;
-use object_store::memory::InMemory;
 use object_store::throttle::ThrottledStore;
 use object_store::{ObjectStore, ObjectStoreExt};
 use quirelog::App;
@@ -147,7 +146,7 @@ async fn process_without_the_control_group_publishes_no_pack_after_a_move_of_the
     former_owner.link.is_control_cut.send_replace(true);
     cluster.store.disconnect_server(former_owner.id);
 
-    let copy = InMemory::new();
+    let copy = crate::bucket::TestBucket::create();
     for object in cluster.bulk.list(None).try_collect::<Vec<_>>().await.unwrap() {
         let contents = cluster.bulk.get(&object.location).await.unwrap().bytes().await.unwrap();
         copy.put(&object.location, contents.into()).await.unwrap();

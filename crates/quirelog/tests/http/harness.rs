@@ -11,7 +11,6 @@ use http_body_util::{BodyExt, Full};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
-use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use parking_lot::Mutex;
 use quirelog::App;
@@ -222,7 +221,7 @@ pub struct Node {
 pub struct Cluster {
     pub nodes: Vec<Node>,
     pub store: Arc<MemoryStore>,
-    pub bulk: Arc<ThrottledStore<InMemory>>,
+    pub bulk: Arc<ThrottledStore<crate::bucket::TestBucket>>,
     pub clock: Arc<OffsetClock>,
 }
 
@@ -240,7 +239,7 @@ impl Cluster {
         create_app: impl Fn() -> App,
         configure: impl Fn(&mut EngineConfig),
     ) -> Self {
-        let bulk = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+        let bulk = Arc::new(ThrottledStore::new(crate::bucket::TestBucket::create(), ThrottleConfig::default()));
         let store = Arc::new(MemoryStore::default());
         let mut cluster = Self { nodes: Vec::new(), store, bulk, clock: Arc::default() };
         for index in 0..server_count {

@@ -3,6 +3,7 @@
 mod backup_fixture;
 mod backup_verification;
 mod bad_input;
+mod bucket;
 mod client_transactions;
 mod cluster;
 mod cold_reads;
