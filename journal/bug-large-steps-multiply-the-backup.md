@@ -1,4 +1,4 @@
-**Status.** Fixed in part: the cost is bounded, and still about ten times the data.
+**Status.** Fixed. Such a load still writes about ten times its size, which the manual states.
 
 # A bulk load in steps of 1 MB wrote 35 times its size to the backup
 

@@ -49,6 +49,19 @@ build with debug assertions. Each row is one run.
 The upgrade's own entries are lost in the noise. The pause is the time to load the hot tier, which follows its size, so aged ledgers on a cold
 disk take longer. That was not measured. With one of three nodes down, a small cluster served after 5.9 s, of which 5 s are the wait for that node's hash.
 
+An independent model tester repeated this before the release, with the binaries and the Python client of 0.3.0: 50,000 ledgers, three more of 92 MB in bulk storage, 12,000 sleeping workflows,
+the backup on, and 300 steps, transfers and timers a second throughout. The load average was 80 to 140. The pause is the longest time without an acknowledgement, so it includes the old nodes' stop. Each row is one run.
+
+| The old cluster | New build | Pause | Slowest request | Acknowledged writes |
+| --- | --- | --- | --- | --- |
+| Got SIGTERM | Release | 2.3 s | 4.0 s | 86,110 |
+| Got SIGTERM, and a serving process waited 5 s for its requests | Debug | 8.2 s | 10.3 s | 11,756 |
+| Was killed, and lost its witnesses | Release | 6.7 s | 7.4 s | 11,524 |
+| The same, and the new store nodes were killed at three stages of the upgrade | Debug | 10.9 s | 12.8 s | 12,768 |
+
+No request failed, and every ledger had each acknowledged write once. The 11,000 sleepers that got their signal completed, and the others still waited for the month's end. The first search of workflows took 43 s.
+The first run went on to offload 16,800 sessions, move to five replicas, lose two store nodes, restore the continued backup into five shards instead of 16, and restore four sessions in place to a time before the upgrade.
+
 ## A sequenced set-version
 
 A [refused `set-version`](bug-refused-change-takes-effect.md) could apply later. Wrapping it in `Sequenced` was not enough, for two reasons. The
