@@ -12,7 +12,8 @@ stores `1.50` in a text column as `1.5`. A timestamp becomes its time of day.
 
 **Tests.** In `clients/python/tests/drivers/test_django_edge_cases.py`.
 
-**Open.** No fix was tried for these, since both need a change to the server's functions:
+**Two more needed a change to the server's functions.**
 
-- The result of an expression is not checked against `max_digits` (`test_known_issue_expression_beyond_max_digits_is_refused`). `quirelog_decimal` would need an operator that fails beyond a given magnitude.
-- `quirelog_convert_time_zone` fails from 9999-12-30 22:00:01 UTC on, where jiff's `Timestamp` ends (`test_known_issue_last_day_converts_to_a_time_zone`). Shifting such a value by 400 years and back would keep its calendar.
+- The result of an expression, such as `F("rate") + 1`, was not checked against `max_digits`, nor were the values of a column that a migration narrowed. `quirelog_decimal` got the operator `below`, which fails the statement.
+  A `CHECK` constraint would have missed every existing table.
+- `quirelog_convert_time_zone` failed from 9999-12-30 22:00:01 UTC on, where jiff's `Timestamp` ends. It now shifts a value of that year by 400 years and back, which keeps its calendar.

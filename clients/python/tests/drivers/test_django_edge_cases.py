@@ -27,6 +27,7 @@ from django.db.models import (
     Subquery,
     Sum,
     TimeField,
+    Value,
     When,
     Window,
 )
@@ -164,15 +165,25 @@ def test_value_beyond_max_digits_is_refused(ledger: None) -> None:
     assert Entry.objects.get().rate == Decimal("-99.9999")
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True)
-def test_known_issue_expression_beyond_max_digits_is_refused(ledger: None) -> None:
+@pytest.mark.parametrize("expression", [F("rate") + 1, F("rate") - 199, F("rate") + Decimal("0.99995")])
+def test_expression_beyond_max_digits_is_refused(ledger: None, expression: Any) -> None:
     Entry.objects.create(rate=99)
-    with pytest.raises(DatabaseError):
-        Entry.objects.update(rate=F("rate") + 1)
+    with pytest.raises(DatabaseError, match="must be below 100"):
+        Entry.objects.update(rate=expression)
+    Entry.objects.update(rate=F("rate") + Decimal("0.99994"))
+    assert Entry.objects.get().rate == Decimal("99.9999")
 
 
-@pytest.mark.xfail(raises=OperationalError, strict=True)
-def test_known_issue_last_day_converts_to_a_time_zone(ledger: None) -> None:
+def test_insert_and_migration_beyond_max_digits_are_refused(ledger: None) -> None:
+    with pytest.raises(DatabaseError, match="must be below 100"):
+        Entry.objects.create(rate=Value(Decimal(50)) * 2)
+    Entry.objects.create(rate=10)
+    with pytest.raises(DatabaseError, match="must be below 10"):
+        alter_field(Entry, "rate", DecimalField(max_digits=3, decimal_places=2, null=True))
+    assert Entry.objects.get().rate == 10
+
+
+def test_last_day_converts_to_a_time_zone(ledger: None) -> None:
     Entry.objects.create(settled_at=datetime(9999, 12, 31, 12, tzinfo=UTC))
     assert Entry.objects.filter(settled_at__date=date.max).exists()
 

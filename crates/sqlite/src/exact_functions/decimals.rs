@@ -66,7 +66,12 @@ fn apply_operators(context: &mut Context<'_>) -> Result<Option<f64>> {
             "%" => result % operand,
             // The type bounds the number of zeros that this appends.
             "round" => result.with_scale_round(context.get::<i8>(index)?.into(), RoundingMode::HalfUp),
-            _ => return Err(create_error("an operator of quirelog_decimal must be +, -, *, /, % or round")),
+            "below" if result.abs() < operand => result,
+            "below" => {
+                let (result, limit) = (result.normalized().to_plain_string(), operand.normalized().to_plain_string());
+                return Err(create_error(format!("the magnitude of the decimal {result} must be below {limit}")));
+            }
+            _ => return Err(create_error("an operator of quirelog_decimal must be +, -, *, /, %, round or below")),
         };
     }
     convert_to_float(&result).map(Some)

@@ -1,9 +1,9 @@
 //! Timestamps without an offset, as text. SQLite's own functions keep only milliseconds, and know no time zones.
 
-use jiff::SignedDuration;
 use jiff::civil::DateTime;
 use jiff::fmt::temporal::{DateTimeParser, Pieces};
 use jiff::tz::{TimeZone, TimeZoneDatabase};
+use jiff::{SignedDuration, ToSpan};
 use rusqlite::functions::Context;
 use rusqlite::{Connection, Result};
 
@@ -59,6 +59,10 @@ fn add_microseconds(context: &mut Context<'_>) -> Result<Option<String>> {
 
 fn convert_time_zone(context: &mut Context<'_>) -> Result<Option<String>> {
     let Some(timestamp) = read_timestamp(context)? else { return Ok(None) };
-    let instant = read_time_zone(context, 1)?.to_timestamp(timestamp).map_err(create_error)?;
-    format_timestamp(read_time_zone(context, 2)?.to_datetime(instant)).map(Some)
+    // `Timestamp` ends before the year 9999 does. The calendar repeats after 400 years, and so do the rules of a zone by then.
+    let shift = if timestamp.year() == DateTime::MAX.year() { 400 } else { 0 }.years();
+    let shifted_timestamp = timestamp.checked_sub(shift).map_err(create_error)?;
+    let instant = read_time_zone(context, 1)?.to_timestamp(shifted_timestamp).map_err(create_error)?;
+    format_timestamp(read_time_zone(context, 2)?.to_datetime(instant).checked_add(shift).map_err(create_error)?)
+        .map(Some)
 }

@@ -5,10 +5,9 @@ from typing import Any
 
 from django.db import DataError
 from django.db.models import ExpressionWrapper
-from django.db.models.functions import Cast
 from django.db.models.sql import compiler
 
-from .expressions import CONVERSIONS_BY_TYPES, compile_expression
+from .expressions import CONVERSIONS_BY_TYPES, StoredDecimal, compile_expression
 from .type_names import get_type_name
 
 # Its precision exceeds that of every finite float.
@@ -20,7 +19,7 @@ def convert_for_column(field: Any, value: Any) -> Any:
     type_name = field.get_internal_type()
     if hasattr(value, "resolve_expression"):
         if type_name == "DecimalField":
-            return Cast(value, field)
+            return StoredDecimal(value, field)
         return ExpressionWrapper(value, field) if (get_type_name(value), type_name) in CONVERSIONS_BY_TYPES else value
     if type_name == "DecimalField" and (decimal := field.to_python(value)) is not None:
         rounded = decimal.quantize(Decimal(1).scaleb(-field.decimal_places), context=_ROUNDING_CONTEXT)

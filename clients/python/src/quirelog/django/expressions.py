@@ -3,6 +3,7 @@
 Each function returns None for an expression that needs no change.
 """
 
+import sys
 from copy import copy
 from functools import singledispatch
 from typing import Any
@@ -161,6 +162,21 @@ def _compile_cast(node: Any, compiler: Any) -> Fragment | None:
     if target_type == "TimeField":
         return fill_template("substr(quirelog_add_microseconds('2000-01-01 ' || {0}, 0), 12)", compiler.compile(source))
     return None
+
+
+class StoredDecimal(Cast):
+    """It also fails beyond the field's `max_digits`, since Django could not read such a row."""
+
+
+def format_decimal_limit(field: Any) -> str:
+    """Returns SQL for the least magnitude that `field` cannot hold."""
+    return f"1e{min(field.max_digits - field.decimal_places, sys.float_info.max_10_exp)}"
+
+
+@compile_expression.register(StoredDecimal)
+def _compile_stored_decimal(node: Any, compiler: Any) -> Fragment:
+    rounded = compiler.compile(Cast(*node.get_source_expressions(), node.output_field))
+    return fill_template(f"quirelog_decimal({{0}}, 'below', {format_decimal_limit(node.output_field)})", rounded)
 
 
 @compile_expression.register(Random)

@@ -7,14 +7,16 @@ from typing import Any
 from django.db import transaction
 from django.db.backends.sqlite3 import schema
 
-from .expressions import CONVERSIONS_BY_TYPES
+from .expressions import CONVERSIONS_BY_TYPES, format_decimal_limit
 
 
 def _find_conversion(old_field: Any, new_field: Any) -> str | None:
     """Returns the template that gives an old value or a default the form that the new column declares."""
     types = old_field.get_internal_type(), new_field.get_internal_type()
     if types[1] == "DecimalField":
-        return f"quirelog_decimal({{0}}, 'round', {new_field.decimal_places})"
+        return (
+            f"quirelog_decimal({{0}}, 'round', {new_field.decimal_places}, 'below', {format_decimal_limit(new_field)})"
+        )
     return CONVERSIONS_BY_TYPES.get(types)
 
 
