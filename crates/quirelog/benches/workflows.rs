@@ -48,6 +48,7 @@ async fn count_steps(context: Context, wait: Wait) -> quirelog::Result<()> {
 
 async fn measure_workflow(wait: Wait) -> Result<()> {
     let mut engine = TestEngine::start(App::new().workflow("count_steps", count_steps)).await?;
+    engine.set_replay_checks(false);
     engine.execute("ledger", &["CREATE TABLE counter AS SELECT 0 AS value"]).await?;
     *SEGMENT_ENDS.lock() = vec![(0, Instant::now())];
     engine.start_workflow("ledger", "long", "count_steps", &wait).await?;

@@ -7,12 +7,13 @@ use std::time::Duration;
 use quirelog_engine::task::can_block;
 use quirelog_faults::{Defect, has_defect};
 use quirelog_workflow::convert_to_ms;
-use quirelog_workflow_protocol::{AttemptPolicy, Request};
+use quirelog_workflow_protocol::{ArgumentHash, AttemptPolicy, Request};
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::application_runtime::{run_attempt, run_attempt_code};
+use crate::system_random::hash_draws;
 use crate::values::encode_result;
 use crate::{Context, Error, Result};
 
@@ -96,6 +97,16 @@ impl Context {
         T: Serialize + DeserializeOwned,
         F: Future<Output = Result<T>>,
     {
+        self.run_hashed_step(name, policy, hash_draws(), body).await
+    }
+
+    pub(crate) async fn run_hashed_step<T: Serialize + DeserializeOwned, F: Future<Output = Result<T>>>(
+        &self,
+        name: &str,
+        policy: RetryPolicy,
+        hash: Option<ArgumentHash>,
+        body: impl Fn(Attempt) -> F,
+    ) -> Result<T> {
         let timeout = policy.attempt_timeout;
         let start_attempt = move |attempt| {
             let call = run_attempt_code(timeout, || body(attempt));
@@ -106,7 +117,9 @@ impl Context {
                 Ok(if is_success { outcome.map_err(Error::mark_outcome_unknown) } else { outcome })
             }
         };
-        self.start_step(name, Request::Run { policy: policy.into() }).wait_for_attempts(start_attempt).await
+        self.start_hashed_step(name, Request::Run { policy: policy.into() }, hash)
+            .wait_for_attempts(start_attempt)
+            .await
     }
 }
 

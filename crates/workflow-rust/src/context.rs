@@ -14,6 +14,7 @@ use serde_json::value::RawValue;
 use crate::definition::find_input_probe;
 use crate::null_markers::is_plain_json_sufficient;
 use crate::step::{CancellationDeferral, PendingStep, RunState};
+use crate::system_random::hash_draws;
 use crate::values::{check_plain_json, encode_plain_value, encode_result, encode_value, hash_message, hash_signal};
 use crate::{Error, Result, Winner, race};
 
@@ -61,7 +62,7 @@ impl Context {
         name: &str,
         body: impl Fn(&Connection) -> Result<T>,
     ) -> Result<T> {
-        let step = self.start_step(name, Request::Transact);
+        let step = self.start_hashed_step(name, Request::Transact, hash_draws());
         step.wait_for_transaction(move |connection| encode_result(body(connection))).await
     }
 
@@ -249,8 +250,17 @@ impl Context {
         self.shared.run.exit(Exit::ContinuedAsNew { input }).await
     }
 
-    pub(crate) fn start_step(&self, name: &str, request: Request) -> PendingStep<'_> {
-        self.shared.run.start_step(name, request, None)
+    fn start_step(&self, name: &str, request: Request) -> PendingStep<'_> {
+        self.start_hashed_step(name, request, None)
+    }
+
+    pub(crate) fn start_hashed_step(
+        &self,
+        name: &str,
+        request: Request,
+        hash: Option<ArgumentHash>,
+    ) -> PendingStep<'_> {
+        self.shared.run.start_step(name, request, hash)
     }
 
     /// For a step that no cancellation interrupts.
@@ -263,7 +273,7 @@ impl Context {
         }
     }
 
-    async fn unwrap_or_pause<T>(&self, result: Result<T, Defect>) -> T {
+    pub(crate) async fn unwrap_or_pause<T>(&self, result: Result<T, Defect>) -> T {
         match result {
             Ok(value) => value,
             Err(defect) => self.shared.run.exit(Exit::Paused(defect)).await,

@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use quirelog_workflow::version_1::JournalOrder;
@@ -14,6 +15,7 @@ use crate::branch_tree::SharedTree;
 use crate::function::{Function, WorkflowFuture};
 use crate::instance::RustInstance;
 use crate::null_markers::InputProbe;
+use crate::replay_check::CheckedInstance;
 use crate::step::{RunState, StepTable};
 use crate::values::encode_plain_value;
 use crate::version_1::Version1Run;
@@ -100,7 +102,10 @@ impl Definition for RustDefinition {
         registry: &Arc<Registry>,
     ) -> Box<dyn Instance> {
         let (program, input) = self.create_program(run, hang_guard, registry);
-        Box::new(RustInstance::new(&program, input))
+        match registry.checks_replays.load(Ordering::Relaxed) {
+            true => Box::new(CheckedInstance::new(program, input)),
+            false => Box::new(RustInstance::new(&program, input)),
+        }
     }
 
     fn create_version_1_run(

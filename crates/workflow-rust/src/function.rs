@@ -12,6 +12,7 @@ use tokio::task::unconstrained;
 
 use crate::branch_tree::{SharedTree, run_with_tree};
 use crate::system_clock::run_at_time;
+use crate::system_random::{RandomDraws, run_with_draws};
 use crate::wake::WakeFlag;
 use crate::waker_probe::poll_and_check_branch;
 
@@ -27,6 +28,8 @@ pub struct Function {
     pub wake_flag: Arc<WakeFlag>,
     /// What the system clock shows to the function. `None` in journal version 1.
     pub time_ms: Option<u64>,
+    /// `None` in journal version 1.
+    pub random_draws: Option<RandomDraws>,
     waker: Waker,
     hang_guard: Arc<HangGuard>,
 }
@@ -45,7 +48,7 @@ impl Function {
     pub fn new(future: WorkflowFuture, tree: SharedTree, wake_flag: Arc<WakeFlag>, hang_guard: Arc<HangGuard>) -> Self {
         let waker = Waker::from(wake_flag.clone());
         waker.wake_by_ref();
-        Self { future: Some(future), tree, wake_flag, time_ms: None, waker, hang_guard }
+        Self { future: Some(future), tree, wake_flag, time_ms: None, random_draws: None, waker, hang_guard }
     }
 
     /// Polls the function for as long as it has been woken.
@@ -61,7 +64,9 @@ impl Function {
             let poll = AssertUnwindSafe(|| {
                 poll_and_check_branch(&self.tree, &mut context, |context| future.poll_unpin(context))
             });
-            let run = || run_with_tree(Some(self.tree.clone()), || run_at_time(self.time_ms, || catch_unwind(poll)));
+            let observed_poll =
+                || run_at_time(self.time_ms, || run_with_draws(&mut self.random_draws, || catch_unwind(poll)));
+            let run = || run_with_tree(Some(self.tree.clone()), observed_poll);
             let end = match self.hang_guard.run_code(run) {
                 Ok(Poll::Pending) => continue,
                 Ok(Poll::Ready(result)) => BatchEnd::Returned(result.map_or_else(Exit::Paused, Exit::Returned)),

@@ -77,6 +77,13 @@ impl RustInstance {
         }
     }
 
+    pub fn answer_activation(&mut self, activation: Activation) -> Vec<Command> {
+        self.function.time_ms = Some(activation.time_ms);
+        self.function.random_draws.get_or_insert_default();
+        self.steps.lock().apply_activation(activation);
+        self.run_code()
+    }
+
     fn poll_until_idle(&mut self) {
         let exit = match self.function.poll_batch() {
             BatchEnd::Idle => None,
@@ -124,9 +131,7 @@ impl RustInstance {
 
 impl Instance for RustInstance {
     fn activate(&mut self, activation: Activation) -> BoxFuture<'_, Result<Vec<Command>>> {
-        self.function.time_ms = Some(activation.time_ms);
-        self.steps.lock().apply_activation(activation);
-        Box::pin(std::future::ready(Ok(self.run_code())))
+        Box::pin(std::future::ready(Ok(self.answer_activation(activation))))
     }
 
     fn receive_commands(&mut self) -> BoxFuture<'_, Result<Vec<Command>>> {

@@ -12,9 +12,12 @@ mod definition;
 mod function;
 mod instance;
 mod null_markers;
+mod replay_check;
 mod sql_script;
 mod step;
+mod step_arguments;
 mod system_clock;
+mod system_random;
 mod values;
 mod version_1;
 mod wake;
@@ -27,4 +30,5 @@ pub use combinators::{join, join_all, map_concurrent, race, race_all, try_join, 
 pub use context::Context;
 pub use definition::{add_workflow, create_registry};
 use quirelog_workflow_protocol::{Error, Result};
+pub use replay_check::REPLAY_CHECK_PREFIX;
 pub use values::check_plain_json;

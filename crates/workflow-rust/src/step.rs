@@ -16,7 +16,8 @@ use serde::de::DeserializeOwned;
 
 use crate::branch_tree::{NodeId, SharedTree, is_current_tree, run_with_tree};
 use crate::null_markers::decode_with_markers;
-use crate::system_clock::run_at_time;
+use crate::system_clock::run_at_step_time;
+use crate::system_random::run_with_draws;
 use crate::{Attempt, Result};
 
 // The core holds the transaction while the function is polled.
@@ -107,9 +108,9 @@ impl RunState {
     }
 }
 
-/// Runs the closure of a step, which takes no steps and reads the real clock.
+/// Runs the closure of a step, which takes no steps, reads the real clock and may draw random values.
 fn run_step_code<T>(code: impl FnOnce() -> T) -> T {
-    run_with_tree(None, || run_at_time(None, code))
+    run_with_tree(None, || run_at_step_time(|| run_with_draws(&mut None, code)))
 }
 
 /// Dropping it withdraws the step, which is how the loser of a race has no effect.

@@ -4,21 +4,39 @@
 //! definition to the C library's. See journal/closures-and-replay.md.
 
 use std::cell::Cell;
+use std::thread::LocalKey;
+
+type TimeKey = LocalKey<Cell<Option<u64>>>;
 
 thread_local! {
     /// It has no destructor and no lazy initialization, so a signal handler may read it.
     static RECORDED_TIME_MS: Cell<Option<u64>> = const { Cell::new(None) };
+    static FROZEN_STEP_TIME_MS: Cell<Option<u64>> = const { Cell::new(None) };
 }
 
 /// With `None`, `code` reads the real clock.
 pub fn run_at_time<T>(time_ms: Option<u64>, code: impl FnOnce() -> T) -> T {
-    struct RestoreGuard(Option<u64>);
+    run_with_value(&RECORDED_TIME_MS, time_ms, code)
+}
+
+/// `code` reads the real clock, unless this is within `freeze_step_time`.
+pub fn run_at_step_time<T>(code: impl FnOnce() -> T) -> T {
+    run_at_time(FROZEN_STEP_TIME_MS.get(), code)
+}
+
+/// The closures of steps read `time_ms` during `code`, so that a test engine can compare several calls of one.
+pub fn freeze_step_time<T>(time_ms: u64, code: impl FnOnce() -> T) -> T {
+    run_with_value(&FROZEN_STEP_TIME_MS, Some(time_ms), code)
+}
+
+fn run_with_value<T>(key: &'static TimeKey, time_ms: Option<u64>, code: impl FnOnce() -> T) -> T {
+    struct RestoreGuard(&'static TimeKey, Option<u64>);
     impl Drop for RestoreGuard {
         fn drop(&mut self) {
-            RECORDED_TIME_MS.set(self.0);
+            self.0.set(self.1);
         }
     }
-    let _guard = RestoreGuard(RECORDED_TIME_MS.replace(time_ms));
+    let _guard = RestoreGuard(key, key.replace(time_ms));
     code()
 }
 

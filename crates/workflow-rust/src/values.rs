@@ -72,9 +72,14 @@ pub fn encode_result<T: Serialize + DeserializeOwned>(result: Result<T, Error>) 
 /// The hash of a message's target and input. It is stored. The order of fields and of elements makes no difference, because
 /// a `HashMap` or a `HashSet` serializes in another order in each replay.
 pub fn hash_message(message: &MessageRequest) -> u32 {
+    xxh3_64_with_seed(message.session_id.as_bytes(), hash_json(&message.input, false)) as u32
+}
+
+/// It is stored. The order of fields makes no difference, and that of elements only if `is_ordered`.
+pub fn hash_json(json: &str, is_ordered: bool) -> u64 {
     // The parser refuses a value that is nested too deeply.
-    let input_hash = serde_json::from_str(&message.input).map_or(0, |input| hash_value(&input));
-    xxh3_64_with_seed(message.session_id.as_bytes(), input_hash) as u32
+    let hash_text = |_| if is_ordered { xxh3_64_with_seed(json.as_bytes(), 0) } else { 0 };
+    serde_json::from_str(json).map_or_else(hash_text, |value| hash_value(&value, is_ordered))
 }
 
 /// The same for a signal to the workflow `workflow_id`.
@@ -82,11 +87,15 @@ pub fn hash_signal(message: &MessageRequest, workflow_id: &str) -> u32 {
     xxh3_64_with_seed(workflow_id.as_bytes(), hash_message(message).into()) as u32
 }
 
-fn hash_value(value: &Value) -> u64 {
+fn hash_value(value: &Value, is_ordered: bool) -> u64 {
+    let hash_member = |member| hash_value(member, is_ordered);
     let (tag, sum) = match value {
-        Value::Array(elements) => (b"[", elements.iter().map(hash_value).fold(0, u64::wrapping_add)),
+        Value::Array(elements) if is_ordered => {
+            (b"[", elements.iter().map(hash_member).fold(0, |seed, hash| xxh3_64_with_seed(&hash.to_le_bytes(), seed)))
+        }
+        Value::Array(elements) => (b"[", elements.iter().map(hash_member).fold(0, u64::wrapping_add)),
         Value::Object(fields) => {
-            let hashes = fields.iter().map(|(name, value)| xxh3_64_with_seed(name.as_bytes(), hash_value(value)));
+            let hashes = fields.iter().map(|(name, value)| xxh3_64_with_seed(name.as_bytes(), hash_member(value)));
             (b"{", hashes.fold(0, u64::wrapping_add))
         }
         Value::String(text) => return xxh3_64_with_seed(text.as_bytes(), 0),

@@ -38,7 +38,7 @@ pub use quirelog_api::workflow::{
     JournalEntry, JournalPage, Status, Wait, WaitKind, WorkflowInfo, WorkflowPage, WorkflowParent,
 };
 pub use quirelog_workflow_protocol::{Error, Result};
-pub use registry::{Registry, Release};
+pub use registry::{DENSE_REPLAY_CHECK_COUNT, Registry, Release};
 pub use requests::{PageRange, SessionWorkflows};
 pub use run::{ReplayEnd, Run};
 pub use runtime::{HangGuard, Peer, Runtime};

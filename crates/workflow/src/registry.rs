@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Definition;
 
+/// Each check of `Registry::checks_replays` costs a replay, so after this many the next waits until the journal has doubled.
+pub const DENSE_REPLAY_CHECK_COUNT: u32 = 64;
+
 #[derive(Default)]
 pub struct Registry {
     definitions: BTreeMap<String, Box<dyn Definition>>,
@@ -15,6 +18,8 @@ pub struct Registry {
     pub release: Release,
     /// Only a test engine sets it. It exposes code that does not replay, and makes a workflow's cost quadratic.
     pub evicts_at_every_step: AtomicBool,
+    /// Only a test engine sets it. A compiled workflow is then compared with a replayed copy, and a worker's is evicted.
+    pub checks_replays: AtomicBool,
     /// Only the test server sets it. While no worker is connected, any name may start, and a workflow stays due instead of
     /// recording that it waits. So a test does not take a reconnection for idleness, and a crash at every commit cannot
     /// prevent all progress.

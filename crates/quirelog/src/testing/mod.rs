@@ -111,6 +111,7 @@ impl TestEngine {
             reported_violations: BTreeSet::new(),
             api_listener,
         };
+        test_engine.set_replay_checks(true);
         test_engine.ensure_process().await?;
         Ok(test_engine)
     }
@@ -131,6 +132,13 @@ impl TestEngine {
         self.registry.evicts_at_every_step.store(is_at_every_step, Ordering::Relaxed);
     }
 
+    /// Chooses whether each run is compared with a replayed copy of itself, which is the default. That finds a closure which
+    /// captures a random value or changes a variable. It calls the workflow's function and each transaction's closure several
+    /// times, so turn it off in a test that counts those calls.
+    pub fn set_replay_checks(&mut self, is_enabled: bool) {
+        self.registry.checks_replays.store(is_enabled, Ordering::Relaxed);
+    }
+
     /// The number of crashes and deployments so far.
     pub fn get_crash_count(&self) -> u32 {
         self.durable.get_crash_count()
@@ -146,7 +154,9 @@ impl TestEngine {
     pub fn deploy(&mut self, app: App) {
         self.crash();
         let is_at_every_step = self.registry.evicts_at_every_step.load(Ordering::Relaxed);
+        let checks_replays = self.registry.checks_replays.load(Ordering::Relaxed);
         self.registry = Arc::new(app.registry);
+        self.set_replay_checks(checks_replays);
         self.set_eviction(is_at_every_step);
     }
 
@@ -154,7 +164,7 @@ impl TestEngine {
     /// external call in progress is waited for: its timeout runs on real time.
     ///
     /// It fails, once for each, if a workflow has paused because it made steps concurrent without the combinators of
-    /// [`workflow`](crate::workflow). So do the methods that run until idle.
+    /// [`workflow`](crate::workflow), or because [a replay would differ](Self::set_replay_checks). So do the methods that run until idle.
     pub async fn run_until_idle(&mut self) -> Result<()> {
         let durable = self.durable.clone();
         let run = async {

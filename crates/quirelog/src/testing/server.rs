@@ -44,6 +44,9 @@ enum ControlRequest {
     SetEviction {
         is_at_every_step: bool,
     },
+    SetReplayChecks {
+        is_enabled: bool,
+    },
 }
 
 #[derive(Serialize)]
@@ -117,6 +120,7 @@ async fn apply_request(engine: &mut TestEngine, request: ControlRequest) -> Resu
         ControlRequest::Crash => engine.crash(),
         ControlRequest::SetCrashPlan { plan } => engine.set_crash_plan(plan),
         ControlRequest::SetEviction { is_at_every_step } => engine.set_eviction(is_at_every_step),
+        ControlRequest::SetReplayChecks { is_enabled } => engine.set_replay_checks(is_enabled),
     }
     // The test's next request must not reach a process that has crashed.
     engine.ensure_process().await?;

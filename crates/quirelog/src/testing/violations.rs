@@ -1,8 +1,8 @@
-//! Fails a test whose workflow makes steps concurrent in a way that pauses it in production.
+//! Fails a test whose workflow makes steps concurrent in a way that pauses it in production, or would differ after a replay.
 
 use anyhow::{Result, bail};
 use quirelog_workflow::Status;
-use quirelog_workflow_rust::VIOLATION_PREFIX;
+use quirelog_workflow_rust::{REPLAY_CHECK_PREFIX, VIOLATION_PREFIX};
 
 use super::TestEngine;
 
@@ -13,7 +13,10 @@ impl TestEngine {
             self.list_summaries().await?.into_iter().filter(|(_, summary)| summary.get_paused_count() > 0)
         {
             for workflow in self.read_workflows(&session, Some(Status::Paused)).await? {
-                let Some(reason) = workflow.error.filter(|reason| reason.starts_with(VIOLATION_PREFIX)) else {
+                let is_violation = |reason: &String| {
+                    [VIOLATION_PREFIX, REPLAY_CHECK_PREFIX].iter().any(|prefix| reason.starts_with(prefix))
+                };
+                let Some(reason) = workflow.error.filter(is_violation) else {
                     continue;
                 };
                 let report = format!("workflow {:?} of session {session:?} is paused: {reason}", workflow.id);

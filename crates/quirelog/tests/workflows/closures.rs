@@ -1,10 +1,13 @@
 //! The variables that the closures of steps capture. See journal/closures-and-replay.md.
 
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use quirelog::testing::TestEngine;
+use quirelog::workflow::{RetryPolicy, Status};
 use quirelog::{App, Context};
 
 use crate::fixtures::*;
@@ -14,6 +17,7 @@ const SUM_SQL: &str = "SELECT sum(length(hex(data))) FROM blobs WHERE rowid BETW
 /// The session's table `blobs` has 12,000 rows, none of which is in memory.
 async fn start_cold_engine(app: App) -> Result<TestEngine> {
     let mut engine = TestEngine::start(app).await?;
+    engine.set_replay_checks(false);
     let fill = "CREATE TABLE blobs AS WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers LIMIT 12000) \
         SELECT randomblob(1000) AS data FROM numbers";
     engine.execute(SESSION, &[fill]).await?;
@@ -65,8 +69,31 @@ async fn replays_of_a_long_workflow_on_a_cold_session_are_bounded() -> Result<()
     Ok(())
 }
 
-/// Posts the value of `read_value` twice, with a replay in between.
-async fn post_captured_value(read_value: fn() -> String) {
+/// Without the checks that only a test engine makes, and with a replay after each step.
+async fn run_as_in_production(app: App) -> Result<TestEngine> {
+    let mut engine = TestEngine::start(app).await?;
+    engine.set_replay_checks(false);
+    engine.set_eviction(true);
+    start_main(&mut engine).await.map(|_| engine)
+}
+
+async fn get_pause_reason(engine: &mut TestEngine) -> Result<String> {
+    let workflow = engine.get_workflow(SESSION, ID).await?;
+    assert_eq!(workflow.status, Status::Paused);
+    Ok(workflow.error.unwrap_or_default())
+}
+
+/// As a thread-local generator, it makes no system call.
+fn draw_hidden_value() -> String {
+    RandomState::new().hash_one(0).to_string()
+}
+
+fn draw_uuid() -> String {
+    uuid::Uuid::new_v4().to_string()
+}
+
+/// Its workflow posts the value of `read_value` twice.
+fn create_posting_app(read_value: fn() -> String) -> App {
     let post_twice = move |context: Context, (): ()| async move {
         let value = read_value();
         for name in ["debit", "credit"] {
@@ -74,9 +101,11 @@ async fn post_captured_value(read_value: fn() -> String) {
         }
         Ok(())
     };
-    let mut engine = TestEngine::start(App::new().workflow("main", post_twice)).await.unwrap();
-    engine.set_eviction(true);
-    start_main(&mut engine).await.unwrap();
+    App::new().workflow("main", post_twice)
+}
+
+async fn post_captured_value(read_value: fn() -> String) {
+    let mut engine = run_as_in_production(create_posting_app(read_value)).await.unwrap();
     let events = read_events(&mut engine, SESSION).await.unwrap();
     assert_eq!(events.first(), events.last(), "the transactions got different values");
 }
@@ -102,6 +131,126 @@ async fn closures_of_steps_read_the_real_clock() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn captured_uuid_pauses_a_replay_until_the_code_no_longer_draws_it() -> Result<()> {
+    let mut engine = run_as_in_production(create_posting_app(draw_uuid)).await?;
+    assert!(get_pause_reason(&mut engine).await?.contains("a random value from outside the context"));
+    assert_eq!(read_events(&mut engine, SESSION).await?.len(), 1);
+
+    engine.deploy(create_posting_app(|| "corrected".into()));
+    engine.resume_workflow(SESSION, ID).await?;
+    assert_eq!(read_events(&mut engine, SESSION).await?[1..], ["corrected"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn closures_may_draw_random_values_and_read_the_clock() -> Result<()> {
+    let post = async |context: Context, (): ()| {
+        let counts = HashMap::from([("a", 1), ("b", 2), ("c", 3), ("d", 4)]);
+        context.run("draw", async |_| Ok(draw_uuid())).await?;
+        context.transact("draw", |db| insert_event(db, &draw_uuid())).await?;
+        for _ in 0..20 {
+            context.transact("read", |db| insert_event(db, &quirelog::jiff::Timestamp::now().to_string())).await?;
+        }
+        Ok(counts)
+    };
+    for evicts in [false, true] {
+        let mut engine = TestEngine::start(App::new().workflow("main", post)).await?;
+        engine.set_eviction(evicts);
+        start_main(&mut engine).await?;
+        assert_eq!(engine.get_output::<HashMap<String, u32>>(SESSION, ID).await?.len(), 4);
+        assert_eq!(read_events(&mut engine, SESSION).await?.len(), 21);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn test_engine_reports_what_a_replay_would_change() -> Result<()> {
+    let number_lines = async |context: Context, (): ()| {
+        let count = AtomicU32::new(0);
+        for _ in 0..2 {
+            context.transact("post", |db| insert_event(db, &count.fetch_add(1, Ordering::Relaxed).to_string())).await?;
+        }
+        Ok(())
+    };
+    let charge = async |context: Context, posts: bool| {
+        let receipt = Arc::new(Mutex::new("absent"));
+        context.run("charge", async |_| Ok(std::mem::replace(&mut *receipt.lock().unwrap(), "paid").len())).await?;
+        if posts {
+            context.transact("post", |db| insert_event(db, &receipt.lock().unwrap())).await?;
+        }
+        Ok(*receipt.lock().unwrap())
+    };
+    let notify = async |context: Context, (): ()| {
+        let id = draw_uuid();
+        context.run("notify", async |_| Ok(id.len())).await
+    };
+    for (app, expected_text) in [
+        (create_posting_app(draw_hidden_value), "transact \"debit\" runs `INSERT"),
+        (App::new().workflow("main", number_lines), "('1')`, and after a replay `INSERT"),
+        (
+            App::new().workflow("main", move |context, ()| charge(context, true)),
+            "('paid')`, and after a replay `INSERT",
+        ),
+        (
+            App::new().workflow("main", move |context, ()| charge(context, false)),
+            "after a replay it returns `\"absent\"`",
+        ),
+        (App::new().workflow("main", notify), "has drawn random ones"),
+    ] {
+        let mut engine = TestEngine::start(app).await?;
+        let report =
+            async { start_main(&mut engine).await.and(engine.run_until_idle().await) }.await.unwrap_err().to_string();
+        assert!(report.contains("a replay would differ") && report.contains(expected_text), "{report}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn steps_with_arguments_pause_a_replay_with_other_values_or_another_order() -> Result<()> {
+    static IS_REVERSED: AtomicBool = AtomicBool::new(false);
+    let list_in_varying_order = || {
+        let lines = if IS_REVERSED.fetch_xor(true, Ordering::Relaxed) { ["b", "a"] } else { ["a", "b"] };
+        Vec::from(lines.map(String::from))
+    };
+    let cases: [fn() -> Vec<String>; 2] = [|| vec![draw_hidden_value()], list_in_varying_order];
+    for (list_lines, begins_with_run) in cases.into_iter().flat_map(|case| [(case, false), (case, true)]) {
+        let post = move |context: Context, (): ()| async move {
+            let lines = list_lines();
+            if begins_with_run {
+                let count_lines = |_, lines: Vec<String>| async move { Ok(lines.len()) };
+                context.run_with_arguments("notify", RetryPolicy::default(), lines.clone(), count_lines).await?;
+            }
+            for name in ["debit", "credit"] {
+                context.transact_with_arguments(name, lines.clone(), |db, lines| insert_event(db, &lines[0])).await?;
+            }
+            Ok(())
+        };
+        let mut engine = run_as_in_production(App::new().workflow("main", post)).await?;
+        assert!(get_pause_reason(&mut engine).await?.contains("gives that step other arguments"));
+        assert_eq!(read_events(&mut engine, SESSION).await?.len(), usize::from(!begins_with_run));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn steps_with_arguments_get_copies_and_ignore_the_order_of_a_map() -> Result<()> {
+    let post = async |context: Context, (): ()| {
+        let cents = HashMap::<_, _>::from_iter((0..8).map(|index| (index.to_string(), index)));
+        let arguments = (cents, Some(None::<u32>));
+        let sum = |_, (cents, _): (HashMap<String, u32>, _)| async move { Ok(cents.values().sum::<u32>()) };
+        let total = context.run_with_arguments("sum", RetryPolicy::default(), arguments.clone(), sum).await?;
+        let post = context.transact_with_arguments("post", arguments, |db, (cents, option)| {
+            insert_event(db, &format!("{} {option:?}", cents.len()))
+        });
+        post.await.map(|_| total)
+    };
+    let mut engine = run_as_in_production(App::new().workflow("main", post)).await?;
+    assert_eq!(engine.get_output::<u32>(SESSION, ID).await?, 28);
+    assert_eq!(read_events(&mut engine, SESSION).await?, ["8 Some(None)"]);
+    Ok(())
+}
+
 /// An assumption of docs/guarantees.md.
 #[tokio::test]
 async fn value_that_steps_pass_through_a_static_is_absent_in_another_process() -> Result<()> {
@@ -124,7 +273,7 @@ async fn value_that_steps_pass_through_a_static_is_absent_in_another_process() -
 #[tokio::test]
 #[should_panic(expected = "the transactions got different values")]
 async fn known_issue_closures_that_capture_a_random_value_get_one_value_or_pause() {
-    post_captured_value(|| std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0).to_string()).await;
+    post_captured_value(draw_hidden_value).await;
 }
 
 /// The same known issue.
@@ -136,8 +285,6 @@ async fn known_issue_closure_that_changes_a_mutex_is_replayed_or_pauses() {
         context.transact("post", |db| insert_event(db, "a").map(|_| *line_count.lock().unwrap() += 1)).await?;
         Ok(*line_count.lock().unwrap())
     };
-    let mut engine = TestEngine::start(App::new().workflow("main", count_lines)).await.unwrap();
-    engine.set_eviction(true);
-    start_main(&mut engine).await.unwrap();
+    let mut engine = run_as_in_production(App::new().workflow("main", count_lines)).await.unwrap();
     assert_ne!(engine.get_output::<u32>(SESSION, ID).await.ok(), Some(0), "the replay lacks the change");
 }

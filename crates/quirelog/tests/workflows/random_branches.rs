@@ -389,9 +389,12 @@ struct Settings {
     max_label: Label,
     crashes_at_every_entry: bool,
     is_version_1: bool,
+    /// Shows that the test engine's own check reports no correct program. It costs a replay for each step.
+    checks_replays: bool,
 }
 
-const PLAIN_SETTINGS: Settings = Settings { max_label: 30, crashes_at_every_entry: false, is_version_1: false };
+const PLAIN_SETTINGS: Settings =
+    Settings { max_label: 30, crashes_at_every_entry: false, is_version_1: false, checks_replays: false };
 
 /// What the seeds have exercised, so that a change of the generator cannot make the test empty.
 #[derive(Debug, Default)]
@@ -462,6 +465,7 @@ async fn check_seed(seed: u64, settings: Settings, coverage: &mut Coverage) -> R
     let program =
         Arc::new(Program::JoinAll { branches: generator.generate_list(2, 3), limit: None, is_fail_fast: true });
     let mut engine = TestEngine::start(App::new()).await?;
+    engine.set_replay_checks(settings.checks_replays);
     let environment =
         Environment { start_time: engine.now(), is_version_1: settings.is_version_1, ..Default::default() };
     let environment = Arc::new(environment);
@@ -516,7 +520,7 @@ async fn small_programs_keep_their_arguments_keys_and_signals() -> Result<()> {
 
 #[tokio::test]
 async fn large_programs_keep_their_arguments_keys_and_signals() -> Result<()> {
-    check_seeds(1_000..1_200, Settings { max_label: 200, ..PLAIN_SETTINGS }).await
+    check_seeds(1_000..1_200, Settings { max_label: 200, checks_replays: true, ..PLAIN_SETTINGS }).await
 }
 
 #[tokio::test]

@@ -24,6 +24,7 @@ async fn long_waits_hold_no_memory() -> Result<()> {
         }
     });
     let mut engine = TestEngine::start(app).await?;
+    engine.set_replay_checks(false);
     for index in 0..50 {
         engine.start_workflow(SESSION, &index.to_string(), "main", &(index % 2 == 0)).await?;
     }
@@ -60,6 +61,7 @@ async fn replay_work_does_not_grow_with_the_journal() -> Result<()> {
             }
         });
         let mut engine = TestEngine::start(app).await?;
+        engine.set_replay_checks(false);
         start_main(&mut engine).await?;
         for _ in 0..STEP_COUNT {
             engine.advance_clock(GAP).await?;
@@ -82,6 +84,7 @@ async fn more_due_workflows_than_executors_all_run_once() -> Result<()> {
         post_event(&context, "due").await
     };
     let mut engine = TestEngine::start(App::new().workflow("main", post_later)).await?;
+    engine.set_replay_checks(false);
     for index in 0..WORKFLOW_COUNT {
         engine.start_workflow(SESSION, &index.to_string(), "main", &()).await?;
     }
@@ -97,6 +100,7 @@ async fn session_whose_workflows_sleep_is_closed_and_reopened_when_one_is_due() 
         post_event(&context, "due").await
     };
     let mut engine = TestEngine::start(App::new().workflow("main", post_later)).await?;
+    engine.set_replay_checks(false);
     start_main(&mut engine).await?;
     let mut epochs = Vec::new();
     for idle_time in [Duration::ZERO, Duration::from_secs(50), Duration::from_secs(70)] {
@@ -124,6 +128,7 @@ async fn eviction_at_every_step_replays_the_function_after_each_entry() -> Resul
         }
     });
     let mut engine = TestEngine::start(app).await?;
+    engine.set_replay_checks(false);
     engine.set_eviction(true);
     engine.start_workflow(SESSION, "main", "main", &()).await?;
     assert_eq!(engine.get_journal(SESSION, "main").await?.len(), 3);

@@ -47,6 +47,7 @@ async fn read_lsn(engine: &mut TestEngine) -> Result<u64> {
 
 async fn start_engine(app: App) -> Result<TestEngine> {
     let mut engine = TestEngine::start(app).await?;
+    engine.set_replay_checks(false);
     engine.set_eviction(false);
     engine.execute(SESSION, &["CREATE TABLE events(event TEXT)"]).await?;
     Ok(engine)

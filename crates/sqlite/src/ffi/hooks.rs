@@ -128,6 +128,8 @@ unsafe extern "C" fn observe_trace_event(
     // A trigger and a nested statement have another text. SQLite itself turns defensive mode off for some of those.
     // SAFETY: the statement is running.
     if text == unsafe { ffi::sqlite3_sql(statement) } {
+        // SAFETY: the statement is running.
+        unsafe { super::statement_log::add_statement(statement) };
         if handle.context().has_failed() {
             // SAFETY: the statement is running.
             unsafe { count_failed_statement(ffi::sqlite3_db_handle(statement), handle.context()) };

@@ -12,6 +12,7 @@ mod long_patterns;
 mod random;
 mod row_change;
 mod stack;
+mod statement_log;
 mod text_functions;
 mod vfs;
 
@@ -28,6 +29,7 @@ pub(crate) use handle::Handle;
 pub(crate) use long_patterns::take_long_pattern_flag;
 pub(crate) use row_change::{Column, Operation, OwnedValue, RowChange};
 pub(crate) use stack::run_on_sql_stack;
+pub use statement_log::record_statements;
 
 type ScalarFunction = unsafe extern "C" fn(*mut ffi::sqlite3_context, c_int, *mut *mut ffi::sqlite3_value);
 

@@ -34,7 +34,7 @@ use crate::tables::undone::{RepeatedMessages, UnrepeatedMessages};
 use crate::tables::{backoffs, journal, ordering};
 use crate::time::convert_to_ms;
 use crate::work::{AttemptStage, Queue, Work};
-use crate::{Release, events};
+use crate::{DENSE_REPLAY_CHECK_COUNT, Release, events};
 
 /// A waiting workflow stays in memory this long for each journal entry. Replaying an entry takes about a thousandth
 /// of that, which bounds replay's share of elapsed time however long the journal grows. See journal/workflow-eviction.md.
@@ -370,12 +370,20 @@ impl Executor<'_> {
             return STOP;
         }
         // Markers that were reached together must be written together.
-        self.is_eviction_due =
-            self.runtime.registry.evicts_at_every_step.load(Ordering::Relaxed) && entry.step.kind != EntryKind::Version;
+        self.is_eviction_due = self.is_replay_requested() && entry.step.kind != EntryKind::Version;
         self.reruns.expire(self.writer.count_entries());
         self.run.set_entry_time(self.writer.last_time_ms);
         self.run.deliver(entry);
         CONTINUE
+    }
+
+    /// Whether a test engine requests a replay after the last entry.
+    fn is_replay_requested(&mut self) -> bool {
+        let (registry, entry_count) = (&self.runtime.registry, self.writer.count_entries());
+        registry.evicts_at_every_step.load(Ordering::Relaxed)
+            || (registry.checks_replays.load(Ordering::Relaxed)
+                && (entry_count <= DENSE_REPLAY_CHECK_COUNT || entry_count.is_power_of_two())
+                && self.run.as_worker_instance().is_some())
     }
 
     async fn buffer_and_deliver(

@@ -1,0 +1,71 @@
+//! Notices the random bytes that workflow code draws from the operating system, as `Uuid::new_v4` does.
+//!
+//! Their hash is the `argument_hash` of each later step with a closure, which may have captured them. A replay draws other
+//! bytes, and so pauses. The linker prefers this module's `getrandom` to the C library's. See journal/closures-and-replay.md.
+
+use std::cell::Cell;
+use std::hash::RandomState;
+
+use quirelog_workflow_protocol::ArgumentHash;
+
+/// What the code of one run has drawn so far.
+#[derive(Clone, Copy, Default)]
+pub struct RandomDraws {
+    count: u32,
+    hash: u64,
+}
+
+thread_local! {
+    /// It has no destructor and no lazy initialization, so a signal handler may read it.
+    static DRAWS: Cell<Option<RandomDraws>> = const { Cell::new(None) };
+}
+
+/// Adds what `code` draws to `draws`, unless that is `None`.
+pub fn run_with_draws<T>(draws: &mut Option<RandomDraws>, code: impl FnOnce() -> T) -> T {
+    struct RestoreGuard<'a> {
+        draws: &'a mut Option<RandomDraws>,
+        outer_draws: Option<RandomDraws>,
+    }
+    impl Drop for RestoreGuard<'_> {
+        fn drop(&mut self) {
+            *self.draws = DRAWS.replace(self.outer_draws);
+        }
+    }
+    // The first `HashMap` of a thread draws that thread's keys.
+    std::hint::black_box(RandomState::new());
+    let _guard = RestoreGuard { outer_draws: DRAWS.replace(*draws), draws };
+    code()
+}
+
+/// Hashes with different counts do not conflict. So neither does a thread-local generator that is seeded in only one execution,
+/// as a logger's is, nor code that no longer draws.
+pub fn hash_draws() -> Option<ArgumentHash> {
+    let draws = DRAWS.get().filter(|draws| draws.count > 0)?;
+    Some(ArgumentHash { values: draws.hash as u32, names: draws.count })
+}
+
+#[cfg(all(target_os = "linux", target_pointer_width = "64"))]
+#[allow(unsafe_code)]
+mod interposer {
+    use libc::{c_uint, c_void, size_t, ssize_t};
+    use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+    use super::{DRAWS, RandomDraws};
+
+    /// # Safety
+    ///
+    /// `buffer` must be valid for a write of `size_bytes`, as the C function requires.
+    #[unsafe(no_mangle)]
+    unsafe extern "C" fn getrandom(buffer: *mut c_void, size_bytes: size_t, flags: c_uint) -> ssize_t {
+        // SAFETY: the caller's contract.
+        let written_bytes = unsafe { libc::syscall(libc::SYS_getrandom, buffer, size_bytes, flags) } as ssize_t;
+        if let Some(RandomDraws { count, hash }) = DRAWS.get()
+            && written_bytes > 0
+        {
+            // SAFETY: the kernel has written that many bytes.
+            let bytes = unsafe { std::slice::from_raw_parts(buffer.cast(), written_bytes as usize) };
+            DRAWS.set(Some(RandomDraws { count: count.saturating_add(1), hash: xxh3_64_with_seed(bytes, hash) }));
+        }
+        written_bytes
+    }
+}
