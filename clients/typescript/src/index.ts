@@ -35,4 +35,5 @@ export {
 } from "./worker/errors.js";
 export type { RetryPolicy, Schedule, Signal, SignalOptions, WorkflowCallOptions } from "./worker/options.js";
 export type { Parser, Payload } from "./worker/payloads.js";
+export { markService } from "./worker/variable-watch.js";
 export type { Worker, WorkerOptions } from "./worker/worker.js";

@@ -22,6 +22,7 @@ from .values import (
 from .workflow.context import Context
 from .workflow.definition import WorkflowDefinition
 from .workflow.errors import NotRunError, OutcomeUnknownError, TerminalError, WorkflowCancelledError, WorkflowError
+from .workflow.members import mark_service
 from .workflow.options import Attempt, RetryPolicy, Schedule, Signal
 
 __all__ = [
@@ -55,4 +56,5 @@ __all__ = [
     "WorkflowSignal",
     "WorkflowStart",
     "WorkflowTreeNode",
+    "mark_service",
 ]

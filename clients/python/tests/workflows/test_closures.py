@@ -1,23 +1,32 @@
 """The variables that the functions of steps capture."""
 
 import asyncio
+import hashlib
+import io
 import logging
+import random
+import re
 import threading
 import time
 import uuid
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from datetime import UTC, date, datetime
-from functools import cached_property, partial
-from types import ModuleType
+from datetime import UTC, date, datetime, timedelta
+from functools import cache, cached_property, partial
+from types import ModuleType, SimpleNamespace
 from typing import Any
+from zoneinfo import ZoneInfo
 
 import pytest
+import sqlalchemy
 from fake_core import FakeCore
 
-from quirelog import App, Attempt, Context, Transaction
+from quirelog import App, Attempt, Context, Transaction, mark_service
+from quirelog.sqlalchemy import open_connection
 from quirelog.testing import TestEngine
+from quirelog.workflow.members import OuterValues, list_members
+from quirelog.workflow.variable_watch import VariableWatch
 
 WAIT_TIMEOUT_S = 60
 
@@ -82,10 +91,16 @@ CHANGES = {
     "default": lambda: lambda lines=[5, 7]: lines.pop(),
     "partial": lambda: partial(dict.setdefault, {}, "cents", 5),
     "built-in method": lambda: {5, 7}.pop,
+    "instance": lambda: Cart().add_line,
+    "attribute that is no field": lambda: partial(setattr, Invoice(), "number", 5),
+    "native object": lambda: partial(io.StringIO().write, "line"),
+    "generator of random numbers": lambda: random.Random(5).random,
+    "queue": lambda: partial(asyncio.Queue[int]().put_nowait, 5),
+    "event": lambda: threading.Event().set,
 }
 
 
-@pytest.mark.parametrize("create_change", [*CHANGES.values(), lambda: Cart().add_line], ids=[*CHANGES, "instance"])
+@pytest.mark.parametrize("create_change", CHANGES.values(), ids=CHANGES.keys())
 def test_transaction_that_changes_a_variable_pauses_before_it_commits(create_change: Any) -> None:
     async def main(context: Context) -> None:
         change = create_change()
@@ -138,14 +153,13 @@ def test_function_is_called_again_on_new_variables_after_a_conflict() -> None:
         assert read_lines(engine) == ["other", 1]
 
 
-def test_captured_random_value_pauses_a_replay() -> None:
+def test_captured_random_value_pauses_in_a_test_by_default() -> None:
     async def main(context: Context) -> None:
         entry_id = uuid.uuid4()
         for name in ("debit", "credit"):
             await context.transact(name, lambda db: insert_line(db, str(entry_id)))
 
     with start_engine(main) as engine:
-        engine.set_eviction(True)
         assert "other arguments or captured variables" in run_until_pause(engine)
         assert len(read_lines(engine)) == 1
 
@@ -169,7 +183,7 @@ def test_branches_services_and_outer_variables_may_change_while_a_function_runs(
     calls = []
 
     async def main(context: Context) -> list[int]:
-        invoice, service, logger = Invoice([0, 0, 0]), Cart(), logging.getLogger("billing")
+        invoice, service, logger = Invoice([0, 0, 0]), Mailer(), logging.getLogger("billing")
 
         def post(db: Transaction) -> int:
             logger.warning("posting %s", context.workflow_id)
@@ -279,25 +293,180 @@ def test_other_element_of_an_outer_collection_pauses_a_replay() -> None:
         assert "other arguments or captured variables" in run_until_pause(engine)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-closure-checks-pause-correct-code.md")
-def test_known_issue_transaction_may_read_a_cached_property() -> None:
-    class Order:
-        @cached_property
-        def total_cents(self) -> int:
-            return 5
+@mark_service
+class Mailer(Cart):
+    pass
+
+
+GATEWAYS = {"card": Gateway(), "bank": Gateway()}
+
+
+@cache
+def get_cached_gateway() -> Gateway:
+    return Gateway()
+
+
+@mark_service
+class MarkedGateway(Gateway):
+    pass
+
+
+@pytest.mark.parametrize(
+    "get_gateway", [lambda: GATEWAYS["card"], get_cached_gateway, MarkedGateway], ids=["dictionary", "cache", "marked"]
+)
+def test_service_that_is_looked_up_or_marked_may_change(get_gateway: Callable[[], Gateway]) -> None:
+    async def main(context: Context) -> None:
+        await call_gateway(context, get_gateway())
+
+    with start_engine(main) as engine:
+        engine.set_eviction(True)
+        engine.start_workflow("acme", "main", "main")
+        assert (engine.get_workflow("acme", "main").error, read_lines(engine)) == (None, [5])
+
+
+def test_service_of_another_key_pauses_a_replay() -> None:
+    names = ["card", "bank"]
 
     async def main(context: Context) -> None:
+        names.reverse()
+        await call_gateway(context, GATEWAYS[names[0]])
+
+    with start_engine(main) as engine:
+        engine.set_eviction(True)
+        assert "other arguments or captured variables" in run_until_pause(engine)
+
+
+def test_object_whose_contents_cannot_be_read_is_refused() -> None:
+    async def main(context: Context) -> None:
+        checksum = hashlib.sha256()
+        await context.run("upload", lambda attempt: checksum.update(b"line"))
+
+    assert "whose contents cannot be checked" in FakeCore(main).get_pause_reason()
+
+
+def test_values_of_the_standard_library_may_be_captured() -> None:
+    async def main(context: Context) -> None:
+        values = [ZoneInfo("Europe/Oslo"), re.match("(a)", "a"), {"a": 1}.items(), ValueError("declined"), str.upper]
+        values += [SimpleNamespace(cents=5), re.compile("a"), asyncio.Semaphore(), UTC, object(), list[int]]
+        for name in ("debit", "credit"):
+            await context.transact(name, lambda db: insert_line(db, len(values)))
+
+    with start_engine(main) as engine:
+        engine.set_eviction(True)
+        engine.start_workflow("acme", "main", "main")
+        assert (engine.get_workflow("acme", "main").error, read_lines(engine)) == (None, [11, 11])
+
+
+@dataclass
+class Order:
+    @cached_property
+    def lines(self) -> list[int]:
+        return [2, 3]
+
+    @cached_property
+    def total_cents(self) -> int:
+        return sum(self.lines)
+
+    @cached_property
+    def reference(self) -> str:
+        return str(uuid.uuid4())
+
+
+@pytest.mark.parametrize("evicts", [False, True])
+def test_functions_may_read_a_cached_property(evicts: bool) -> None:
+    async def main(context: Context) -> None:
         order = Order()
-        await context.transact("post", lambda db: insert_line(db, order.total_cents))
+        for name in ("debit", "credit"):
+            await context.transact(name, lambda db: insert_line(db, order.total_cents))
+        await context.sleep("settlement", timedelta(days=1))
+
+    with start_engine(main) as engine:
+        engine.set_eviction(evicts)
+        engine.start_workflow("acme", "main", "main")
+        engine.advance_clock(timedelta(days=1))
+        assert (engine.get_workflow("acme", "main").status, read_lines(engine)) == ("completed", [5, 5])
+
+
+@pytest.mark.parametrize("use_order", [lambda order: order.reference, lambda order: order.lines.pop()])
+def test_cached_property_that_is_random_or_changed_pauses(use_order: Callable[[Order], object]) -> None:
+    async def main(context: Context) -> None:
+        order = Order()
+        await context.transact("post", lambda db: insert_line(db, use_order(order)))
+
+    with start_engine(main) as engine:
+        assert "changed order," in run_until_pause(engine)
+        assert read_lines(engine) == []
+
+
+@pytest.mark.parametrize(
+    ("get_value", "expected_status", "expected_count"), [(lambda: 5, "completed", 2), (random.random, "paused", 1)]
+)
+def test_sqlalchemy_statement_is_compared_by_its_text_and_parameters(
+    get_value: Callable[[], float], expected_status: str, expected_count: int
+) -> None:
+    async def main(context: Context) -> None:
+        statement = sqlalchemy.insert(sqlalchemy.table("line", sqlalchemy.column("value"))).values(value=get_value())
+
+        def post(db: Transaction) -> None:
+            with open_connection(db) as connection:
+                connection.execute(statement)
+
+        for name in ("debit", "credit"):
+            await context.transact(name, post)
+
+    with start_engine(main) as engine:
+        engine.set_eviction(True)
+        engine.start_workflow("acme", "main", "main")
+        assert (engine.get_workflow("acme", "main").status, len(read_lines(engine))) == (
+            expected_status,
+            expected_count,
+        )
+
+
+@pytest.mark.parametrize("changing_index", [0, 19])
+@pytest.mark.parametrize("create_change", CHANGES.values(), ids=CHANGES.keys())
+def test_change_among_many_attempts_is_noticed_before_the_next_turn(create_change: Any, changing_index: int) -> None:
+    watch, shared_lines = VariableWatch(OuterValues([]), may_be_replayed=True), [0]
+    functions = [partial(len, [index, shared_lines]) for index in range(20)]
+    functions[changing_index] = create_change()
+    steps: list[Any] = [f"step {index}" for index in range(20)]
+    for step, function in zip(steps, functions, strict=True):
+        watch.begin_call(step, function)
+    for index in range(1, 5):
+        watch.end_call(steps[index])
+        watch.begin_turn()
+        # Workflow code may change a variable.
+        shared_lines += [index] if index == 2 else []
+        watch.end_turn()
+    assert watch.mistake is None
+    functions[changing_index]()
+    watch.begin_turn()
+    assert f"that step {changing_index} uses" in str(watch.mistake)
+
+
+def test_turns_among_many_attempts_do_not_read_their_variables_again(monkeypatch: pytest.MonkeyPatch) -> None:
+    attempt_count, read_counts = 200, Counter[str]()
+
+    def count_reads(*arguments: Any) -> Any:
+        read_counts["members"] += 1
+        return list_members(*arguments)
+
+    monkeypatch.setattr("quirelog.workflow.variable_watch.list_members", count_reads)
+
+    async def main(context: Context) -> list[int]:
+        invoices = [Invoice([cents]) for cents in range(attempt_count)]
+        steps = [context.run("charge", lambda attempt, invoice=invoice: invoice.lines[0]) for invoice in invoices]
+        return await asyncio.gather(*steps)
 
     with start_engine(main) as engine:
         engine.start_workflow("acme", "main", "main")
-        assert read_lines(engine) == [5]
+        assert engine.get_output("acme", "main") == list(range(attempt_count))
+    assert read_counts["members"] <= 30 * attempt_count
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bug-closure-checks-pause-correct-code.md")
-def test_known_issue_checks_of_concurrent_attempts_take_linear_time() -> None:
-    attempt_count, read_counts = 30, Counter[str]()
+def test_known_issue_loop_that_captures_its_list_takes_linear_time() -> None:
+    line_count, read_counts = 30, Counter[str]()
 
     class Line(dict[str, int]):
         def items(self) -> Any:
@@ -305,21 +474,23 @@ def test_known_issue_checks_of_concurrent_attempts_take_linear_time() -> None:
             return super().items()
 
     async def main(context: Context) -> None:
-        lines = [Line(cents=cents) for cents in range(attempt_count)]
-        await asyncio.gather(*[context.run("charge", lambda attempt, line=line: line["cents"]) for line in lines])
+        lines = [Line(cents=cents) for cents in range(line_count)]
+        for index in range(line_count):
+            await context.run("charge", lambda attempt, index=index: lines[index]["cents"])
 
     with start_engine(main) as engine:
+        engine.set_replay_checks(False)
         engine.start_workflow("acme", "main", "main")
         engine.get_output("acme", "main")
-    assert read_counts["items"] <= 10 * attempt_count
+    assert read_counts["items"] <= 10 * line_count
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bug-typescript-closures-are-unchecked.md")
-def test_known_issue_attempt_that_changes_an_instance_pauses() -> None:
-    async def main(context: Context) -> int:
-        cart = Cart()
-        await context.run("charge", lambda attempt: cart.add_line())
-        return cart.line_count
+def test_known_issue_attempt_that_changes_a_lock_pauses() -> None:
+    async def main(context: Context) -> bool:
+        lock = threading.Lock()
+        await context.run("charge", lambda attempt: lock.acquire())
+        return lock.locked()
 
     with start_engine(main) as engine:
         run_until_pause(engine)

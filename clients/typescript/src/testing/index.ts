@@ -113,6 +113,14 @@ export class TestEngine {
     return this.#control("set_eviction", { is_at_every_step: isAtEveryStep });
   }
 
+  /**
+   * Chooses whether a workflow is replayed after each of its first 64 journal entries, and then at each doubling. That is the
+   * default. It finds code that gives a step other values in a replay.
+   */
+  setReplayChecks(isEnabled: boolean): Promise<void> {
+    return this.#control("set_replay_checks", { is_enabled: isEnabled });
+  }
+
   /** Replaces the worker with one that runs `app`. */
   async deploy(app: App): Promise<void> {
     await this.#worker?.stop();

@@ -34,6 +34,9 @@ const ASSIGNMENT_PATTERN = /[\s)]*(?:(?:[-+*/%&|^?]{0,2}|<<|>>>?)=(?![=>])|\+\+|
 /** A prefix operator, or a destructuring pattern outside a declaration, can have any word as its target. */
 const INDIRECT_ASSIGNMENT_PATTERN = /(?:\+\+|--)[\s(]*[\p{ID_Start}_$/]|[\]}]\s*(?:=(?![=>])|(?:of|in)\b)/u;
 const DECLARED_PATTERN = /\b(?:const|let|var)\s*(?:\{[^{}=]*\}|\[[^[\]=]*\])/g;
+const ARROW_FUNCTION_PATTERN = /^(?:async\s*)?(?:\(|[\p{ID_Continue}$]+\s*=>)/u;
+/** As an expression, and not as a word of a sentence. */
+const THIS_PATTERN = /\bthis\s*(?:[?!]?\.\s*[\p{ID_Start}_$#[]|[[,;)\]}]|$)/u;
 
 const summariesBySource = new Map<string, SourceSummary>();
 let inspector: Inspector | undefined;
@@ -152,17 +155,20 @@ export function isObject(value: unknown): value is object {
 
 /**
  * Returns the class instances and functions that `roots` reach through fields. It omits plain data and the elements of
- * collections, so a replay still detects that workflow code has selected other data. It calls no getter and no proxy.
+ * collections, so a replay still detects that workflow code has selected other data. It calls no getter and no proxy. It adds
+ * the class instances in maps to `keysByInstance`.
  */
-function listServices(roots: readonly object[]): object[] {
+function listServices(roots: readonly object[], keysByInstance: WeakMap<object, string>): object[] {
   const values = new Set(roots);
   const services: object[] = [];
   for (const value of values) {
+    if (types.isMap(value)) {
+      addKeys(value, keysByInstance);
+    }
     if (types.isProxy(value) || Symbol.iterator in value || types.isDate(value)) {
       continue;
     }
-    const prototype = Object.getPrototypeOf(value);
-    if (prototype !== null && Object.getPrototypeOf(prototype) !== null) {
+    if (isInstance(value)) {
       services.push(value);
     }
     for (const name of value instanceof EventEmitter ? [] : Reflect.ownKeys(value)) {
@@ -173,6 +179,20 @@ function listServices(roots: readonly object[]): object[] {
     }
   }
   return services;
+}
+
+function isInstance(value: object): boolean {
+  const prototype = Object.getPrototypeOf(value);
+  return prototype !== null && Object.getPrototypeOf(prototype) !== null;
+}
+
+function addKeys(map: Map<unknown, unknown>, keysByInstance: WeakMap<object, string>): void {
+  for (const [key, value] of Map.prototype.entries.call(map)) {
+    const isService = isObject(value) && !types.isProxy(value) && isInstance(value) && !(Symbol.iterator in value);
+    if (isService && (typeof key === "string" || typeof key === "number") && !keysByInstance.has(value)) {
+      keysByInstance.set(value, JSON.stringify(key));
+    }
+  }
 }
 
 function readStoredField(value: object, name: string | symbol): unknown {
@@ -201,6 +221,10 @@ export class ClosureReader {
   readonly #outerScopeKeys: string[];
   /** The values in those scopes, the services in their fields, and the functions that capture nothing else. */
   readonly #outerValues = new WeakSet<object>();
+  readonly #keysByInstance = new WeakMap<object, string>();
+  /** The outer functions other than classes, and the classes of the outer instances. */
+  readonly #outerCode = new Set<object>();
+  readonly #hiddenThisBySource = new Map<string, boolean>();
 
   private constructor(workflow: object) {
     const scopes = readScopes(workflow).reverse();
@@ -208,9 +232,47 @@ export class ClosureReader {
     this.#outerScopeKeys = scopes.map(identifyScope);
     const variables = scopes.flatMap(({ object }) => Object.values(object)).filter(isObject);
     const boundValues = readHiddenProperties(workflow, ["[[BoundThis]]"]).map(([, value]) => value);
-    for (const value of [...variables, ...listServices([...variables, ...boundValues.filter(isObject)])]) {
+    const services = listServices([...variables, ...boundValues.filter(isObject)], this.#keysByInstance);
+    for (const value of [...variables, ...services]) {
       this.#outerValues.add(value);
     }
+    for (const value of [workflow, ...services]) {
+      this.#addOuterCode(value);
+    }
+  }
+
+  #addOuterCode(value: object): void {
+    if (typeof value === "function") {
+      if (!getSource(value).startsWith("class")) {
+        this.#outerCode.add(value);
+      }
+      return;
+    }
+    for (
+      let prototype = Object.getPrototypeOf(value);
+      prototype !== null;
+      prototype = Object.getPrototypeOf(prototype)
+    ) {
+      const type = Object.getOwnPropertyDescriptor(prototype, "constructor")?.value;
+      if (typeof type === "function") {
+        this.#outerCode.add(type);
+      }
+    }
+  }
+
+  /** Whether `call` is an arrow function whose `this`, which the inspector omits, is not in the code of an outer value. */
+  hasHiddenThis(call: object): boolean {
+    if (this.isOuterValue(call)) {
+      return false;
+    }
+    const source = getSource(call);
+    let isHidden = this.#hiddenThisBySource.get(source);
+    if (isHidden === undefined) {
+      const usesThis = ARROW_FUNCTION_PATTERN.test(source) && THIS_PATTERN.test(source);
+      isHidden = usesThis && ![...this.#outerCode].some((code) => getSource(code).includes(source));
+      this.#hiddenThisBySource.set(source, isHidden);
+    }
+    return isHidden;
   }
 
   /** The first call must precede every run of the worker. Steps' hashes omit the outer values, so no run may add to them. */
@@ -225,6 +287,11 @@ export class ClosureReader {
 
   isOuterValue(value: object): boolean {
     return this.#outerValues.has(value);
+  }
+
+  /** An instance in an outer map is known by its key instead of its contents. */
+  findKey(value: object): string | undefined {
+    return this.#keysByInstance.get(value);
   }
 
   readCaptures(call: object): Captures {

@@ -24,6 +24,8 @@ export const IS_OPAQUE = Symbol("isOpaque");
 /** With it, the whole hash stays below 2^53. */
 const MAX_NAMES_HASH = 2 ** 21 - 1;
 
+const SERVICE_ADVICE = "if it is a client or another service, pass it or its class to markService";
+
 /** The function of a step. */
 export interface StepFunction {
   readonly id: StepId;
@@ -42,15 +44,32 @@ class RefusedValueError extends Error {}
 
 const privateFieldsByPrototype = new WeakMap<object, boolean>();
 
-/** The objects that one kind of step can reach. */
+const services = new WeakSet<object>();
+
+/**
+ * Declares that `service`, or each instance if it is a class, reaches the outside world and holds no data of a workflow. A step's
+ * function may then capture and change it, wherever it was created.
+ */
+export function markService<Service extends object>(service: Service): Service {
+  services.add(service);
+  const { prototype } = service as { prototype?: unknown };
+  if (typeof service === "function" && isObject(prototype)) {
+    services.add(prototype);
+  }
+  return service;
+}
+
+function isService(value: object | null): boolean {
+  return value !== null && (services.has(value) || isService(Object.getPrototypeOf(value)));
+}
+
+/** The objects that the functions of steps can reach. */
 class ObjectGraph {
   readonly #baselines = new Map<object, Baseline | undefined>();
   readonly #hashes = new Map<object, number>();
 
-  /** An attempt uses instances to call the outside world, which changes them. A transaction must change nothing. */
   constructor(
     private readonly reader: ClosureReader,
-    private readonly includesInstances: boolean,
     private readonly getCaptures: (call: object) => Captures,
   ) {}
 
@@ -94,7 +113,8 @@ class ObjectGraph {
       if (changedMember !== undefined || members.length !== baseline.members.length) {
         return (
           `a step's function changed ${isFunction ? changedMember?.[0] : baseline.variableName}, a variable of the workflow ` +
-          `that ${formatStep(baseline.id)} uses; a replay would lack that change, so return the value from the function`
+          `that ${formatStep(baseline.id)} uses; a replay would lack that change, so return the value from the function, ` +
+          `or, ${SERVICE_ADVICE}`
         );
       }
     }
@@ -102,8 +122,12 @@ class ObjectGraph {
   }
 
   listMembers(value: object): Binding[] {
-    if (this.reader.isOuterValue(value)) {
+    if (this.reader.isOuterValue(value) || isService(value)) {
       return [];
+    }
+    const key = this.reader.findKey(value);
+    if (key !== undefined) {
+      return [["key", key]];
     }
     if (typeof value === "function") {
       return this.getCaptures(value).bindings;
@@ -120,14 +144,21 @@ class ObjectGraph {
     if (/(Iterator|Iterator Helper|Generator)$/.test(tag ?? "")) {
       throw new RefusedValueError(`an instance of ${tag}, which each use changes; convert it to an array`);
     }
+    if (types.isWeakMap(value) || types.isWeakSet(value) || tag === "WeakRef") {
+      throw new RefusedValueError(`an instance of ${tag}, whose contents cannot be checked; ${SERVICE_ADVICE}`);
+    }
     // A test runner's sandbox has another `Object.prototype` than Node's own modules.
     if (Object.getPrototypeOf(prototype) === null) {
       return listFields(value);
     }
-    if (!this.includesInstances || IS_OPAQUE in value || value instanceof EventEmitter || types.isPromise(value)) {
+    if (IS_OPAQUE in value || value instanceof EventEmitter || types.isPromise(value)) {
       return [];
     }
-    return hasPrivateFields(prototype) ? [...listFields(value), ...readPrivateFields(value)] : listFields(value);
+    const fields = listFields(value);
+    if (types.isNativeError(value)) {
+      fields.push(["message", value.message]);
+    }
+    return hasPrivateFields(prototype) ? [...fields, ...readPrivateFields(value)] : fields;
   }
 }
 
@@ -149,6 +180,13 @@ function listElements(value: object): Iterable<unknown> | undefined {
   }
   if (types.isAnyArrayBuffer(value)) {
     return [Buffer.from(value).toString("latin1")];
+  }
+  // Their fields are caches, which a read fills.
+  if (value instanceof URL || value instanceof URLSearchParams) {
+    return [value.toString()];
+  }
+  if (types.isRegExp(value)) {
+    return [value.source, value.flags, value.lastIndex];
   }
   return types.isDate(value) ? [value.getTime()] : undefined;
 }
@@ -177,7 +215,7 @@ export class VariableWatch {
   /** One entry for each call in progress. */
   readonly #runningFunctions = new Set<StepFunction>();
   /** Since the last turn. */
-  readonly #graphsByKind = new Map<string, ObjectGraph>();
+  #graph: ObjectGraph | undefined;
   /** Since the last turn. */
   readonly #capturesByFunction = new Map<object, Captures>();
   /** An inspection is slow, so it is not repeated at each turn for a function in progress that assigns no variable. */
@@ -207,6 +245,11 @@ export class VariableWatch {
   /** Returns the `argument_hash` of a step that has begun in the turn that is ending. */
   hashVariables({ id, call, parameters }: StepFunction): number | undefined {
     return this.#readGraph(id, (graph) => {
+      if (!isService(call) && this.#reader.hasHiddenThis(call)) {
+        throw new RefusedValueError(
+          "this, which cannot be checked in an arrow function; assign it to a variable first, or pass a bound method",
+        );
+      }
       const names = graph.listMembers(call).map(([name]) => name);
       if (names.length === 0 && parameters.length === 0) {
         return undefined;
@@ -237,17 +280,17 @@ export class VariableWatch {
 
   #clearCaches(): void {
     // `clear` allocates, even for an empty map.
-    if (this.#graphsByKind.size > 0) {
-      this.#graphsByKind.clear();
+    if (this.#graph !== undefined) {
+      this.#graph = undefined;
       this.#capturesByFunction.clear();
     }
   }
 
   /** Sets `mistake` if a variable has changed since the last turn. */
   #checkVariables(): void {
-    for (const graph of this.#runningFunctions.size === 0 ? [] : this.#graphsByKind.values()) {
+    if (this.#runningFunctions.size > 0) {
       try {
-        this.mistake ??= graph.describeChange();
+        this.mistake ??= this.#graph?.describeChange();
       } catch (error) {
         this.mistake ??= `the workflow's variables cannot be checked: ${describeBug(error)}`;
       }
@@ -281,11 +324,9 @@ export class VariableWatch {
   }
 
   #readGraph<T>(id: StepId, read: (graph: ObjectGraph) => T): T | undefined {
-    const graph =
-      this.#graphsByKind.get(id.kind) ?? new ObjectGraph(this.#reader, id.kind === "transact", this.#getCaptures);
-    this.#graphsByKind.set(id.kind, graph);
+    this.#graph ??= new ObjectGraph(this.#reader, this.#getCaptures);
     try {
-      return read(graph);
+      return read(this.#graph);
     } catch (error) {
       this.mistake ??=
         error instanceof RefusedValueError

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { EventEmitter, once } from "node:events";
 import { test } from "node:test";
 
-import type { Context, StatementRunner } from "../../src/index.js";
+import { type Context, markService, type StatementRunner } from "../../src/index.js";
 import { createApp, runWorkflow, startEngine } from "./engine.js";
 import { assertPause, RunDriver } from "./run-driver.js";
 
@@ -56,6 +56,14 @@ const CHANGES: Record<string, () => () => unknown> = {
       return changed;
     };
   },
+  "an instance": () => {
+    const changed = new Cart();
+    return () => changed.takeLine();
+  },
+  "a URL": () => {
+    const changed = new URL("https://example.com");
+    return () => changed.searchParams.set("cents", "5");
+  },
   "a spread array": () => {
     const changed = [[1]];
     return () => [...changed].map((row) => row.pop());
@@ -102,6 +110,14 @@ const OTHER_MISTAKES: [name: string, call: (context: Context) => Promise<unknown
     /a step's function changed/,
   ],
   [
+    "uses a weak collection",
+    (context) => {
+      const postedLines = new WeakSet();
+      return context.transact("post", (db) => insertCents(db, Number(postedLines.has(db))));
+    },
+    /uses an instance of WeakSet, whose contents cannot be checked/,
+  ],
+  [
     "uses an iterator",
     (context) => {
       const lines = [5, 7].values();
@@ -123,8 +139,8 @@ test("a function is called again on new variables after a conflict", async (test
   const events = new EventEmitter();
   const [read, conflict] = [once(events, "read"), once(events, "conflict")];
   const app = createApp((context) => {
-    // No check can see its entries.
-    const postedLines = new WeakSet<object>();
+    // No check sees its entries.
+    const postedLines = markService(new WeakSet<object>());
     const lines = [{ cents: 5 }, { cents: 7 }];
     return context.transact("post", async (db) => {
       await db.queryValue("SELECT sum(cents) FROM account");
@@ -154,7 +170,7 @@ test("a captured random value pauses a replay, until the code captures other var
     }
   });
   const engine = await startEngine(test, app, { allowsPauses: true });
-  await engine.setEviction(true);
+  // By default the test engine replays after each of these steps.
   const { status, error } = await engine.startWorkflow("ledger", "main", "main");
   assert.deepEqual([status, (await engine.query("ledger", SELECT_SQL)).length], ["paused", 1]);
   assert.match(error ?? "", /transact "debit", but the code gives that step other arguments or captured variables/);
@@ -190,7 +206,9 @@ test("branches, services and outer variables may change while a function runs", 
       }),
     );
   for (const evicts of [false, true]) {
-    const app = createApp((context) => notify(context, new Mailer(), { lines: [{ id: 0 }, { id: 0 }, { id: 0 }] }));
+    const app = createApp((context) =>
+      notify(context, markService(new Mailer()), { lines: [{ id: 0 }, { id: 0 }, { id: 0 }] }),
+    );
     const engine = await startEngine(test, app);
     await engine.setEviction(evicts);
     assert.deepEqual((await engine.startWorkflow("ledger", "main", "main")).output, [32, 33, 34]);
@@ -262,12 +280,67 @@ test("a service that existed when the worker started may change", async (test) =
   }
 });
 
+test("a service in a map, or one that is marked, may change", async (test) => {
+  const repositories = new Map([["main", new Repository()]]);
+  const MarkedRepository = markService(class extends Repository {});
+  const getters = [() => repositories.get("main"), () => new MarkedRepository(), () => markService(new Repository())];
+  for (const getRepository of getters) {
+    const app = createApp((context) => postTwice(context, getRepository() ?? assert.fail()));
+    const engine = await startEngine(test, app);
+    await engine.setEviction(true);
+    assert.equal((await engine.startWorkflow("ledger", "main", "main")).status, "completed");
+    assert.deepEqual(await engine.query("ledger", SELECT_SQL), [[5], [5]]);
+  }
+});
+
+test("a service of another key pauses a replay", async (test) => {
+  const names = ["card", "bank"];
+  const repositories = new Map(names.map((name) => [name, new Repository()]));
+  const app = createApp((context) => postTwice(context, repositories.get(names.reverse()[0] ?? "") ?? assert.fail()));
+  const engine = await startEngine(test, app, { allowsPauses: true });
+  await engine.setEviction(true);
+  assert.match((await engine.startWorkflow("ledger", "main", "main")).error ?? "", /other arguments or captured/);
+});
+
+test("a function may read the parameters of a URL", async (test) => {
+  const { status, balances } = await runWorkflow(test, async (context) => {
+    const url = new URL("https://example.com/?cents=5");
+    await context.transact("post", (db) => insertCents(db, Number(url.searchParams.get("cents"))));
+  });
+  assert.deepEqual([status, balances], ["completed", [100, 5]]);
+});
+
+class Checkout extends Cart {
+  chargeByArrow(context: Context): Promise<number> {
+    return context.run("charge", () => this.takeLine());
+  }
+
+  chargeByBoundMethod(context: Context): Promise<number> {
+    return context.run("charge", this.takeLine.bind(this));
+  }
+}
+
+test("an arrow function may use this only in an object that exists outside the run", async () => {
+  assertPause(
+    await new RunDriver((context) => new Checkout().chargeByArrow(context)).start(),
+    /uses this, which cannot/,
+  );
+
+  const boundDriver = new RunDriver((context) => new Checkout().chargeByBoundMethod(context));
+  await boundDriver.start();
+  assertPause(await boundDriver.runAttempt("run charge"), /a step's function changed/);
+
+  const serviceDriver = new RunDriver(Checkout.prototype.chargeByArrow.bind(new Checkout()));
+  await serviceDriver.start();
+  assert.deepEqual(await serviceDriver.runAttempt("run charge"), ["7"]);
+});
+
 /** It asserts the wrong result of an entry in docs/known-issues.md, so it fails once that is fixed. */
-test("known_issue_hidden_change: a replay lacks what an attempt changed in an instance", async (test) => {
+test("known_issue_hidden_change: a replay lacks what an attempt changed in an event emitter", async (test) => {
   const app = createApp(async (context) => {
-    const cart = new Cart();
-    await context.run("charge", () => cart.takeLine());
-    return cart.takeLine();
+    const cart = Object.assign(new EventEmitter(), { lines: [5, 7] });
+    await context.run("charge", () => cart.lines.pop());
+    return cart.lines.pop();
   });
   const engine = await startEngine(test, app);
   await engine.setEviction(true);

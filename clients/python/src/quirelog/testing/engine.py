@@ -97,6 +97,13 @@ class TestEngine:
         """Chooses whether a workflow leaves memory after each journal entry, so that every step follows a replay."""
         self._server.send_request("set_eviction", is_at_every_step=is_at_every_step)
 
+    def set_replay_checks(self, is_enabled: bool) -> None:
+        """Chooses whether a workflow is replayed after each of its first 64 journal entries, and then at each doubling.
+
+        That is the default. It finds code that gives a step other values in a replay.
+        """
+        self._server.send_request("set_replay_checks", is_enabled=is_enabled)
+
     def deploy(self, app: App) -> None:
         """Kills the worker, and starts one that runs `app`."""
         self._worker.kill()

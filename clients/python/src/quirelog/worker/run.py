@@ -105,7 +105,7 @@ class Run:
     def _end_attempt(self, step: Step, end: AttemptEnd) -> None:
         del self._attempts[step]
         if isinstance(end, Defect):
-            self.pause(str(end))
+            self.pause(self._instance.get_pause_reason() or str(end))
         else:
             self.send_step_message(step, {"type": "end_attempt", "outcome": end})
 

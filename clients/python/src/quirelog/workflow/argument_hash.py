@@ -20,15 +20,14 @@ def _hash_text(text: str) -> int:
 class ValueHasher:
     """It reads each object once, so use it only while none changes."""
 
-    def __init__(self, outer_values: OuterValues | None = None, includes_instances: bool = True) -> None:
+    def __init__(self, outer_values: OuterValues | None = None) -> None:
         self._outer_values = outer_values
-        self._includes_instances = includes_instances
         # It keeps the object, so that no other gets its id.
         self._digests_by_id: dict[int, tuple[str, object]] = {}
 
     def hash_function(self, function: object, argument_hash: int | None) -> int | None:
         """Adds the variables that `function` captures to the hash of its arguments."""
-        members = list_members(function, self._outer_values, self._includes_instances)
+        members = list_members(function, self._outer_values)
         if not members:
             return argument_hash
         names_hash = 1 + _hash_text(repr(sorted(str(name) for name, _ in members))) % _MAX_NAMES_HASH
@@ -41,7 +40,7 @@ class ValueHasher:
             return known[0]
         # A cycle ends here.
         self._digests_by_id[id(value)] = "cycle", value
-        members = list_members(value, self._outer_values, self._includes_instances)
+        members = list_members(value, self._outer_values)
         texts = [
             f"{name if type(name) in SCALAR_TYPES else self.format_value(name)!r}:"
             f"{member if type(member) in SCALAR_TYPES else self.format_value(member)!r}"

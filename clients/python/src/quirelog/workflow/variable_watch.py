@@ -5,17 +5,23 @@ replay has. Workflow code runs only in turns, so whatever changes between two tu
 See journal/closures-and-replay.md.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from functools import cached_property, lru_cache
 from types import FunctionType
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from .argument_hash import ValueHasher
+from .change_filter import ChangeFilter
 from .errors import Defect
-from .members import SCALAR_TYPES, Members, OuterValues, RefusedValueError, list_members
+from .members import SCALAR_TYPES, SERVICE_ADVICE, Members, OuterValues, RefusedValueError, is_record, list_members
 
 if TYPE_CHECKING:
     from .steps import Command, Step
+
+
+# From this many functions in progress on, a `ChangeFilter` costs less than it saves.
+_MIN_FILTERED_FUNCTION_COUNT = 8
 
 
 class _Baseline(NamedTuple):
@@ -23,17 +29,27 @@ class _Baseline(NamedTuple):
     members: Members
     variable_name: str
     step: "Step"
+    absent_cache_names: frozenset[str]
+    """The cached properties that had no value."""
 
 
-def _includes_instances(step: "Step") -> bool:
-    """An attempt uses instances to call the outside world, which changes them. A transaction must change nothing."""
-    return step.key[0] == "transact"
+@lru_cache(maxsize=4096)
+def _list_cached_properties(value_type: type) -> frozenset[str]:
+    attributes = {name: attribute for base in reversed(value_type.__mro__) for name, attribute in vars(base).items()}
+    return frozenset(name for name, attribute in attributes.items() if _is_cached_property(attribute))
+
+
+def _is_cached_property(attribute: object) -> bool:
+    type_name = type(attribute).__module__, type(attribute).__name__
+    return isinstance(attribute, cached_property) or type_name == ("django.utils.functional", "cached_property")
 
 
 def _is_same_member(member: tuple[Any, Any], other: tuple[Any, Any]) -> bool:
-    """The contents of a `bytearray` are a new object at each reading."""
+    """The contents of a `bytearray`, a native object or a SQL expression are a new object at each reading."""
     value, other_value = member[1], other[1]
-    is_same_value = value is other_value or (type(value) is bytes and value == other_value)
+    is_same_value = value is other_value or (
+        type(value) in (bytes, str) and type(other_value) is type(value) and value == other_value
+    )
     return is_same_value and (member[0] is other[0] or member[0] == other[0])
 
 
@@ -45,8 +61,13 @@ class VariableWatch:
         self._outer_values = outer_values
         self._unhashed_starts: list[tuple[Step, object, Command]] = []
         self._running_functions: dict[Step, object] = {}
-        # By the object's id and `_includes_instances`.
-        self._baselines: dict[tuple[int, bool], _Baseline] = {}
+        self._baselines: dict[int, _Baseline] = {}
+        self._filter: ChangeFilter | None = None
+        self._unfiltered_baselines: list[_Baseline] = []
+        # Of the functions whose variables are still in `_baselines`.
+        self._ended_call_count = 0
+        # The values of cached properties, which a function in progress may still hold and change.
+        self._discarded_values: list[tuple[Step, object, str]] = []
 
     def add_step(self, step: "Step", function: object, start_command: "Command") -> None:
         """The command gets its hash at the end of the turn."""
@@ -56,24 +77,30 @@ class VariableWatch:
     def begin_turn(self) -> None:
         if self._baselines:
             self._check_variables()
-            self._baselines.clear()
 
     def end_turn(self) -> None:
-        for step, function in self._running_functions.items():
-            self._add_function(step, function)
+        if self._baselines and (
+            self._filter is None or self._ended_call_count > len(self._running_functions) or self._may_have_changed()
+        ):
+            self._renew_baselines()
         if not self._unhashed_starts:
             return
-        hashers = [ValueHasher(self._outer_values, includes_instances) for includes_instances in (False, True)]
+        hasher = ValueHasher(self._outer_values)
         for step, function, command in self._unhashed_starts:
             with self._catch_errors(step):
-                argument_hash = hashers[_includes_instances(step)].hash_function(function, command.get("argument_hash"))
-                command["argument_hash"] = argument_hash
+                command["argument_hash"] = hasher.hash_function(function, command.get("argument_hash"))
         self._unhashed_starts.clear()
 
     def begin_call(self, step: "Step", function: object) -> None:
         if self._may_be_replayed and function not in self._outer_values:
             self._running_functions[step] = function
-            self._add_function(step, function)
+            self._add_value(step, function)
+            if self._filter is None and len(self._running_functions) >= _MIN_FILTERED_FUNCTION_COUNT:
+                self._filter = ChangeFilter()
+                for baseline in self._baselines.values():
+                    self._add_to_filter(baseline)
+                # The filter has only the current contents.
+                self._compare_baselines()
 
     def end_call(self, step: "Step") -> None:
         """Raises `Defect` if a variable has changed."""
@@ -81,36 +108,99 @@ class VariableWatch:
             self._check_variables()
             self.abandon_call(step)
             if not self._running_functions:
-                self._baselines.clear()
+                self._renew_baselines()
         if self.mistake:
             raise Defect(self.mistake)
 
     def abandon_call(self, step: "Step") -> None:
         """The next turn still checks what it has changed so far."""
-        self._running_functions.pop(step, None)
+        self._ended_call_count += self._running_functions.pop(step, None) is not None
 
-    def _add_function(self, step: "Step", function: object) -> None:
-        includes_instances = _includes_instances(step)
-        pending_values = [(function, "an attribute")]
+    def _renew_baselines(self) -> None:
+        self._baselines.clear()
+        self._unfiltered_baselines.clear()
+        self._filter = ChangeFilter() if len(self._running_functions) >= _MIN_FILTERED_FUNCTION_COUNT else None
+        self._ended_call_count = 0
+        if not self._running_functions:
+            self._discarded_values.clear()
+        for step, function in self._running_functions.items():
+            self._add_value(step, function)
+        for discarded_value in self._discarded_values:
+            self._add_value(*discarded_value)
+
+    def _add_to_filter(self, baseline: _Baseline) -> None:
+        if self._filter and not self._filter.add_value(baseline.value, is_record(baseline.value, self._outer_values)):
+            self._unfiltered_baselines.append(baseline)
+
+    def _may_have_changed(self) -> bool:
+        return self._filter is None or self._filter.has_changed() or bool(self._find_change(self._unfiltered_baselines))
+
+    def _add_value(self, step: "Step", root: object, root_name: str = "an attribute") -> None:
+        pending_values = [(root, root_name)]
         with self._catch_errors(step):
             while pending_values:
                 value, variable_name = pending_values.pop()
-                if type(value) in SCALAR_TYPES or (id(value), includes_instances) in self._baselines:
+                if type(value) in SCALAR_TYPES or id(value) in self._baselines:
                     continue
-                members = list_members(value, self._outer_values, includes_instances)
-                self._baselines[id(value), includes_instances] = _Baseline(value, members, variable_name, step)
-                has_variables = type(value) is FunctionType or value is function
+                members = list_members(value, self._outer_values)
+                cache_names = _list_cached_properties(type(value))  # type: ignore[arg-type]
+                if cache_names:
+                    is_inspected = is_record(value, self._outer_values)
+                    cache_names = cache_names - vars(value).keys() if is_inspected else frozenset()
+                baseline = self._baselines[id(value)] = _Baseline(value, members, variable_name, step, cache_names)
+                self._add_to_filter(baseline)
+                has_variables = type(value) is FunctionType or value is root
                 pending_values += [(member, name if has_variables else variable_name) for name, member in members]
 
     def _check_variables(self) -> None:
-        for (_, includes_instances), (value, members, variable_name, step) in self._baselines.items():
-            new_members = list_members(value, self._outer_values, includes_instances)
-            if len(members) != len(new_members) or not all(map(_is_same_member, members, new_members)):
-                self.mistake = self.mistake or (
-                    f"a step's function changed {variable_name}, a variable of the workflow that {step} uses; a replay "
-                    "would lack that change, so return the value from the function"
-                )
-                return
+        if self._may_have_changed():
+            self._compare_baselines()
+
+    def _compare_baselines(self) -> None:
+        if self.mistake is None and self._find_change(self._baselines.values()):
+            self._discard_cached_values()
+            if baseline := self._find_change(self._baselines.values()):
+                self._report_change(baseline)
+
+    def _find_change(self, baselines: Iterable[_Baseline]) -> _Baseline | None:
+        for baseline in baselines:
+            try:
+                members = list_members(baseline.value, self._outer_values)
+            except Exception:  # noqa: BLE001 - it could be read before the change
+                return baseline
+            if len(members) != len(baseline.members) or not all(map(_is_same_member, baseline.members, members)):
+                return baseline
+        return None
+
+    def _discard_cached_values(self) -> None:
+        """Empties the cached properties that functions have filled, as they are in a replay.
+
+        One that does not compute the same value again is no mere cache, and counts as a change.
+        """
+        entries = self._pop_cached_values()
+        for baseline, name, value in entries:
+            with self._catch_errors(baseline.step):
+                new_value, hasher = getattr(baseline.value, name), ValueHasher(self._outer_values)
+                if hasher.format_value(value) != hasher.format_value(new_value):
+                    self._report_change(baseline)
+        self._pop_cached_values()
+        for baseline, _, value in entries:
+            self._discarded_values.append((baseline.step, value, baseline.variable_name))
+            self._add_value(*self._discarded_values[-1])
+
+    def _pop_cached_values(self) -> list[tuple[_Baseline, str, object]]:
+        return [
+            (baseline, name, vars(baseline.value).pop(name))
+            for baseline in self._baselines.values()
+            if baseline.absent_cache_names
+            for name in baseline.absent_cache_names & vars(baseline.value).keys()
+        ]
+
+    def _report_change(self, baseline: _Baseline) -> None:
+        self.mistake = self.mistake or (
+            f"a step's function changed {baseline.variable_name}, a variable of the workflow that {baseline.step} uses; a "
+            f"replay would lack that change, so return the value from the function, or, {SERVICE_ADVICE}"
+        )
 
     @contextmanager
     def _catch_errors(self, step: "Step") -> Iterator[None]:
