@@ -15,14 +15,34 @@ The outer values now include what those variables reach through attributes. Pyth
 
 **Some functions read the real clock.** Without a time, `time.strftime`, `gmtime`, `localtime`, `ctime` and `asctime` gave the time of the replay, with no error. So did `format` and `formatToParts` of `Intl.DateTimeFormat`. They now use the recorded time.
 
+**Objects that fill a cache paused.** Each now has a reading that a cache does not change, and that a random value does:
+
+| Object | Reading |
+| --- | --- |
+| A SQLAlchemy statement | Its compiled SQL and parameters. So a replay pauses if the model of a captured `select` has gained a column. Parameters alone would miss a choice between two statements |
+| A `URL` | Its text |
+| A `cached_property` | After the call the SDK deletes the new value, as a replay lacks it, and computes it again. Another value, as of `uuid4()` or of a list that the function has changed, pauses. To ignore such attributes would have let both through |
+
+**Services that are looked up paused.** An instance in an outer dictionary or map is now hashed by its key, so a random choice among them still pauses. Elements of lists stay hashed by their contents, because a list that is built from a set has
+another order in each process. Python also asks each outer `functools.cache` function without parameters for its result. For any other service the missing fact is an input: `mark_service`.
+
+**Concurrent Python attempts took 1 ms for each pair.** Each turn read the variables of all functions in progress, twice. Their baselines now outlast a turn, and a `ChangeFilter` compares all their containers in a few calls of C code.
+Only a difference leads to the full comparison. To compare only at a function's end would be linear, but another branch could commit what it had changed before that.
+
+| Worker's CPU time for n attempts of 0.3 s, each with its own dictionary. Two alternating runs, at a load average of about 150 | Old | New |
+| --- | --- | --- |
+| 250 | 1.07, 1.17 s | 0.13, 0.15 s |
+| 1,000 | No end within 50 s | 0.92, 1.02 s |
+
 ## Open
 
 | The function captures | Result | Why it stays |
 | --- | --- | --- |
-| An object with a `cached_property`, a `URL` whose `searchParams` it reads, or a SQLAlchemy statement | Pauses | A cache looks like any other change. A cached `uuid4()` or a random bound parameter must pause |
-| A service from `functools.cache` or from a collection. In TypeScript, also a nested plain object that it changes | Pauses | Nothing shows whether the run has created the object |
+| An unmarked service that is created after the worker's start or is in a list, or an object with a cache of its own making | Pauses, and names `mark_service` | Nothing tells it from the workflow's data. This now holds for a `run` function too, which ignored instances and so let their changes through |
+| In TypeScript, an arrow function's `this` in an object that the run has created | Pauses, also if it only reads | The inspector omits `this` |
 | In TypeScript, nothing wrong, but its SQL text has the name of an iterator that another closure captures | Pauses | The SDK finds captured variables by the words of the source |
-| Its item, in one of n concurrent Python attempts | 1.95 s of CPU time for n = 250, against 0.08 s with `arguments`. n = 1,000 did not end within 70 s on a busy machine, against 0.27 s | Each turn compares the variables of all functions in progress |
+| Its item, in one of n concurrent attempts | Still quadratic. In Python the old constant applies if each turn changes a captured variable, or the items have slots. TypeScript has no filter | Neither language reports a write to an object |
 | The input that holds the n lines of its loop, in Python | 0.56, 1.9 and 7.6 s of CPU time for each replay, for n = 250, 500 and 1,000 | Each step hashes all that it captures |
+| Any variable, in TypeScript | [Twice the worker's CPU time](closures-and-replay.md#cost) for a one-step workflow | An inspection is three calls: for the function's handle, for its scopes, and to bring them back. Nothing was tried |
 
-**Tests.** `test_known_issue_transaction_may_read_a_cached_property` and `test_known_issue_checks_of_concurrent_attempts_take_linear_time` in `clients/python/tests/workflows/test_closures.py`.
+**Test.** `test_known_issue_loop_that_captures_its_list_takes_linear_time` in `clients/python/tests/workflows/test_closures.py`.

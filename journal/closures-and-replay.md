@@ -7,9 +7,9 @@ A step's function is a closure, and a replay does not call it. Workflows that br
 | | Mistake | Rust | Python and TypeScript |
 | --- | --- | --- | --- |
 | 1 | A transaction changes a variable, is rolled back, and is called again | Right | Pauses, or is right if the change is hidden |
-| 2 | A function changes a variable, and a replay lacks the change | Does not compile. **Open** with interior mutability | Pauses. **Open** for hidden state |
+| 2 | A function changes a variable, and a replay lacks the change | Does not compile. **Open** with interior mutability, which a test reports | Pauses. **Open** for a few kinds of object |
 | 3 | Workflow code reads the system clock | Right | Right |
-| 4 | It captures any other outside value, such as a random one | **Open** | Pauses |
+| 4 | It captures any other outside value, such as a random one | Pauses if it is from the operating system. Otherwise **open**, and a test reports it | Pauses |
 | 5 | A list of arguments has another order in a replay | **Open**, as a case of 4 | Pauses |
 
 ## 1. No execution calls a transaction twice
@@ -49,6 +49,24 @@ Modules' variables, and those around the workflow's function, are left out.
 - **Values.** Their hash is the step's `argument_hash`. Its upper bits hash the captured names, and hashes with different names are not compared. Otherwise each edit of a closure would pause all workflows that had passed it, and a workflow with a lost random value could never continue.
 - **Order.** Python hashed JSON, in which a set is an array. It now hashes the values, and sorts only sets. Rust's hash of a message still ignores order: serde does not tell a `HashSet` from a `Vec`, and released programs may send one.
 
+- **Instances.** A `run` function's instances were first ignored, because clients change. That let `cart.add_line()` through. They are now checked like a transaction's, and `mark_service` declares the exceptions.
+  Python reads a native object through `pickle`, and refuses one that cannot be pickled. TypeScript refuses weak collections, and an arrow function's `this` outside the code of an outer object.
+
+## 2, 4 and 5 in Rust
+
+**Draws from the operating system** (`system_random.rs`). The SDK defines `getrandom`, which `Uuid::new_v4` and `OsRng` call. What workflow code has drawn is hashed into each later step with a closure, so a replay pauses.
+The hash's upper half is the count of draws, and hashes with different counts are not compared. So a logger that seeds its thread's generator pauses a workflow only if that happens at the same point in the first execution and
+in the replay, and a resume on a seeded thread continues. To pause at the draw would stop one workflow for each new thread of such a program. The price is that `rand::rng()` is noticed only by the same chance.
+
+**Steps with arguments** (`step_arguments.rs`). Their function is a `fn` pointer, so a capture does not compile. It gets a copy that is decoded from JSON, and that JSON's hash is the step's. Unlike a message's, it covers the order of arrays.
+
+**The test engine's check** (`replay_check.rs`). It replays the activations into a copy of the run, and compares the commands. Before a transaction it runs the copy's closure in a savepoint, and compares the statements with their parameters.
+A closure may draw its own values, so the comparison counts only if the copy's statements repeat: in a second call, or in a second copy. The first covers a captured random value, and the second a captured counter. The clock stands still meanwhile.
+Making eviction the default was simpler, but only shows such a mistake to a test that asserts the right rows. It is enough for workers, whose hashes then pause.
+At first the check compared `suspend` and `drop` commands too, and two of the seeded tests of random programs failed: those commands depend on extra polls.
+
+In production these add a few reads and writes of thread-local variables to each poll, and one read to each statement. That was not timed.
+
 ## Cost
 
 The machine's load average was 45 to 95. Old and new ran at the same time, three times.
@@ -75,9 +93,26 @@ With workers that 2,000 a second saturated, the serving process took 1 to 11% mo
 | Record each statement's results, run the function again in a replay, and compare what it sends | The journal would hold every read. No recorded step's SQL could change after a migration. It cannot cover a `run` step, nor Rust's raw connection |
 | Replay after every function, so that no change is ever visible | Quadratic, and a program that relies on the change is then always wrong instead of paused |
 | Rust's auto traits | `RefUnwindSafe` is the only stable one that refuses `UnsafeCell`, and `Mutex` and the atomics implement it. `run` now takes `Fn`, which refuses plain assignments |
-| Refuse every capture, and pass serializable arguments | It would close what is open. But every closure of every released Rust program would have to be rewritten, and JavaScript programmers write closures |
+| Compare the bytes of the workflow's future around a closure | It misses everything behind an `Arc` or a `Box`, and reads uninitialized memory |
 
-## What no design removes
+## Can a design remove the rest?
 
-State that steps share through the process is [an assumption](../docs/guarantees.md#workflow-code-shares-no-state-with-its-process). The argument needs only that a `run` function may use such state for its own purposes.
-It does not cover the open cases above, which are about the workflow's own variables: the last option would end them, so they are a known issue.
+**Yes, but none that keeps native closures as steps.** With those, the engine cannot tell a program that passes an unrecorded value to two `run` closures from one that passes none:
+
+- It cannot see the draw. `rand::rng()` is arithmetic on thread-local memory, and `rdtsc`, `rdrand` and an address need no call at all.
+- It cannot see the capture. Safe code has no reflection, and a closure's bytes are pointers, which differ in every replay.
+- It cannot see the use. A `run` closure owns its sockets, and calling it again repeats its effect. For a transaction it could compare statements, but only by journaling every read.
+
+So whatever it does with the correct program, it does with the wrong one. The argument is weaker for a change through a `Mutex`. A replay after every closure would hide each change always, and not only after a crash.
+The result would still not be the intended one, and a workflow of n steps would replay n²/2 entries.
+
+| Design | What it removes | What it costs |
+| --- | --- | --- |
+| Only steps with arguments: delete `transact`, `run` and `run_with_policy` | All of Rust's open cases. The same in Python and TypeScript would refuse every closure | Every step of every released program is rewritten. Each argument must be serializable, and is encoded, hashed and decoded. Clients move to statics. The journals stay valid, since an entry without a hash matches any |
+| Workflow code and its closures in a sandbox, such as WebAssembly, whose imports are all recorded | Unrecorded values. With a snapshot of the memory after each closure, changes too | No `rusqlite` connection, tokio or native crate in a step, another build of the application, and a copy for each value and row. A snapshot does not survive a deployment |
+| An attribute macro that finds captures in the source | Those of closures that are written in place | Every workflow needs it, and it does not see through a helper function or a variable that holds the closure |
+
+The first is built, as a choice for each step. Making it the only form is a decision on the public API, and not a limit of what is possible.
+
+**Globals remain under the first design,** because a function without captures can still read a static. State that steps share through the process is [its own assumption](../docs/guarantees.md#workflow-code-shares-no-state-with-its-process), whose argument needs only that
+a `run` function may use such state for its own purposes. A sandbox does not remove that either, unless external calls lose their connection pools.
