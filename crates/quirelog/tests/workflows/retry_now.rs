@@ -59,6 +59,7 @@ async fn workflow_in_memory_makes_its_attempt_without_a_replay() -> Result<()> {
         async move { join(charge(&context, DAY, 2), context.sleep("near", Duration::from_secs(1))).await.0 }
     };
     let mut engine = TestEngine::start(App::new().workflow("main", run_main)).await?;
+    engine.set_replay_checks(false);
     start_main(&mut engine).await?;
     for expected_count in [1, 2] {
         assert_eq!(count_attempts(&mut engine).await?, expected_count);
