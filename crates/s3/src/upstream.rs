@@ -6,7 +6,7 @@
 use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
 use axum::body::{Body, Bytes};
@@ -16,7 +16,7 @@ use axum::response::Response;
 use futures::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AwsAuthorizer, AwsCredential};
 use object_store::client::HttpRequestBody;
-use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -27,6 +27,8 @@ use crate::storage::Storage;
 
 const COPY_SOURCE: &str = "x-amz-copy-source";
 const REGION: &str = "us-east-1";
+const CREATE_BUCKET_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Operation {
@@ -93,7 +95,6 @@ impl Upstream {
             .with_bucket_name(&upstream_bucket)
             .with_access_key_id(&key_id)
             .with_secret_access_key(&secret_key)
-            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .build()?;
         let upstream = Self {
             endpoint: endpoint.trim_end_matches('/').into(),
@@ -107,13 +108,25 @@ impl Upstream {
             faults,
         };
         if saved_bucket.is_none() {
-            let response = upstream.send_request(Method::PUT, "", HeaderMap::new(), Bytes::new()).await?;
-            let status = response.status();
-            ensure!(status.is_success(), "cannot create a bucket: {status} {}", response.text().await?);
+            upstream.create_bucket().await?;
             upstream.upload_objects(&storage).await?;
             upstream.writes.lock().append(Record::CreateBucket { bucket: upstream.upstream_bucket.clone() })?;
         }
         Ok(upstream)
+    }
+
+    /// S3 servers may answer any request with a 5xx status. A forwarded request leaves the retry to its client.
+    async fn create_bucket(&self) -> anyhow::Result<()> {
+        let deadline = Instant::now() + CREATE_BUCKET_TIMEOUT;
+        loop {
+            let response = self.send_request(Method::PUT, "", HeaderMap::new(), Bytes::new()).await?;
+            let (status, body) = (response.status(), response.text().await?);
+            if status.is_success() || body.contains("BucketAlreadyOwnedByYou") {
+                return Ok(());
+            }
+            ensure!(status.is_server_error() && Instant::now() < deadline, "cannot create a bucket: {status} {body}");
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
     }
 
     async fn upload_objects(&self, storage: &Storage) -> anyhow::Result<()> {
