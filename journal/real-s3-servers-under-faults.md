@@ -23,4 +23,7 @@ directory's objects, and three backup tests damage and search objects through th
 ## What it found
 
 One difference: [a copy of a missing object on SeaweedFS](bug-copy-of-a-missing-object-on-seaweedfs.md). [Testing](../docs/testing.md#against-another-s3-server) has the runs.
-MinIO runs in CI, because its instances share nothing and it starts in under a second.
+
+The second run on SeaweedFS, beside two runs of the harness, failed two other tests. Its log had over 200 errors of the form "the client connection is closing", and it
+answered the creation of a bucket and a test's own listing with 500. The forwarder now retries its own requests. The in-process tests share the engine's client, which leaves
+retries to its callers, so their own requests can still fail there. MinIO gave no such error, and its instances share nothing, so it is the one that runs in CI.
