@@ -10,11 +10,24 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 
+/// Holds a pool of one thread until that thread exits or its standby is dropped.
+#[derive(Default)]
+struct PoolSlot(Mutex<Option<Runtime>>);
+
+impl PoolSlot {
+    /// Detaches the thread. The thread calls this too, so it cannot exit during another's call, which can crash in glibc:
+    /// see journal/bug-crash-at-exit.md.
+    fn shut_down(&self) {
+        let mut pool = self.0.lock();
+        pool.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
 pub struct Standby {
-    /// `None` only in `drop`.
-    pool: Option<Runtime>,
+    pool: Arc<PoolSlot>,
     start_signal: Arc<OnceLock<()>>,
 }
 
@@ -22,11 +35,17 @@ impl Standby {
     /// Returns the handle to enter for one `block_in_place`, which creates the standby's thread.
     pub fn create() -> (Self, Handle) {
         let start_signal = Arc::new(OnceLock::new());
-        let signal = start_signal.clone();
-        let mut builder = Builder::new_current_thread();
-        let pool = build_pool(builder.thread_keep_alive(Duration::ZERO).on_thread_start(move || *signal.wait()));
+        let slot = Arc::<PoolSlot>::default();
+        let (thread_signal, thread_slot) = (start_signal.clone(), slot.clone());
+        let pool = build_pool(
+            Builder::new_current_thread()
+                .thread_keep_alive(Duration::ZERO)
+                .on_thread_start(move || *thread_signal.wait())
+                .on_thread_stop(move || thread_slot.shut_down()),
+        );
         let handle = pool.handle().clone();
-        (Self { pool: Some(pool), start_signal }, handle)
+        *slot.0.lock() = Some(pool);
+        (Self { pool: slot, start_signal }, handle)
     }
 
     /// Lets the thread take the worker, or exit if the worker is in no section. Returns false if it was started before.
@@ -42,9 +61,7 @@ impl Standby {
 impl Drop for Standby {
     /// A thread that has become a worker keeps running.
     fn drop(&mut self) {
-        if let Some(pool) = self.pool.take() {
-            pool.shutdown_background();
-        }
+        self.pool.shut_down();
         self.start();
     }
 }
