@@ -59,7 +59,10 @@ async fn restore_on_owner(
     let deleted = if exists {
         None
     } else {
-        Some(TemporaryPin::create_deleted(engine, &context.session, uid, options.accept_unlisted).await?)
+        let deleted = TemporaryPin::create_deleted(engine, &context.session, uid, options.accept_unlisted).await;
+        // If a write has created the session meanwhile, `past` may be of that incarnation, which was never deleted.
+        session.require_absent().await?;
+        Some(deleted?)
     };
     let restore = async move {
         let (_permit, restored_lsn, sequence) = (permit, past.view.state().lsn, past.get_sequence());

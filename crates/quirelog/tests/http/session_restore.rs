@@ -470,6 +470,25 @@ async fn deleted_session_returns_with_its_workflows_and_lists_its_later_ones() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn restore_of_a_deleted_session_that_a_write_creates_meanwhile_does_not_blame_the_backup() {
+    let fixture = Fixture::start().await;
+    let backup = &fixture.backup;
+    backup.wait_for_backup().await;
+    backup.delete_session().await;
+    backup.cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::from_millis(100));
+    let write = async {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        backup.insert_values(&["successor"]).await
+    };
+    let (reply, _) = tokio::join!(backup.api.post(RESTORE_PATH, json!({"lsn": 1})), write);
+    // The restore succeeds if the two requests do not overlap.
+    if reply.json().get("restored_lsn").is_none() {
+        reply.expect_error(409, "already_exists");
+        assert_eq!(fixture.list_items("a").await, "successor");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn message_that_arrives_just_after_the_time_runs_once_whichever_state_is_selected() {
     let fixture = Fixture::start().await;
     let (lsn, time_ms) = (fixture.get_lsn().await, fixture.backup.take_time_ms().await);
