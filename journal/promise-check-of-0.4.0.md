@@ -131,3 +131,5 @@ if the parent of a paused process exits and orphans its process group, the kerne
 
 **3. A restore blames the backup for a concurrent write.** A deleted session is restored by its LSN. If a write creates the id again meanwhile and reaches that LSN, the restore selects the new incarnation, and answers `not_found`:
 "the backup has no state of session at its delete". That is false, and the manual promises `already_exists`. It happened in 9 of 9 tries. With a higher LSN the reply is right, and without the write the restore succeeds. Nothing is lost.
+
+Both are fixed. With [the standby's fix](bug-crash-at-exit.md), the first row's setup had no crash in 91 calls, and 6 of 6 such restores got `already_exists`.
