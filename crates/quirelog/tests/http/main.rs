@@ -59,6 +59,7 @@ mod stalled_cuts;
 mod stream;
 mod stuck_code;
 mod transactions;
+mod utf16_sessions;
 mod version_1_journals;
 mod workers;
 mod workflow_actions;

@@ -68,13 +68,21 @@ fn scan_inbox(
     find_awaited_name: impl Fn(&str) -> Option<Arc<str>>,
 ) -> Result<BTreeSet<(i64, Arc<str>)>> {
     let (mut rows, mut awaited_name) = (BTreeSet::new(), find_awaited_name(""));
+    // No string sorts between `name` and this argument.
+    let find_next_name = |name: &str| find_awaited_name(&format!("{name}\0"));
+    if awaited_name.is_some() && !inbox::has_utf8_order(db)? {
+        // The two sides are sorted differently, so neither can skip.
+        for name in std::iter::successors(awaited_name, |name| find_next_name(name)) {
+            rows.extend(inbox::find_oldest_row(db, key, &name)?.map(|sequence| (sequence, name)));
+        }
+        return Ok(rows);
+    }
     while let Some(min_name) = &awaited_name
         && let Some((sequence, name)) = inbox::find_first_row_from_name(db, key, min_name)?
     {
         awaited_name = find_awaited_name(&name);
         if awaited_name.as_ref() == Some(&name) {
-            // No string sorts between these two.
-            awaited_name = find_awaited_name(&format!("{name}\0"));
+            awaited_name = find_next_name(&name);
             rows.insert((sequence, name));
         }
     }
@@ -100,8 +108,9 @@ mod tests {
     }
 
     impl TestInbox {
-        fn new() -> Self {
+        fn new(encoding: &str) -> Self {
             let db = Connection::open_in_memory().unwrap();
+            db.pragma_update(None, "encoding", encoding).unwrap();
             crate::tables::ensure_tables(&db, &SessionId::new("a").unwrap()).unwrap();
             Self { db, index: InboxIndex::default(), awaited_names: BTreeSet::new(), lookup_count: Cell::new(0) }
         }
@@ -118,6 +127,7 @@ mod tests {
         fn take_oldest_row(&mut self) -> Option<String> {
             let find_awaited_name = |name: &str| {
                 self.lookup_count.set(self.lookup_count.get() + 1);
+                assert!(self.lookup_count.get() < 1_000_000, "the scan does not end");
                 self.awaited_names.range::<str, _>((Bound::Included(name), Bound::Unbounded)).next().cloned()
             };
             let (sequence, name) = self.index.find_oldest_row(&self.db, KEY, find_awaited_name).unwrap()?;
@@ -130,10 +140,17 @@ mod tests {
 
     #[test]
     fn random_arrivals_and_waits_yield_the_oldest_awaited_row() {
-        let (mut inbox, mut stored_names) = (TestInbox::new(), Vec::<String>::new());
+        ["UTF-8", "UTF-16le", "UTF-16be"].into_iter().for_each(check_random_arrivals_and_waits);
+    }
+
+    fn check_random_arrivals_and_waits(encoding: &str) {
+        // Each encoding sorts them in another order.
+        const NAMES: [&str; 12] =
+            ["0", "1", "10", "paid", "payé", "zapłacono", "zapo", "оплата", "支付", "ｐ", "💶", "\u{100}"];
+        let (mut inbox, mut stored_names) = (TestInbox::new(encoding), Vec::<String>::new());
         for step_index in 0..20_000u64 {
             let random_value = xxhash_rust::xxh3::xxh3_64(&step_index.to_le_bytes());
-            let name = (random_value / 8 % 12).to_string();
+            let name = NAMES[(random_value / 8) as usize % NAMES.len()].to_owned();
             match random_value % 8 {
                 0 => {
                     inbox.insert_row(&name);
@@ -143,7 +160,11 @@ mod tests {
                 5 => _ = inbox.awaited_names.remove(name.as_str()),
                 _ => {
                     let index = stored_names.iter().position(|name| inbox.awaited_names.contains(name.as_str()));
-                    assert_eq!(inbox.take_oldest_row(), index.map(|index| stored_names.remove(index)), "{step_index}");
+                    assert_eq!(
+                        inbox.take_oldest_row(),
+                        index.map(|index| stored_names.remove(index)),
+                        "{encoding}: {step_index}"
+                    );
                 }
             }
         }
@@ -153,7 +174,7 @@ mod tests {
     fn lookups_grow_linearly_with_the_width_of_a_fan_out() {
         const CALL_COUNT: usize = 2_000;
         for batch_size in [1, 100, CALL_COUNT] {
-            let mut inbox = TestInbox::new();
+            let mut inbox = TestInbox::new("UTF-8");
             let names = Vec::from_iter((0..CALL_COUNT).map(|index| format!("reply:{}", index * 7 % CALL_COUNT)));
             names.iter().for_each(|name| inbox.await_name(name));
             (0..CALL_COUNT).for_each(|index| inbox.insert_row(&format!("signal:{index}")));

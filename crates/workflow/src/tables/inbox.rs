@@ -32,6 +32,11 @@ pub fn find_oldest_row(db: &Connection, key: i64, name: &str) -> Result<Option<i
     Ok(db.prepare_cached(sql)?.query_row((key, name), |row| row.get(0)).optional()?)
 }
 
+/// Whether SQLite sorts names as `str` does. It compares the stored bytes, and an imported database may have UTF-16.
+pub fn has_utf8_order(db: &Connection) -> Result<bool> {
+    query_value(db, "SELECT octet_length('a') = 1", [])
+}
+
 /// The sequence number and the name of the oldest row with the first name that does not sort before `min_name`.
 pub fn find_first_row_from_name(db: &Connection, key: i64, min_name: &str) -> Result<Option<(i64, Arc<str>)>> {
     let sql = "SELECT sequence, name FROM _quirelog_workflow_inbox WHERE key = ?1 AND name >= ?2 \
