@@ -302,9 +302,7 @@ impl Protocol {
 
     /// The members that an ensemble may have after a change.
     fn list_member_sets(&self) -> impl Iterator<Item = BitSet> {
-        let [count, next_count] = self.replica_counts;
-        // After a change of the count, only the whole new placement is explored.
-        let member_counts = if count == next_count { count / 2 + 1 } else { next_count }..=next_count;
+        let member_counts = self.replica_counts[1] / 2 + 1..=self.replica_counts[1];
         (0..1 << self.count_nodes())
             .filter(move |members: &BitSet| member_counts.contains(&(members.count_ones() as usize)))
     }
