@@ -68,11 +68,9 @@ def test_late_copy_of_a_refused_signal_is_refused(session: Session, proxy: Proxy
 def test_snapshot_is_created_once(session: Session, proxy: Proxy) -> None:
     proxy.inject(lose_reply, duplicate_request)
     session.call("create_snapshot")
-    assert proxy.send_copy(proxy.attempts[0]).status == 200
-    assert (
-        len(httpx.get(f"{build_session_url(proxy.target_url, session.id)}/snapshots", timeout=60).json()["snapshots"])
-        == 1
-    )
+    copy_reply = json.loads(proxy.send_copy(proxy.attempts[0]).body)
+    page = httpx.get(f"{build_session_url(proxy.target_url, session.id)}/snapshots", timeout=60).json()
+    assert [snapshot["id"] for snapshot in page["snapshots"]] == [copy_reply["id"]]
 
 
 def test_write_without_a_key_is_not_repeated_after_a_lost_reply(session: Session, proxy: Proxy, tmp_path: Path) -> None:

@@ -1,14 +1,15 @@
 //! A copy of the cluster's objects is used only if it is complete and no process uses the original.
 
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
-use quirelog_backup::{fetch_status, submit_command};
+use quirelog_backup::{MAX_LISTING_LAG, fetch_status, submit_command};
 use quirelog_client::{Method, Request};
 use quirelog_format::ShardId;
 use quirelog_protocol::Store;
 use quirelog_protocol::control::{ControlReply, ControlRequest};
 use quirelog_protocol::shard::{ArchiveCommand, Cut};
-use quirelog_testkit::{FaultSettings, Signal, TcpProxy, TestCluster, wait_until};
+use quirelog_testkit::{BucketGateway, FaultSettings, Signal, TcpProxy, TestCluster, build_s3_error, wait_until};
 use serde_json::json;
 
 use crate::bucket::{delete_objects, list_all_keys, list_object_keys};
@@ -95,6 +96,48 @@ async fn copy_that_lacks_a_backup_segment_is_refused_until_the_operator_accepts_
     put_object(&format!("{bucket_url}/quirelog/{cluster_prefix}/meta/accept-missing-objects-1"), Vec::new()).await;
     resume_cluster(&mut cluster).await;
     ledger.assert_intact().await;
+}
+
+#[tokio::test]
+async fn complete_copy_is_accepted_although_its_listing_lags() {
+    let check_move = async |hides_segments: bool| {
+        let mut cluster = start_cluster(1, |options| {
+            options.shard_count = Some(1);
+            TestCluster::enable_backup(options);
+        })
+        .await;
+        let mut ledger = Ledger::create(&cluster.client, "acme", 20).await;
+        ledger.promote_packs().await;
+        cluster.wait_for_backup().await;
+        stop_node(&mut cluster, "server-0").await;
+        copy_objects(&cluster, PREFIX).await;
+
+        let gateway = BucketGateway::start(&cluster.find_node("s3").unwrap().url).await.unwrap();
+        let first_listing_time = Arc::new(OnceLock::new());
+        let lag_start = first_listing_time.clone();
+        gateway.set_interceptor(move |request| {
+            let query = request.uri.query().filter(|query| query.contains("list-type") && !query.contains("meta"))?;
+            let is_selected = if hides_segments { query.contains("segments") } else { !query.contains("backup") };
+            let is_lagging = is_selected && lag_start.get_or_init(Instant::now).elapsed() < MAX_LISTING_LAG / 2;
+            is_lagging.then(|| build_s3_error(200, "").map(|_| "<ListBucketResult/>".into()))
+        });
+        set_option(&mut cluster, "server-0", "bulk-endpoint", Some(&gateway.url));
+        set_option(&mut cluster, "server-0", "bulk-prefix", Some(PREFIX));
+        cluster.start_node("server-0").unwrap();
+        let client = create_single_attempt_client(&cluster, "server-0", REQUEST_TIMEOUT);
+        wait_until("server-0 is ready", async || {
+            assert!(
+                cluster.take_exited_nodes().is_empty(),
+                "the start was refused; hides_segments is {hides_segments}"
+            );
+            client.send(Request::new(Method::GET, "/readyz")).await.ok()
+        })
+        .await;
+        assert!(first_listing_time.get().is_some_and(|time| time.elapsed() >= MAX_LISTING_LAG));
+        ledger.append_rows(1).await;
+        ledger.assert_intact().await;
+    };
+    tokio::join!(check_move(false), check_move(true));
 }
 
 #[tokio::test]

@@ -65,10 +65,12 @@ async fn rehearsal_on_a_copy_of_the_prefix_does_not_join_the_original() {
 }
 
 #[tokio::test]
-async fn rehearsal_that_starts_on_the_prefix_of_a_stopped_cluster_leaves_it_usable() {
+async fn rehearsal_that_starts_on_the_prefix_of_a_running_or_stopped_cluster_leaves_it_usable() {
     let (mut original, mut rehearsal, mut ledger) = create_rehearsal().await;
-    stop_node(&mut original, "server-0").await;
     rehearsal.start_node("store-0").unwrap();
+    assert_start_is_refused(&mut rehearsal, "server-0", "marker belongs to another cluster").await;
+    ledger.append_rows(1).await;
+    stop_node(&mut original, "server-0").await;
     assert_start_is_refused(&mut rehearsal, "server-0", "marker belongs to another cluster").await;
     set_option(&mut original, "server-0", "bulk-prefix", Some(PREFIX));
     assert_start_is_refused(&mut original, "server-0", "marker belongs to another cluster").await;
@@ -88,6 +90,7 @@ async fn rehearsal_is_refused_without_a_copy_of_the_objects() {
     assert_refused(request_rehearsal(&rehearsal, 0, PREFIX), "has no marker of this cluster");
     assert!(!get_data_directory(&rehearsal, "store-0").join("recovery.json").exists());
     ledger.append_rows(1).await;
+    ledger.assert_intact().await;
 }
 
 #[tokio::test]

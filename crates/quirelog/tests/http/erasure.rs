@@ -35,9 +35,15 @@ impl BackupCluster {
         objects
     }
 
+    /// Includes the image objects of idle sessions.
+    async fn list_bulk_packs(&self) -> Vec<Path> {
+        let mut paths = self.list_all_paths().await;
+        paths.retain(|path| path.as_ref().parse::<quirelog_format::ObjectKey>().is_ok());
+        paths
+    }
+
     async fn count_bulk_packs(&self) -> usize {
-        let paths = self.list_all_paths().await;
-        paths.iter().filter(|path| path.as_ref().parse::<quirelog_format::ObjectKey>().is_ok()).count()
+        self.list_bulk_packs().await.len()
     }
 
     /// Gives `a` bulk packs with 20 MB, and returns the LSN.
@@ -396,9 +402,10 @@ async fn discarded_history_keeps_its_packs_for_the_retention_and_for_a_snapshot(
     let mut backup = BackupCluster::start_with(|config| config.sweep_interval = Duration::from_millis(25)).await;
     backup.api.transact("a", &["CREATE TABLE other(value)"]).await.expect_ok();
     backup.api.run_maintenance("a", "promote").await;
-    let (survivor, live_pack_count) = (backup.cluster.store.copy_shard(backup.shard), backup.count_bulk_packs().await);
+    let (survivor, live_packs) = (backup.cluster.store.copy_shard(backup.shard), backup.list_bulk_packs().await);
     backup.create_large_session().await;
     backup.wait_for_backup().await;
+    let earlier_packs = backup.list_bulk_packs().await;
     let at = format_time(backup.take_time_ms().await);
     backup.wait_for_backup().await;
     backup.cluster.store.recover_shard(backup.shard, survivor);
@@ -411,9 +418,19 @@ async fn discarded_history_keeps_its_packs_for_the_retention_and_for_a_snapshot(
     assert_eq!(backup.query_on_new_node(&snapshot, SUM_SQL).await, 20_000_000);
     backup.release_snapshot(&snapshot).await;
     // The session has been idle for a whole base, so it also has an image object.
-    wait_until(async || backup.count_bulk_packs().await == live_pack_count + 1).await;
+    wait_until(async || backup.count_bulk_packs().await == live_packs.len() + 1).await;
+    let (kept_packs, new_packs): (Vec<_>, Vec<_>) =
+        backup.list_bulk_packs().await.into_iter().partition(|path| earlier_packs.contains(path));
+    assert_eq!(kept_packs, live_packs);
     let snapshot = backup.create_snapshot(json!({"ttl_ms": DAY_MS})).await.expect_ok();
     assert_eq!(backup.query_on_new_node(&snapshot, "SELECT count(*) FROM other").await, 1);
+
+    // The new object is the image, since the backup needs it and the session does not.
+    let [image_path] = new_packs.try_into().unwrap();
+    backup.cluster.bulk.put(&image_path, "damaged".into()).await.unwrap();
+    let problems = backup.list_problems().await;
+    assert!(!problems.is_empty() && problems.iter().all(|line| line.contains(image_path.as_ref())), "{problems:?}");
+    assert_eq!(backup.api.run_maintenance("a", "verify").await["ok"], true);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -22,7 +22,7 @@ async fn start_script(api: &Api, workflow_id: &str) {
     let statements = json!([{"sql": "INSERT INTO postings VALUES (1)"}]);
     let steps = json!([{"statements": statements}, {"signal": "paid", "statements": statements}]);
     let body = json!({"name": "sql_script", "input": {"steps": steps}});
-    api.send("PUT", &format!("{WORKFLOWS_PATH}/{workflow_id}"), None, body.to_string()).await.expect_ok();
+    api.send_bound("a", "PUT", &format!("{WORKFLOWS_PATH}/{workflow_id}"), None, body.to_string()).await.expect_ok();
 }
 
 async fn assert_final_status(api: &Api, workflow_id: &str, expected_status: &str) {
@@ -68,5 +68,30 @@ async fn only_a_new_request_with_the_same_key_reaches_the_next_workflow_with_tha
     assert_eq!(send_signal(&api, "first", request_id).await, 409);
     assert_eq!(api.query_value("a", "SELECT count(*) FROM _quirelog_workflow_inbox").await, 0);
     assert_eq!(send_signal(&api, "first", REQUEST_IDS[1]).await, 200);
+    assert_final_status(&api, "first", "completed").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_copy_does_not_reach_a_recreated_session() {
+    let cluster = start_cluster_with_refused_signal().await;
+    let (api, path) = (cluster.api(0), format!("{WORKFLOWS_PATH}/first/signals/paid"));
+    let fetch_sequence = async || api.get("/v1/sessions/a/sequence").await.expect_ok()["sequence"].to_string();
+    let send_request = async |request_id, sequence: Option<&str>| {
+        let mut headers = vec![("Idempotency-Key", "payment-1"), ("Quirelog-Request-Id", request_id)];
+        headers.extend(sequence.map(|sequence| ("Quirelog-Bound-Sequence", sequence)));
+        api.send_with_headers("POST", &path, &headers, "").await
+    };
+    let old_sequence = fetch_sequence().await;
+    send_request(REQUEST_IDS[0], Some(&old_sequence)).await.expect_error(409, "workflow_ended");
+    api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
+    api.transact("a", &["CREATE TABLE postings(value)"]).await.expect_ok();
+    start_script(&api, "first").await;
+    wait_until(async || api.get(&format!("{WORKFLOWS_PATH}/first")).await.json()["status"] == "waiting").await;
+
+    let lsn = api.get_status("a").await["lsn"].clone();
+    send_request(REQUEST_IDS[0], None).await.expect_error(409, "idempotency_conflict");
+    send_request(REQUEST_IDS[0], Some(&old_sequence)).await.expect_error(404, "session_deleted");
+    assert_eq!(api.get_status("a").await["lsn"], lsn);
+    send_request(REQUEST_IDS[1], Some(&fetch_sequence().await)).await.expect_ok();
     assert_final_status(&api, "first", "completed").await;
 }
