@@ -35,7 +35,7 @@ The model of direct commits takes Raft as given, so a second model has elections
 | Five voters, three of them restricted | Two old disks; two reboots and an old disk | 0.3 and 26 million |
 | 3 to 4, 4 to 5, 5 to 6 voters, and back | An old disk, and up to five voters an empty one | 0.03 to 1.3 million each |
 | Direct commits on five | An old and an empty disk; a power loss and an old disk | 1.1 and 0.8 million |
-| Direct commits from three to five, and back, without a takeover | An old or an empty disk | 0.5 million each |
+| Direct commits from three to five, and back, without a takeover | An old or an empty disk | 0.5 million each if the new ensemble is the whole placement. The test explores every majority of it, in 167 s of CPU time for all four |
 
 Sorting the nodes after each step cut the direct model's three-replica cases to a sixth. The models have two terms, one verification at a time and one process per node. One rule is not shown to be needed: that a registration of an
 earlier incarnation never becomes joint. Its search was stopped after 56 million states, and a unit test holds it. So was that of a power loss and an old disk among restricted voters, after 69 million without a violation.

@@ -70,7 +70,7 @@ def test_snapshot_is_created_once(session: Session, proxy: Proxy) -> None:
     session.call("create_snapshot")
     copy_reply = json.loads(proxy.send_copy(proxy.attempts[0]).body)
     page = httpx.get(f"{build_session_url(proxy.target_url, session.id)}/snapshots", timeout=60).json()
-    assert [snapshot["id"] for snapshot in page["snapshots"]] == [copy_reply["id"]]
+    assert [snapshot["snapshot_id"] for snapshot in page["snapshots"]] == [copy_reply["snapshot_id"]]
 
 
 def test_write_without_a_key_is_not_repeated_after_a_lost_reply(session: Session, proxy: Proxy, tmp_path: Path) -> None:
