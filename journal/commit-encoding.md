@@ -73,4 +73,7 @@ A throwaway program ran post invoice's statements and journal rows in stock SQLi
 - Page hashes are now a fifth of the bytes. Shorter ones would weaken the check of a delta's base, and the cache's key.
 - An edit's encoder compares every byte that it omits, so it is lossless for any page. With debug assertions, as in all tests, the simulator and the fault harness, each record is also decoded and compared.
 
-**The cost.** A tail is [checkpointed by its bytes](checkpoint-frequency.md), so it now holds more steps, and an open applies more deltas.
+On real processes with 4,000 ledgers, a record with its header went from about 600 bytes to 405, and the packs on three nodes from 930-980 bytes a step to 500-660. The serving CPU time did not change measurably.
+[flush-pieces.md](flush-pieces.md) has the effect on latency.
+
+**The cost.** A tail is [checkpointed by its bytes](checkpoint-frequency.md), so it now holds more steps, and an open applies more deltas. A failover was not timed again.
