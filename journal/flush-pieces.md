@@ -34,4 +34,4 @@ A rule that lets a backlog grow pieces only to 512 KiB, and the fastest piece's 
 - **The device's rate varies.** With nothing else running, synced writes of 1 MiB ran at 400 to 2,230 MiB/s from one GiB to the next, on two machines. At 100,000 steps/s the three nodes write about 440 MB/s to that one device.
 - **S7 did not move.** The record and everything that follows from it shrank together. At 60,000 steps/s a record of 424 bytes caused 1,195 in commit buffers, 612 in Raft entries, 337 of headers and padding and 2,158 in flushes, which is 10.1 times.
   [Writing a record once](whole-batches.md#why-the-applied-state-does-not-refer-to-the-log) is still the only large gain.
-- Hot packs with zstd instead of LZ4 would be 30% smaller on these ledgers' pages, and 36 to 42% with each cell pointer subtracted from the previous one. That is about a seventh of all bytes, for an estimated 3 us a step and slower page reads. It was not built.
+- Hot packs with zstd instead of LZ4 would be 30% smaller on these ledgers' pages, and 36 to 43% with each cell pointer subtracted from the previous one. That is about a seventh of all bytes, for an estimated 3 us a step and slower page reads. It was not built.

@@ -6,7 +6,7 @@
 
 ## Method
 
-The script compiles the Rust code and all C code with LLVM 22, and trains on `quirelog-bench steady` for 30 s: the fleet's schema and statements, with keys, reports and large ledgers that post invoice lacks. It took 11 minutes on 32 cores.
+The script compiles the Rust code and all C code with LLVM 22, and trains on `quirelog-bench steady` for 30 s. That also posts invoices, but with another schema and other statements, and with reports and large ledgers. No unrelated workload was measured. It took 11 minutes on 32 cores.
 The plain build compiles SQLite with GCC 12, so **the gain includes the change of the C compiler**, which was not separated.
 
 Nodes end with `_exit` or a signal, so the counters are mapped to their files. LLVM then wrote profiles that `llvm-profdata` took for truncated, until value profiling was turned off. So indirect calls are not promoted.
