@@ -4,6 +4,7 @@
 //! takes only an acknowledgement that starts where its queue does. So any number of archivers may run, pause and crash.
 
 use std::future::ready;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -32,7 +33,10 @@ use crate::{Error, Result, RotatingRecord, ShardArchive, fetch_status, get_cutof
 /// A segment ends with the event or image that passes this size.
 const SEGMENT_TARGET_BYTES: u64 = 32 << 20;
 const PRELOAD_BYTES: u32 = 1 << 20;
-const IMAGE_CONCURRENCY: usize = 4;
+/// Images are loaded with a concurrency in this range, such that those of the recent mean size take `IMAGE_WINDOW_BYTES`. Each
+/// offload queues a tiny image, and the round trips to the shard would otherwise limit their rate.
+const IMAGE_CONCURRENCIES: (u64, u64) = (4, 32);
+const IMAGE_WINDOW_BYTES: u64 = 2 << 20;
 const DELETE_CONCURRENCY: usize = 8;
 const MAX_FAILED_DELETE_COUNT: usize = 64;
 /// After a slow upload the archiver waits this multiple of its duration, if promotions need the bandwidth.
@@ -52,6 +56,8 @@ pub struct Archiver {
     interval: Duration,
     /// When the last call of `archive_events` started.
     polled_at: Mutex<Instant>,
+    /// A moving average.
+    mean_image_bytes: AtomicU64,
     upload_count: watch::Sender<usize>,
     segment_record: RotatingRecord,
     catalog_record: RotatingRecord,
@@ -93,6 +99,7 @@ impl Archiver {
             archive,
             interval,
             polled_at: Mutex::new(Instant::now()),
+            mean_image_bytes: AtomicU64::new(IMAGE_WINDOW_BYTES),
             upload_count: watch::Sender::new(0),
         }
     }
@@ -197,7 +204,8 @@ impl Archiver {
                 events.push(take_event(&mut bytes).map_err(|problem| Error::Corrupt(format!("the queue {problem}")))?);
             }
             let pins: Vec<_> = events.iter().filter_map(|(event, _)| get_image_pin(event)).collect();
-            let mut images = stream::iter(pins).map(|pin| self.load_image(pin)).buffered(IMAGE_CONCURRENCY);
+            let mut images =
+                stream::iter(pins).map(|pin| self.load_image(pin)).buffered(self.choose_image_concurrency());
             for (event, encoded) in events {
                 let size_bytes = encoded.len() as u64;
                 match event {
@@ -210,7 +218,11 @@ impl Archiver {
                     ArchiveEvent::Record(record) => builder.add_record(&record, encoded),
                     ArchiveEvent::Create { session, uid } => builder.add_entry(Entry::Create { session, uid }),
                     ArchiveEvent::Image { session, uid, pin } => match images.try_next().await?.flatten() {
-                        Some(image) => builder.add_image(session, uid, Some(&image)),
+                        Some(image) => {
+                            let previous_bytes = builder.size_bytes;
+                            builder.add_image(session, uid, Some(&image));
+                            self.record_image_size(builder.size_bytes.saturating_sub(previous_bytes));
+                        }
                         // A rebuild reads only uploaded segments.
                         None if builder.has_session(uid) => return Ok((builder, position)),
                         None => self.rebuild_image(&mut builder, start, session, uid, pin).await?,
@@ -230,6 +242,17 @@ impl Archiver {
             }
         }
         Ok((builder, position))
+    }
+
+    fn choose_image_concurrency(&self) -> usize {
+        let image_count = IMAGE_WINDOW_BYTES / self.mean_image_bytes.load(Ordering::Relaxed).max(1);
+        image_count.clamp(IMAGE_CONCURRENCIES.0, IMAGE_CONCURRENCIES.1) as usize
+    }
+
+    fn record_image_size(&self, size_bytes: u64) {
+        let mean_bytes = self.mean_image_bytes.load(Ordering::Relaxed);
+        let weight = IMAGE_CONCURRENCIES.1;
+        self.mean_image_bytes.store((mean_bytes * (weight - 1) + size_bytes) / weight, Ordering::Relaxed);
     }
 
     async fn upload_catalog(&self, catalog: Catalog, position: u64, status: &ArchiveStatus) -> Result<()> {

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::ShardMachine;
+use super::archive::CROWDED_PIN_COUNT;
 use super::packs::PackState;
 use super::replay::Rule;
 use super::session::SessionRecord;
@@ -18,6 +19,8 @@ pub struct PinnedBytes {
     pub retained_by_clients: u64,
     /// Freed if the recording stops.
     pub backup_only: u64,
+    /// The queued images of a session with over `CROWDED_PIN_COUNT` pins.
+    pub crowded_image_count: usize,
 }
 
 impl PinnedBytes {
@@ -26,6 +29,7 @@ impl PinnedBytes {
         self.by_clients = self.by_clients + new.by_clients - old.by_clients;
         self.retained_by_clients = self.retained_by_clients + new.retained_by_clients - old.retained_by_clients;
         self.backup_only = self.backup_only + new.backup_only - old.backup_only;
+        self.crowded_image_count = self.crowded_image_count + new.crowded_image_count - old.crowded_image_count;
     }
 }
 
@@ -35,6 +39,9 @@ impl SessionRecord {
         let mut bytes = PinnedBytes::default();
         if self.pins.is_empty() {
             return bytes;
+        }
+        if self.pins.len() > CROWDED_PIN_COUNT {
+            bytes.crowded_image_count = self.pins.values().filter(|pin| pin.is_image()).count();
         }
         let client_pins = || self.iterate_client_pins().map(|(_, pin)| pin);
         let client_pack_ids: BTreeSet<_> =

@@ -141,3 +141,22 @@ fn renewal_does_not_compare_every_record_with_every_pin() {
     let (one_pin, many_pins) = (measure_renewal(1), measure_renewal(1_000));
     assert!(many_pins < 30 * one_pin, "{many_pins:?} with 1,000 snapshots, {one_pin:?} with one");
 }
+
+#[test]
+fn backup_is_behind_once_one_session_has_many_queued_images_but_not_for_many_sessions_with_one() {
+    let mut shard = Shard::with_settings(ClusterSettings { hot_budget_bytes: 1 << 40, ..SETTINGS });
+    enable_backup(&mut shard);
+    let is_behind = |shard: &mut Shard| {
+        shard.apply(Command::Archive(ArchiveCommand::ReserveUpload { size_bytes: 0 })) != Ok(Reply::Done)
+    };
+    for index in 0..600 {
+        let mut owner = shard.create_session(&format!("s{index}"), SMALL_PAGE_COUNT);
+        replace_packs(&mut shard, &mut owner, 100).unwrap();
+    }
+    let mut owner = shard.create_session("crowded", SMALL_PAGE_COUNT);
+    for _ in 0..513 {
+        assert!(!is_behind(&mut shard));
+        replace_packs(&mut shard, &mut owner, 100).unwrap();
+    }
+    assert!(is_behind(&mut shard));
+}

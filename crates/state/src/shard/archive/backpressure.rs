@@ -10,6 +10,7 @@ pub(super) const LEGACY_MAX_QUEUE_BYTES: u64 = 128 << 20;
 const LEGACY_MAX_IMAGE_PINS_PER_SESSION: usize = 256;
 /// Every edit of a session visits its pins.
 const MAX_IMAGE_PINS_PER_SESSION: usize = 1024;
+pub const CROWDED_PIN_COUNT: usize = MAX_IMAGE_PINS_PER_SESSION / 2;
 
 impl ShardMachine {
     /// The bytes by which the queue can grow, or `None` if it exceeds its room.
@@ -28,16 +29,14 @@ impl ShardMachine {
     }
 
     /// Whether the queue and the bytes that only its images keep have taken half of their room, or a session has half of
-    /// the images that it may have queued.
+    /// the images that it may have queued. Every grant of credit asks on every replica, so this must not visit the queue.
     pub(in crate::shard) fn is_backup_behind(&self) -> bool {
         let state = &self.archive.state;
-        let Some(recording) = &state.recording else { return false };
-        let used_bytes = state.end_position - state.start_position + self.index.pinned_bytes.backup_only;
-        let pin_limit = MAX_IMAGE_PINS_PER_SESSION / 2;
-        let sessions = recording.pins.iter().filter_map(|image| Some(self.find_pin(image.pin).ok()?.0));
-        used_bytes > self.get_queue_capacity_bytes().unwrap_or(0)
-            || (recording.pins.len() > pin_limit
-                && sessions.filter(|session| session.pins.len() > pin_limit).nth(pin_limit).is_some())
+        let pinned = self.index.pinned_bytes;
+        let used_bytes = state.end_position - state.start_position + pinned.backup_only;
+        state.recording.is_some()
+            && (used_bytes > self.get_queue_capacity_bytes().unwrap_or(0)
+                || pinned.crowded_image_count > CROWDED_PIN_COUNT)
     }
 
     pub(super) fn reserve_upload(&mut self, size_bytes: u64) -> Reply {

@@ -17,6 +17,7 @@ mod stale_state;
 mod state_hash;
 mod unarchived_deletes;
 
+pub(super) use self::backpressure::CROWDED_PIN_COUNT;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
