@@ -1,15 +1,17 @@
 //! Offloads the sessions that a shard lists as its coldest, until it is at most half full.
 //!
 //! Closed sessions go first. An open one goes only if those do not suffice, and only after a time without a commit, which
-//! shrinks as the shard fills.
+//! shrinks as the shard fills. Open sessions are likely to be used again, so no more of them go than bring the shard back below
+//! the use from which they may.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use quirelog_format::{Lsn, SessionId, ShardId};
-use quirelog_protocol::shard::{ColdestSessions, OFFLOAD_USE_PERCENT, Query, Reply, ShardUsage};
+use quirelog_protocol::shard::{ColdestSessions, OFFLOAD_USE_PERCENT, OpenSession, Query, Reply, ShardUsage};
 use quirelog_random::Backoff;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
@@ -71,20 +73,27 @@ struct ShardOffloader<'a> {
 struct IdleTimes(BTreeMap<SessionId, (Lsn, Instant)>);
 
 impl IdleTimes {
-    /// Returns the sessions of `open` that have been idle for long enough, those idle the longest first.
-    fn select_idle_sessions(&mut self, open: Vec<(SessionId, Lsn)>, use_percent: u64) -> Vec<SessionId> {
+    /// Returns the sessions of `open` that free this process's part of the excess, those idle the longest first.
+    fn select_idle_sessions(&mut self, open: &[OpenSession], use_percent: u64, share_bytes: u64) -> Vec<SessionId> {
         let now = Instant::now();
-        let note_session = |(id, lsn)| {
-            let previous = self.0.get(&id).copied().filter(|(previous_lsn, _)| *previous_lsn == lsn);
-            (id, previous.unwrap_or((lsn, now)))
+        let note_session = |session: &OpenSession| {
+            let previous = self.0.get(&session.id).copied().filter(|(previous_lsn, _)| *previous_lsn == session.lsn);
+            (session.id.clone(), previous.unwrap_or((session.lsn, now)))
         };
-        self.0 = open.into_iter().map(note_session).collect();
-        let Some((_, min_idle_time)) = MIN_IDLE_TIMES.into_iter().find(|(percent, _)| use_percent >= *percent) else {
-            return Vec::new();
+        self.0 = open.iter().map(note_session).collect();
+        let mut sessions: Vec<_> = open.iter().map(|session| (now - self.0[&session.id].1, session)).collect();
+        sessions.sort_by_key(|(idle_time, _)| Reverse(*idle_time));
+        let mut freed_bytes = 0;
+        let is_needed = |&(idle_time, session): &(Duration, &OpenSession)| {
+            // `use_percent` is rounded down.
+            let get_excess_bytes = |percent| (use_percent + 1).saturating_sub(percent) * share_bytes.div_ceil(100);
+            let is_needed = (MIN_IDLE_TIMES.into_iter())
+                .any(|(percent, min_idle_time)| idle_time >= min_idle_time && freed_bytes < get_excess_bytes(percent));
+            freed_bytes += session.offloadable_bytes;
+            is_needed
         };
-        let mut idle: Vec<_> = self.0.iter().filter(|(_, (_, since))| now - *since >= min_idle_time).collect();
-        idle.sort_by_key(|(_, (_, since))| *since);
-        idle.into_iter().take(LISTING_LIMIT as usize).map(|(id, _)| id.clone()).collect()
+        let selected = sessions.into_iter().take_while(is_needed).take(LISTING_LIMIT as usize);
+        selected.map(|(_, session)| session.id.clone()).collect()
     }
 }
 
@@ -115,11 +124,11 @@ impl ShardOffloader<'_> {
             return Ok(LISTING_INTERVAL);
         }
         let reply = self.engine.store.query(self.shard, Query::ListColdest { server, slots, limit: LISTING_LIMIT });
-        let Reply::Coldest(ColdestSessions { use_percent, mut closed, open }) = reply.await? else {
+        let Reply::Coldest(ColdestSessions { use_percent, mut closed, open, server_share_bytes }) = reply.await? else {
             return Err(Error::from_unexpected_reply("ListColdest"));
         };
         let has_open_candidates = !open.is_empty() && use_percent >= MIN_IDLE_TIMES[0].0;
-        closed.extend(idle_times.select_idle_sessions(open, use_percent));
+        closed.extend(idle_times.select_idle_sessions(&open, use_percent, server_share_bytes));
         let permit_count = if use_percent >= URGENT_USE_PERCENT { 1 } else { URGENT_FACTOR };
         let offloads = stream::iter(closed).map(|id| async move {
             let _permits = self.permits.acquire_many(permit_count).await;
@@ -143,4 +152,25 @@ async fn offload_session(engine: Arc<Engine>, id: SessionId) -> Result<()> {
     let result = session.pages().offload().await;
     engine.close_if_unused(session).await;
     Ok(result?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn open_sessions_are_selected_only_until_they_free_the_excess() {
+        let create_session = |index| OpenSession {
+            id: SessionId::new(&format!("s{index}")).unwrap(),
+            lsn: Lsn(1),
+            offloadable_bytes: 10,
+        };
+        let (open, mut idle_times) = (Vec::from_iter((0..100).map(create_session)), IdleTimes::default());
+        let mut count_selected = |use_percent| idle_times.select_idle_sessions(&open, use_percent, 1_000).len();
+        assert_eq!(count_selected(90), 0);
+        sleep(URGENT_INTERVAL).await;
+        assert_eq!([69, 70, 74].map(&mut count_selected), [0, 1, 5]);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!([59, 60, 74].map(&mut count_selected), [0, 1, 15]);
+    }
 }

@@ -29,7 +29,7 @@ pub use credit::{
 pub use ensemble::{BufferId, Ensemble, EnsembleCommand, MIN_MEMBER_COUNT, Members, Quorum, Votes};
 pub use history::{HistoryStatus, KnownHistory, Receipt, RecordId, WriterId};
 pub use location::{BulkCommand, LocationVersion};
-pub use offload::{ColdestSessions, OFFLOAD_USE_PERCENT, WakingSession};
+pub use offload::{ColdestSessions, OFFLOAD_USE_PERCENT, OpenSession, WakingSession};
 pub use precondition::{Precondition, RetentionChange};
 pub use query::{Query, SessionFilter};
 pub use reply::{

@@ -12,8 +12,17 @@ pub struct ColdestSessions {
     pub use_percent: u64,
     /// Sessions that the asking server does not have open, coldest first.
     pub closed: Vec<SessionId>,
-    /// Those that it has open, with their last LSNs. Empty if the shard's closed sessions free enough.
-    pub open: Vec<(SessionId, Lsn)>,
+    /// Those that it has open. Empty if the shard's closed sessions free enough.
+    pub open: Vec<OpenSession>,
+    /// The part of the shard's share that the asking server answers for, in proportion to its open sessions.
+    pub server_share_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenSession {
+    pub id: SessionId,
+    pub lsn: Lsn,
+    pub offloadable_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 //!
 //! An offloaded session returns only while it is open and has committed, so every move back and forth needs new steps.
 
-use quirelog_format::SessionUid;
+use quirelog_format::{SessionUid, SlotId};
 use quirelog_protocol::shard::{Ownership, Rejection, get_demotion_capacity_bytes, get_return_bytes};
 
 use super::ShardMachine;
@@ -14,9 +14,9 @@ use super::session::SessionRecord;
 const BUSY_TAIL_BYTES: u64 = 64 << 10;
 /// Up to this use, one commit is enough. It is below the use at which sessions are offloaded.
 const SPARE_USE_PERCENT: u64 = 40;
-/// Every owner's listing walks the shard's whole list, and a month end wakes tens of thousands of a shard's sessions at
-/// once. A return frees no space, so the others can wait for these.
-const MAX_RETURNING_COUNT: usize = 256;
+/// A month end wakes tens of thousands of a shard's sessions at once, and owners list them several times a second. The
+/// limit is per slot and activity, so that no owner waits for the returns of another.
+const MAX_RETURNING_COUNT: usize = 16;
 
 /// How much a session has written since its offload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,8 +51,9 @@ impl ShardMachine {
         session.state.size_bytes() <= self.header.budget.settings.promotion_threshold_bytes
     }
 
-    /// The offloaded sessions that should return: busy ones first, and no more than fit.
-    pub(super) fn iterate_returning(&self) -> impl Iterator<Item = &SessionRecord> {
+    /// The offloaded sessions of `slots` that should return: busy ones first, and no more than fit. An owner asks again just
+    /// before each return, so the listings of several owners exceed the capacity only by the returns that are running.
+    pub(super) fn iterate_returning(&self, slots: &[SlotId]) -> impl Iterator<Item = (SlotId, SessionUid)> {
         let (budget, threshold_bytes) = (&self.header.budget, self.header.budget.settings.promotion_threshold_bytes);
         let mut used_bytes = self.index.hot_bytes + budget.credit_bytes;
         let get_capacity_bytes = |activity, used_bytes| match activity {
@@ -61,15 +62,37 @@ impl ShardMachine {
                 take_percent(budget.get_share_bytes(), SPARE_USE_PERCENT).saturating_sub(used_bytes)
             }
         };
-        let fit_session = move |&(activity, uid): &(WokenActivity, SessionUid)| {
+        let fit_session = move |&(slot, activity, uid): &(SlotId, WokenActivity, SessionUid)| {
             let capacity_bytes = Some(get_capacity_bytes(activity, used_bytes)).filter(|&bytes| bytes > 0)?;
-            let session = &self.sessions[&uid];
-            let size_bytes = get_return_bytes(session.state.size_bytes(), threshold_bytes);
-            let does_fit = size_bytes <= capacity_bytes && !self.uids_kept_in_bulk.contains_key(&uid);
+            let size_bytes = get_return_bytes(self.sessions[&uid].state.size_bytes(), threshold_bytes);
+            let does_fit = size_bytes <= capacity_bytes;
             used_bytes += if does_fit { size_bytes } else { 0 };
-            Some(does_fit.then_some(session))
+            Some(does_fit.then_some((slot, uid)))
         };
-        self.index.by_woken_activity.iter().map_while(fit_session).flatten().take(MAX_RETURNING_COUNT)
+        let woken = &self.index.by_woken_activity;
+        let slots = if woken.is_empty() { &[] } else { slots };
+        let iterate_activity = move |activity| {
+            slots.iter().flat_map(move |&slot| {
+                let entries = woken.range((slot, activity, SessionUid(0))..=(slot, activity, SessionUid(u64::MAX)));
+                entries.filter(|(.., uid)| !self.uids_kept_in_bulk.contains_key(uid)).take(MAX_RETURNING_COUNT)
+            })
+        };
+        [WokenActivity::Busy, WokenActivity::Light]
+            .into_iter()
+            .flat_map(iterate_activity)
+            .map_while(fit_session)
+            .flatten()
+    }
+
+    /// The slots for which `iterate_returning` can list a session.
+    pub(super) fn iterate_returning_slots(&self) -> impl Iterator<Item = SlotId> {
+        let find_slot_from = |first_slot| {
+            let mut entries =
+                self.index.by_woken_activity.range((SlotId(first_slot), WokenActivity::Busy, SessionUid(0))..);
+            entries.next().map(|(slot, ..)| *slot)
+        };
+        let slots = std::iter::successors(find_slot_from(0), move |slot| find_slot_from(slot.0 + 1));
+        slots.filter(|&slot| self.iterate_returning(&[slot]).next().is_some())
     }
 
     /// Roughly smallest first, and no more than fit.

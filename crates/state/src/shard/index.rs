@@ -120,7 +120,7 @@ pub struct SessionIndex {
     pub by_bulk_size_class: BTreeSet<(u32, SessionUid)>,
     pub by_offload_rank: BTreeSet<OffloadKey>,
     /// Open sessions that have committed since their offload.
-    pub by_woken_activity: BTreeSet<(WokenActivity, SessionUid)>,
+    pub by_woken_activity: BTreeSet<(SlotId, WokenActivity, SessionUid)>,
     /// Sessions with a placeholder, reservation or hold, which would leak if the epoch never ended.
     pub with_epoch_resources: BTreeSet<SessionUid>,
 }
@@ -151,7 +151,7 @@ impl SessionIndex {
         });
         move_key(&mut self.by_bulk_size_class, old.bulk_size_class, new.bulk_size_class, |class| (class, uid));
         move_key(&mut self.by_offload_rank, old.offload_rank, new.offload_rank, |rank| (rank, uid, id.slot()));
-        move_key(&mut self.by_woken_activity, old.activity, new.activity, |activity| (activity, uid));
+        move_key(&mut self.by_woken_activity, old.activity, new.activity, |activity| (id.slot(), activity, uid));
         toggle_key(&mut self.paused, old.has_paused_workflows, new.has_paused_workflows, || id.clone());
         toggle_key(&mut self.failed, old.has_failed_workflows, new.has_failed_workflows, || id.clone());
         toggle_key(&mut self.awaiting_worker, old.awaits_worker, new.awaits_worker, || id.clone());

@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 use quirelog_faults::{Defect, has_defect};
 use quirelog_format::{Manifest, SessionUid, SlotId, Tier};
 use quirelog_protocol::control::ServerId;
-use quirelog_protocol::shard::{ColdestSessions, Edit, EditKind, OFFLOAD_USE_PERCENT, Rejection, WakingSession};
+use quirelog_protocol::shard::{
+    ColdestSessions, Edit, EditKind, OFFLOAD_USE_PERCENT, OpenSession, Rejection, WakingSession,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::budget::take_percent;
@@ -140,22 +142,28 @@ impl ShardMachine {
             return coldest;
         }
         let slots: BTreeSet<_> = slots.iter().collect();
-        let mut open_uids = Vec::new();
+        let (mut open_uids, mut total_open_count) = (Vec::new(), 0);
         for (rank, uid, slot) in self.iterate_offload_order() {
             if excess_bytes == 0 || coldest.closed.len() == limit {
                 return coldest;
             }
             excess_bytes = excess_bytes.saturating_sub(rank.hot_bytes);
+            total_open_count += u64::from(rank.owner.is_some());
             if slots.contains(slot) && rank.owner == Some(server) {
                 open_uids.push(uid);
             } else if slots.contains(slot) {
                 coldest.closed.push(self.sessions[uid].id.clone());
             }
         }
+        coldest.server_share_bytes = share_bytes / total_open_count.max(1) * open_uids.len() as u64;
         let open_sessions = open_uids.into_iter().map(|uid| &self.sessions[uid]);
         coldest.open = open_sessions
             .filter(|session| excess_bytes > 0 && session.get_offloadable_bytes() > 0)
-            .map(|session| (session.id.clone(), session.state.lsn))
+            .map(|session| OpenSession {
+                id: session.id.clone(),
+                lsn: session.state.lsn,
+                offloadable_bytes: session.get_offloadable_bytes(),
+            })
             .collect();
         coldest
     }

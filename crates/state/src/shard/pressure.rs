@@ -71,6 +71,7 @@ impl ShardMachine {
     }
 
     /// Returns only sessions whose maintenance takes them off this list. A session can appear more than once.
+    /// Offloaded sessions that should return are listed by slot, in `iterate_returning`.
     pub(super) fn iterate_maintenance_due(&self) -> impl Iterator<Item = (SlotId, SessionUid)> {
         let thresholds = self.get_thresholds();
         let mergeable = (self.get_bytes_above(PROMOTION_PERCENTS[0]) > 0).then_some(&self.index.mergeable);
@@ -90,7 +91,7 @@ impl ShardMachine {
             .map(get_key)
             .chain(mergeable.into_iter().flatten().copied())
             .chain(self.index.needing_compaction.iter().copied())
-            .chain(self.iterate_demotable().chain(self.iterate_returning()).map(get_key))
+            .chain(self.iterate_demotable().map(get_key))
     }
 
     /// Largest first.

@@ -159,7 +159,9 @@ impl ShardMachine {
         let mut maintenance_uids: BTreeSet<SessionUid> = BTreeSet::new();
         let maintenance_order: Vec<SessionUid> = self
             .iterate_maintenance_due()
-            .filter(|&(slot, uid)| is_requested[usize::from(slot.0)] && maintenance_uids.insert(uid))
+            .filter(|(slot, _)| is_requested[usize::from(slot.0)])
+            .chain(self.iterate_returning(if self.is_restoring() { &[] } else { slots }))
+            .filter(|&(_, uid)| maintenance_uids.insert(uid))
             .map(|(_, uid)| uid)
             .take(limit)
             .collect();

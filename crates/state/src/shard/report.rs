@@ -28,6 +28,8 @@ impl ShardMachine {
     fn iterate_due_slots(&self) -> impl Iterator<Item = (SlotId, u64)> {
         let can_wake = !self.is_restoring() && !self.are_workflows_paused();
         let waking_slots = self.index.iterate_earliest_wake_times().take_while(move |_| can_wake);
-        waking_slots.chain(self.iterate_maintenance_due().map(|(slot, _)| (slot, 0)))
+        let maintained_slots =
+            self.iterate_maintenance_due().map(|(slot, _)| slot).chain(self.iterate_returning_slots());
+        waking_slots.chain(maintained_slots.map(|slot| (slot, 0)))
     }
 }

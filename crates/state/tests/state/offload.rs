@@ -1,9 +1,10 @@
 //! Which sessions leave the hot tier and return to it, and what the shard keeps of them.
 
 use bytes::Bytes;
-use quirelog_format::{PackId, PackInfo, SLOT_COUNT, SessionUid, SlotId, Tier};
-use quirelog_protocol::control::{ClusterSettings, ServerId};
+use quirelog_format::{PackId, PackInfo, SLOT_COUNT, SessionId, SessionUid, SlotId, Tier};
+use quirelog_protocol::control::{ClusterMap, ClusterSettings, ServerId};
 use quirelog_protocol::shard::*;
+use quirelog_state::ControlMachine;
 
 use crate::expect_reply;
 use crate::fixture::*;
@@ -75,7 +76,7 @@ impl Shard {
     fn list_coldest(&self, server: u64) -> (Vec<String>, Vec<String>) {
         let query = Query::ListColdest { server: ServerId(server), slots: list_all_slots(), limit: 100 };
         let ColdestSessions { closed, open, .. } = expect_reply!(self.query(query), Reply::Coldest(coldest) => coldest);
-        (closed.iter().map(ToString::to_string).collect(), open.iter().map(|(id, _)| id.to_string()).collect())
+        (closed.iter().map(ToString::to_string).collect(), open.iter().map(|session| session.id.to_string()).collect())
     }
 
     fn list_maintained(&self) -> Vec<String> {
@@ -190,23 +191,31 @@ fn offloaded_session_returns_after_one_commit_only_while_the_shard_has_spare_cap
 }
 
 #[test]
-fn burst_of_woken_sessions_is_listed_for_its_return_in_bounded_parts() {
+fn burst_of_woken_sessions_is_listed_in_bounded_parts_and_delays_no_other_slot() {
     let mut shard = Shard::with_settings(ClusterSettings { hot_budget_bytes: 1 << 40, ..SETTINGS });
-    let wake_session = |index| {
-        let id = format!("s{index}");
-        shard.create_offloaded_session(&id);
-        let mut owner = shard.open_session(&id, 1);
+    let get_slot = |id: &str| SessionId::new(id).unwrap().slot();
+    let mut wake_session = |id: &str| {
+        shard.create_offloaded_session(id);
+        let mut owner = shard.open_session(id, 1);
         shard.commit_record(&mut owner, 100).unwrap();
         owner
     };
-    let owners: Vec<_> = (0..300).map(wake_session).collect();
-    let count_listed = |shard: &Shard| {
-        let reply = shard.query(Query::ListDue { slots: list_all_slots(), until_ms: 0, limit: 1_024 });
-        expect_reply!(reply, Reply::Due { sessions, .. } => sessions.len())
+    let ids = || (0..).map(|index| format!("s{index}"));
+    let full_slot = get_slot("s0");
+    let owners: Vec<_> = ids().filter(|id| get_slot(id) == full_slot).take(20).map(|id| wake_session(&id)).collect();
+    let other_ids: Vec<_> = ids().filter(|id| get_slot(id) != full_slot).take(300).collect();
+    other_ids.iter().for_each(|id| drop(wake_session(id)));
+    let list_sessions = |shard: &Shard, slot| {
+        let reply = shard.query(Query::ListDue { slots: vec![slot], until_ms: 0, limit: 1_024 });
+        expect_reply!(reply, Reply::Due { sessions, .. } => sessions)
     };
-    assert_eq!(count_listed(&shard), 256);
-    owners[..256].iter().for_each(|owner| shard.close_session(owner));
-    assert_eq!(count_listed(&shard), 44);
+    assert!(list_sessions(&shard, get_slot(&other_ids[299])).iter().any(|due| due.session.as_str() == other_ids[299]));
+    let mut map = ClusterMap::clone(ControlMachine::create(SETTINGS, Default::default()).get_map());
+    map.slots[usize::from(get_slot(&other_ids[299]).0)].server = Some(ServerId(2));
+    assert_eq!(shard.machine.create_report(1, &map).unwrap().create_notice(ServerId(2)).due_at_ms, Some(0));
+    assert_eq!(list_sessions(&shard, full_slot).len(), 16);
+    owners[..16].iter().for_each(|owner| shard.close_session(owner));
+    assert_eq!(list_sessions(&shard, full_slot).len(), 4);
 }
 
 #[test]
