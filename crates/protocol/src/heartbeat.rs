@@ -54,6 +54,8 @@ pub struct ServerHealth {
     pub load: u32,
     /// The share of its machine's TCP segments that were retransmitted lately.
     pub loss_permille: u32,
+    /// Whether an import is in progress. It fails if its slot moves.
+    pub is_importing: bool,
     /// From the last reply, so that a new leader continues an exclusion.
     pub state: HealthState,
 }

@@ -128,6 +128,7 @@ async fn import_on_owner(
         }
     })?;
     let upload = slot.take_upload()?;
+    let _import_token = engine.resources.import_tracker.token();
     let pool = &engine.resources.admission.request_memory;
     let mut permit = pool.create_permit(session.get_key());
     let margin_bytes = if options.engine_state == Some(EngineState::Keep) { RESTORE_SIZE_MARGIN_BYTES } else { 0 };

@@ -102,7 +102,10 @@ impl Router {
         let url = find_url().ok_or_else(|| Error::ownership_lost("no serving process owns the session's slot"))?;
         let reassignment = async {
             self.wait_for_reassignment(&context.session, assignment).await;
-            if find_url().is_some() {
+            if matches!(request, OwnerRequest::CopyDatabase(_)) {
+                // A process that was removed as slow still answers, and only its answer allows another attempt.
+                tokio::time::sleep(self.engine.config.failover_timeout).await;
+            } else if find_url().is_some() {
                 tokio::time::sleep(HANDOVER_TIMEOUT).await;
             }
         };

@@ -75,6 +75,27 @@ async fn steps_sent_to_a_paused_owner_commit_once_and_not_after_a_delete() {
 }
 
 #[tokio::test]
+async fn clone_that_was_forwarded_to_a_removed_owner_runs_on_its_successor() {
+    let mut cluster = TestCluster::start(|_| {}).await.unwrap();
+    let options = ClientOptions { uses_only_given_urls: true, ..ClientOptions::default() };
+    let client = create_client([&cluster.find_node("server-1").unwrap().url], options);
+    let (source, target) = (client.session("source"), client.session("target"));
+    for (session, owner_name) in [(&source, "server-1"), (&target, VICTIM)] {
+        execute_sql(session, "CREATE TABLE entry AS SELECT 1 AS value").await;
+        pin_session(&cluster, session.id(), owner_name).await;
+    }
+    target.delete().await.unwrap();
+
+    pause_victim(&mut cluster).await;
+    let resume_after_removal = async {
+        wait_for_membership(&client, cluster.find_node(VICTIM).unwrap(), false).await;
+        cluster.signal_node(VICTIM, Signal::CONT).unwrap();
+    };
+    tokio::join!(source.clone_to(target.id()), resume_after_removal).0.unwrap();
+    assert_row_counts(&[target], 1).await;
+}
+
+#[tokio::test]
 async fn step_behind_a_load_balancer_survives_a_pause_of_the_process_that_received_it() {
     for uses_tls in [false, true] {
         let mut options = ClientOptions::default();

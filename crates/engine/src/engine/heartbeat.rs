@@ -10,6 +10,7 @@ use quirelog_protocol::control::{ControlReply, ControlRequest};
 use quirelog_protocol::heartbeat::{HEARTBEAT_INTERVAL_MS, HealthState, Heartbeat, NOTICE_INTERVAL_MS, ServerHealth};
 use quirelog_protocol::net::LossMeter;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_util::task::TaskTracker;
 
 use super::load_meter::LoadMeter;
 use super::membership::Membership;
@@ -49,6 +50,7 @@ pub async fn send_heartbeats(
     store: &dyn Store,
     mut load_meter: LoadMeter<'_>,
     stall_meter: &StallMeter,
+    import_tracker: &TaskTracker,
 ) {
     let mut sent_at = Instant::now();
     let (mut next_load_report_at, mut next_notice_request_at) = (sent_at, sent_at);
@@ -58,6 +60,7 @@ pub async fn send_heartbeats(
         if std::mem::replace(&mut health.stall_ms, stall_ms) < STALL_WARNING_MS && stall_ms >= STALL_WARNING_MS {
             tracing::warn!(stall_ms, "the workers make no progress; if that lasts, this process loses its slots");
         }
+        health.is_importing = !import_tracker.is_empty();
         let mut load = Vec::new();
         if sent_at >= next_load_report_at {
             next_load_report_at = sent_at.max(next_load_report_at + LOAD_REPORT_INTERVAL);

@@ -288,7 +288,8 @@ impl Engine {
         self.spawn_task(&runtime, |_| async move { worker_stall_meter.record_progress().await });
         self.spawn_task(&heartbeat_runtime, |engine| async move {
             let load_meter = load_meter::LoadMeter::new(worker_metrics, &engine.resources.step_counts);
-            heartbeat::send_heartbeats(&engine.membership, &*heartbeat_store, load_meter, &stall_meter).await
+            let imports = &engine.resources.import_tracker;
+            heartbeat::send_heartbeats(&engine.membership, &*heartbeat_store, load_meter, &stall_meter, imports).await
         });
         self.spawn_task(&runtime, |engine| async move { engine.membership.watch_map(&*engine.store).await });
         self.spawn_task(

@@ -17,6 +17,7 @@ use quirelog_pages::View;
 use quirelog_sqlite::{ConnectionPool, Database, Error as SqliteError, Transaction};
 use quirelog_watchdog::{run_blocking, run_watched};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 use super::blocking_pages::BlockingPages;
 use super::interactive::{ChargeableView, create_charge_queue};
@@ -52,6 +53,8 @@ pub struct TransactionResources {
     pub clock: Arc<dyn Clock>,
     /// Steps since the last heartbeat, by slot.
     pub step_counts: Box<[AtomicU32]>,
+    /// Has a token for each import in progress.
+    pub import_tracker: TaskTracker,
     pub(super) pool: ConnectionPool,
     pub(super) transaction_memory: Pool,
     pub(super) retained_view_memory: Pool,
@@ -72,6 +75,7 @@ impl TransactionResources {
     pub fn new(pool: ConnectionPool, limits: Limits, clock: Arc<dyn Clock>, routes: Arc<ArcSwap<Routes>>) -> Self {
         Self {
             clock,
+            import_tracker: TaskTracker::new(),
             step_counts: (0..SLOT_COUNT).map(|_| AtomicU32::new(0)).collect(),
             pool,
             transaction_memory: Pool::with_session_limit(

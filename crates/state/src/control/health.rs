@@ -22,6 +22,9 @@ const LOSSY_MARGIN_MS: u64 = 10;
 /// A process is slow after `SLOW_ROUND_COUNT` slow rounds among the last `WINDOW_ROUND_COUNT`.
 const SLOW_ROUND_COUNT: u32 = 4;
 const WINDOW_ROUND_COUNT: u32 = 6;
+/// An import fills its process's network link and cores by itself, would do so again at the next owner, and fails if its slot
+/// moves. So this many slow rounds with an import do not count. Each fast round restores one.
+const MAX_EXCUSED_ROUND_COUNT: u32 = 60;
 /// The consecutive healthy rounds that end an exclusion. The number doubles with each further exclusion.
 const RECOVERY_ROUND_COUNT: u64 = 20;
 const MAX_RECOVERY_DOUBLING_COUNT: u32 = 4;
@@ -53,13 +56,14 @@ pub struct HealthMonitor {
 
 #[derive(Default)]
 struct ServerRecord {
-    /// From the last heartbeat, except that `round_trip_ms` is the maximum of this round.
+    /// From the last heartbeat, except that `round_trip_ms` and `is_importing` are the maximums of this round.
     health: ServerHealth,
     is_stalled: bool,
     has_reported: bool,
     last_report_round: u64,
     /// A bit for each round of the window. The lowest is the last.
     slow_rounds: u32,
+    excused_round_count: u32,
     /// In the last round.
     is_lossy: bool,
     healthy_round_count: u64,
@@ -72,6 +76,16 @@ struct ServerRecord {
     bucket_access: Option<BucketAccess>,
 }
 
+impl ServerRecord {
+    /// Returns whether the round that ends still counts as slow.
+    fn excuse_import(&mut self, is_slow: bool) -> bool {
+        let was_importing = std::mem::take(&mut self.health.is_importing);
+        let is_excused = is_slow && was_importing && self.excused_round_count < MAX_EXCUSED_ROUND_COUNT;
+        self.excused_round_count = (self.excused_round_count + u32::from(is_excused)).saturating_sub((!is_slow).into());
+        is_slow && !is_excused
+    }
+}
+
 impl HealthMonitor {
     pub fn record_health(&mut self, server: ServerId, health: ServerHealth, is_stalled: bool) {
         let record = self.servers.entry(server).or_default();
@@ -80,7 +94,11 @@ impl HealthMonitor {
             Some(HealthState::OnProbation) => record.probation_round_count = PROBATION_ROUND_COUNT,
             _ => {}
         }
-        record.health = ServerHealth { round_trip_ms: health.round_trip_ms.max(record.health.round_trip_ms), ..health };
+        record.health = ServerHealth {
+            round_trip_ms: health.round_trip_ms.max(record.health.round_trip_ms),
+            is_importing: health.is_importing || record.health.is_importing,
+            ..health
+        };
         (record.is_stalled, record.last_report_round) = (is_stalled, self.round);
     }
 
@@ -212,6 +230,7 @@ impl HealthMonitor {
                 false => median_ms * SLOW_PERCENT / 100 + SLOW_MARGIN_MS,
             };
             let is_slow = round_trip_ms > max_round_trip_ms && u64::from(record.health.load) < SATURATED_LOAD;
+            let is_slow = record.excuse_import(is_slow);
             let is_responsive = record.last_report_round == round && !record.is_stalled;
             // One slow round alone is noise, which must not keep a process excluded.
             let is_healthy = is_responsive && !(is_slow && record.slow_rounds != 0);

@@ -6,8 +6,14 @@ use quirelog_state::{ControlSupervisor, SupervisorConfig};
 
 use crate::control_slots::{Cluster, create_server_info};
 
-const HEALTHY: ServerHealth =
-    ServerHealth { round_trip_ms: 1, stall_ms: 0, load: 0, loss_permille: 0, state: HealthState::Healthy };
+const HEALTHY: ServerHealth = ServerHealth {
+    round_trip_ms: 1,
+    stall_ms: 0,
+    load: 0,
+    loss_permille: 0,
+    is_importing: false,
+    state: HealthState::Healthy,
+};
 const SLOW: ServerHealth = ServerHealth { round_trip_ms: 51, ..HEALTHY };
 const STALLED: ServerHealth = ServerHealth { stall_ms: 1_600, ..HEALTHY };
 
@@ -38,6 +44,18 @@ fn slow_server_loses_its_slots_and_returns_once_it_has_recovered() {
         assert!(cluster.run_with_health(15_000, &[]).is_empty());
         cluster.assert_balanced();
     }
+}
+
+#[test]
+fn import_delays_the_exclusion_of_a_slow_server_by_a_minute_and_that_of_a_stalled_one_not_at_all() {
+    let set_importing = |health| [ServerHealth { is_importing: true, ..health }];
+    let mut cluster = Cluster::start(3);
+    for _ in 0..2 {
+        cluster.assert_stable(&set_importing(SLOW));
+        cluster.assert_stable(&[]);
+    }
+    assert_eq!(cluster.run_with_health(66_000, &set_importing(SLOW)), [0]);
+    assert_eq!(Cluster::start(3).run_with_health(200, &set_importing(STALLED)), [0]);
 }
 
 #[test]
