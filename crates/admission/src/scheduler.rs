@@ -181,7 +181,7 @@ impl State {
         self.round_started_at = Some(now);
         let is_shared = self.queues.iter().any(WorkQueue::is_shared);
         for (class, queue) in Class::ALL.into_iter().zip(&mut self.queues) {
-            queue.start_round(now, class == Class::Request, is_shared);
+            queue.start_round(now, class, is_shared);
         }
     }
 }

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::{Refusal, SessionKey};
+use crate::{Class, Refusal, SessionKey};
 
 const TURN_UNITS: usize = 16;
 /// While other sessions are active, a waiting one starts at most this much work in a turn. So a flood keeps the rounds
@@ -26,6 +26,9 @@ const CONGESTED_MAX_WAIT: Duration = Duration::from_millis(20);
 const CONGESTION_DURATION: Duration = Duration::from_millis(250);
 /// A request that has waited this long is refused unless it starts in its session's next turn.
 const WAIT_TIMEOUT: Duration = Duration::from_millis(400);
+/// Work that cannot be refused gets this multiple of its share once it has waited for `WAIT_TIMEOUT`. Its queue would otherwise
+/// grow for as long as an overload lasts, so the excess must fall on requests.
+const OVERDUE_SHARE_FACTOR: usize = 4;
 const MAX_WAITER_COUNT: usize = 8_192;
 
 pub type Decision = Result<(), Refusal>;
@@ -177,14 +180,17 @@ impl WorkQueue {
     }
 
     /// Gives each waiting session at most one turn. A waiter that was dropped costs nothing.
-    pub fn start_round(&mut self, now: Instant, can_refuse: bool, is_shared: bool) {
-        (self.remaining_units, self.has_busy_session) = (self.round_units, false);
+    pub fn start_round(&mut self, now: Instant, class: Class, is_shared: bool) {
+        let is_overdue =
+            class == Class::Workflow && self.turns.front().is_some_and(|(_, since)| now - *since > WAIT_TIMEOUT);
+        self.remaining_units = self.round_units * if is_overdue { OVERDUE_SHARE_FACTOR } else { 1 };
+        self.has_busy_session = false;
         self.accounts.retain(|_, account| {
             let was_active = account.used_units > 0 || !account.waiters.is_empty();
             account.used_units = account.used_units.saturating_sub(TURN_UNITS);
             was_active
         });
-        let can_refuse = can_refuse && self.waiter_count > self.round_units;
+        let can_refuse = class == Class::Request && self.waiter_count > self.round_units;
         let turn_start_count = if is_shared { SHARED_TURN_START_COUNT } else { TURN_UNITS };
         for _ in 0..self.turns.len() {
             let Some((session, _)) = self.turns.pop_front_if(|_| self.remaining_units > 0) else { return };

@@ -29,6 +29,9 @@ pub struct Error {
     /// Set with `is_ownership_lost` if the session did not open because a restore of the cluster has not reached it.
     #[serde(default)]
     pub is_awaiting_restore: bool,
+    /// Set with `overloaded` if this process refused a step because commits queue up at its shard.
+    #[serde(skip)]
+    pub is_shard_congested: bool,
     /// Set if the client bound its request to a sequence that was out of date on arrival. It may send it again with this.
     #[serde(skip)]
     pub current_sequence: Option<ShardSequence>,
@@ -48,6 +51,7 @@ impl Error {
             sqlite_code: None,
             is_ownership_lost: false,
             is_awaiting_restore: false,
+            is_shard_congested: false,
             current_sequence: None,
         }
     }
@@ -163,7 +167,7 @@ impl From<quirelog_pages::Error> for Error {
             Internal(_) => ErrorCode::InternalError,
             Corrupt(_) => ErrorCode::CorruptData,
         };
-        Self::new(code, error.to_string())
+        Self { is_shard_congested: matches!(error, ShardOverloaded { .. }), ..Self::new(code, error.to_string()) }
     }
 }
 

@@ -69,6 +69,18 @@ async fn lasting_queue_refuses_requests_but_never_workflows() {
     assert_eq!(scheduler.admit_request(get_key(9_000)).await, Ok(()));
 }
 
+#[tokio::test(start_paused = true)]
+async fn workflows_get_half_as_many_starts_as_requests_and_twice_as_many_once_they_are_overdue() {
+    for (wait_ms, expected_count) in [(300, 32), (500, 128)] {
+        let scheduler = Scheduler::new(&Handle::current());
+        let mut steps = start_all((0..1_000).map(|session| scheduler.wait_for_turn(Class::Workflow, get_key(session))));
+        let mut requests = start_all((0..1_000).map(|session| scheduler.admit_request(get_key(session))));
+        tokio::time::advance(Duration::from_millis(wait_ms)).await;
+        tokio::task::yield_now().await;
+        assert_eq!((remove_finished(&mut steps), remove_finished(&mut requests)), (expected_count, 64));
+    }
+}
+
 /// Returns the futures that could not finish at once.
 fn start_all<F: Future>(futures: impl Iterator<Item = F>) -> Vec<Pin<Box<F>>> {
     let mut futures: Vec<_> = futures.map(Box::pin).collect();

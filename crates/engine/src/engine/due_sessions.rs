@@ -1,7 +1,8 @@
 //! Opens the sessions of this process's slots whose wake time has passed, or that need maintenance.
 //!
 //! A shard's notice says when the first of them is due, and only then is the shard asked for its list. Without a notice, as
-//! while the control group is down, the shard is polled.
+//! while the control group is down, the shard is polled. A closed session is opened at its wake time, and not with all others
+//! of a poll interval, because requests would wait behind each such burst.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,7 +43,7 @@ impl Engine {
     /// Opens and wakes the sessions that are due now. A background task does the same periodically.
     pub async fn wake_due_sessions(self: &Arc<Self>) -> Result<()> {
         for shard in self.list_shards() {
-            wake_sessions(self, &list_due_sessions(self, shard, self.clock.now_ms()).await?.0).await;
+            wake_sessions(self, &list_due_sessions(self, shard, self.clock.now_ms()).await?.0, 0).await;
         }
         Ok(())
     }
@@ -76,13 +77,14 @@ pub async fn watch_due_sessions(engine: Arc<Engine>, shard: ShardId, started_at:
         let idle_period = (ticks.tick().await - started_at).as_millis() as u64 / idle_interval_ms;
         let (now_ms, assignment_version) =
             (engine.clock.now_ms(), engine.membership.get_routes().get_newest_assignment_version(shard));
+        let next_tick_ms = now_ms + engine.config.due_poll_interval.as_millis() as u64;
         let is_listing_due = last_listing.as_ref().is_none_or(|listing| {
             let notice = engine.membership.notices.find_notice(shard).filter(|notice| listing.is_continued_by(notice));
             notice.inspect(|notice| engine.membership.observe_sequence(shard, notice.sequence));
             match notice.filter(|notice| notice.map_version >= assignment_version) {
-                Some(notice) => notice.due_at_ms.is_some_and(|due_at_ms| due_at_ms <= now_ms),
+                Some(notice) => notice.due_at_ms.is_some_and(|due_at_ms| due_at_ms <= next_tick_ms),
                 None => {
-                    now_ms >= listing.next_due_ms
+                    next_tick_ms >= listing.next_due_ms
                         || (listing.idle_period, listing.assignment_version) != (idle_period, assignment_version)
                 }
             }
@@ -107,7 +109,7 @@ pub async fn watch_due_sessions(engine: Arc<Engine>, shard: ShardId, started_at:
         if maintenance.is_empty() && !maintained_ids.is_empty() {
             maintenance.spawn(request_maintenance(engine.clone(), shard, maintained_ids));
         }
-        wake_sessions(&engine, &due_sessions).await;
+        wake_sessions(&engine, &due_sessions, next_tick_ms).await;
     }
 }
 
@@ -130,20 +132,28 @@ async fn list_due_sessions(engine: &Engine, shard: ShardId, until_ms: u64) -> Re
     }
 }
 
-async fn wake_sessions(engine: &Arc<Engine>, due_sessions: &[DueSession]) {
-    let now_ms = engine.clock.now_ms();
+/// Wakes the sessions that are due, and the closed ones that become due up to `until_ms`.
+async fn wake_sessions(engine: &Arc<Engine>, due_sessions: &[DueSession], until_ms: u64) {
     let wake_ups = stream::iter(due_sessions).for_each_concurrent(WAKE_CONCURRENCY, |due| async move {
-        if due.wake_at_ms.is_none_or(|wake_at_ms| wake_at_ms > now_ms) {
-            return;
+        let Some(wake_at_ms) = due.wake_at_ms else { return };
+        if let delay_ms @ 1.. = wake_at_ms.saturating_sub(engine.clock.now_ms()) {
+            // The workflows of an open session mostly await such a deadline in memory.
+            if wake_at_ms > until_ms || engine.sessions.contains(&due.session) {
+                return;
+            }
+            sleep(Duration::from_millis(delay_ms).min(engine.config.due_poll_interval)).await;
         }
         let _permit = engine.pacing.wake_permits.acquire().await;
         // A due session stays open while it waits for bulk storage, so wake-ups leave a part of the table to requests.
         let max_open_count = engine.config.max_open_sessions + engine.config.max_open_sessions / 2;
-        if engine.sessions.count_sessions() > max_open_count && !engine.sessions.contains(&due.session) {
+        let was_open = engine.sessions.contains(&due.session);
+        if engine.sessions.count_sessions() > max_open_count && !was_open {
             return;
         }
         match engine.open_session(&due.session, false).await {
-            Ok(session) => engine.wake_if_due(&session),
+            Ok(session) if was_open => engine.wake_if_due(&session),
+            // The open has woken it.
+            Ok(_) => {}
             Err(error) => tracing::debug!(session = %due.session, %error, "cannot open a due session"),
         }
     });

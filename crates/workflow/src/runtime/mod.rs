@@ -56,6 +56,9 @@ const MAX_TASK_COUNT: u32 = 2_048;
 const MAX_QUEUED_TRANSACTION_COUNT: usize = 16;
 /// After an infrastructure error. Retries end only with the session's epoch.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(5));
+/// A congested shard's refusal comes before any SQL runs, so a retry costs little. Clients retry it after a second, and a task
+/// that waited longer than they do would starve for as long as the overload lasts.
+const CONGESTION_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Carries messages to the owner of their target, in this process or in another.
 pub trait Peer: Send + Sync {
@@ -332,10 +335,35 @@ fn take_notification(notify: &Notify) -> bool {
 
 async fn wait_for_retry(backoff: &mut Backoff, session: &Session, error: &Error) {
     metrics::counter!("quirelog_workflow_retries_total").increment(1);
-    if error.is_retryable() && !backoff.is_at_maximum() {
+    if error.is_shard_congested || (error.is_retryable() && !backoff.is_at_maximum()) {
         tracing::debug!(session = %session.id(), %error, "retrying a workflow task");
     } else {
         tracing::warn!(session = %session.id(), %error, "retrying a workflow task");
     }
-    tokio::time::sleep(backoff.draw_delay()).await;
+    tokio::time::sleep(draw_retry_delay(backoff, error)).await;
+}
+
+fn draw_retry_delay(backoff: &mut Backoff, error: &Error) -> Duration {
+    match error.is_shard_congested {
+        true => Backoff::new(CONGESTION_RETRY_DELAY, CONGESTION_RETRY_DELAY).draw_delay(),
+        false => backoff.draw_delay(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quirelog_engine::error::ErrorCode;
+
+    use super::*;
+
+    #[test]
+    fn only_refusals_for_a_congested_shard_are_retried_without_a_growing_delay() {
+        let draw_tenth_delay = |is_shard_congested| {
+            let mut backoff = RETRY_BACKOFF;
+            let error = Error { is_shard_congested, ..Error::new(ErrorCode::Overloaded, "refused") };
+            [(); 10].map(|()| draw_retry_delay(&mut backoff, &error))[9]
+        };
+        assert!(draw_tenth_delay(true) <= CONGESTION_RETRY_DELAY);
+        assert!(draw_tenth_delay(false) > Duration::from_secs(2));
+    }
 }

@@ -196,7 +196,7 @@ pub(super) fn list_due_targets(db: &Connection, now_ms: u64, limit: u32) -> Resu
     if !has_table(db)? {
         return Ok(Vec::new());
     }
-    let sql = "SELECT DISTINCT target FROM _quirelog_workflow_calls WHERE check_at_ms <= ?1 LIMIT ?2";
+    let sql = "SELECT DISTINCT target FROM _quirelog_workflow_calls WHERE check_at_ms <= ?1 LIMIT ?2 + 0";
     query_page(db, sql, (Millis(now_ms), limit), |row| row.get(0))
 }
 

@@ -211,7 +211,7 @@ pub fn list_expired(db: &Connection, now_ms: u64, limit: u32) -> Result<Vec<i64>
 
 fn list_due(db: &Connection, is_active: bool, now_ms: u64, limit: u32) -> Result<Vec<i64>> {
     let sql = "SELECT key FROM _quirelog_workflows \
-        WHERE (status IN ('running', 'waiting')) = ?1 AND wake_at_ms <= ?2 ORDER BY wake_at_ms LIMIT ?3";
+        WHERE (status IN ('running', 'waiting')) = ?1 AND wake_at_ms <= ?2 ORDER BY wake_at_ms LIMIT ?3 + 0";
     query_page(db, sql, (is_active, Millis(now_ms), limit), |row| row.get(0))
 }
 

@@ -133,9 +133,11 @@ pub fn list_incomplete(step: &Step<'_>) -> Result<Vec<(i64, WorkflowInfo)>> {
 pub fn list_names(db: &Connection, is_completed: bool, limit: usize) -> Result<Vec<(Status, String)>> {
     // The literal conditions select the partial indexes.
     let sql = match is_completed {
-        true => "SELECT status, name FROM _quirelog_workflows WHERE status = 'completed' AND +id IS NOT NULL LIMIT ?1",
+        true => {
+            "SELECT status, name FROM _quirelog_workflows WHERE status = 'completed' AND +id IS NOT NULL LIMIT ?1 + 0"
+        }
         false => {
-            "SELECT status, name FROM _quirelog_workflows WHERE status != 'completed' AND +id IS NOT NULL LIMIT ?1"
+            "SELECT status, name FROM _quirelog_workflows WHERE status != 'completed' AND +id IS NOT NULL LIMIT ?1 + 0"
         }
     };
     Ok(db.prepare_cached(sql)?.query_map([limit as i64], |row| row.try_into())?.collect::<Result<_, _>>()?)

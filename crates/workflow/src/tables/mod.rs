@@ -106,6 +106,8 @@ fn query_value<T: FromSql>(db: &Connection, sql: &str, parameters: impl Params) 
 const MAX_PAGE_BYTES: usize = 1 << 20;
 
 /// Returns the first rows of a query: all of them, unless their text exceeds `MAX_PAGE_BYTES`.
+///
+/// A frequent query has `LIMIT ?1 + 0`, because SQLite compiles a statement again whenever a plain `LIMIT ?1` is bound.
 fn query_page<T>(
     db: &Connection,
     sql: &str,

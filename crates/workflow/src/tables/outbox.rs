@@ -53,14 +53,15 @@ pub fn update_binding(step: &Step<'_>, sequence: i64, message: &Message) -> Resu
 
 /// At most `limit` sessions: those with a message to send, then those with a call that is due for a check.
 pub fn list_targets(db: &Connection, now_ms: u64, limit: u32) -> Result<Vec<SessionId>> {
-    let sql = "SELECT DISTINCT target FROM _quirelog_workflow_outbox LIMIT ?1";
+    let sql = "SELECT DISTINCT target FROM _quirelog_workflow_outbox LIMIT ?1 + 0";
     let mut targets = query_page(db, sql, [limit], |row| row.get::<_, String>(0))?;
     targets.extend(calls::list_due_targets(db, now_ms, limit - targets.len() as u32)?);
     targets.iter().map(|target| SessionId::new(target).map_err(build_corruption_error)).collect()
 }
 
 pub fn read_batch(db: &Connection, target: &SessionId) -> Result<MessageBatch> {
-    let sql = "SELECT sequence, message FROM _quirelog_workflow_outbox WHERE target = ?1 ORDER BY sequence LIMIT ?2";
+    let sql =
+        "SELECT sequence, message FROM _quirelog_workflow_outbox WHERE target = ?1 ORDER BY sequence LIMIT ?2 + 0";
     let parameters = (target.as_str(), MAX_BATCH_MESSAGE_COUNT);
     let mut messages = query_page(db, sql, parameters, |row| Ok((row.get(0)?, row.get::<_, Json<_>>(1)?.0)))?;
     let (origin, last_sequence) = find_origin(db, messages.first().map_or(i64::MAX, |(sequence, _)| *sequence))?;
