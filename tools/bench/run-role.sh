@@ -8,7 +8,8 @@ Usage: $0 ROLE [OPTIONS] [-- ARGUMENTS]
 
 Roles. ARGUMENTS go to the program that the role runs:
   credentials  Create a certificate for all hosts, a token and a cluster id in --credentials
-  s3           Run the bulk storage stand-in at --bulk
+  s3           Run a bulk storage stand-in, on the port of --bulk
+  bulk-router  Run the router to them, which each serving and load machine needs if --bulk has several
   store        Run the store node at --address, and format its directory the first time
   server       Run the serving process at --address, with a retention of 10 minutes
   floor        Run the floor probe's hops beside the store node or serving process at --address
@@ -19,13 +20,14 @@ Roles. ARGUMENTS go to the program that the role runs:
 Options. Every machine can be given the same ones, apart from --address:
   --stores HOST:PORT,...   Each store node also uses the next three ports
   --servers HOST:PORT,...  Each serving process also uses the next port
-  --bulk HOST:PORT
+  --bulk HOST:PORT,...     All with the same port. The router uses the next one
   --address HOST:PORT      This node's element of --stores or --servers
   --credentials DIR
   --data DIR               Gets a subdirectory for each node, and ROLE-PORT.pid for a store node or serving process
   --binary FILE            The quirelog binary to measure [default: target/release/quirelog]
   --bench FILE             [default: target/release/quirelog-bench]
   --shards COUNT           [default: the number of store nodes]
+  --zones COUNT            Store nodes and serving processes are dealt to this many zones [default: none]
   --hot-budget SIZE        [default: 64GiB]
   --listen-host ADDRESS    [default: 0.0.0.0]
 
@@ -38,7 +40,7 @@ fail() {
     exit 2
 }
 
-declare -A options=([stores]='' [servers]='' [bulk]='' [address]='' [credentials]='' [data]='' [shards]=''
+declare -A options=([stores]='' [servers]='' [bulk]='' [address]='' [credentials]='' [data]='' [shards]='' [zones]=''
     [binary]=target/release/quirelog [bench]=target/release/quirelog-bench [hot-budget]=64GiB [listen-host]=0.0.0.0)
 role=${1:---help}
 shift || true
@@ -58,6 +60,9 @@ listen_address=${options[listen-host]}:${address##*:}
 node_directory=$data/$role-${address##*:}
 tls_arguments=(--tls-ca "$credentials/ca.crt" --tls-cert "$credentials/node.crt" --tls-key "$credentials/node.key")
 client_arguments=(--ca-file "$credentials/ca.crt" --token-file "$credentials/bench.token")
+
+bulk_address=${options[bulk]}
+[[ $bulk_address != *,* ]] || bulk_address=127.0.0.1:$((${bulk_address##*:} + 1))
 
 require_options() {
     for name in "$@"; do
@@ -85,6 +90,11 @@ find_address_index() {
     return 1
 }
 
+# Prints the zone of the node with the index $1, if there are zones.
+get_zone() {
+    [[ -z ${options[zones]} ]] || echo "zone-$(($1 % options[zones]))"
+}
+
 exec_node() {
     mkdir -p "$node_directory"
     echo $$ >"$node_directory.pid"
@@ -107,10 +117,11 @@ run_s3() {
 
 run_store() {
     require_options address stores credentials data
-    local index member_index members=()
+    local index member_index zone members=()
     index=$(find_address_index "${stores[@]}") || fail "--address $address is not in --stores"
     for member_index in "${!stores[@]}"; do
-        members+=("$((member_index + 1))=${stores[member_index]}")
+        zone=$(get_zone "$member_index")
+        members+=("$((member_index + 1))=${stores[member_index]}${zone:+@$zone}")
     done
     if [[ ! -e $node_directory/data ]]; then
         mkdir -p "$node_directory"
@@ -120,15 +131,17 @@ run_store() {
     fi
     exec_node store --data-dir "$node_directory/data" --runtime-dir "$node_directory/run" --node-id $((index + 1)) \
         --listen "$listen_address" --http-listen "$(offset_port "$listen_address" 1)" --advertise "$address" \
-        --peers "${options[stores]}" "${tls_arguments[@]}" "$@"
+        --peers "${options[stores]}" --zone "$(get_zone "$index")" "${tls_arguments[@]}" "$@"
 }
 
 run_server() {
     require_options address stores bulk credentials data
+    local index
+    index=$(find_address_index "${servers[@]}") || fail "--address $address is not in --servers"
     export QUIRELOG_RETENTION=${QUIRELOG_RETENTION:-10m}
     exec_node serve --listen "$listen_address" --advertise-url "https://$address" --stores "${options[stores]}" \
-        --cache-dir "$node_directory" --bulk-endpoint "http://${options[bulk]}" --bulk-anonymous \
-        --tokens "$credentials/tokens.toml" "${tls_arguments[@]}" "$@"
+        --cache-dir "$node_directory" --bulk-endpoint "http://$bulk_address" --bulk-anonymous \
+        --zone "$(get_zone "$index")" --tokens "$credentials/tokens.toml" "${tls_arguments[@]}" "$@"
 }
 
 # A chain goes from a serving machine to one store machine, and on to the next, which writes the message.
@@ -160,7 +173,7 @@ wait_for_servers() {
 run_load() {
     require_options servers bulk credentials data
     (($# > 0)) || fail "role load needs a subcommand of quirelog-bench after --"
-    local server store store_urls=() floor_addresses=() fleet_arguments=(--bulk-url "http://${options[bulk]}" --ledger-dir "$data/ledgers")
+    local server store store_urls=() floor_addresses=() fleet_arguments=(--bulk-url "http://$bulk_address" --ledger-dir "$data/ledgers")
     for server in "${servers[@]}"; do
         floor_addresses+=("$(offset_port "$server" 1)")
     done
@@ -177,6 +190,7 @@ run_load() {
 case $role in
 credentials) create_credentials "$@" ;;
 s3 | store | server | floor | load) "run_$role" "$@" ;;
+bulk-router) require_options bulk && exec "$bench" bulk-router --listen "$bulk_address" --backends "${options[bulk]}" "$@" ;;
 wait) wait_for_servers ;;
 generator) require_options credentials && exec "$bench" generator "${client_arguments[@]}" "$@" ;;
 -h | --help) print_usage ;;

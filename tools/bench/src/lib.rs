@@ -1,6 +1,7 @@
 //! Benchmarks. Each one generates load open loop and checks every answer in the same run.
 
 pub mod app;
+pub mod bulk_router;
 pub mod cluster;
 pub mod cpu;
 pub mod credentials;

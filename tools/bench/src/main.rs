@@ -1,6 +1,7 @@
 //! The `quirelog-bench` command.
 
 use clap::Parser;
+use quirelog_bench::bulk_router::{BulkRouterOptions, run_bulk_router};
 use quirelog_bench::fleet::{FleetCommand, run_fleet_command};
 use quirelog_bench::floor::{BaselineHopOptions, run_baseline_hop};
 use quirelog_bench::interactive::{InteractiveOptions, run_interactive};
@@ -36,6 +37,8 @@ enum Command {
     Fleet(FleetCommand),
     /// Run one hop of the probe that times three round trips and an fsync between separate machines
     BaselineHop(BaselineHopOptions),
+    /// Spread one bucket over several S3 emulators, for the processes of this machine
+    BulkRouter(BulkRouterOptions),
 }
 
 /// With one worker per core, the thread that paces arrivals spends its time waking them. At 90,000 steps/s it then
@@ -65,6 +68,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
             Command::Workers(options) => run_workers(options).await,
             Command::Overload(options) => run_overload(options).await,
             Command::BaselineHop(options) => run_baseline_hop(options).await,
+            Command::BulkRouter(options) => run_bulk_router(options).await,
             Command::Fleet(command) => run_fleet_command(command).await,
         }
     };

@@ -19,6 +19,7 @@ mod remote_generator;
 mod run;
 mod scattered_reads;
 mod schema;
+mod serving_cost;
 mod steady;
 mod step;
 mod storage_cost;

@@ -18,6 +18,7 @@ use serde_json::json;
 use tokio::time::{sleep, sleep_until};
 
 use super::cluster::BYTES_PER_MIB;
+use super::ledger::Ledger;
 use super::run::{Fleet, FleetOptions, print_stats};
 use super::step::{Invoice, Operation};
 use crate::load::LatencyStats;
@@ -320,6 +321,7 @@ fn print_recovery(fleet: &Fleet, options: &LoadOptions, failed_at_s: f64) {
 pub async fn run_store_failure(failure: NodeFailureOptions) -> anyhow::Result<()> {
     let ((signal, signal_name), options) = (failure.get_signal(), failure.load);
     let (mut cluster, fleet) = Fleet::create("store-kill", &options.fleet).await?;
+    let shard_count = fleet.client.get_slot_map().await?.sequences.len();
     let script = async {
         sleep(options.get_failure_delay()).await;
         if cluster.base.local.is_some() {
@@ -332,6 +334,25 @@ pub async fn run_store_failure(failure: NodeFailureOptions) -> anyhow::Result<()
     fleet.print_latency("baseline", options.warm_up.as_secs_f64()..failed_at_s - 1.0, |_| true);
     print_pending_steps(&fleet, failed_at_s, |_| true);
     fleet.print_latency("from 1 s before the failure to 5 s after", failed_at_s - 1.0..failed_at_s + 5.0, |_| true);
-    fleet.print_latency("later", failed_at_s + 5.0.., |_| true);
+    fleet.print_latency("first second", failed_at_s..failed_at_s + 1.0, |_| true);
+    for start_s in (5..options.after.as_secs()).step_by(5) {
+        let period_s = failed_at_s + start_s as f64..failed_at_s + (start_s + 5) as f64;
+        fleet.print_latency(&format!("from {start_s} s"), period_s, |_| true);
+    }
+    print_shard_latencies(&fleet, shard_count, failed_at_s);
     fleet.finish().await.map(drop)
+}
+
+/// Prints the latency of the steps sent from `start_s` on.
+fn print_shard_latencies(fleet: &Fleet, shard_count: usize, start_s: f64) {
+    let find_shard =
+        |ledger: &Ledger| Some(usize::from(SessionId::new(&ledger.session_id).ok()?.slot().0) % shard_count);
+    let shards: Vec<_> = fleet.ledgers.iter().map(find_shard).collect();
+    let mut stats: Vec<_> = (0..shard_count).map(|_| LatencyStats::default()).collect();
+    for step in fleet.recording.lock().load.steps.iter().filter(|step| step.sent_at_s >= start_s) {
+        shards[step.ledger_index].into_iter().for_each(|shard| step.add_to(&mut stats[shard]));
+    }
+    for (shard, stats) in stats.iter().enumerate() {
+        print_stats(&format!("after the failure, shard {shard}"), stats);
+    }
 }

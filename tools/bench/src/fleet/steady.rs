@@ -4,17 +4,9 @@ use std::time::Duration;
 
 use quirelog_process::parse_duration;
 
-use super::cluster::format_bulk_traffic;
 use super::run::{Fleet, FleetOptions};
+use super::serving_cost::CostSample;
 use crate::floor::format_baseline_comparison;
-
-const COUNTERS: [&str; 5] = [
-    "quirelog_commits_total",
-    "quirelog_transactions_with_page_miss_total",
-    "quirelog_forwarded_requests_total",
-    "quirelog_session_opens_total",
-    "process_cpu_seconds_total",
-];
 
 #[derive(clap::Args)]
 pub struct SteadyOptions {
@@ -37,32 +29,22 @@ pub async fn run_scenario(options: SteadyOptions) -> anyhow::Result<()> {
         let measured_from_s = fleet.record_event(&format!("{rate}/s")) + options.warm_up.as_secs_f64();
         let script = async {
             tokio::time::sleep(options.warm_up).await;
-            let read_counters =
-                async || tokio::try_join!(fleet.monitor.sum_metrics(COUNTERS), cluster.bulk.get_stats());
             let (before, floor, stages) = tokio::join!(
-                read_counters(),
+                CostSample::take(&fleet.monitor),
                 cluster.base.floor.measure_latency(options.duration),
                 cluster.base.stages.measure_stages(options.duration)
             );
-            Ok((before?, read_counters().await?, floor?, stages))
+            Ok((before?, CostSample::take(&fleet.monitor).await?, floor?, stages))
         };
-        let (((totals_before, bulk_before), (totals, bulk), floor, stages), dropped_count) =
+        let ((before, after, floor, stages), dropped_count) =
             fleet.run_load_at_rate(rate, options.warm_up + options.duration, script).await?;
         let [small, _, large] = fleet.print_latency(&format!("{rate} steps/s"), measured_from_s.., |_| true);
         println!("large p99 is {:.2} times small p99", large.get_quantile_ms(0.99) / small.get_quantile_ms(0.99));
         if let Some(floor) = floor {
             println!("small ledgers: {}", format_baseline_comparison(&floor, &small));
         }
-        println!("{}", format_bulk_traffic(&bulk_before, &bulk, rate * options.duration.as_secs_f64()));
-        let [commit_count, miss_count, forward_count, open_count, cpu_s] =
-            std::array::from_fn(|index| totals[index] - totals_before[index]);
-        println!(
-            "serving processes: {:.0} commits/s, {:.0} us of CPU each; {:.2}% had a page miss; {forward_count} \
-             forwarded requests, {open_count} opens{stages}",
-            commit_count / options.duration.as_secs_f64(),
-            1e6 * cpu_s / commit_count,
-            100.0 * miss_count / commit_count,
-        );
+        after.print_increase(&before, rate);
+        println!("{}", stages.to_string().trim_start());
         if dropped_count > 0 {
             println!("saturated: {dropped_count} requests were not sent, so this rate's latencies are void");
             break;

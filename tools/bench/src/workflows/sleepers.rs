@@ -17,6 +17,8 @@ use crate::cluster::BenchCluster;
 use crate::fleet::cluster::{FleetClusterOptions, read_memory_mib};
 
 const CONCURRENT_REQUEST_COUNT: usize = 256;
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const SLEEP: Duration = Duration::from_secs(35 * 86_400);
 
 #[derive(clap::Args)]
@@ -72,6 +74,17 @@ async fn measure_memory(
     })
     .await?;
     print_memory(processes, &format!("after {:.0?} of starts", started_at.elapsed()))?;
+    // A start is acknowledged before its workflow has run, and the kill below must not overtake that.
+    visit_sessions(&sessions, usize::from(workflow_count > 0), async |session| {
+        let sql = "SELECT count(*) FROM _quirelog_workflows WHERE status = 'running'";
+        let deadline = Instant::now() + SETTLE_TIMEOUT;
+        while query_value(session, sql).await? > 0 {
+            ensure!(Instant::now() < deadline, "{} has running workflows after {SETTLE_TIMEOUT:?}", session.id());
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    })
+    .await?;
     tokio::time::sleep(options.idle_time).await;
     print_memory(processes, &format!("after {:?} without requests", options.idle_time))?;
     visit_sessions(&sessions, 10, async |session| run_step(session, "UPDATE counter SET value = value + 1").await)

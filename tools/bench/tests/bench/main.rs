@@ -1,5 +1,7 @@
 //! Tests of the benchmark's statistics and checks, and a short run of it.
 
+mod bulk_router;
+
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::time::Duration;

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use futures::future::join_all;
 use jiff::Timestamp;
 use quirelog_client::{Client, Statement};
 use quirelog_process::parse_duration;
@@ -12,9 +13,12 @@ use super::idle_ledgers::{IdleLedgers, MonthEnd, build_script_start, commit_and_
 use crate::fleet::ledger::WORKFLOW_TIMEOUT;
 use crate::fleet::ledger_file::compute_postings;
 use crate::fleet::run::{Fleet, format_stats};
+use crate::fleet::serving_cost::CostSample;
 use crate::load::{LatencyStats, wait_for_start};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// For the generators to report the daily load before the peak starts.
+const PHASE_GAP: Duration = Duration::from_secs(8);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Month end")]
@@ -86,14 +90,36 @@ pub async fn measure_month_end(fleet: &Fleet, ledgers: &IdleLedgers, options: &M
     let (margin, period) = (options.peak_margin, Duration::from_millis(month_end.duration_ms as u64));
     let start_at = Timestamp::from_millisecond(month_end.start_ms)? - margin;
     eprintln!("the peak load starts at {start_at:.0}");
+    // Without it, every active ledger would be closed as idle, and the peak would begin with their opens.
+    if let Ok(duration) = Duration::try_from(Timestamp::now().duration_until(start_at - PHASE_GAP)) {
+        let started_at_s = fleet.record_event("daily load");
+        fleet.run_load(duration, async { Ok(()) }).await?;
+        fleet.print_latency("daily load", started_at_s + duration.as_secs_f64() / 2.0.., |_| true);
+    }
     wait_for_start(Some(start_at)).await.context("raise --due-in")?;
     let script = async {
-        tokio::time::sleep(margin).await;
-        Ok(fleet.record_event("timers due"))
+        let take_sample_after = async |delay| {
+            tokio::time::sleep(delay).await;
+            CostSample::take(&fleet.monitor).await.inspect_err(|error| eprintln!("skipped a sample: {error:#}")).ok()
+        };
+        let mark_due_time = async {
+            tokio::time::sleep(margin).await;
+            fleet.record_event("timers due")
+        };
+        Ok(tokio::join!(mark_due_time, join_all([margin / 2, margin, margin + period].map(take_sample_after))))
     };
-    let (due_at_s, dropped_count) = fleet.run_load_at_rate(options.peak_rate, period + 2 * margin, script).await?;
-    fleet.print_latency("before the timers", due_at_s - margin.as_secs_f64() / 2.0..due_at_s, |_| true);
-    fleet.print_latency("while the timers are due", due_at_s..due_at_s + period.as_secs_f64(), |_| true);
+    let ((due_at_s, samples), dropped_count) =
+        fleet.run_load_at_rate(options.peak_rate, period + 2 * margin, script).await?;
+    let periods_s = [
+        ("before the timers", due_at_s - margin.as_secs_f64() / 2.0..due_at_s),
+        ("while the timers are due", due_at_s..due_at_s + period.as_secs_f64()),
+    ];
+    for ((label, period_s), samples) in periods_s.into_iter().zip(samples.windows(2)) {
+        fleet.print_latency(label, period_s, |_| true);
+        if let [Some(earlier), Some(later)] = samples {
+            later.print_increase(earlier, options.peak_rate);
+        }
+    }
     fleet.print_latency("after the timers", due_at_s + period.as_secs_f64().., |_| true);
     println!("{dropped_count} further requests were not sent, because --max-in-flight others were in flight");
 
