@@ -1,4 +1,4 @@
-**Status.** Ended by [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md). The false `invalid_database` is SQLite's, and stays open.
+**Status.** Open: the false `invalid_database`, which is SQLite's. [Foreign keys from the rows that changed](foreign-keys-from-changed-rows.md) ended the orphan.
 
 # An UPDATE of a tree with an expression index committed an orphan
 

@@ -16,7 +16,7 @@ The shipped clients always send one.
 
 Rejected:
 
-- Keeping every key. At the brief's rate, an average ledger has 1.5 million within the retention, which is 12 MB of every replica's memory for each deleted session.
+- Keeping every key. At the target rate, an average ledger has 1.5 million within the retention, which is 12 MB of every replica's memory for each deleted session.
 - Refusing every keyed write without a sequence once an id has been deleted. That is complete and needs no state, but no plain client could ever use the id again.
 - `session_deleted` as the code. Routing and clients answer that by binding the request again.
 

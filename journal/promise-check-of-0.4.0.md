@@ -1,6 +1,6 @@
 # An independent check of the promises of 0.4.0
 
-A model that wrote none of the code listed what the brief and the manual promise, recorded what clients and workers sent and received under faults, and checked the record.
+A model that wrote none of the code listed what the requirements and the manual promise, recorded what clients and workers sent and received under faults, and checked the record.
 **No run lost, repeated or garbled a step.** Directed cases found two wrong errors and a way for a serving process to crash. The last commit that was checked is f0c71ab9.
 
 ## Method
@@ -16,7 +16,7 @@ So each reply identifies one committed state, which the rules compare with the l
 
 ## The promises
 
-B is the brief. The other letters stand for the manual's guarantees, transactions, workflows and workers, messages, backup, idle ledgers, erasure, replicas, libSQL and clients. *Directed* is a case that was set up by script.
+B stands for the five basic promises. The other letters stand for the manual's guarantees, transactions, workflows and workers, messages, backup, idle ledgers, erasure, replicas, libSQL and clients. *Directed* is a case that was set up by script.
 
 | | Promise | Rule |
 | --- | --- | --- |
@@ -59,7 +59,7 @@ B is the brief. The other letters stand for the manual's guarantees, transaction
 | L1 | A libSQL transaction is serializable, and `SQLITE_BUSY` has committed nothing | `serializability`, `not_committed`, in Hrana itself. Its client libraries: not checked |
 | C1 | A client retries without a second commit, and its `outcome` covers all attempts | G2 and G3 for each client. TLS, tokens and load balancers: not checked |
 
-Latency, throughput and the brief's sizes were not checked. The machine was overloaded, and the nodes kept their data on a memory file system. A kill drops no unsynced write, so nothing here tests fsync.
+Latency, throughput and the target sizes were not checked. The machine was overloaded, and the nodes kept their data on a memory file system. A kill drops no unsynced write, so nothing here tests fsync.
 
 ## Runs
 
