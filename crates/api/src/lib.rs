@@ -3,6 +3,7 @@
 //!
 //! A request type refuses unknown fields. A reply type ignores them, so that a client can read a later server's replies.
 
+pub mod activity;
 pub mod backup;
 pub mod cluster;
 pub mod error;

@@ -58,8 +58,8 @@ pub struct DevOptions {
     /// A command, split at spaces, that runs every node, such as `taskset -c 0-19` or `env QUIRELOG_LOG=debug`
     #[arg(long, value_name = "COMMAND", value_delimiter = ' ')]
     pub wrapper: Vec<String>,
-    /// Turns TLS on, with the files `ca.crt`, `node.crt` and `node.key` of this directory for every node.
-    #[arg(skip)]
+    /// Turns TLS on, with the files `ca.crt`, `node.crt` and `node.key` of this directory for every node. It is for tests.
+    #[arg(long, hide = true)]
     pub certificate_directory: Option<PathBuf>,
 }
 

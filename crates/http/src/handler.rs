@@ -38,7 +38,7 @@ use crate::route::{LIBSQL_PREFIX, Route};
 use crate::security::Security;
 use crate::session_routes::SessionRequest;
 use crate::stream::{DecodedTransaction, Upgrade, accept_handshake};
-use crate::{libsql, process_routes, session_routes};
+use crate::{console, libsql, process_routes, session_routes};
 
 pub(crate) const OWNER: HeaderName = HeaderName::from_static("quirelog-owner");
 
@@ -88,7 +88,7 @@ impl Handler {
         }
     }
 
-    /// Until this call, only health checks, metrics and the OpenAPI document are served. A second call has no effect.
+    /// Until this call, only health checks, metrics, the console's files and the OpenAPI document are served. A second call has no effect.
     pub fn set_service(&self, service: Arc<SessionService>) {
         let identity = IdentityHeader::new(service.engine.clone());
         _ = self.member.set((service, identity));
@@ -308,6 +308,9 @@ impl Handler {
 
     async fn serve_process_request(&self, request: AuthorizedRequest, connection: &Connection) -> Result<Response> {
         let AuthorizedRequest { route, parts, body, grant, .. } = request;
+        if route.is_console_route() {
+            return console::serve_file(parts.uri.path());
+        }
         let service = self.get_service().ok_or_else(create_not_joined_error);
         if let Some(response) = process_routes::serve_probe(route, service.clone())? {
             return Ok(response);

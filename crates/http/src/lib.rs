@@ -9,6 +9,7 @@
 
 mod body;
 mod cluster_identity;
+mod console;
 mod handler;
 mod headers;
 mod inline_wakes;

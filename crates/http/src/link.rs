@@ -10,6 +10,7 @@ use futures::future::BoxFuture;
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderMap, HeaderName, HeaderValue, Request};
 use metrics::{Counter, counter};
+use quirelog_api::activity::ServerActivity;
 use quirelog_api::workflow::NewWorkflow;
 use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, Outcome, Result};
@@ -80,6 +81,10 @@ impl PeerLink for HttpLink {
 
     fn describe_process<'a>(&'a self, url: &'a str) -> BoxFuture<'a, Result<ProcessDescription>> {
         self.call_process(url, Route::DescribeProcess, Body::empty()).boxed()
+    }
+
+    fn fetch_activity<'a>(&'a self, url: &'a str) -> BoxFuture<'a, Result<ServerActivity>> {
+        self.call_process(url, Route::GetServerActivity, Body::empty()).boxed()
     }
 
     fn validate_start<'a>(&'a self, url: &'a str, workflow: &'a NewWorkflow<'a>) -> BoxFuture<'a, Result<()>> {

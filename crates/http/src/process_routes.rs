@@ -55,6 +55,8 @@ pub async fn dispatch_request(
         Route::RegisterMigrations => build_json_response(&service.register_migrations(grant, parse_json(body)?).await?),
         Route::GetSlotMap => build_json_response(&service.get_slot_map(&parse_query(uri)?)),
         Route::GetCluster => build_json_response(&service.get_cluster_status(grant).await?),
+        Route::GetClusterActivity => build_json_response(&service.get_cluster_activity(grant).await?),
+        Route::GetServerActivity => build_json_response(&service.get_server_activity(grant)?),
         Route::AllocateChangeSequence => build_json_response(&service.allocate_change_sequence(grant).await?),
         Route::SetReplicaCount => {
             build_json_response(&service.set_replica_count(grant, sequence, parse_json(body)?).await?)

@@ -8,6 +8,8 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_perc
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_service::{Access, Operation};
 
+use crate::console::CONSOLE_PREFIX;
+
 const ENCODED_BYTES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-');
 pub const SESSIONS_PREFIX: &str = "/v1/sessions/";
 pub const LIBSQL_PREFIX: &str = "/libsql/";
@@ -100,6 +102,7 @@ declare_routes! {
     GetSlotMap: GET "/v1/slots";
     OpenStream: GET "/v1/stream";
     GetCluster: GET "/v1/cluster";
+    GetClusterActivity: GET "/v1/cluster/activity";
     AllocateChangeSequence: POST "/v1/cluster/sequence";
     SetHotBudget: PUT "/v1/cluster/hot_budget";
     SetReplicaCount: PUT "/v1/cluster/replica_count";
@@ -117,6 +120,10 @@ declare_routes! {
     CheckReadiness: GET "/readyz";
     GetMetrics: GET "/metrics";
     GetOpenapiDocument: GET "/openapi.json";
+    GetConsole: GET "/ui";
+    GetConsoleIndex: GET "/ui/";
+    GetConsoleFile: GET "/ui/{directory}/{name}";
+    GetServerActivity: GET "/_activity";
     DescribeProcess: GET "/_process";
     ValidateStart: POST "/_start_validation";
     ArmFaultPoints: PUT "/_fault_points";
@@ -163,13 +170,20 @@ impl Route {
         self.path().starts_with(LIBSQL_PREFIX)
     }
 
+    pub fn is_console_route(self) -> bool {
+        self.path().starts_with(CONSOLE_PREFIX)
+    }
+
     pub fn is_write(self) -> bool {
         DECLARATIONS[self as usize].operation.is_write()
     }
 
     /// A message of a stream holds only JSON.
     pub(crate) fn check_stream_support(self) -> Result<Self> {
-        if matches!(self, Self::ImportDatabase | Self::ExportDatabase) || self.is_libsql_route() {
+        if matches!(self, Self::ImportDatabase | Self::ExportDatabase)
+            || self.is_libsql_route()
+            || self.is_console_route()
+        {
             let (method, path) = (self.method(), self.path());
             return Err(Error::invalid_request(format!("{method} {path} needs HTTP, not a stream")));
         }

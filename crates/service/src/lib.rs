@@ -10,6 +10,7 @@
 //!
 //! Other serving processes are reached through a [`PeerLink`].
 
+mod activity;
 mod admission;
 mod authorization;
 mod change_sequence;

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use quirelog_api::PageOptions;
+use quirelog_api::activity::ServerActivity;
 use quirelog_api::hold::ReleaseChoices;
 use quirelog_api::session::{ImportOptions, RestoreOptions};
 use quirelog_api::worker::WorkerInfo;
@@ -38,6 +39,9 @@ pub trait PeerLink: Send + Sync + 'static {
 
     /// Calls `SessionService::describe_process` at `url`.
     fn describe_process<'a>(&'a self, url: &'a str) -> BoxFuture<'a, Result<ProcessDescription>>;
+
+    /// Calls `SessionService::get_server_activity` at `url`.
+    fn fetch_activity<'a>(&'a self, url: &'a str) -> BoxFuture<'a, Result<ServerActivity>>;
 
     /// Calls `SessionService::validate_start` at `url`.
     fn validate_start<'a>(&'a self, url: &'a str, workflow: &'a NewWorkflow<'a>) -> BoxFuture<'a, Result<()>>;

@@ -91,6 +91,7 @@ declare_operations! {
     // Each of its messages needs the access of its own operation.
     OpenStream: AnyToken, Reads, Receiver;
     GetCluster: Cluster(Read), Reads, Receiver;
+    GetClusterActivity: Cluster(Read), Reads, Receiver;
     AllocateChangeSequence: Cluster(Admin), Writes, Receiver;
     SetHotBudget: Cluster(Admin), Writes, Receiver;
     SetReplicaCount: Cluster(Admin), Writes, Receiver;
@@ -108,6 +109,10 @@ declare_operations! {
     CheckReadiness: Public, Reads, Receiver;
     GetMetrics: Cluster(Read), Reads, Receiver;
     GetOpenapiDocument: AnyToken, Reads, Receiver;
+    GetConsole: Public, Reads, Receiver;
+    GetConsoleIndex: Public, Reads, Receiver;
+    GetConsoleFile: Public, Reads, Receiver;
+    GetServerActivity: Peer, Reads, Receiver;
     DescribeProcess: Peer, Reads, Receiver;
     ValidateStart: Peer, Writes, Receiver;
     ArmFaultPoints: Peer, Writes, Receiver;

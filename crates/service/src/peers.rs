@@ -26,7 +26,7 @@ pub struct Peers {
     engine: Arc<Engine>,
     registry: Arc<Registry>,
     workflows: Arc<Runtime>,
-    link: Arc<dyn PeerLink>,
+    pub(crate) link: Arc<dyn PeerLink>,
     state: Mutex<State>,
 }
 

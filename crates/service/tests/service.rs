@@ -9,6 +9,7 @@ use futures::future::{BoxFuture, join_all};
 use futures::{StreamExt, stream};
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
+use quirelog_api::activity::ServerActivity;
 use quirelog_api::session::{CloneOptions, EngineState, ImportOptions, SessionListOptions};
 use quirelog_api::sql::{Parameters, SqlValue, Statement, StatementList, StepReply};
 use quirelog_api::workflow::NewWorkflow;
@@ -64,6 +65,10 @@ impl PeerLink for DirectLink {
 
     fn describe_process<'a>(&'a self, url: &'a str) -> BoxFuture<'a, Result<ProcessDescription>> {
         Box::pin(async move { self.find_service(url)?.describe_process(&Grant::Peer) })
+    }
+
+    fn fetch_activity<'a>(&'a self, url: &'a str) -> BoxFuture<'a, Result<ServerActivity>> {
+        Box::pin(async move { self.find_service(url)?.get_server_activity(&Grant::Peer) })
     }
 
     fn validate_start<'a>(&'a self, url: &'a str, workflow: &'a NewWorkflow<'a>) -> BoxFuture<'a, Result<()>> {

@@ -1,5 +1,6 @@
 //! The summary and the types of each route.
 
+use quirelog_api::activity::ClusterActivity;
 use quirelog_api::backup::{BackupSettings, BackupStatus};
 use quirelog_api::cluster::{
     BucketCheckReply, ClusterDescription, ClusterStatus, ClusterVersion, HealthReply, HotBudget, NewStore,
@@ -73,12 +74,13 @@ fn refer_to<T: JsonSchema>() -> Body {
     Body::Json(SchemaGenerator::subschema_for::<T>)
 }
 
-/// Returns `None` for an internal route, and for one that libSQL specifies.
+/// Returns `None` for an internal route, for a file of the console, and for one that libSQL specifies.
 #[rustfmt::skip]
 pub fn get_operation(route: Route) -> Option<Operation> {
     Some(match route {
         Route::DeliverMessages | Route::CopyDatabase | Route::ArmFaultPoints => return None,
-        Route::DescribeProcess | Route::ValidateStart => return None,
+        Route::DescribeProcess | Route::GetServerActivity | Route::ValidateStart => return None,
+        Route::GetConsole | Route::GetConsoleIndex | Route::GetConsoleFile => return None,
         Route::ExecuteLibsqlPipeline | Route::ExecuteLibsqlV2Pipeline | Route::ExecuteLibsqlCursor => return None,
         Route::CheckLibsqlVersion | Route::CheckLibsqlV2Version => return None,
         Route::Transact => define_operation::<StepReply>("Commit statements as one step")
@@ -155,6 +157,7 @@ pub fn get_operation(route: Route) -> Option<Operation> {
         Route::GetSlotMap => define_operation::<SlotMap>("Get the owner of each slot")
             .with_query::<SlotMapOptions>(),
         Route::GetCluster => define_operation::<ClusterStatus>("Get the nodes and the use of both tiers"),
+        Route::GetClusterActivity => define_operation::<ClusterActivity>("Get the counters of every serving process"),
         Route::AllocateChangeSequence => define_operation::<SequenceReply>("Allocate a value for Quirelog-Change-Sequence"),
         Route::SetHotBudget => define_operation::<ClusterDescription>("Change the hot tier's budget")
             .with_body::<HotBudget>(),

@@ -9,6 +9,7 @@ mod cluster;
 mod cold_reads;
 mod commit_times;
 mod connections;
+mod console;
 mod databases;
 mod deployments;
 mod driver_mode;

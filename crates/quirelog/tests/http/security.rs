@@ -71,6 +71,7 @@ const SESSION_ROUTES: &[Route] = &[
 const CLUSTER_ROUTES: &[Route] = &[
     ("GET", "/metrics", "", Scope::Read, 200),
     ("GET", "/v1/cluster", "", Scope::Read, 200),
+    ("GET", "/v1/cluster/activity", "", Scope::Read, 200),
     ("GET", "/v1/%63luster/stores/absent", "", Scope::Admin, 404),
     ("POST", "/v1/sessions/acme%2Fbooks/move", r#"{"server": "server-0"}"#, Scope::Admin, 200),
     ("POST", "/v1/sessions/acme%2Fbooks/restore", r#"{"lsn": 1}"#, Scope::Admin, 400),
@@ -241,7 +242,7 @@ async fn every_route_refuses_a_missing_token_a_lower_scope_and_another_prefix() 
         for path in ANY_TOKEN_PATHS.into_iter().chain(["/absent"]) {
             assert_eq!(get_status(path).await, 401, "{path}");
         }
-        for path in PUBLIC_PATHS {
+        for path in PUBLIC_PATHS.into_iter().chain(["/ui", "/ui/", "/ui/core/main.js"]) {
             wait_until(async || get_status(path).await == 200).await;
         }
     }
@@ -297,6 +298,7 @@ async fn internal_routes_and_headers_need_a_certificate_of_the_cluster() {
         ("POST", "/v1/sessions/copy/workflow%2Dmessages"),
         ("PUT", "/_fault_points"),
         ("GET", "/_process"),
+        ("GET", "/_activity"),
         ("POST", "/_start_validation"),
     ] {
         cluster.send(&cluster.admin_token, method, path, "{}").await.expect_error(403, "forbidden");
