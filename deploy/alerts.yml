@@ -26,6 +26,11 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations: { summary: "{{ $value }} shards, or the control group, do not answer {{ $labels.instance }}" }
+      - alert: ShardsUnderreplicated
+        expr: max(quirelog_underreplicated_shards) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value }} shards are placed on fewer store nodes than the replica count" }
       - alert: QuorumLost
         expr: quirelog_store_lost_quorums > 0
         for: 30s

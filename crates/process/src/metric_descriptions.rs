@@ -168,6 +168,7 @@ pub const METRIC_DESCRIPTIONS: &[(&str, &str)] = &[
     ("quirelog_throttled_steps_total", "Steps delayed because the hot tier is nearly full"),
     ("quirelog_token_file_valid", "1 if the last read of the token file succeeded"),
     ("quirelog_unavailable_groups", "Shards, and the control group, that have not answered this process for 3 s"),
+    ("quirelog_underreplicated_shards", "Shards that are placed on fewer store nodes than the replica count"),
     ("quirelog_transaction_page_misses_total", "Rollbacks of transactions to fetch a page"),
     ("quirelog_transactions_with_bulk_miss_total", "Transactions that waited for a page from bulk storage"),
     ("quirelog_transactions_with_page_miss_total", "Transactions that needed a page that was not in memory"),

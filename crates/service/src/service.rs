@@ -72,13 +72,16 @@ impl SessionService {
         Ok(reply)
     }
 
-    /// Also sets the gauge.
+    /// Also sets the gauges of unavailable and underreplicated groups.
     pub fn describe_availability(&self) -> ReadinessReply {
         let unavailable_shards =
             Vec::from_iter(self.engine.rollback_detector.list_unavailable_shards().iter().map(|shard| shard.0));
         let is_control_group_available = self.engine.membership.is_control_group_available();
         let group_count = unavailable_shards.len() + usize::from(!is_control_group_available);
         metrics::gauge!("quirelog_unavailable_groups").set(group_count as f64);
+        let map = self.engine.membership.get_routes().map.clone();
+        let shard_count = map.shard_replicas.iter().filter(|nodes| nodes.len() < map.replica_count.get()).count();
+        metrics::gauge!("quirelog_underreplicated_shards").set(shard_count as f64);
         let status = if group_count == 0 { "ready" } else { "degraded" }.to_owned();
         ReadinessReply { status, unavailable_shards, is_control_group_available }
     }

@@ -101,7 +101,7 @@ pub struct InitOptions {
     /// This node's id, one of `--members`.
     #[arg(long, env = "QUIRELOG_NODE_ID", value_parser = clap::value_parser!(u64).range(1..))]
     pub node_id: u64,
-    /// Number that names the cluster in handshakes and object keys [default: a hash of --members]
+    /// Decimal number that names the cluster. The status and the object keys have it in hexadecimal [default: a hash of --members]
     #[arg(long, env = "QUIRELOG_CLUSTER_ID")]
     pub cluster_id: Option<u64>,
     /// The founding members as `id=host:port` or `id=host:port@zone`, separated by commas.

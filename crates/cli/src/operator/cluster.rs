@@ -192,7 +192,8 @@ fn format_replacement(status: &Value, node: &Value) -> String {
     let peers: Vec<_> = live_stores.filter_map(|other| other["address"].as_str()).collect();
     format!(
         "Start {name}. If its disk is gone for good, start it on empty directories, on any machine and with its TLS options:\n  \
-         quirelog store --node-id={} --name={name:?} --zone={zone:?} --peers={} --data-dir=DIR --runtime-dir=DIR --listen=ADDRESS",
+         quirelog store --node-id={} --name={name:?} --zone={zone:?} --peers={} --data-dir=DIR --runtime-dir=DIR --listen=ADDRESS\n\
+         That cannot help a group that has lost most of its disks: see `quirelog recover-store --help`.",
         node["id"],
         peers.join(",")
     )

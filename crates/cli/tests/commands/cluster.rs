@@ -1,4 +1,4 @@
-use quirelog_testkit::read_metric;
+use quirelog_testkit::{read_metric, wait_until};
 
 use crate::cli::start_cluster;
 
@@ -26,4 +26,11 @@ async fn nodes_are_drained_and_removed_and_the_budget_changes() {
     cli.expect_error(&["cluster", "drain", "store-2", "--wait", "500ms"], "store-2 still holds");
     cli.expect_error(&["cluster", "drain", "store-2", "--wait", "0s"], "no other node has room for");
     cli.expect_error(&["cluster", "drain", "store-3"], "no node is named \"store-3\"");
+
+    let server_url = cluster.find_node("server-0").unwrap().url.clone();
+    let count_underreplicated_shards = async || read_metric(&server_url, "quirelog_underreplicated_shards").await.ok();
+    assert_eq!(count_underreplicated_shards().await, Some(0.0));
+    cli.expect_text(&["cluster", "remove", "store-2"]);
+    wait_until("an underreplicated shard", async || count_underreplicated_shards().await.filter(|&count| count > 0.0))
+        .await;
 }
