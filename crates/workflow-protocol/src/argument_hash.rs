@@ -14,6 +14,9 @@ pub struct ArgumentHash {
 }
 
 impl ArgumentHash {
+    /// The `names` of a hash of the random bytes that Rust code has drawn from the operating system. A worker's are less.
+    pub const RANDOM_DRAWS: u32 = 1 << 21;
+
     /// A function that captures other variables is other code, so its values are not comparable.
     pub fn conflicts_with(self, other: Self) -> bool {
         self.names == other.names && self.values != other.values

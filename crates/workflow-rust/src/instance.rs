@@ -84,6 +84,10 @@ impl RustInstance {
         self.run_code()
     }
 
+    pub fn has_random_draws(&self) -> bool {
+        self.function.random_draws.is_some_and(|draws| draws.hash.is_some())
+    }
+
     fn poll_until_idle(&mut self) {
         let exit = match self.function.poll_batch() {
             BatchEnd::Idle => None,

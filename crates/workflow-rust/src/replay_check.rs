@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use futures::future::BoxFuture;
 use quirelog_engine::error::Result;
 use quirelog_sqlite::record_statements;
-use quirelog_workflow::{DENSE_REPLAY_CHECK_COUNT, Defect, Instance};
+use quirelog_workflow::{DENSE_REPLAY_CHECK_COUNT, Defect, Instance, SeedingRepeats};
 use quirelog_workflow_protocol::{Activation, Command, Job, Outcome, StepId};
 use rusqlite::Connection;
 
@@ -19,8 +19,8 @@ use crate::values::hash_json;
 
 /// Starts the reason of a pause for a failed check.
 pub const REPLAY_CHECK_PREFIX: &str = "a replay would differ: ";
-const ADVICE: &str = "draw random values from `Context`, do not iterate over a `HashMap`, and return values from closures \
-    instead of changing a `Mutex` or an atomic";
+const ADVICE: &str = "draw random values from `Context`, use a `BTreeMap` where the order shows, and return values from closures \
+    instead of changing a `Mutex` or an atomic; if both results are right, call `TestEngine::set_replay_checks(false)`";
 const MAX_QUOTED_CHARACTER_COUNT: usize = 200;
 
 pub struct CheckedInstance {
@@ -56,8 +56,19 @@ impl CheckedInstance {
         Self { instance, program, input, history, command_checks, transaction_checks }
     }
 
+    /// As the loader, it repeats a replay that may only have seeded a generator.
     fn replay_history(&self) -> Result<RustInstance, Defect> {
-        let mut copy = RustInstance::new(&self.program, self.input.clone());
+        let mut repeats = SeedingRepeats::default();
+        loop {
+            let mut copy = RustInstance::new(&self.program, self.input.clone());
+            let result = self.compare_commands(&mut copy);
+            if !repeats.take_repeat(result.is_err() && copy.has_random_draws()) {
+                return result.map(|()| copy);
+            }
+        }
+    }
+
+    fn compare_commands(&self, copy: &mut RustInstance) -> Result<(), Defect> {
         for (activation, commands) in &self.history {
             let copy_commands = select_recorded_commands(&copy.answer_activation(activation.clone()));
             let count = commands.len().max(copy_commands.len());
@@ -72,7 +83,7 @@ impl CheckedInstance {
                 return Err(build_defect(&format!("the code {description}, and after a replay it {other}")));
             }
         }
-        Ok(copy)
+        Ok(())
     }
 
     fn run_checked_transaction(&mut self, step: &StepId, connection: &Connection) -> Result<Outcome, Defect> {
@@ -80,7 +91,7 @@ impl CheckedInstance {
             Ok(statements) => statements,
             Err(result) => return result,
         };
-        let (result, statements) = record_statements(|| self.instance.run_transaction(step, connection));
+        let (result, statements) = run_recorded_transaction(&mut self.instance, step, connection);
         // The engine interrupts a closure at any statement, and discards it.
         let Some(expected_statements) = expected_statements.filter(|_| matches!(result, Ok(Ok(_)))) else {
             return result;
@@ -113,6 +124,17 @@ impl CheckedInstance {
     }
 }
 
+/// Returns the statements too. They are sorted, because a closure may iterate over a `HashMap`.
+fn run_recorded_transaction(
+    instance: &mut RustInstance,
+    step: &StepId,
+    connection: &Connection,
+) -> (Result<Outcome, Defect>, Vec<String>) {
+    let (result, mut statements) = record_statements(|| instance.run_transaction(step, connection));
+    statements.sort_unstable();
+    (result, statements)
+}
+
 /// Runs the closure of `step`, and rolls it back. Returns its statements if it succeeded. If the transaction cannot continue, as
 /// after an interruption, the error is the step's result.
 fn try_transaction(
@@ -121,7 +143,7 @@ fn try_transaction(
     connection: &Connection,
 ) -> Result<Option<Vec<String>>, Result<Outcome, Defect>> {
     connection.execute_batch("SAVEPOINT quirelog_replay_check").map_err(|error| Ok(Err(error.into())))?;
-    let (result, statements) = record_statements(|| copy.run_transaction(step, connection));
+    let (result, statements) = run_recorded_transaction(copy, step, connection);
     match (connection.execute_batch("ROLLBACK TO quirelog_replay_check; RELEASE quirelog_replay_check"), result) {
         (Ok(()), result) => Ok(matches!(result, Ok(Ok(_))).then_some(statements)),
         (Err(error), Ok(Ok(_))) => Err(Ok(Err(error.into()))),

@@ -11,8 +11,8 @@ use quirelog_workflow_protocol::ArgumentHash;
 /// What the code of one run has drawn so far.
 #[derive(Clone, Copy, Default)]
 pub struct RandomDraws {
-    count: u32,
-    hash: u64,
+    /// `None` before the first draw.
+    pub hash: Option<u64>,
 }
 
 thread_local! {
@@ -37,11 +37,9 @@ pub fn run_with_draws<T>(draws: &mut Option<RandomDraws>, code: impl FnOnce() ->
     code()
 }
 
-/// Hashes with different counts do not conflict. So neither does a thread-local generator that is seeded in only one execution,
-/// as a logger's is, nor code that no longer draws.
+/// An execution without a draw conflicts with none, so a generator that is seeded already pauses no replay.
 pub fn hash_draws() -> Option<ArgumentHash> {
-    let draws = DRAWS.get().filter(|draws| draws.count > 0)?;
-    Some(ArgumentHash { values: draws.hash as u32, names: draws.count })
+    Some(ArgumentHash { values: DRAWS.get()?.hash? as u32, names: ArgumentHash::RANDOM_DRAWS })
 }
 
 #[cfg(all(target_os = "linux", target_pointer_width = "64"))]
@@ -59,12 +57,12 @@ mod interposer {
     unsafe extern "C" fn getrandom(buffer: *mut c_void, size_bytes: size_t, flags: c_uint) -> ssize_t {
         // SAFETY: the caller's contract.
         let written_bytes = unsafe { libc::syscall(libc::SYS_getrandom, buffer, size_bytes, flags) } as ssize_t;
-        if let Some(RandomDraws { count, hash }) = DRAWS.get()
+        if let Some(RandomDraws { hash }) = DRAWS.get()
             && written_bytes > 0
         {
             // SAFETY: the kernel has written that many bytes.
             let bytes = unsafe { std::slice::from_raw_parts(buffer.cast(), written_bytes as usize) };
-            DRAWS.set(Some(RandomDraws { count: count.saturating_add(1), hash: xxh3_64_with_seed(bytes, hash) }));
+            DRAWS.set(Some(RandomDraws { hash: Some(xxh3_64_with_seed(bytes, hash.unwrap_or(0))) }));
         }
         written_bytes
     }

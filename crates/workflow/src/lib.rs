@@ -40,7 +40,7 @@ pub use quirelog_api::workflow::{
 pub use quirelog_workflow_protocol::{Error, Result};
 pub use registry::{DENSE_REPLAY_CHECK_COUNT, Registry, Release};
 pub use requests::{PageRange, SessionWorkflows};
-pub use run::{ReplayEnd, Run};
+pub use run::{ReplayEnd, Run, SeedingRepeats};
 pub use runtime::{HangGuard, Peer, Runtime};
 pub use schedule::Schedule;
 pub use search_index::{build_search_terms, list_indexed_workflows};

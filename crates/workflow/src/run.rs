@@ -16,6 +16,24 @@ pub enum ReplayEnd {
     Repeat,
 }
 
+/// Each generator needs one, and so does each further thread that a replay moves to.
+const MAX_SEEDING_REPEAT_COUNT: u32 = 8;
+
+/// Tells code that draws random bytes in every execution from a generator that draws its seed at its first use, as a tracer's
+/// does. Only the former still draws when a replay is repeated. See journal/closures-and-replay.md.
+#[derive(Default)]
+pub struct SeedingRepeats {
+    count: u32,
+}
+
+impl SeedingRepeats {
+    /// Returns whether the replay must be repeated in a new run.
+    pub fn take_repeat(&mut self, has_conflicting_draws: bool) -> bool {
+        self.count += u32::from(has_conflicting_draws);
+        has_conflicting_draws && self.count <= MAX_SEEDING_REPEAT_COUNT
+    }
+}
+
 /// The default methods are those of journal version 2, in which the SDK declares what the code awaits.
 pub trait Run: Send {
     /// After a mismatch it ignores the remaining entries, and the exit is the pause.
@@ -24,6 +42,11 @@ pub trait Run: Send {
     /// With `has_passed_end`, an earlier execution has run the code that follows the last entry, so the markers in that code
     /// are newer than the run. The other methods may be called once this has returned `Done`.
     fn finish_replay(&mut self, has_passed_end: bool) -> BoxFuture<'_, Result<ReplayEnd>>;
+
+    /// Whether the replay has failed because the code drew other random bytes from the operating system.
+    fn has_conflicting_draws(&self) -> bool {
+        false
+    }
 
     fn get_operations(&mut self) -> &mut Operations;
 

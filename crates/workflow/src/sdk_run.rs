@@ -40,13 +40,22 @@ pub struct SdkRun {
     /// Those markers with their indexes, until the code passes them.
     recorded_markers: FxHashMap<StepId, (u32, u32)>,
     is_mismatch: bool,
+    has_conflicting_draws: bool,
 }
 
 impl SdkRun {
     pub fn new(instance: Box<dyn Instance>, started_at_ms: u64) -> Self {
-        let (operations, recorded_markers) = Default::default();
+        let (operations, recorded_markers, is_mismatch, has_conflicting_draws) = Default::default();
         let jobs = [(Job::Start, started_at_ms)].into();
-        Self { instance, operations, jobs, time_ms: started_at_ms, recorded_markers, is_mismatch: false }
+        Self {
+            instance,
+            operations,
+            jobs,
+            time_ms: started_at_ms,
+            recorded_markers,
+            is_mismatch,
+            has_conflicting_draws,
+        }
     }
 
     async fn send_jobs(&mut self, is_replay: bool) -> Result<()> {
@@ -132,13 +141,17 @@ impl SdkRun {
         let hashes = operation.and_then(|operation| operation.argument_hash).zip(entry.argument_hash);
         if !is_expected || self.operations.exit.is_some() {
             self.report_mismatch(index, &entry.step);
-        } else if hashes.is_some_and(|(hash, recorded_hash)| hash.conflicts_with(recorded_hash)) {
-            let code_behaviour = match entry.argument_hash.is_some_and(|hash| hash.names != 0) {
-                true => {
+        } else if let Some((hash, _)) = hashes.filter(|&(hash, recorded_hash)| hash.conflicts_with(recorded_hash)) {
+            let code_behaviour = match hash.names {
+                0 => "gives that step other arguments",
+                ArgumentHash::RANDOM_DRAWS => {
+                    "or its tracing subscriber has drawn a random value from outside the context, which that step's closure may capture"
+                }
+                _ => {
                     "gives that step other arguments or captured variables, such as a random value from outside the context"
                 }
-                false => "gives that step other arguments",
             };
+            self.has_conflicting_draws = hash.names == ArgumentHash::RANDOM_DRAWS;
             let defect = Defect::from_mismatch(index, &entry.step, code_behaviour);
             (self.operations.exit, self.is_mismatch) = (Some(Exit::Paused(defect)), true);
         } else {
@@ -182,6 +195,10 @@ impl Run for SdkRun {
     fn finish_replay(&mut self, has_passed_end: bool) -> BoxFuture<'_, Result<ReplayEnd>> {
         let is_replay = has_passed_end || !self.recorded_markers.is_empty();
         Box::pin(async move { self.send_jobs(is_replay).await.map(|()| ReplayEnd::Done) })
+    }
+
+    fn has_conflicting_draws(&self) -> bool {
+        self.has_conflicting_draws
     }
 
     fn get_operations(&mut self) -> &mut Operations {

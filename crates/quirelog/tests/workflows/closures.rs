@@ -143,6 +143,69 @@ async fn captured_uuid_pauses_a_replay_until_the_code_no_longer_draws_it() -> Re
     Ok(())
 }
 
+/// As the generator of a tracer's ids, it draws a seed at its first use in a process. A test clears `is_seeded` for a restart.
+fn seed_generator(is_seeded: &AtomicBool) {
+    if !is_seeded.swap(true, Ordering::Relaxed) {
+        draw_uuid();
+    }
+}
+
+#[tokio::test]
+async fn generators_that_are_seeded_in_each_process_pause_no_replay_and_no_retry() -> Result<()> {
+    static ARE_SEEDED: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];
+    let post = async |context: Context, (): ()| {
+        for is_seeded in &ARE_SEEDED {
+            seed_generator(is_seeded);
+            post_event(&context, "line").await?;
+        }
+        context.sleep("settlement", DAY).await?;
+        context.transact("close", |db| Ok(db.execute("INSERT INTO closings VALUES (1)", [])?)).await
+    };
+    let restart_process = |engine: &mut TestEngine| {
+        engine.crash();
+        ARE_SEEDED.iter().for_each(|is_seeded| is_seeded.store(false, Ordering::Relaxed));
+    };
+    let mut engine = TestEngine::start(App::new().workflow("main", post)).await?;
+    start_main(&mut engine).await?;
+    restart_process(&mut engine);
+    engine.advance_clock(DAY).await?;
+    assert_eq!(engine.get_workflow(SESSION, ID).await?.status, Status::Failed);
+
+    engine.execute(SESSION, &["CREATE TABLE closings (id)"]).await?;
+    restart_process(&mut engine);
+    engine.retry_workflow(SESSION, ID).await?;
+    assert_eq!(engine.get_output::<usize>(SESSION, ID).await?, 1);
+    assert_eq!(read_events(&mut engine, SESSION).await?, ["line", "line"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn captured_uuid_pauses_a_replay_also_beside_a_generator_that_is_seeded_once() -> Result<()> {
+    static IS_SEEDED: AtomicBool = AtomicBool::new(false);
+    let draw_traced_uuid = || {
+        seed_generator(&IS_SEEDED);
+        draw_uuid()
+    };
+    let mut engine = run_as_in_production(create_posting_app(draw_traced_uuid)).await?;
+    assert!(get_pause_reason(&mut engine).await?.contains("a random value from outside the context"));
+    assert_eq!(read_events(&mut engine, SESSION).await?.len(), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn test_engine_accepts_a_transaction_that_iterates_over_a_map() -> Result<()> {
+    let post = async |context: Context, cents_by_account: HashMap<String, u32>| {
+        let post_all = context
+            .transact("post", |db| cents_by_account.keys().try_for_each(|account| insert_event(db, account).map(drop)));
+        post_all.await
+    };
+    let mut engine = TestEngine::start(App::new().workflow("main", post)).await?;
+    let cents_by_account = HashMap::<_, _>::from_iter((0..20).map(|index| (index.to_string(), index)));
+    engine.start_workflow(SESSION, ID, "main", &cents_by_account).await?;
+    assert_eq!(read_events(&mut engine, SESSION).await?.len(), 20);
+    Ok(())
+}
+
 #[tokio::test]
 async fn closures_may_draw_random_values_and_read_the_clock() -> Result<()> {
     let post = async |context: Context, (): ()| {
@@ -274,6 +337,27 @@ async fn value_that_steps_pass_through_a_static_is_absent_in_another_process() -
 #[should_panic(expected = "the transactions got different values")]
 async fn known_issue_closures_that_capture_a_random_value_get_one_value_or_pause() {
     post_captured_value(draw_hidden_value).await;
+}
+
+/// The same known issue.
+#[tokio::test]
+#[should_panic(expected = "the external calls got different values")]
+async fn known_issue_external_calls_that_capture_a_random_value_get_one_value_or_pause() {
+    static SENT_VALUES: Mutex<Vec<String>> = Mutex::new(Vec::new());
+    let send_twice = async |context: Context, (): ()| {
+        let value = draw_hidden_value();
+        for name in ["reserve", "charge"] {
+            let send = async |_| {
+                SENT_VALUES.lock().unwrap().push(value.clone());
+                Ok(())
+            };
+            context.run(name, send).await?;
+        }
+        Ok(())
+    };
+    run_as_in_production(App::new().workflow("main", send_twice)).await.unwrap();
+    let values = SENT_VALUES.lock().unwrap().clone();
+    assert_eq!(values.first(), values.last(), "the external calls got different values");
 }
 
 /// The same known issue.

@@ -11,7 +11,7 @@ use super::worker_waits::describe_missing_worker;
 use super::{Runtime, WorkflowSession};
 use crate::entry::{Entry, EntryKind, StepId};
 use crate::operations::Exit;
-use crate::run::{ReplayEnd, Run};
+use crate::run::{ReplayEnd, Run, SeedingRepeats};
 use crate::tables::journal::{self, StoredEntry};
 use crate::tables::lifecycle::{self, WorkflowRow};
 use crate::tables::progress;
@@ -42,8 +42,12 @@ pub async fn replay_journal(
     end_index: Option<u32>,
     mut excluded_builds: Vec<String>,
 ) -> Result<DryRun> {
+    let mut repeats = SeedingRepeats::default();
     loop {
         let mut dry_run = replay_in_one_build(runtime, session, row, end_index, &excluded_builds).await?;
+        if repeats.take_repeat(dry_run.run.has_conflicting_draws()) {
+            continue;
+        }
         let is_paused = matches!(dry_run.exit, Some(Exit::Paused(_)));
         let instance = dry_run.run.as_worker_instance().filter(|_| is_paused);
         if !instance.is_some_and(|instance| instance.exclude_build(&mut excluded_builds)) {

@@ -11,7 +11,7 @@ use super::hang::{StartIdentity, pause_until_resumed};
 use super::import_pause::pause_marked_workflow;
 use super::worker_waits::defer_until_worker;
 use super::{HangGuard, Runtime, WorkflowSession};
-use crate::run::{ReplayEnd, Run};
+use crate::run::{ReplayEnd, Run, SeedingRepeats};
 use crate::sdk_run::SdkRun;
 use crate::tables::calls::{self, CalleeRetry};
 use crate::tables::journal::{self, Journal, JournalVersion, StoredEntry};
@@ -59,7 +59,7 @@ pub async fn load_workflow(
     }
     let pool = &session.get_admission().work_memory;
     let mut permit = pool.create_permit(session.get_key());
-    let mut awaited_placement = None;
+    let (mut awaited_placement, mut repeats) = (None, SeedingRepeats::default());
     loop {
         let Some(mut stored) = read_due_workflow(session, key).await? else { return Ok(None) };
         if stored.source.has_import_mark {
@@ -120,6 +120,9 @@ pub async fn load_workflow(
         {
             drop((run, permit));
             permit = pool.acquire(session.get_key(), size_bytes).await;
+            continue;
+        }
+        if repeats.take_repeat(run.has_conflicting_draws()) {
             continue;
         }
         let StoredWorkflow { source, entry_count, is_cancel_requested, unsent_retries, .. } = stored;
