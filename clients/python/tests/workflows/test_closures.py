@@ -69,6 +69,10 @@ class Cart:
         return self.line_count
 
 
+class Lines(list[int]):
+    pass
+
+
 def create_counter() -> Callable[[], int]:
     count = 0
 
@@ -93,6 +97,8 @@ CHANGES = {
     "built-in method": lambda: {5, 7}.pop,
     "instance": lambda: Cart().add_line,
     "attribute that is no field": lambda: partial(setattr, Invoice(), "number", 5),
+    "attribute of a list": lambda: partial(setattr, Lines(), "total", 5),
+    "attribute of a dictionary": lambda: partial(setattr, Counter(), "account", 5),
     "native object": lambda: partial(io.StringIO().write, "line"),
     "generator of random numbers": lambda: random.Random(5).random,
     "queue": lambda: partial(asyncio.Queue[int]().put_nowait, 5),
@@ -491,6 +497,19 @@ def test_known_issue_attempt_that_changes_a_lock_pauses() -> None:
         lock = threading.Lock()
         await context.run("charge", lambda attempt: lock.acquire())
         return lock.locked()
+
+    with start_engine(main) as engine:
+        run_until_pause(engine)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-typescript-closures-are-unchecked.md")
+def test_known_issue_choice_of_another_global_function_pauses_a_replay() -> None:
+    choices = [min]
+
+    async def main(context: Context) -> None:
+        select_cents = choices.pop() if choices else max
+        for name in ("debit", "credit"):
+            await context.transact(name, lambda db: insert_line(db, select_cents(5, 7)))
 
     with start_engine(main) as engine:
         run_until_pause(engine)

@@ -138,7 +138,11 @@ class ObjectGraph {
     }
     const elements = listElements(value);
     if (elements !== undefined) {
-      return Array.from(elements, (element) => ["", element]);
+      const members = Array.from(elements, (element): Binding => ["", element]);
+      // The keys of an array are mostly its indexes, so only those of a subclass are read.
+      const hasFields =
+        types.isMap(value) || types.isSet(value) || (Array.isArray(value) && !Array.isArray(prototype));
+      return hasFields ? [...members, ...listFields(value)] : members;
     }
     const tag = (value as { [Symbol.toStringTag]?: string })[Symbol.toStringTag];
     if (/(Iterator|Iterator Helper|Generator)$/.test(tag ?? "")) {
@@ -184,6 +188,10 @@ function listElements(value: object): Iterable<unknown> | undefined {
   // Their fields are caches, which a read fills.
   if (value instanceof URL || value instanceof URLSearchParams) {
     return [value.toString()];
+  }
+  // Their contents are under symbols. To name those classes would load Node's HTTP client.
+  if (/^(Headers|FormData)$/.test((value as { [Symbol.toStringTag]?: string })[Symbol.toStringTag] ?? "")) {
+    return [...(value as Iterable<unknown[]>)].flat();
   }
   if (types.isRegExp(value)) {
     return [value.source, value.flags, value.lastIndex];

@@ -64,6 +64,20 @@ const CHANGES: Record<string, () => () => unknown> = {
     const changed = new URL("https://example.com");
     return () => changed.searchParams.set("cents", "5");
   },
+  headers: () => {
+    const changed = new Headers();
+    return () => changed.set("cents", "5");
+  },
+  "a form": () => {
+    const changed = new FormData();
+    return () => changed.set("cents", "5");
+  },
+  "a field of a collection's subclass": () => {
+    const changed = new (class extends Map {
+      total = 0;
+    })();
+    return () => ++changed.total;
+  },
   "a spread array": () => {
     const changed = [[1]];
     return () => [...changed].map((row) => row.pop());

@@ -212,11 +212,11 @@ def _select_reader(value_type: type) -> Callable[[Any], Members]:
         if (base.__module__, base.__name__) == ("sqlalchemy.sql.elements", "ClauseElement"):
             return _read_sql_expression
     if issubclass(value_type, dict | MappingProxyType):
-        return lambda value: list(value.items())
+        return _add_attributes(value_type, lambda value: list(value.items()))
     if issubclass(value_type, ItemsView):
         return list
     if issubclass(value_type, _SEQUENCE_TYPES):
-        return lambda value: [(None, element) for element in list(value)]
+        return _add_attributes(value_type, lambda value: [(None, element) for element in list(value)])
     if dataclasses.is_dataclass(value_type):
         return partial(_read_record, [field.name for field in dataclasses.fields(value_type)])
     if issubclass(value_type, msgspec.Struct):
@@ -237,6 +237,13 @@ def _select_reader(value_type: type) -> Callable[[Any], Members]:
         if isinstance(attribute, MemberDescriptorType)
     ]
     return _read_native_object if _has_native_state(value_type, len(slot_names)) else partial(_read_record, slot_names)
+
+
+def _add_attributes(collection_type: type, read_elements: Callable[[Any], Members]) -> Callable[[Any], Members]:
+    """An instance of a collection's subclass can have attributes too."""
+    if not collection_type.__dictoffset__:
+        return read_elements
+    return lambda value: [*read_elements(value), *vars(value).items()]
 
 
 def _has_native_state(value_type: type, slot_count: int) -> bool:
