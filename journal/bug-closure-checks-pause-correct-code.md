@@ -39,10 +39,12 @@ Only a difference leads to the full comparison. To compare only at a function's 
 | The function captures | Result | Why it stays |
 | --- | --- | --- |
 | An unmarked service that is created after the worker's start or is in a list, or an object with a cache of its own making | Pauses, and names `mark_service` | Nothing tells it from the workflow's data. This now holds for a `run` function too, which ignored instances and so let their changes through |
+| In Rust, nothing wrong, but a tracing subscriber draws a UUID from the operating system in workflow code | Pauses in each replay | The SDK sees the draw, and not who makes it. A dispatcher around the application's could exclude it, but `tracing` then takes its slow path on all threads. That was not tried |
+| In Rust, a `HashMap` whose JSON it stores | `TestEngine` failed 17 of 20 runs, with three keys. A closure that stores a random bit failed 10 of 20 | A replay does differ, and only the author knows that both rows are right |
 | In TypeScript, an arrow function's `this` in an object that the run has created | Pauses, also if it only reads | The inspector omits `this` |
 | In TypeScript, nothing wrong, but its SQL text has the name of an iterator that another closure captures | Pauses | The SDK finds captured variables by the words of the source |
 | Its item, in one of n concurrent attempts | Still quadratic. In Python the old constant applies if each turn changes a captured variable, or the items have slots. TypeScript has no filter | Neither language reports a write to an object |
 | The input that holds the n lines of its loop, in Python | 0.56, 1.9 and 7.6 s of CPU time for each replay, for n = 250, 500 and 1,000 | Each step hashes all that it captures |
 | Any variable, in TypeScript | [Twice the worker's CPU time](closures-and-replay.md#cost) for a one-step workflow | An inspection is three calls: for the function's handle, for its scopes, and to bring them back. Nothing was tried |
 
-**Test.** `test_known_issue_loop_that_captures_its_list_takes_linear_time` in `clients/python/tests/workflows/test_closures.py`.
+**Tests.** `known_issue_subscriber_that_draws_for_each_span_pauses_no_replay` in quirelog `workflows/closures.rs`, and `test_known_issue_loop_that_captures_its_list_takes_linear_time` in `clients/python/tests/workflows/test_closures.py`.

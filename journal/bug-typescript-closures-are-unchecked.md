@@ -11,12 +11,15 @@ one value in the transaction before a sleep, and another in the one after it. Ru
 
 | Language | State that nothing checks in production |
 | --- | --- |
-| Rust | What a closure changes through interior mutability. A captured `Instant`, order of a `HashMap`, or value from a generator in user space or from `getrandom` 0.2, which makes the system call itself, or any in a program that links glibc statically. Runs of journal version 1 read the real clock |
-| Python | A lock, a semaphore, a logger or a thread's local storage that the workflow uses as data. What a thread changes exactly during a turn of another branch, or after its attempt has timed out |
-| TypeScript | The fields of an `EventEmitter`, a promise's value, properties that are not enumerable, and the inside of an addon's object. An object that the workflow assigns to a variable while an attempt that captures it is running |
+| Rust | What a closure changes through interior mutability. A captured `Instant`, order of a `HashMap`, or value from a generator in user space or from `getrandom` 0.2, which makes the system call itself, or any in a program that links glibc statically. Any, and the system clock, in a shared library that is loaded with `dlopen` and not linked with `-Bsymbolic`. Runs of journal version 1 read the real clock |
+| Python | A lock, a semaphore, a logger or a thread's local storage that the workflow uses as data. An attribute of a function or of a local class. What a thread changes exactly during a turn of another branch, or after its attempt has timed out |
+| TypeScript | The fields of an `EventEmitter`, a promise's value, properties that are not enumerable, are accessors or have a symbol as their key, a field of a function or of a plain array, and the inside of a `Blob`, a `Hash` or an addon's object. An object that the workflow assigns to a variable while an attempt that captures it is running |
 | TypeScript | `this` in an arrow function that the step's function only captures, or whose class also has an instance outside the run |
+| Python, TypeScript | Which global function, class or service the code has chosen. A hash of its name would pause every workflow that has passed the step when it is renamed |
 | Python, TypeScript | A value that is formatted into the SQL text of a list of statements. Only its parameters are hashed, since a migration may force the text to change |
 
-[A design can remove these](closures-and-replay.md#can-a-design-remove-the-rest), but none that keeps the released API. So they stay a bug.
+[A design can remove most of these](closures-and-replay.md#an-independent-review-of-that-argument), also one that keeps the released API. So they stay a bug.
 
-**Tests.** The two `known_issue_*` tests in quirelog `workflows/closures.rs`, `known_issue_hidden_change` in `clients/typescript/test/worker/closures.test.ts`, and `test_known_issue_attempt_that_changes_a_lock_pauses` in `clients/python/tests/workflows/test_closures.py`.
+A second model tester tried 40 mistakes in Python and TypeScript, of which 22 went unnoticed. The attributes of a collection's subclass, `Headers` and `FormData` are now read, which leaves 15. The table has them.
+
+**Tests.** The three `known_issue_*` tests in quirelog `workflows/closures.rs`, `known_issue_hidden_change` in `clients/typescript/test/worker/closures.test.ts`, and `test_known_issue_attempt_that_changes_a_lock_pauses` and `test_known_issue_choice_of_another_global_function_pauses_a_replay` in `clients/python/tests/workflows/test_closures.py`.

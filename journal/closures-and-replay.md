@@ -55,13 +55,27 @@ Modules' variables, and those around the workflow's function, are left out.
 ## 2, 4 and 5 in Rust
 
 **Draws from the operating system** (`system_random.rs`). The SDK defines `getrandom`, which `Uuid::new_v4` and `OsRng` call. What workflow code has drawn is hashed into each later step with a closure, so a replay pauses.
-The hash's upper half is the count of draws, and hashes with different counts are not compared. So a logger that seeds its thread's generator pauses a workflow only if that happens at the same point in the first execution and
-in the replay, and a resume on a seeded thread continues. To pause at the draw would stop one workflow for each new thread of such a program. The price is that `rand::rng()` is noticed only by the same chance.
+A generator that draws only its seed must not pause, so the loader repeats a replay that conflicts, up to eight times (`SeedingRepeats`). The generator is then seeded and draws nothing, whereas a UUID is drawn again.
+The price is that `rand::rng()` is not noticed, and that a workflow with a UUID is replayed nine times up to that step before it pauses.
+
+At first the hash's upper half was the count of draws, and hashes with different counts were not compared. An independent model tester ran that on a real cluster, with one workflow between a start and a kill of its serving process:
+
+| Workflow code, 4 runs each | With counts | With repeats |
+| --- | --- | --- |
+| A span, whose id a tracing layer takes from `rand::rng()` | 4 paused | 4 completed |
+| An `AHashMap` | 4 paused | 4 completed |
+| A captured UUID beside that span, replayed in the same process | 4 completed with two different ids | 4 paused |
+| A captured UUID of version 4 or 7 | Paused | Paused |
+| A `HashMap`, a `reqwest::Client`, or a key that a `run` step generates | Completed | Completed |
+| A span, whose id a tracing layer takes from `Uuid::new_v4` | 4 paused | 4 paused: [a known issue](bug-closure-checks-pause-correct-code.md#open) |
+
+Equal counts are no rare chance: in a quiet process the same workflow is the first before and after a restart.
 
 **Steps with arguments** (`step_arguments.rs`). Their function is a `fn` pointer, so a capture does not compile. It gets a copy that is decoded from JSON, and that JSON's hash is the step's. Unlike a message's, it covers the order of arrays.
 
 **The test engine's check** (`replay_check.rs`). It replays the activations into a copy of the run, and compares the commands. Before a transaction it runs the copy's closure in a savepoint, and compares the statements with their parameters.
 A closure may draw its own values, so the comparison counts only if the copy's statements repeat: in a second call, or in a second copy. The first covers a captured random value, and the second a captured counter. The clock stands still meanwhile.
+The statements are compared in sorted order. In their own order, a correct closure that iterated over a `HashMap` failed 14 of 20 runs.
 Making eviction the default was simpler, but only shows such a mistake to a test that asserts the right rows. It is enough for workers, whose hashes then pause.
 At first the check compared `suspend` and `drop` commands too, and two of the seeded tests of random programs failed: those commands depend on extra polls.
 
@@ -97,6 +111,8 @@ With workers that 2,000 a second saturated, the serving process took 1 to 11% mo
 
 ## Can a design remove the rest?
 
+This is the author's argument for a stated assumption, which [the review below](#an-independent-review-of-that-argument) rejects.
+
 **Yes, but none that keeps native closures as steps.** With those, the engine cannot tell a program that passes an unrecorded value to two `run` closures from one that passes none:
 
 - It cannot see the draw. `rand::rng()` is arithmetic on thread-local memory, and `rdtsc`, `rdrand` and an address need no call at all.
@@ -116,3 +132,32 @@ The first is built, as a choice for each step. Making it the only form is a deci
 
 **Globals remain under the first design,** because a function without captures can still read a static. State that steps share through the process is [its own assumption](../docs/guarantees.md#workflow-code-shares-no-state-with-its-process), whose argument needs only that
 a `run` function may use such state for its own purposes. A sandbox does not remove that either, unless external calls lose their connection pools.
+
+## An independent review of that argument
+
+A model that wrote neither the code nor the argument reviewed it. Its constraints were that steps stay closures, that sequential workflows need no change, and that each SDK is native code.
+
+**Verdict: the argument does not hold, and the assumption is removed from the guarantees.** It shows that this engine cannot tell the programs apart, not that none can. Designs within the constraints remove its own example, and the cases of all its tests.
+
+| Claim | Counterexample | Its cost |
+| --- | --- | --- |
+| The draw passes through no call that the engine can see | A thread's generator is seeded through `getrandom`. Poll each execution's workflow code on a new thread, and its closures on others: the future is `Send`. Every execution that uses such a generator then draws, and a program that draws nothing does not. So the first can pause, or get a seed from the journal. `Instant` passes through `clock_gettime`, which the SDK already defines | A thread for each workflow in memory, and a switch for each activation. With a pause, tracers pause too. With a seed, another log level shifts the sequence |
+| A finished call cannot be run again | That holds for `run`, but the assumption covered `transact` too, and both of its tests were transactions. The journal can keep what a transaction read, and a replay can call the closure on that. It repeats the change of a `Mutex`, and shows other parameters | The journal's size. The SQL of a recorded step could not change |
+| A change through a `Mutex` cannot be handled | A replay after each closure makes the result independent of crashes, which is all that the assumption was about. The test engine's comparison with a copy would also report most such changes in production | n²/2 replayed entries |
+| Python and TypeScript do not inspect some objects | The argument does not mention them. Those SDKs can reach each such object, so they can read it or refuse it, as they do with an iterator | More correct programs pause |
+
+The first row was tried, with `getrandom` defined as in the SDK and 1,000 executions on new threads. The others were not built.
+
+| Code | Executions with a visible draw | Distinct values under one recorded seed |
+| --- | --- | --- |
+| No draw | 0 | 1 |
+| `rand::random` | 1,000 | 1 |
+| The order of a `HashMap` of 20 keys | 1,000 | 1 |
+| `ahash::RandomState`, whose state is a static | 1 | 1,000 |
+
+These costs are good reasons not to build those designs, but a cost makes a known issue and not an assumption. Two cases remain that no row removes:
+
+- **An object that is marked as a service.** The application has declared it to be state of the process, and the argument of [that assumption](../docs/guarantees.md#workflow-code-shares-no-state-with-its-process) applies unchanged: a cached token and a receipt
+  look the same in it. That assumption now names it.
+- **A value from a generator in a static, from `rdrand` or from an address, which only `run` closures use.** The review found no design for it, and no proof that there is none: an arena for each run would make addresses repeat, and a debugger's
+  facilities can trap an instruction or a page. It stays in the known issue.

@@ -140,8 +140,7 @@ class ObjectGraph {
     if (elements !== undefined) {
       const members = Array.from(elements, (element): Binding => ["", element]);
       // The keys of an array are mostly its indexes, so only those of a subclass are read.
-      const hasFields =
-        types.isMap(value) || types.isSet(value) || (Array.isArray(value) && !Array.isArray(prototype));
+      const hasFields = types.isMap(value) || types.isSet(value) || (Array.isArray(value) && !Array.isArray(prototype));
       return hasFields ? [...members, ...listFields(value)] : members;
     }
     const tag = (value as { [Symbol.toStringTag]?: string })[Symbol.toStringTag];

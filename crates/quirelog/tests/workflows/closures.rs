@@ -332,6 +332,19 @@ async fn value_that_steps_pass_through_a_static_is_absent_in_another_process() -
     Ok(())
 }
 
+/// A known issue: see journal/bug-closure-checks-pause-correct-code.md.
+#[tokio::test]
+#[should_panic(expected = "the subscriber's draw has paused the workflow")]
+async fn known_issue_subscriber_that_draws_for_each_span_pauses_no_replay() {
+    let read_traced_value = || {
+        let _span_id = draw_uuid();
+        "constant".into()
+    };
+    let mut engine = run_as_in_production(create_posting_app(read_traced_value)).await.unwrap();
+    let status = engine.get_workflow(SESSION, ID).await.unwrap().status;
+    assert_eq!(status, Status::Completed, "the subscriber's draw has paused the workflow");
+}
+
 /// A known issue: see journal/bug-typescript-closures-are-unchecked.md.
 #[tokio::test]
 #[should_panic(expected = "the transactions got different values")]
