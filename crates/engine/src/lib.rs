@@ -17,6 +17,7 @@ pub mod journal;
 mod migration_trial;
 mod rollback_detection;
 pub mod session;
+mod skip_backoff;
 pub mod sql;
 pub mod task;
 
@@ -24,3 +25,4 @@ pub use backup::{NeighborTimes, PastPoint};
 pub use engine::{BoundSession, Engine, EngineConfig, Limits, SessionWaker};
 pub use forced_recovery::RecoveryBucket;
 pub use rollback_detection::{claim_bucket, complete_startup_verification};
+pub use skip_backoff::SkipBackoff;

@@ -88,6 +88,9 @@ pub enum ServerMessage<'a> {
         /// Only in the first message of a run.
         #[serde(skip_serializing_if = "Option::is_none")]
         run: Option<RunInput>,
+        /// Only with `run`. The worker then delivers the value of a transaction function without an `Activate`.
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        is_short: bool,
         activations: &'a [Activation],
         /// Whether the worker runs the function of the oldest `transact` step after it has answered.
         is_live: bool,

@@ -5,7 +5,7 @@ import type { AttemptTable } from "./attempt.js";
 import { type Activation, type Command, formatStep, type Outcome, type RunMessage, type StepId } from "./protocol.js";
 import { type RunFunction, WorkflowRun } from "./run.js";
 import type { Step } from "./step.js";
-import { TransactionExecution } from "./transaction.js";
+import { type SendRequest, TransactionExecution } from "./transaction.js";
 import { waitForImmediate, waitForMicrotasks } from "./turns.js";
 
 /** The stream's limit, less its own fields. */
@@ -31,6 +31,7 @@ export class Assignment {
     private readonly runId: number,
     runFunction: RunFunction,
     private readonly host: AssignmentHost,
+    private readonly isShort = false,
   ) {
     this.#run = new WorkflowRun(runFunction, (reason) => this.#sendPause(reason));
   }
@@ -38,7 +39,7 @@ export class Assignment {
   handleMessage(message: RunMessage): void {
     switch (message.type) {
       case "activate":
-        void this.#answerActivations(message);
+        void this.#answerActivations(message.activations, message.is_live);
         break;
       case "statement_results":
         this.#findTransaction(message.step)?.handleResults(message);
@@ -64,7 +65,8 @@ export class Assignment {
     this.host.removeAssignment(this.runId, pauseReason);
   }
 
-  async #answerActivations({ activations, is_live }: RunMessage & { type: "activate" }): Promise<void> {
+  /** `sendCommit` is called before the answers are sent, so that one write carries both. */
+  async #answerActivations(activations: Activation[], isLive: boolean, sendCommit?: () => void): Promise<void> {
     const run = this.#run;
     let answers = "";
     let exit: Command | undefined;
@@ -90,10 +92,11 @@ export class Assignment {
       }
       answers += answers === "" ? answer : `,${answer}`;
     }
+    sendCommit?.();
     this.#sendAnswers(answers);
     if (run.isEnded) {
       this.evict(false, exit?.type === "pause" ? exit.reason : undefined);
-    } else if (is_live) {
+    } else if (isLive) {
       const step = run.findOldestTransaction();
       if (step !== undefined && step.execution === undefined) {
         this.#startTransaction(step);
@@ -129,13 +132,17 @@ export class Assignment {
     }
   }
 
-  readonly #sendRequest = (type: string, step: Step, fields: string, statements?: EncodedStatement[]): void => {
+  readonly #sendRequest: SendRequest = (type, step, fields, statements, output) => {
     const body = `{"type":"${type}","run_id":${this.runId},"step":${JSON.stringify(step.id)}${fields}}`;
     const excess = describeMessageExcess(body, statements);
-    if (excess === undefined) {
-      this.host.sendMessage(body, statements);
-    } else {
+    if (excess !== undefined) {
       this.#run.pause(`${formatStep(step.id)} needs ${excess}`);
+    } else if (this.isShort && output !== undefined) {
+      const job = { type: "deliver", step: step.id, outcome: { Ok: output } } as const;
+      const activation = { job, is_replay: false, time_ms: this.#run.timeMs };
+      void this.#answerActivations([activation], false, () => this.host.sendMessage(body, statements));
+    } else {
+      this.host.sendMessage(body, statements);
     }
   };
 

@@ -88,7 +88,7 @@ export interface StatementResults {
 }
 
 export type RunMessage = { run_id: number } & (
-  | { type: "activate"; run?: RunInput; activations: Activation[]; is_live: boolean }
+  | { type: "activate"; run?: RunInput; is_short?: boolean; activations: Activation[]; is_live: boolean }
   | ({ type: "statement_results" } & StatementResults)
   | { type: "start_attempt"; step: StepId; number: number; idempotency_key: string }
   | { type: "evict"; keeps_attempts: boolean }

@@ -9,8 +9,17 @@ import { formatStep, MAX_VALUE_BYTES, type StatementResults } from "./protocol.j
 import { StepScope, scopes } from "./scope.js";
 import type { Execution, FunctionBody, Step } from "./step.js";
 
-/** Sends the message `type` for `step`. `fields` is JSON text, with a comma before each field. */
-export type SendRequest = (type: string, step: Step, fields: string, statements?: EncodedStatement[]) => void;
+/**
+ * Sends the message `type` for `step`. `fields` is JSON text, with a comma before each field. `output` is given with the commit of a
+ * function's result.
+ */
+export type SendRequest = (
+  type: string,
+  step: Step,
+  fields: string,
+  statements?: EncodedStatement[],
+  output?: string,
+) => void;
 
 /** What the function of a step gets, so that it sees nothing of its execution. */
 class StepTransaction extends StatementRunner {
@@ -132,7 +141,7 @@ export class TransactionExecution implements Execution {
     if (excess !== undefined) {
       throw new TerminalError(excess);
     }
-    this.#send("commit_transaction", `,"output":${JSON.stringify(json)}`, deferredStatements);
+    this.#send("commit_transaction", `,"output":${JSON.stringify(json)}`, deferredStatements, json);
   }
 
   #fail(error: unknown): void {
@@ -148,9 +157,9 @@ export class TransactionExecution implements Execution {
     }
   }
 
-  #send(type: string, fields: string, statements?: EncodedStatement[]): void {
+  #send(type: string, fields: string, statements?: EncodedStatement[], output?: string): void {
     if (this.#scope.run !== undefined) {
-      this.sendRequest(type, this.step, fields, statements);
+      this.sendRequest(type, this.step, fields, statements, output);
     }
   }
 }

@@ -93,18 +93,18 @@ export class WorkerStream implements WorkerHandler, AssignmentHost {
         break;
       default:
         if (message.type === "activate" && message.run !== undefined) {
-          this.#addAssignment(message.run_id, message.run);
+          this.#addAssignment(message.run_id, message.run, message.is_short === true);
         }
         this.#assignments.get(message.run_id)?.assignment.handleMessage(message);
     }
   }
 
-  #addAssignment(runId: number, input: RunInput): void {
+  #addAssignment(runId: number, input: RunInput, isShort: boolean): void {
     const definition = this.resources.definitions.get(input.workflow_name);
     if (definition === undefined) {
       throw new Error(`the server assigned the workflow "${input.workflow_name}", which this worker does not have`);
     }
-    const assignment = new Assignment(runId, (run) => callWorkflow(definition, input, run, this.codec), this);
+    const assignment = new Assignment(runId, (run) => callWorkflow(definition, input, run, this.codec), this, isShort);
     this.#assignments.set(runId, { assignment, sessionId: input.session_id, workflowId: input.workflow_id });
   }
 }

@@ -17,7 +17,7 @@ use crate::tables::lifecycle::{self, WorkflowRow};
 use crate::tables::progress;
 use crate::version_1::JournalOrder;
 use crate::work::SentCall;
-use crate::workers::{Placement, RunRequest};
+use crate::workers::{Placement, RunMode, RunRequest};
 
 pub struct DryRun {
     /// `None` if the code waits for a step after the last replayed entry.
@@ -68,10 +68,10 @@ async fn replay_in_one_build(
     let size_bytes = source.input.len() + journal_bytes;
     let run = if needs_worker(runtime, &source) && runtime.is_worker_workflow(session.id(), &source.name) {
         let request =
-            RunRequest { session, key: row.key, workflow_id: &source.id, name: &source.name, excluded_builds };
+            RunRequest { session, workflow_id: &source.id, name: &source.name, excluded_builds };
         match runtime.workers.place_run(request).await {
             Placement::Assigned(assignment) => {
-                Some(create_worker_run(runtime, session, row.key, &mut source, assignment, true))
+                Some(create_worker_run(runtime, session, &mut source, assignment, RunMode::Dry))
             }
             Placement::NoWorker => return Err(Error::unavailable(describe_missing_worker(&source.name))),
             Placement::Blamed(reason) => {

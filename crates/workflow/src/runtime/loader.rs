@@ -18,7 +18,7 @@ use crate::tables::journal::{self, Journal, JournalVersion, StoredEntry};
 use crate::tables::lifecycle::{self, Cancellation, Source};
 use crate::tables::{self, ordering, progress};
 use crate::version_1::JournalOrder;
-use crate::workers::{Assignment, Placement, RunRequest};
+use crate::workers::{Assignment, Placement, RunMode, RunRequest};
 use crate::{Wait, WaitKind, WorkerInstance};
 
 const PAGE_ENTRY_COUNT: u32 = 256;
@@ -76,10 +76,10 @@ pub async fn load_workflow(
         let mut run = None;
         if needs_worker(runtime, &stored.source) {
             let (workflow_id, name) = (&stored.source.id, &stored.source.name);
-            let request = RunRequest { session, key, workflow_id, name, excluded_builds };
+            let request = RunRequest { session, workflow_id, name, excluded_builds };
             match awaited_placement.take().or_else(|| runtime.workers.try_place_run(request)) {
                 Some(Placement::Assigned(assignment)) => {
-                    run = Some(create_worker_run(runtime, session, key, &mut stored.source, assignment, false))
+                    run = Some(create_worker_run(runtime, session, &mut stored.source, assignment, RunMode::Ordinary))
                 }
                 Some(Placement::NoWorker) if runtime.is_expecting_worker() => {
                     Box::pin(runtime.workers.wait_for_worker()).await;
@@ -238,13 +238,12 @@ pub fn needs_worker(runtime: &Runtime, source: &Source) -> bool {
 pub fn create_worker_run(
     runtime: &Arc<Runtime>,
     session: &Arc<Session>,
-    key: i64,
     source: &mut Source,
     assignment: Assignment,
-    is_dry_run: bool,
+    mode: RunMode,
 ) -> Box<dyn Run> {
     let input = take_run_input(session, source);
-    let instance = WorkerInstance::new(runtime, session, key, assignment, input, source.started_at_ms, is_dry_run);
+    let instance = WorkerInstance::new(runtime, session, assignment, input, source.started_at_ms, mode);
     Box::new(SdkRun::new(Box::new(instance), source.started_at_ms))
 }
 

@@ -19,6 +19,7 @@ mod recorder;
 mod resumption;
 mod retry;
 mod short_run;
+mod worker_transaction;
 mod worker_waits;
 mod writer;
 

@@ -30,13 +30,17 @@ static RUN_GAUGE: LazyLock<metrics::Gauge> = LazyLock::new(|| metrics::gauge!("q
 pub struct WorkerInstance {
     runtime: Arc<Runtime>,
     session: Arc<Session>,
-    key: i64,
+    workflow_id: String,
     workflow_name: String,
     assignment: Assignment,
     /// Until the first message.
     input: Option<RunInput>,
     created_at: Instant,
-    is_dry_run: bool,
+    mode: RunMode,
+    /// Whether the worker answers the next activation without being sent it.
+    has_predicted_answer: bool,
+    /// The size of a function's last request, which a short run keeps until its commit.
+    kept_request_bytes: usize,
     /// Whether the worker runs the transaction functions.
     is_live: bool,
     /// Whether the worker has answered with a command that ends the run.
@@ -53,6 +57,15 @@ pub struct WorkerInstance {
     prefetched_bytes: usize,
     checker: CommandChecker,
     running_attempts: FxHashSet<StepId>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RunMode {
+    Ordinary,
+    /// Only a replay, which runs no function.
+    Dry,
+    /// Before the workflow's start has committed.
+    Short,
 }
 
 /// Why an exchange with the worker has no result.
@@ -73,22 +86,23 @@ impl WorkerInstance {
     pub(crate) fn new(
         runtime: &Arc<Runtime>,
         session: &Arc<Session>,
-        key: i64,
         assignment: Assignment,
         input: RunInput,
         started_at_ms: u64,
-        is_dry_run: bool,
+        mode: RunMode,
     ) -> Self {
         RUN_GAUGE.increment(1);
         Self {
             runtime: runtime.clone(),
             session: session.clone(),
-            key,
+            workflow_id: input.workflow_id.clone(),
             workflow_name: input.workflow_name.clone(),
             assignment,
             input: Some(input),
             created_at: Instant::now(),
-            is_dry_run,
+            mode,
+            has_predicted_answer: false,
+            kept_request_bytes: 0,
             is_live: false,
             is_ended: false,
             has_failed: false,
@@ -166,6 +180,12 @@ impl WorkerInstance {
         self.reserve_memory(message.size_bytes).map(|()| message)
     }
 
+    /// Call it once a short run's function has returned, with the size of its last request. The worker then delivers the
+    /// function's value by itself, so that must be the next activation.
+    pub(crate) fn expect_predicted_answer(&mut self, request_bytes: usize) {
+        (self.has_predicted_answer, self.kept_request_bytes) = (true, request_bytes);
+    }
+
     async fn run_activation(&mut self, activation: Activation) -> Result<Vec<Command>, Failure> {
         if let Job::StartAttempt { step, number, idempotency_key } = activation.job {
             self.running_attempts.insert(step.clone());
@@ -176,7 +196,7 @@ impl WorkerInstance {
             Some((job, commands)) if job == activation.job => commands,
             Some(_) => return Err(Failure::Defect("replay mismatch in the stages of a step".into())),
             None => {
-                self.is_live = !self.is_dry_run;
+                self.is_live = self.mode != RunMode::Dry;
                 self.exchange_activations(std::slice::from_ref(&activation)).await?.remove(0)
             }
         };
@@ -199,7 +219,10 @@ impl WorkerInstance {
     /// Returns one answer for each of `activations`.
     async fn exchange_activations(&mut self, activations: &[Activation]) -> Result<Vec<Vec<Command>>, Failure> {
         let (run, is_live, start_time) = (self.input.take(), self.is_live, Instant::now());
-        self.send_message(|run_id| ServerMessage::Activate { run_id, run, activations, is_live });
+        if !std::mem::take(&mut self.has_predicted_answer) {
+            let is_short = self.mode == RunMode::Short && run.is_some();
+            self.send_message(|run_id| ServerMessage::Activate { run_id, run, is_short, activations, is_live });
+        }
         let mut answers = Vec::new();
         loop {
             let message =
@@ -226,10 +249,8 @@ impl WorkerInstance {
 
     /// `request_bytes` is the size of the transaction request that the executor serves.
     fn reserve_memory(&mut self, request_bytes: usize) -> Result<(), Failure> {
-        let interruption = self
-            .assignment
-            .mailbox
-            .set_retained_bytes(self.checker.get_size_bytes() + self.prefetched_bytes + request_bytes);
+        let size_bytes = self.checker.get_size_bytes() + self.prefetched_bytes + self.kept_request_bytes;
+        let interruption = self.assignment.mailbox.set_retained_bytes(size_bytes + request_bytes);
         interruption.map_or(Ok(()), |interruption| Err(self.handle_interruption(interruption, None)))
     }
 
@@ -309,7 +330,7 @@ impl WorkerInstance {
             };
             self.runtime.workers.suspects.record_loss(
                 self.session.id(),
-                self.key,
+                &self.workflow_id,
                 self.assignment.probation.take(),
                 loss,
             );
@@ -321,7 +342,7 @@ impl WorkerInstance {
             probation.milestones.remove(&get_milestone()) && probation.milestones.is_empty()
         };
         if self.assignment.probation.take_if(is_passed).is_some() {
-            self.runtime.workers.suspects.clear_workflow(self.session.id(), self.key);
+            self.runtime.workers.suspects.clear_workflow(self.session.id(), &self.workflow_id);
         }
     }
 }
@@ -371,7 +392,7 @@ impl Drop for WorkerInstance {
                 .send_message(&ServerMessage::Evict { run_id: self.assignment.run_id, keeps_attempts });
         }
         if self.assignment.probation.is_some() && !self.has_failed && !self.is_replaced {
-            self.runtime.workers.suspects.clear_workflow(self.session.id(), self.key);
+            self.runtime.workers.suspects.clear_workflow(self.session.id(), &self.workflow_id);
         }
     }
 }

@@ -30,7 +30,6 @@ pub struct WorkerPool {
 #[derive(Clone, Copy)]
 pub struct RunRequest<'a> {
     pub session: &'a Session,
-    pub key: i64,
     pub workflow_id: &'a str,
     pub name: &'a str,
     /// The builds whose code has paused the workflow.
@@ -112,7 +111,7 @@ impl WorkerPool {
 
     /// Returns `None` if `place_run` would wait.
     pub(crate) fn try_place_run(&self, request: RunRequest<'_>) -> Option<Placement> {
-        if self.suspects.contains(request.session.id(), request.key) {
+        if self.suspects.contains(request.session.id(), request.workflow_id) {
             return None;
         }
         let candidates = self.list_candidates(request);
@@ -124,7 +123,7 @@ impl WorkerPool {
 
     /// Waits while all workers with the code are full, and for the turn of a workflow that is suspected of ending them.
     pub(crate) async fn place_run(&self, request: RunRequest<'_>) -> Placement {
-        let mut turn = match self.suspects.admit_workflow(request.session.id(), request.key).await {
+        let mut turn = match self.suspects.admit_workflow(request.session.id(), request.workflow_id).await {
             Admission::Unsuspected => None,
             Admission::Suspected(turn) => Some(turn),
             Admission::Blamed(reason) => return Placement::Blamed(reason),

@@ -3,7 +3,7 @@
 //! Every run that had work in progress at a worker's loss is a suspect until it completes that work. After a second loss a
 //! suspect waits for a turn, of which only a few run at once, and after a third its turn has its worker's isolation lock. A
 //! turn lasts long enough to repeat the last loss. A loss after its end is no evidence, since other suspects run by then.
-//! The records are a cache: a session's next owner starts again.
+//! A record has the workflow's id, since a short run has no row yet. The records are a cache: a session's next owner starts again.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,7 +32,7 @@ const INITIAL_TURN_TIMEOUT: Duration = Duration::from_secs(5);
 const RECORD_RETENTION: Duration = Duration::from_secs(86_400);
 
 pub struct Suspects {
-    records: Mutex<FxHashMap<(SessionId, i64), Record>>,
+    records: Mutex<FxHashMap<(SessionId, String), Record>>,
     limited_permits: Arc<Semaphore>,
 }
 
@@ -103,18 +103,18 @@ impl Default for Suspects {
 }
 
 impl Suspects {
-    pub fn contains(&self, session: &SessionId, key: i64) -> bool {
+    pub fn contains(&self, session: &SessionId, workflow_id: &str) -> bool {
         let records = self.records.lock();
-        !records.is_empty() && records.contains_key(&(session.clone(), key))
+        !records.is_empty() && records.contains_key(&(session.clone(), workflow_id.to_owned()))
     }
 
     /// A blame is returned once, so that a resumed workflow starts without a record.
-    pub async fn admit_workflow(&self, session: &SessionId, key: i64) -> Admission {
-        let Some(record) = self.records.lock().get(&(session.clone(), key)).cloned() else {
+    pub async fn admit_workflow(&self, session: &SessionId, workflow_id: &str) -> Admission {
+        let Some(record) = self.records.lock().get(&(session.clone(), workflow_id.to_owned())).cloned() else {
             return Admission::Unsuspected;
         };
         if record.evident_loss_count >= BLAMED_LOSS_COUNT {
-            self.clear_workflow(session, key);
+            self.clear_workflow(session, workflow_id);
             let Loss { worker_id, description, .. } = record.last_loss;
             return Admission::Blamed(format!(
                 "its worker has ended or stopped answering {} times in a row, the last times with no other suspect; the \
@@ -129,9 +129,9 @@ impl Suspects {
         Admission::Suspected(Turn { record, permit })
     }
 
-    pub fn record_loss(&self, session: &SessionId, key: i64, probation: Option<Probation>, mut loss: Loss) {
+    pub fn record_loss(&self, session: &SessionId, workflow_id: &str, probation: Option<Probation>, mut loss: Loss) {
         let (mut records, now) = (self.records.lock(), Instant::now());
-        let id = (session.clone(), key);
+        let id = (session.clone(), workflow_id.to_owned());
         let (mut loss_count, mut evident_loss_count) = (1, 1);
         if let Some((probation, record)) = probation.zip(records.get(&id)) {
             let is_evident = probation.turn_end.is_none_or(|end| now < end);
@@ -142,8 +142,8 @@ impl Suspects {
         records.insert(id, Record { loss_count, evident_loss_count, last_loss: loss, recorded_at: now });
     }
 
-    pub fn clear_workflow(&self, session: &SessionId, key: i64) {
-        self.records.lock().remove(&(session.clone(), key));
+    pub fn clear_workflow(&self, session: &SessionId, workflow_id: &str) {
+        self.records.lock().remove(&(session.clone(), workflow_id.to_owned()));
     }
 
     pub fn remove_expired(&self) {
@@ -185,7 +185,7 @@ mod tests {
     async fn count_losses_until_blame(late_index: Option<u32>) -> u32 {
         let (suspects, session) = (Suspects::default(), SessionId::new("a").unwrap());
         for index in 0..100 {
-            let probation = match suspects.admit_workflow(&session, 1).await {
+            let probation = match suspects.admit_workflow(&session, "1").await {
                 Admission::Unsuspected => None,
                 Admission::Suspected(turn) => Some(turn.start_probation(None)),
                 Admission::Blamed(_) => return index,
@@ -194,7 +194,7 @@ mod tests {
             tokio::time::sleep(run_age).await;
             let (worker_id, description, milestones) = Default::default();
             let loss = Loss { worker_id, description, milestones, run_age, is_timeout: false };
-            suspects.record_loss(&session, 1, probation, loss);
+            suspects.record_loss(&session, "1", probation, loss);
         }
         panic!("the workflow was not blamed after 100 losses")
     }

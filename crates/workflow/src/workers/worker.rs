@@ -7,6 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quirelog_admission::{Permit, PoolExhausted};
 use quirelog_api::worker::WorkerInfo;
+use quirelog_engine::SkipBackoff;
 use quirelog_workflow_protocol::worker::{LockId, RunId, ServerMessage};
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -24,6 +25,8 @@ pub struct Worker {
     /// One permit for each run that it can still take. It is closed once the worker drains or is lost.
     pub run_permits: Arc<Semaphore>,
     pub is_draining: AtomicBool,
+    /// In the order of `info.workflows`.
+    short_run_backoffs: Box<[SkipBackoff]>,
     sink: MessageSink,
     state: Mutex<State>,
 }
@@ -70,7 +73,9 @@ fn encode_message(message: &ServerMessage<'_>) -> Vec<u8> {
 impl Worker {
     pub fn new(info: WorkerInfo, permissions: WorkerPermissions, sink: MessageSink) -> Self {
         let run_permits = Arc::new(Semaphore::new(info.max_run_count as usize));
-        Self { info, permissions, run_permits, is_draining: AtomicBool::new(false), sink, state: Mutex::default() }
+        let short_run_backoffs = info.workflows.iter().map(|_| SkipBackoff::default()).collect();
+        let (is_draining, state) = Default::default();
+        Self { info, permissions, run_permits, is_draining, short_run_backoffs, sink, state }
     }
 
     pub fn describe_worker(&self) -> WorkerInfo {
@@ -82,12 +87,17 @@ impl Worker {
         !self.run_permits.is_closed()
     }
 
-    pub fn has_workflow(&self, name: &str) -> bool {
-        self.info.workflows.binary_search_by(|workflow| workflow.as_str().cmp(name)).is_ok()
+    fn find_workflow_index(&self, name: &str) -> Option<usize> {
+        self.info.workflows.binary_search_by(|workflow| workflow.as_str().cmp(name)).ok()
+    }
+
+    /// The worker must have the workflow `name`.
+    pub fn get_short_run_backoff(&self, name: &str) -> &SkipBackoff {
+        &self.short_run_backoffs[self.find_workflow_index(name).expect("a run is assigned only to a worker with its code")]
     }
 
     pub fn can_run(&self, session_id: &str, name: &str) -> bool {
-        self.is_accepting_runs() && session_id.starts_with(&self.info.prefix) && self.has_workflow(name)
+        self.is_accepting_runs() && session_id.starts_with(&self.info.prefix) && self.find_workflow_index(name).is_some()
     }
 
     pub fn send_message(&self, message: &ServerMessage<'_>) {

@@ -61,10 +61,10 @@ class Connection:
                 return
             definition = self._worker.definitions[fields.workflow_name]
             instance = WorkflowInstance(definition, fields.session_id, fields.workflow_id, fields.input)
-            run = self.runs[run_id] = Run(self, run_id, instance)
+            run = self.runs[run_id] = Run(self, run_id, instance, message.is_short)
         match message.type:
             case "activate":
-                run.activate(message)
+                run.activate(message.activations, message.is_live)
             case "statement_results":
                 run.handle_statement_results(message)
             case "start_attempt":

@@ -18,6 +18,7 @@ class ServerMessage(msgspec.Struct, gc=False):
     type: str
     run_id: int | None = None
     run: RunInput | None = None
+    is_short: bool = False
     activations: list[dict[str, Any]] = []
     is_live: bool = False
     step: Any = None

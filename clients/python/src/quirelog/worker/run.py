@@ -18,18 +18,19 @@ if TYPE_CHECKING:
 
 
 class Run:
-    def __init__(self, connection: "Connection", run_id: int, instance: WorkflowInstance) -> None:
+    def __init__(self, connection: "Connection", run_id: int, instance: WorkflowInstance, is_short: bool) -> None:
         self._connection = connection
         self._run_id = run_id
         self._instance = instance
+        self._is_short = is_short
         self._transaction: TransactionCall | None = None
         # The idempotency key and the listener of each attempt in progress, by its step.
         self._attempts: dict[Step, tuple[str, Callable[[AttemptEnd], None]]] = {}
         self._is_evicted = False
 
-    def activate(self, message: ServerMessage) -> None:
+    def activate(self, activations: list[dict[str, Any]], is_live: bool) -> None:
         instance = self._instance
-        self._send_answers(instance.activate(message.activations))
+        self._send_answers(instance.activate(activations))
         if instance.has_exited or self._is_evicted:
             self.evict()
             return
@@ -39,7 +40,7 @@ class Run:
         if self._transaction and not instance.is_in_progress(self._transaction.step):
             self._transaction.abandon()
             self._transaction = None
-        if message.is_live and self._transaction is None and (next_step := instance.find_oldest_transact_step()):
+        if is_live and self._transaction is None and (next_step := instance.find_oldest_transact_step()):
             self._transaction = TransactionCall(self, next_step, self._connection.threads)
 
     def handle_statement_results(self, message: ServerMessage) -> None:
@@ -63,6 +64,12 @@ class Run:
             self._connection.send_message(message, statements)
         except ValueError as error:
             self.pause(f"{step}: its statements or its result cannot be sent: {error}")
+
+    def commit_transaction(self, step: Step, output: str, statements: list[EncodedStatement]) -> None:
+        self.send_step_message(step, {"type": "commit_transaction", "output": output}, statements)
+        if self._is_short and not self._is_evicted:
+            job = {"type": "deliver", "step": step.id, "outcome": {"Ok": output}}
+            self.activate([{"job": job, "is_replay": False, "time_ms": self._instance.get_time_ms()}], is_live=False)
 
     def pause(self, reason: str) -> None:
         if not self._is_evicted:

@@ -32,6 +32,8 @@ class RunChannel(Protocol):
         self, step: Step, message: dict[str, Any], statements: list[EncodedStatement] | None = None
     ) -> None: ...
 
+    def commit_transaction(self, step: Step, output: str, statements: list[EncodedStatement]) -> None: ...
+
     def pause(self, reason: str) -> None: ...
 
 
@@ -129,8 +131,10 @@ class TransactionCall:
         except Defect as defect:
             self._run.pause(str(defect))
         else:
-            is_commit = message["type"] == "commit_transaction"
-            self._run.send_step_message(self.step, message, deferred_statements if is_commit else None)
+            if message["type"] == "commit_transaction":
+                self._run.commit_transaction(self.step, message["output"], deferred_statements)
+            else:
+                self._run.send_step_message(self.step, message)
 
     def _seal_transaction(self, db: Transaction | AsyncTransaction) -> list[EncodedStatement]:
         if self._receive_reply or db._request_lock.locked():

@@ -70,6 +70,10 @@ class WorkflowInstance:
         steps, self._steps.withdrawn_run_steps = self._steps.withdrawn_run_steps, []
         return steps
 
+    def get_time_ms(self) -> int:
+        """Returns the time of the last activation."""
+        return self._steps.loop.time_ms
+
     def get_pause_reason(self) -> str | None:
         exit_command = self._steps.loop.exit_command
         return exit_command and exit_command.get("reason")  # type: ignore[return-value]

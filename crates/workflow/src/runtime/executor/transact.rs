@@ -7,6 +7,7 @@ use super::{CONTINUE, Executor, Progress, STOP, build_entry};
 use crate::Run;
 use crate::entry::{Defect, MAX_VALUE_BYTES, Outcome};
 use crate::operations::{Exit, OperationId};
+use crate::runtime::worker_transaction::RESTART_COUNTER;
 use crate::work::Queue;
 
 /// Where a step's SQL comes from.
@@ -123,7 +124,7 @@ impl Executor<'_> {
     async fn repeat_after_replay(&mut self) -> Result<Progress> {
         self.reruns.record_replay(self.writer.count_entries());
         if let Some(instance) = self.run.as_worker_instance() {
-            metrics::counter!("quirelog_worker_transaction_restarts_total").increment(1);
+            RESTART_COUNTER.increment(1);
             instance.is_replaced = true;
         }
         Box::pin(self.stop_for_replay()).await

@@ -1,22 +1,16 @@
 //! Runs a `transact` step whose function is in a worker, as an interactive transaction.
 
-use quirelog_engine::error::{Error, Result};
-use quirelog_engine::session::{Ending, Execution, InteractiveTransaction, TransactionAccess, TransactionOptions};
-use quirelog_workflow_protocol::worker::{MessageType, ServerMessage, TransactionRequest};
+use quirelog_engine::error::Result;
+use quirelog_engine::session::{InteractiveTransaction, TransactionAccess, TransactionOptions};
 use tokio::time::Instant;
 
 use super::transact::StepSql;
 use super::{Executor, Progress};
-use crate::entry::{Defect, StepId};
+use crate::entry::Defect;
 use crate::operations::{Exit, OperationId};
+use crate::runtime::worker_transaction::serve_request;
 use crate::runtime::{RETRY_BACKOFF, wait_for_retry};
-use crate::workers::{Failure, WorkerInstance, check_error, check_value};
-
-impl From<Error> for Failure {
-    fn from(error: Error) -> Self {
-        Self::Infrastructure(error)
-    }
-}
+use crate::workers::{Failure, WorkerInstance};
 
 impl Executor<'_> {
     pub(super) async fn transact_in_worker(&mut self, id: OperationId) -> Result<Progress> {
@@ -34,41 +28,14 @@ impl Executor<'_> {
         let mut open_transaction = None;
         loop {
             let message = self.get_worker_instance().receive_transaction_message(&step, deadline).await?;
-            let TransactionRequest { step: requested_step, statements, deferred_count, output, error } =
-                message.decode()?;
-            // The code has dropped that step since.
-            if requested_step != step {
-                continue;
-            }
             let transaction = match &mut open_transaction {
                 Some(transaction) => transaction,
                 None => open_transaction.insert(self.begin_transaction().await),
             };
-            let (ending, outcome) = match (message.message_type, output, error) {
-                (MessageType::ExecuteStatements, None, None) if deferred_count <= statements.len() => {
-                    let mut backoff = RETRY_BACKOFF;
-                    let execution = loop {
-                        match transaction.execute(&statements, deferred_count).await {
-                            Ok(execution) => break execution,
-                            Err(error) => wait_for_retry(&mut backoff, self.session, &error).await,
-                        }
-                    };
-                    send_results(self.get_worker_instance(), &step, execution)?;
-                    continue;
-                }
-                (MessageType::CommitTransaction, None, None) => {
-                    (Ending::Commit { statements: &statements, deferred_count: 0 }, None)
-                }
-                (MessageType::CommitTransaction, Some(output), None) => {
-                    check_value(format_args!("the result of {step}"), &output).map_err(Failure::Defect)?;
-                    (Ending::Commit { statements: &statements, deferred_count: statements.len() }, Some(Ok(output)))
-                }
-                (MessageType::FailTransaction, None, Some(error)) => {
-                    check_error(format_args!("the result of {step}"), &error).map_err(Failure::Defect)?;
-                    (Ending::Rollback, Some(Err(error)))
-                }
-                _ => return Err(Failure::Defect(format!("the worker sent a request with invalid fields for {step}"))),
+            let Some(end) = serve_request(self.get_worker_instance(), transaction, &step, &message).await? else {
+                continue;
             };
+            let (ending, outcome) = (end.get_ending(), end.outcome.clone());
             return Ok(self.transact(id, StepSql::Interactive { transaction, ending, outcome }).await?);
         }
     }
@@ -89,13 +56,4 @@ impl Executor<'_> {
     fn get_worker_instance(&mut self) -> &mut WorkerInstance {
         self.run.as_worker_instance().expect("the run is in a worker")
     }
-}
-
-fn send_results(instance: &WorkerInstance, step: &StepId, execution: Execution) -> Result<()> {
-    let Execution { results, error, is_open } = execution;
-    let results =
-        serde_json::from_slice(&results).map_err(|error| Error::internal(format!("invalid results: {error}")))?;
-    let error = error.map(|error| error.to_problem(false));
-    instance.send_message(|run_id| ServerMessage::StatementResults { run_id, step, results, error, is_open });
-    Ok(())
 }
