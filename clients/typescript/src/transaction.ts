@@ -68,6 +68,7 @@ export class Transaction extends StatementRunner {
   /** Why no further request may be sent. It decides the run's end even if the function has caught it. */
   #failure: { error: unknown } | undefined;
   #commit: InteractiveReply["commit"];
+  #hasSentCommit = false;
 
   private constructor(
     private readonly transport: Transport,
@@ -189,6 +190,7 @@ export class Transaction extends StatementRunner {
     }
     // A generated key lets the commit be repeated if it also begins the transaction, or after an unknown outcome.
     const key = this.options.isReadOnly ? undefined : (this.options.key ?? generateKey());
+    this.#hasSentCommit = true;
     await this.#sendRequest(fields, { statements, key, cannotCommit: this.options.isReadOnly });
   }
 
@@ -212,10 +214,25 @@ export class Transaction extends StatementRunner {
     }
   }
 
-  /** Frees the lock and the memory sooner than their timeouts would. */
+  /** The error of a function may come from provisional results. So it throws unless those are durable. */
   async #rollBack(): Promise<void> {
-    if (this.#id !== undefined) {
-      await this.#runOperation(['"end":"rollback"'], { cannotCommit: true, isBestEffort: true }).catch(() => {});
+    if (this.#id === undefined) {
+      return;
+    }
+    const { isReadOnly, signal } = this.options;
+    const failure = this.#failure;
+    const needsConfirmation = !isReadOnly && !this.#hasSentCommit;
+    // After these, the confirmation would fail at once, or take another retry timeout.
+    const canConfirm = !signal?.aborted && !(failure?.error instanceof QuirelogError && failure.error.retryable);
+    if (needsConfirmation && canConfirm) {
+      this.#failure = undefined;
+      await this.#sendRequest(['"end":"rollback","is_provisional":true'], { cannotCommit: true });
+      return;
+    }
+    // It only frees the lock and the memory sooner than their timeouts would.
+    await this.#runOperation(['"end":"rollback"'], { cannotCommit: true, isBestEffort: true }).catch(() => {});
+    if (needsConfirmation) {
+      throw failure ? failure.error : signal?.reason;
     }
   }
 
@@ -223,7 +240,7 @@ export class Transaction extends StatementRunner {
     const { isReadOnly } = this.options;
     const isFirst = this.#id === undefined;
     const position = isFirst
-      ? `"conflict_count":${this.conflictCount}`
+      ? `"conflict_count":${this.conflictCount}${isReadOnly ? "" : ',"is_provisional":true'}`
       : `"transaction_id":${JSON.stringify(this.#id)},"request_index":${this.#requestIndex}`;
     return this.transport.runOperation(this.sessionId, {
       method: "POST",

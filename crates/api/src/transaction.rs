@@ -21,6 +21,11 @@ pub struct InteractiveRequest<'a> {
     /// `transaction_conflict`. Without it, the transaction takes the session's lock at once.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub conflict_count: Option<u32>,
+    /// At the begin, with `conflict_count`: while the transaction is open, replies do not wait until the state that it has read
+    /// is durable. The client must let nothing of them take effect before a reply has ended the transaction. With a rollback:
+    /// fail with `transaction_lost` unless that state is durable.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_provisional: bool,
     #[serde(borrow, default)]
     pub statements: Vec<Statement<'a>>,
     /// How many of the first `statements` are deferred. They have no result, and an error in one ends the transaction.

@@ -61,6 +61,8 @@ pub(crate) struct InteractiveFields {
     request_index: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     conflict_count: Option<u32>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_provisional: bool,
     deferred_count: usize,
     #[serde(skip_serializing_if = "Option::is_none")]
     end: Option<TransactionEnd>,
@@ -71,7 +73,8 @@ pub(crate) struct InteractiveFields {
 impl Session {
     /// Runs `function` in a serializable transaction, and commits that as one step if `function` returns `Ok`.
     ///
-    /// After a conflict or a failover `function` runs again, so it must have no effect outside the transaction.
+    /// After a conflict or a failover `function` runs again, so it must have no effect outside the transaction. It may read
+    /// steps that are not durable yet. Its value or its error is returned only once they are.
     ///
     /// ```no_run
     /// # use quirelog_client::{Error, Session, Statement};
@@ -151,9 +154,13 @@ impl Session {
             let run = RunGuard(Transaction(Arc::new(shared)));
             let result = function(run.0.clone()).await;
             let output = result.as_ref().ok().map(&encode_output).transpose()?;
+            let mut rollback_error = None;
             let commit_error = match output {
                 Some(output) => run.0.send_statements(Vec::new(), Some(output)).await.err(),
-                None => None,
+                None => {
+                    rollback_error = run.0.confirm_results().await.err();
+                    None
+                }
             };
             let (commit, failure) = {
                 let state = run.0.0.state.lock();
@@ -163,7 +170,8 @@ impl Session {
                 return Ok((result, commit));
             }
             let Some(failure) = failure.filter(allows_rerun) else {
-                return Err(result.err().or(commit_error.map(E::from)).expect("a commit without a reply has an error"));
+                let error = rollback_error.map(E::from).or(result.err()).or(commit_error.map(E::from));
+                return Err(error.expect("a commit without a reply has an error"));
             };
             if started_at.elapsed() >= self.get_client().get_retry_timeout() {
                 return Err(Error::Problem(failure).into());
@@ -259,6 +267,7 @@ impl Transaction {
         };
         let is_begin = fields.transaction_id.is_none();
         fields.conflict_count = is_begin.then_some(settings.conflict_count);
+        fields.is_provisional = is_begin && !settings.is_read_only;
         let call = async {
             let mut request = self.build_request()?;
             request.idempotency_key = settings.idempotency_key.clone().filter(|_| is_begin || is_commit);
@@ -279,6 +288,24 @@ impl Transaction {
         }
     }
 
+    /// Rolls back after an error of the function. Fails unless the state from which that error came is durable.
+    async fn confirm_results(&self) -> Result<(), Error> {
+        let fields = {
+            let mut state = self.0.state.lock();
+            if self.0.settings.is_read_only || state.transaction_id.is_none() {
+                return Ok(());
+            }
+            // The rollback would take another retry timeout to fail.
+            if let Some(failure) = state.failure.clone().filter(|failure| failure.retryable) {
+                return Err(Error::Problem(failure));
+            }
+            InteractiveFields { is_provisional: true, ..state.take_rollback() }
+        };
+        let rollback =
+            async { self.0.session.get_client().call_without_result(self.build_request()?.with_json(&fields)).await };
+        rollback.await.map_err(|error| self.0.state.lock().record_error(error, false))
+    }
+
     fn build_request(&self) -> Result<Request, Error> {
         let path = if self.0.settings.is_read_only { "/query/interactive" } else { "/transactions/interactive" };
         self.0.session.build_request(Method::POST, path)
@@ -286,6 +313,11 @@ impl Transaction {
 }
 
 impl State {
+    fn take_rollback(&mut self) -> InteractiveFields {
+        let (transaction_id, end) = (self.transaction_id.take(), Some(TransactionEnd::Rollback));
+        InteractiveFields { transaction_id, request_index: self.request_index, end, ..Default::default() }
+    }
+
     fn record_reply(&mut self, reply: InteractiveReply, is_commit: bool) -> Result<Vec<StatementResult>, Error> {
         (self.transaction_id, self.commit) = (reply.transaction_id, reply.commit);
         self.request_index += 1;
@@ -311,6 +343,10 @@ impl State {
         self.transaction_id.take_if(|_| is_final);
         self.failure = Some(match &error {
             Error::Problem(problem) => problem.clone(),
+            error if error.is_retryable() => {
+                let detail = format!("the transaction has ended: {error}");
+                Problem { retryable: true, ..create_problem("unavailable", detail, error.outcome()) }
+            }
             error => create_ended_problem(&error.to_string()),
         });
         error
@@ -324,16 +360,8 @@ impl Drop for RunGuard {
     fn drop(&mut self) {
         let mut state = self.0.0.state.lock();
         state.failure = Some(create_ended_problem("its function has returned"));
-        let (Some(id), Ok(runtime)) = (state.transaction_id.take(), tokio::runtime::Handle::try_current()) else {
-            return;
-        };
-        let end = Some(TransactionEnd::Rollback);
-        let fields = InteractiveFields {
-            transaction_id: Some(id),
-            request_index: state.request_index,
-            end,
-            ..Default::default()
-        };
+        let fields = state.take_rollback();
+        let (Some(_), Ok(runtime)) = (&fields.transaction_id, tokio::runtime::Handle::try_current()) else { return };
         let (client, request) = (self.0.0.session.get_client().clone(), self.0.build_request());
         // If it fails, the server's timeout ends the transaction.
         runtime.spawn(async move { client.call_without_result(request?.with_json(&fields)).await });

@@ -50,6 +50,16 @@ class ClientTransaction(TransactionState, Transaction):
             reply = self._transport.run_operation(self._session_id, operation)
         return self._finish_execution(reply, deferred_count)
 
+    def _confirm_error(self, error: Exception) -> Exception:
+        """Returns `error` of the transaction's function once what that has read is durable, or else why it is not."""
+        try:
+            if operation := self._build_confirmation():
+                with self._record_failure():
+                    self._transport.run_operation(self._session_id, operation)
+        except QuirelogError as failure:
+            return failure
+        return error
+
     def _send_commit(self, output: str | None) -> SessionVersion:
         for chunk in self._start_commit():
             self._send_execution(chunk, len(chunk))
@@ -72,7 +82,7 @@ def run_function(
         except Exception as error:  # noqa: BLE001 - `handle_error` raises it again
             if runs.has_stored_result(transaction):
                 return cast(T, runs.get_result(transaction))
-            delay_s = runs.handle_error(transaction, error)
+            delay_s = runs.handle_error(transaction, transaction._confirm_error(error))
         finally:
             transaction.rollback()
         time.sleep(delay_s)

@@ -76,6 +76,8 @@ class TransactionOptions:
     # None if the caller cannot run the transaction again.
     conflict_count: int | None = None
     statement_mode: StatementMode | None = None
+    # Whether its results may come from steps that are not durable yet.
+    is_provisional: bool = False
 
     def __post_init__(self) -> None:
         if self.is_read_only and self.key is not None:
@@ -170,6 +172,18 @@ class TransactionState(BaseTransaction):
         operation.is_best_effort = True
         return operation
 
+    def _build_confirmation(self) -> Operation[InteractiveReply] | None:
+        """The rollback after a function's error. It fails unless the state from which that error came is durable."""
+        self._is_sealed = True
+        if self._id is None or self._commit_operation or not self._options.is_provisional:
+            return None
+        # The request would take another retry timeout to fail.
+        if isinstance(self._failure, QuirelogError) and self._failure.retryable:
+            raise self._failure
+        operation = self._build_operation({"end": "rollback", "is_provisional": True}, None, None, can_commit=False)
+        self._id = None
+        return operation
+
     @contextmanager
     def _record_failure(self) -> Iterator[None]:
         """Encloses a request. After a cancellation or an interrupt too, it is unknown which statements have run."""
@@ -199,6 +213,8 @@ class TransactionState(BaseTransaction):
     ) -> Operation[InteractiveReply]:
         if self._id is None:
             fields["conflict_count"] = self._options.conflict_count
+            if self._options.is_provisional:
+                fields["is_provisional"] = True
         else:
             fields |= {"transaction_id": self._id, "request_index": self._request_index}
         route = "query" if self._options.is_read_only else "transactions"
@@ -227,7 +243,7 @@ class FunctionRuns:
         self._backoff = Backoff(0.01, 1.0)
 
     def build_options(self) -> TransactionOptions:
-        return TransactionOptions(self._is_read_only, self._key, self._conflict_count)
+        return TransactionOptions(self._is_read_only, self._key, self._conflict_count, None, not self._is_read_only)
 
     def encode_output(self, value: Any) -> str | None:
         return None if self._key is None else encode_payload(value).decode()

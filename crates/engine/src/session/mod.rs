@@ -47,6 +47,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use write_lock::ReleasableLock;
 
+use crate::SkipBackoff;
 use crate::clock::{require_reliable_time, wait_briefly_for_clock_check};
 use crate::crash_monitor::CrashMonitor;
 use crate::error::{Error, ErrorCode, Result};
@@ -65,6 +66,8 @@ pub struct Session {
     write_lock: Arc<Mutex<()>>,
     /// Held by the interactive transaction that has the write lock, or is the next to get it.
     transaction_turn: Arc<Mutex<()>>,
+    /// The first runs of functions without the lock. One counts only if a step has overtaken it, and fails by a conflict.
+    optimistic_runs: SkipBackoff,
     step_queue: StepQueue,
     /// The total time for which holders of the write lock have waited for the page layer to admit them.
     throttled_us: AtomicU64,
@@ -87,6 +90,7 @@ impl Session {
             owned,
             write_lock: Arc::default(),
             transaction_turn: Arc::default(),
+            optimistic_runs: SkipBackoff::default(),
             step_queue: StepQueue::default(),
             throttled_us: AtomicU64::new(0),
             closed,

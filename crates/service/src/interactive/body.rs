@@ -30,6 +30,10 @@ impl InteractiveBody {
             format!("request_index is {request_index}, but must be 0 without transaction_id, and positive with it")
         } else if !is_begin && request.conflict_count.is_some() {
             "conflict_count belongs in the transaction's first request".to_owned()
+        } else if request.is_provisional
+            && (self.is_read_only || (request.conflict_count.is_none() && end != Some(TransactionEnd::Rollback)))
+        {
+            "is_provisional needs conflict_count or a rollback, and a transaction that may write".to_owned()
         } else if deferred_count > statement_count {
             format!("deferred_count is {deferred_count}, but there are {statement_count} statements")
         } else if end == Some(TransactionEnd::Rollback) && statement_count > 0 {

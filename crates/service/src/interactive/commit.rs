@@ -49,6 +49,7 @@ impl SessionService {
         };
         // Without a write, the transaction is serialized at the state that it read, and needs no validation.
         if let Some(lsn) = open.transaction.get_read_only_lsn().filter(|_| statements.is_empty() && !needs_record) {
+            open.transaction.confirm_results().await?;
             let has_key = context.has_client_key && !is_read_only;
             let recorded = if has_key { find_commit(&session, key).await? } else { None };
             return Ok(recorded.unwrap_or_else(|| build_reply(b"[]", lsn)));

@@ -96,9 +96,10 @@ impl SessionService {
             let confirmation = async { session.confirm().await?.wait().await };
             return Err(confirmation.await.err().unwrap_or(error).mark_not_committed());
         }
+        let options = TransactionOptions { access, time_ms: None, is_gated: !request.is_provisional };
         Ok(OpenTransaction {
             id: TransactionId::generate(session, self.engine.clock.now_ms()),
-            transaction: session.begin_transaction(TransactionOptions { access, time_ms: None, is_gated: true })?,
+            transaction: session.begin_transaction(options)?,
             may_be_imported_later: !session.exists(),
             last_request: None,
             last_used_at: Instant::now(),
@@ -116,9 +117,14 @@ impl SessionService {
             return self.answer_for_ended(context, request, caller, id).await;
         };
         let mut guard = slot.lock().await;
-        guard.take_if(|open| {
-            open.transaction.get_session().is_closed() || request.end == Some(TransactionEnd::Rollback)
-        });
+        guard.take_if(|open| open.transaction.get_session().is_closed());
+        if let Some(mut open) = guard.take_if(|_| request.end == Some(TransactionEnd::Rollback)) {
+            self.transactions.remove_entry(&context.session, id);
+            if request.is_provisional {
+                open.transaction.confirm_results().await?;
+            }
+            return Ok(ReplyBuilder::new(b"[]").finish());
+        }
         let Some(open) = &mut *guard else {
             self.transactions.remove_entry(&context.session, id);
             drop(guard);
@@ -157,7 +163,7 @@ impl SessionService {
         caller: Caller,
         id: TransactionId,
     ) -> Result<Bytes> {
-        if request.end == Some(TransactionEnd::Rollback) {
+        if request.end == Some(TransactionEnd::Rollback) && !request.is_provisional {
             return Ok(ReplyBuilder::new(b"[]").finish());
         }
         let resolve = async {
@@ -173,7 +179,11 @@ impl SessionService {
         }
         let idle_timeout = self.engine.config.limits.transaction_idle_timeout;
         // Only a commit has the key under which the journal shows the outcome.
-        let state = if request.end.is_some() { "is not open and has not committed" } else { "is not open" };
+        let state = if request.end == Some(TransactionEnd::Commit) {
+            "is not open and has not committed"
+        } else {
+            "is not open"
+        };
         let detail = format!(
             "transaction {id} {state}: its session changed owners, it was idle for {idle_timeout:?}, or it had ended"
         );
@@ -222,6 +232,12 @@ async fn execute_request(
     }
     let reply = match execution.error {
         Some(error) if allows_rerun(&error) => return Ok((Err(error), false)),
+        Some(_)
+            if !execution.is_open
+                && let Err(error) = open.transaction.confirm_results().await =>
+        {
+            return Ok((Err(error), false));
+        }
         Some(error) => reply.add_field("error", &error.to_problem(false)).finish(),
         None => reply.finish(),
     };

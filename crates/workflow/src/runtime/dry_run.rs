@@ -67,8 +67,7 @@ async fn replay_in_one_build(
     let (mut source, journal_bytes, has_passed_end) = session.run_workflow_transaction(read).await?;
     let size_bytes = source.input.len() + journal_bytes;
     let run = if needs_worker(runtime, &source) && runtime.is_worker_workflow(session.id(), &source.name) {
-        let request =
-            RunRequest { session, workflow_id: &source.id, name: &source.name, excluded_builds };
+        let request = RunRequest { session, workflow_id: &source.id, name: &source.name, excluded_builds };
         match runtime.workers.place_run(request).await {
             Placement::Assigned(assignment) => {
                 Some(create_worker_run(runtime, session, &mut source, assignment, RunMode::Dry))

@@ -13,8 +13,8 @@ mod validation;
 mod worker;
 
 pub use connection::{MessageSink, WorkerConnection, WorkerPermissions};
-pub(crate) use instance::{Failure, RunMode};
 pub use instance::WorkerInstance;
+pub(crate) use instance::{Failure, RunMode};
 pub(crate) use mailbox::Message;
 pub use pool::WorkerPool;
 pub(crate) use pool::{Placement, RunRequest};

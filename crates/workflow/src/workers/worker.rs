@@ -93,11 +93,14 @@ impl Worker {
 
     /// The worker must have the workflow `name`.
     pub fn get_short_run_backoff(&self, name: &str) -> &SkipBackoff {
-        &self.short_run_backoffs[self.find_workflow_index(name).expect("a run is assigned only to a worker with its code")]
+        &self.short_run_backoffs
+            [self.find_workflow_index(name).expect("a run is assigned only to a worker with its code")]
     }
 
     pub fn can_run(&self, session_id: &str, name: &str) -> bool {
-        self.is_accepting_runs() && session_id.starts_with(&self.info.prefix) && self.find_workflow_index(name).is_some()
+        self.is_accepting_runs()
+            && session_id.starts_with(&self.info.prefix)
+            && self.find_workflow_index(name).is_some()
     }
 
     pub fn send_message(&self, message: &ServerMessage<'_>) {

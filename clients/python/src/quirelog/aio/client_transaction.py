@@ -48,6 +48,16 @@ class AsyncClientTransaction(TransactionState, AsyncTransaction):
             reply = await self._transport.run_operation(self._session_id, operation)
         return self._finish_execution(reply, deferred_count)
 
+    async def _confirm_error(self, error: Exception) -> Exception:
+        """Returns `error` of the transaction's function once what that has read is durable, or else why it is not."""
+        try:
+            if operation := self._build_confirmation():
+                with self._record_failure():
+                    await self._transport.run_operation(self._session_id, operation)
+        except QuirelogError as failure:
+            return failure
+        return error
+
     async def _send_commit(self, output: str | None) -> SessionVersion:
         for chunk in self._start_commit():
             await self._send_execution(chunk, len(chunk))
@@ -71,7 +81,7 @@ async def run_function(
         except Exception as error:  # noqa: BLE001 - `handle_error` raises it again
             if runs.has_stored_result(transaction):
                 return cast(T, runs.get_result(transaction))
-            delay_s = runs.handle_error(transaction, error)
+            delay_s = runs.handle_error(transaction, await transaction._confirm_error(error))
         finally:
             await transaction.rollback()
         await asyncio.sleep(delay_s)

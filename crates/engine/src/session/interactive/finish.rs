@@ -66,7 +66,12 @@ impl InteractiveTransaction {
                 }
             }
         };
-        let (write_guard, _turn_guard) = match self.lock.take().and_then(IdleLock::resume) {
+        let lock = self.lock.take().map(IdleLock::resume);
+        // The lock has only delayed other steps.
+        if self.expects_conflict && matches!(lock, Some(None)) {
+            self.session.optimistic_runs.record_attempt(true);
+        }
+        let (write_guard, _turn_guard) = match lock.flatten() {
             Some(TransactionLock { write_guard, turn_guard, .. }) => (Some(write_guard), Some(turn_guard)),
             None => (None, None),
         };
@@ -108,12 +113,19 @@ impl InteractiveTransaction {
             return write_without_sql(get_rollback_result(error), body);
         }
         let mut is_result_taken = true;
+        let is_overtaken_first_run =
+            !is_validated && !self.log.is_empty() && self.options.access.is_first_run() && !self.expects_conflict;
         let attempt = execution.run(view, lock, |source, limits| {
             let (suspended, needs_replay) = self.take_suspended(&source, limits).map_err(SqliteError::widen)?;
             let run_sql = |sql: &ApplicationSql<'_>| run_conclusion(&self.log, sql, needs_replay, conclusion);
             let database = &session.executor.database;
             let commit = database.commit_suspended(suspended, source, limits, run_sql, |transaction, result| {
                 let mut step = execution.create_step(transaction.reborrow(), view, session.summary());
+                if is_overtaken_first_run {
+                    let is_conflict =
+                        matches!(&result, Err(Undo::Failed(error)) if error.code == ErrorCode::TransactionConflict);
+                    session.optimistic_runs.record_attempt(!is_conflict);
+                }
                 step.has_transaction_written = matches!(result, Ok((_, true)));
                 step.transaction_result = Some(match result {
                     Ok((results, _)) => Ok(results),

@@ -48,6 +48,10 @@ pub enum TransactionAccess {
 }
 
 impl TransactionAccess {
+    fn is_first_run(self) -> bool {
+        self == Self::Rerunnable { conflict_count: 0 }
+    }
+
     /// `None` if the transaction takes the lock only to commit.
     fn get_lock_idle_timeout(self, limits: &Limits) -> Option<Duration> {
         match self {
@@ -96,6 +100,8 @@ pub struct InteractiveTransaction {
     /// Why the transaction has rolled back.
     fatal_error: Option<Error>,
     lock: Option<IdleLock>,
+    /// Whether this first run of a function takes the lock, because the session's last overtaken ones had conflicts.
+    expects_conflict: bool,
     memory: Permit,
 }
 
@@ -103,6 +109,8 @@ impl Session {
     /// It reads nothing and takes no lock before the first `execute`.
     pub fn begin_transaction(self: &Arc<Self>, options: TransactionOptions) -> Result<InteractiveTransaction> {
         let resources = &self.executor.resources;
+        // A gated transaction would hold the lock while it waits for the quorum.
+        let expects_conflict = options.access.is_first_run() && !options.is_gated && self.optimistic_runs.take_skip();
         Ok(InteractiveTransaction {
             memory: resources.transaction_memory.try_acquire(self.get_key(), MIN_CHARGED_BYTES)?,
             session: self.clone(),
@@ -116,6 +124,7 @@ impl Session {
             has_written: false,
             fatal_error: None,
             lock: None,
+            expects_conflict,
         })
     }
 }
@@ -159,6 +168,15 @@ impl InteractiveTransaction {
         let lock = lock.zip(self.get_lock_idle_timeout()).filter(|_| execution.is_open);
         self.lock = lock.map(|(lock, idle_timeout)| lock.start_idle_timer(&self.session, idle_timeout));
         Ok(execution)
+    }
+
+    /// Releases the lock, and waits until the results so far may leave the process. `finish` has its own gate.
+    pub async fn confirm_results(&mut self) -> Result<()> {
+        self.lock = None;
+        if self.options.is_gated {
+            return Ok(());
+        }
+        self.session.confirm().await?.wait().await.map(drop).map_err(Error::mark_not_committed)
     }
 
     /// Fails if the transaction has rolled back, or cannot take `batch` within its limits.
@@ -205,7 +223,12 @@ impl InteractiveTransaction {
     }
 
     fn get_lock_idle_timeout(&self) -> Option<Duration> {
-        self.options.access.get_lock_idle_timeout(&self.session.executor.resources.limits)
+        let access = if self.expects_conflict {
+            TransactionAccess::Rerunnable { conflict_count: 1 }
+        } else {
+            self.options.access
+        };
+        access.get_lock_idle_timeout(&self.session.executor.resources.limits)
     }
 
     fn is_overtaken(&self) -> bool {

@@ -12,13 +12,13 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Commit, CommittedRun, CompletedRun, Rollback, ShortRun, TransactRunner, run_code};
+use crate::Registry;
 use crate::operations::OperationId;
 use crate::run::Run;
 use crate::runtime::HangGuard;
 use crate::runtime::hang::StartIdentity;
 use crate::sdk_run::SdkRun;
 use crate::tables::lifecycle;
-use crate::Registry;
 
 /// By the name of each compiled workflow. A run fails if it is rolled back or slow.
 pub struct ShortRunBackoffs(FxHashMap<String, SkipBackoff>);
