@@ -12,7 +12,7 @@ use super::merge::{MergeInput, find_live_pages, get_packs_view, list_pack_ids, p
 use super::plan::get_warm_set_limit_bytes;
 use super::runner::{JobGuard, get_planning_usage};
 use super::{BuiltPack, PackBuilder};
-use crate::btree::{find_rightmost_child, is_index_interior_page, list_children};
+use crate::btree::{CatalogTable, find_catalog_table, find_rightmost_child, is_index_interior_page, list_children};
 use crate::session::PageSession;
 use crate::{Damage, Error, Result, View};
 
@@ -22,6 +22,8 @@ const USAGE_CAPACITY_FACTOR: usize = 16;
 const INTERIOR_CAPACITY_FACTOR: usize = 48;
 /// Added to the score of a page of the previous warm set, which is all that a new owner knows about past use.
 const INCUMBENT_SCORE: u32 = 2;
+/// They hold the statistics of about 400 indexes. A user's table with rows like theirs displaces no more pages.
+const MAX_STATISTICS_PAGE_COUNT: usize = 4;
 /// SQLite's limit. It ends the walk over pages that only look like a B-tree.
 const MAX_TREE_DEPTH: usize = 20;
 
@@ -51,6 +53,7 @@ pub(crate) struct WarmSetBuilder<'a> {
     leaf_pages: BTreeMap<(Reverse<u32>, PageNumber), Page>,
     /// The rightmost child of each interior page, with its score if it turned out to be a leaf later in the stream.
     rightmost_children: BTreeMap<PageNumber, Option<(Page, u32)>>,
+    statistics_page_count: usize,
 }
 
 impl<'a> WarmSetBuilder<'a> {
@@ -67,6 +70,7 @@ impl<'a> WarmSetBuilder<'a> {
             interior_pages,
             leaf_pages,
             rightmost_children,
+            statistics_page_count: 0,
         }
     }
 
@@ -92,12 +96,22 @@ impl<'a> WarmSetBuilder<'a> {
             self.interior_pages.insert(number, (page.clone(), score));
             self.rightmost_children.entry(child).or_default();
         } else {
+            let score = if self.admit_catalog_page(page) { u32::MAX } else { score };
             self.rightmost_children.entry(number).and_modify(|child| *child = Some((page.clone(), score)));
             self.leaf_pages.insert((Reverse(score), number), page.clone());
             if self.leaf_pages.len() > self.capacity {
                 self.leaf_pages.pop_last();
             }
         }
+    }
+
+    /// Every open reads these leaves, one after another and before any other, but no step of an open session uses them.
+    fn admit_catalog_page(&mut self, page: &Page) -> bool {
+        let table = find_catalog_table(page);
+        self.statistics_page_count += usize::from(table == Some(CatalogTable::Statistics));
+        table.is_some_and(|table| {
+            table == CatalogTable::Schema || self.statistics_page_count <= MAX_STATISTICS_PAGE_COUNT
+        })
     }
 
     /// Counts one use for each page on the path from a root to its last leaf. Every append needs those pages, and an

@@ -50,6 +50,25 @@ async fn statements_of_a_batch_fetch_their_pages_in_parallel() {
     }
 }
 
+/// The migrations ran while the ledger grew, so the leaves of its schema and statistics are far apart.
+#[tokio::test(flavor = "multi_thread")]
+async fn open_of_an_imported_ledger_reads_its_schema_without_bulk_storage() {
+    let cluster = Cluster::start_with(2, |config| config.pages.warm_set_bytes = 256 << 10).await;
+    cluster.create_ledger("source", 0).await;
+    for index in 0..8 {
+        let migration = format!("CREATE TABLE table_{index}(column_{})", "x".repeat(3_000));
+        cluster.api(0).transact("source", &[&build_bulk_insert(1_500), &migration]).await.expect_ok();
+    }
+    cluster.api(0).transact("source", &["ANALYZE", &build_bulk_insert(1_500)]).await.expect_ok();
+    let file = cluster.api(0).get("/v1/sessions/source/database").await.body;
+    cluster.api(0).send("PUT", "/v1/sessions/ledger/database", None, file).await.expect_ok();
+    let owner_index = usize::from(cluster.api(0).get_status("ledger").await["owner"] == "server-0");
+    cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::from_secs(600));
+    cluster.move_session("ledger", owner_index).await;
+    assert!(cluster.api(0).get_status("ledger").await["uncached_bytes"].as_u64() > Some(8 << 20));
+    assert_eq!(cluster.api(0).query_value("ledger", "SELECT count(*) FROM sqlite_stat1").await, 1);
+}
+
 /// Each index has about 12 blocks. A run that ended at its first miss would read their leaves in turn.
 #[tokio::test(flavor = "multi_thread")]
 async fn one_insert_reads_the_leaves_of_its_indexes_in_parallel() {
