@@ -309,6 +309,7 @@ impl Driver {
         while let Some(decision) = call_queue.take_decision(now, &self.config) {
             if key.kind == QueueKind::Commit && decision.acknowledged_count > 0 {
                 self.commit_durations.record(decision.duration);
+                self.flush_size.record_round_trip(decision.duration);
             }
             self.quorum_calls.increment(decision.acknowledged_count as u64);
             self.quorum_fallbacks

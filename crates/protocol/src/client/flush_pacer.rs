@@ -3,6 +3,7 @@
 //! A batch costs a write and a read for each replica, at both ends. All shards flush together, so their batches for one
 //! node can share a write. In a large cluster a flush is spread over many nodes and its writes hold one record each, so the
 //! limit is then on the writes: a process sends as many a second as it would to the replicas of one shard.
+//! Flushes are also further apart while round trips are long: that adds little to them, and relieves a congested network.
 //! journal/serving-cpu.md and journal/scaling-out.md have the measurements.
 
 use std::collections::BTreeSet;
@@ -16,6 +17,10 @@ use crate::control::NodeId;
 const BURST_FLUSH_COUNT: u32 = 8;
 /// A flush whose writes hold this many calls on average would gain little from a longer wait.
 const FULL_WRITE_CALL_COUNT: usize = 4;
+/// The interval is at least this fraction of a round trip, up to `BURST_FLUSH_COUNT` times the configured one.
+const ROUND_TRIP_DIVISOR: u32 = 4;
+/// The weight of one sample in the mean round trip.
+const ROUND_TRIP_WEIGHT: f64 = 0.05;
 
 /// What the driver has sent to the replicas since the last flush was recorded.
 #[derive(Default)]
@@ -24,6 +29,8 @@ pub(super) struct FlushSize {
     max_replica_count: usize,
     /// Each call counts once for each replica.
     sent_call_count: usize,
+    /// Of the batches that got their votes meanwhile. The minimum keeps one slow shard from delaying the others.
+    min_round_trip: Option<Duration>,
 }
 
 impl FlushSize {
@@ -31,6 +38,10 @@ impl FlushSize {
         self.nodes.extend(replicas);
         self.max_replica_count = self.max_replica_count.max(replicas.len());
         self.sent_call_count += replicas.len() * call_count;
+    }
+
+    pub fn record_round_trip(&mut self, round_trip: Duration) {
+        self.min_round_trip = Some(self.min_round_trip.unwrap_or(round_trip).min(round_trip));
     }
 
     /// As a multiple of the cost of a flush to one shard.
@@ -43,6 +54,7 @@ impl FlushSize {
 /// A token bucket. It takes the time as an argument.
 pub(super) struct FlushPacer {
     interval: Duration,
+    mean_round_trip: Duration,
     /// When the bucket will be full again.
     full_at: Instant,
     next_flush_at: Instant,
@@ -50,7 +62,7 @@ pub(super) struct FlushPacer {
 
 impl FlushPacer {
     pub fn new(interval: Duration, now: Instant) -> Self {
-        Self { interval, full_at: now, next_flush_at: now }
+        Self { interval, mean_round_trip: Duration::ZERO, full_at: now, next_flush_at: now }
     }
 
     pub fn next_flush_at(&self) -> Instant {
@@ -59,8 +71,14 @@ impl FlushPacer {
 
     /// A flush before `next_flush_at` is allowed while no batch is in flight, and does not delay later ones.
     pub fn record_flush(&mut self, now: Instant, size: &FlushSize) {
+        let max_round_trip = self.interval * BURST_FLUSH_COUNT * ROUND_TRIP_DIVISOR;
+        if let Some(round_trip) = size.min_round_trip {
+            let sample = round_trip.min(max_round_trip).mul_f64(ROUND_TRIP_WEIGHT);
+            self.mean_round_trip = self.mean_round_trip.mul_f64(1.0 - ROUND_TRIP_WEIGHT) + sample;
+        }
         if now >= self.next_flush_at {
-            self.full_at = self.full_at.max(now) + self.interval.mul_f64(size.compute_cost());
+            let interval = self.interval.mul_f64(size.compute_cost()).max(self.mean_round_trip / ROUND_TRIP_DIVISOR);
+            self.full_at = self.full_at.max(now) + interval;
             self.next_flush_at = now + (self.full_at - now).saturating_sub((BURST_FLUSH_COUNT - 1) * self.interval);
         }
     }
@@ -97,6 +115,21 @@ mod tests {
             [3, 12].map(|node_count| send_calls(node_count, 3_000));
         assert!(many_node_count < few_node_count * 11 / 10, "{many_node_count} writes against {few_node_count}");
         assert!(max_wait <= 4 * INTERVAL, "{max_wait:?}");
+    }
+
+    #[test]
+    fn interval_follows_long_round_trips_up_to_a_limit() {
+        for (round_trip_ms, expected_interval_ms) in [(2, 1), (20, 5), (500, 8)] {
+            let (mut pacer, mut size) = (FlushPacer::new(INTERVAL, Instant::now()), FlushSize::default());
+            size.record_round_trip(Duration::from_millis(round_trip_ms));
+            let mut flush = || {
+                let now = pacer.next_flush_at();
+                pacer.record_flush(now, &size);
+                pacer.next_flush_at() - now
+            };
+            let interval = (0..200).map(|_| flush()).last().unwrap();
+            assert_eq!(interval.div_duration_f64(INTERVAL).round() as u64, expected_interval_ms);
+        }
     }
 
     #[test]
