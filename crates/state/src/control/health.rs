@@ -19,6 +19,9 @@ const SLOW_MARGIN_MS: u64 = 30;
 const LOSS_MULTIPLE: u64 = 3;
 const MIN_LOSS_PERMILLE: u64 = 3;
 const LOSSY_MARGIN_MS: u64 = 10;
+/// Added to both sides when mean round trips are compared, so that the distance between zones hardly counts.
+const SLOWNESS_MARGIN_MS: u64 = 5;
+const MAX_SLOWNESS_PERCENT: u64 = 300;
 /// A process is slow after `SLOW_ROUND_COUNT` slow rounds among the last `WINDOW_ROUND_COUNT`.
 const SLOW_ROUND_COUNT: u32 = 4;
 const WINDOW_ROUND_COUNT: u32 = 6;
@@ -40,6 +43,8 @@ const STEADY_ACCESS_MS: u64 = 10_000;
 pub struct HealthMonitor {
     round: u64,
     round_ends_at_ms: u64,
+    /// The median of the last round.
+    mean_round_trip_ms: u64,
     servers: BTreeMap<ServerId, ServerRecord>,
 }
 
@@ -47,6 +52,10 @@ pub struct HealthMonitor {
 struct ServerRecord {
     /// From the last heartbeat, except that `round_trip_ms` is the maximum of this round.
     health: ServerHealth,
+    /// Of this round: the sum of the round trips, and their number.
+    round_trip_total: (u64, u64),
+    /// Of the last round.
+    mean_round_trip_ms: u64,
     is_stalled: bool,
     has_reported: bool,
     last_report_round: u64,
@@ -71,6 +80,8 @@ impl HealthMonitor {
             _ => {}
         }
         record.health = ServerHealth { round_trip_ms: health.round_trip_ms.max(record.health.round_trip_ms), ..health };
+        let (sum_ms, count) = record.round_trip_total;
+        record.round_trip_total = (sum_ms + u64::from(health.round_trip_ms), count + 1);
         (record.is_stalled, record.last_report_round) = (is_stalled, self.round);
     }
 
@@ -86,6 +97,13 @@ impl HealthMonitor {
             Some(record) if record.slow_rounds != 0 || record.is_lossy => HealthState::Suspected,
             _ => HealthState::Healthy,
         }
+    }
+
+    /// How much longer than its peers' the process's round trips took in the last round. It is at least 100.
+    pub fn get_slowness_percent(&self, server: ServerId) -> u64 {
+        let round_trip_ms = self.servers.get(&server).map_or(0, |record| record.mean_round_trip_ms);
+        let percent = 100 * (round_trip_ms + SLOWNESS_MARGIN_MS) / (self.mean_round_trip_ms + SLOWNESS_MARGIN_MS);
+        percent.clamp(100, MAX_SLOWNESS_PERCENT)
     }
 
     pub fn start_probation(&mut self, server: ServerId) {
@@ -172,15 +190,20 @@ impl HealthMonitor {
     }
 
     /// For a process above it, this is the median of the others, or the higher of the two middle values.
-    fn compute_median(&self, candidates: &[ServerId], get_value: fn(&ServerHealth) -> u32) -> u64 {
-        let mut values: Vec<_> = candidates.iter().map(|server| get_value(&self.servers[server].health)).collect();
+    fn compute_median(&self, candidates: &[ServerId], get_value: fn(&ServerRecord) -> u64) -> u64 {
+        let mut values: Vec<_> = candidates.iter().map(|server| get_value(&self.servers[server])).collect();
         values.sort_unstable();
-        values.get(candidates.len().saturating_sub(1) / 2).copied().unwrap_or(0).into()
+        values.get(candidates.len().saturating_sub(1) / 2).copied().unwrap_or(0)
     }
 
     fn finish_round(&mut self, candidates: &[ServerId]) {
-        let median_ms = self.compute_median(candidates, |health| health.round_trip_ms);
-        let median_loss_permille = self.compute_median(candidates, |health| health.loss_permille);
+        for record in self.servers.values_mut() {
+            let (sum_ms, count) = std::mem::take(&mut record.round_trip_total);
+            record.mean_round_trip_ms = sum_ms / count.max(1);
+        }
+        self.mean_round_trip_ms = self.compute_median(candidates, |record| record.mean_round_trip_ms);
+        let median_ms = self.compute_median(candidates, |record| record.health.round_trip_ms.into());
+        let median_loss_permille = self.compute_median(candidates, |record| record.health.loss_permille.into());
         let round = self.round;
         self.round += 1;
         self.servers.retain(|_, record| {

@@ -1,5 +1,6 @@
 //! Rebalancing by reported load. A busy slot is swapped with an idle one, so slot counts stay balanced. Load is busy
-//! time rather than steps, so a slow machine, or one with expensive SQL, sheds slots too.
+//! time rather than steps, so a slow machine, or one with expensive SQL, sheds slots too. The time that a
+//! machine loses to its host or its network stack is not the workers', so load is also weighted by the heartbeats' round trips.
 //!
 //! A move costs its sessions a cold open, so there is hysteresis: a server sheds slots only after several consecutive
 //! rounds well above its fair load, it stops once near that, and a slot that moved stays for a while. The fair load is
@@ -17,6 +18,9 @@ use super::slots::group_slots_by_server;
 const OVERLOAD_PERCENT: u64 = 120;
 const SETTLED_PERCENT: u64 = 110;
 const OVERLOAD_ROUND_COUNT: u32 = 10;
+/// A round counts several times for a server this far above its fair load.
+const SEVERE_PERCENT: u64 = 150;
+const SEVERE_ROUND_WEIGHT: u32 = 3;
 const COOLDOWN_ROUND_COUNT: u64 = 120;
 const MAX_SWAPS_PER_SERVER: usize = 4;
 /// A slot's load is a moving sum that loses this fraction each round, so it is about this many rounds of load.
@@ -28,6 +32,8 @@ pub struct LoadBalancer {
     round: u64,
     /// By `SlotId`.
     slot_loads: Vec<u64>,
+    /// By `SlotId`: the part of `slot_loads` from this round.
+    recent_loads: Vec<u64>,
     /// By `SlotId`: the first round in which the slot may move again.
     cooldown_rounds: Vec<u64>,
     overloaded_round_counts: BTreeMap<ServerId, u32>,
@@ -36,13 +42,21 @@ pub struct LoadBalancer {
 impl LoadBalancer {
     pub fn new() -> Self {
         let zeros = vec![0; usize::from(SLOT_COUNT)];
-        Self { round: 0, slot_loads: zeros.clone(), cooldown_rounds: zeros, overloaded_round_counts: BTreeMap::new() }
+        Self {
+            round: 0,
+            slot_loads: zeros.clone(),
+            recent_loads: zeros.clone(),
+            cooldown_rounds: zeros,
+            overloaded_round_counts: BTreeMap::new(),
+        }
     }
 
-    pub fn record_load(&mut self, load: &[(SlotId, u32)]) {
+    pub fn record_load(&mut self, load: &[(SlotId, u32)], weight_percent: u64) {
         for &(slot, reported_load) in load {
             if let Some(slot_load) = self.slot_loads.get_mut(usize::from(slot.0)) {
-                *slot_load += u64::from(reported_load);
+                let load = u64::from(reported_load) * weight_percent / 100;
+                *slot_load += load;
+                self.recent_loads[usize::from(slot.0)] += load;
             }
         }
     }
@@ -50,6 +64,7 @@ impl LoadBalancer {
     /// Ends a round. Loads decay whether or not it planned moves.
     pub fn finish_round(&mut self) {
         self.round += 1;
+        self.recent_loads.fill(0);
         self.slot_loads.iter_mut().for_each(|load| *load -= load.div_ceil(DECAY_DIVISOR));
     }
 
@@ -66,10 +81,20 @@ impl LoadBalancer {
             load >= MIN_OVERLOAD * DECAY_DIVISOR && load * 100 > fair_loads[&server] * percent
         };
 
+        // Of the last round alone, so that the decay of a spike does not count as severe.
+        let sum_recent_load =
+            |slots: &Vec<SlotId>| slots.iter().map(|slot| self.recent_loads[usize::from(slot.0)]).sum();
+        let recent_loads: BTreeMap<ServerId, u64> =
+            groups.iter().map(|(&server, slots)| (server, sum_recent_load(slots))).collect();
         let count_overloaded_rounds = |(&server, &load): (&ServerId, &u64)| {
             let round_count = self.overloaded_round_counts.get(&server).copied().unwrap_or(0);
             let percent = if round_count >= OVERLOAD_ROUND_COUNT { SETTLED_PERCENT } else { OVERLOAD_PERCENT };
-            is_above(server, load, percent).then_some((server, round_count.saturating_add(1)))
+            let weight = if is_above(server, recent_loads[&server] * DECAY_DIVISOR, SEVERE_PERCENT) {
+                SEVERE_ROUND_WEIGHT
+            } else {
+                1
+            };
+            is_above(server, load, percent).then_some((server, round_count.saturating_add(weight)))
         };
         self.overloaded_round_counts = loads.iter().filter_map(count_overloaded_rounds).collect();
 

@@ -83,7 +83,8 @@ impl ControlSupervisor {
     }
 
     pub fn record_heartbeat(&mut self, now_ms: u64, heartbeat: Heartbeat) -> ControlReply {
-        self.load_balancer.record_load(&heartbeat.load);
+        let slowness_percent = self.servers.health_monitor.get_slowness_percent(heartbeat.server);
+        self.load_balancer.record_load(&heartbeat.load, slowness_percent);
         let notices = heartbeat.requests_notices.then(|| self.shard_reports.list_notices(now_ms, heartbeat.server));
         let state = self.servers.record_heartbeat(now_ms, heartbeat);
         ControlReply::Heartbeat(HeartbeatReply { state, notices: notices.unwrap_or_default() })

@@ -244,6 +244,22 @@ fn sustained_overload_moves_busy_slots_but_a_spike_does_not() {
 }
 
 #[test]
+fn server_with_long_round_trips_sheds_busy_slots_within_seconds_but_one_in_a_farther_zone_does_not() {
+    for (round_trips_ms, should_shed) in [([25, 8], true), ([1, 0], false)] {
+        let mut cluster = Cluster::start(8);
+        let busy_slots: Vec<_> = (0..8).flat_map(|server| cluster.get_slots(server)[..20].to_vec()).collect();
+        cluster.load = busy_slots.iter().map(|&slot| (slot, 200)).collect();
+        cluster.run_for(20_000);
+        let create_health =
+            |server| ServerHealth { round_trip_ms: round_trips_ms[usize::from(server > 0)], ..Default::default() };
+        cluster.health = (0..8).map(|server| (server, create_health(server))).collect();
+        cluster.run_for(9_000);
+        let busy_count = cluster.get_slots(0).iter().filter(|slot| busy_slots.contains(slot)).count();
+        assert!(if should_shed { (6..=14).contains(&busy_count) } else { busy_count == 20 }, "{busy_count} busy slots");
+    }
+}
+
+#[test]
 fn single_dominant_slot_does_not_move_back_and_forth() {
     let mut cluster = Cluster::start(3);
     let map = cluster.get_map();
