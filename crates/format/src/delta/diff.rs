@@ -1,6 +1,6 @@
 //! Finds the operations that turn one version of a page into the next, in one pass.
 //!
-//! Most changes are a new cell and a cell-pointer array shifted by one entry, which a few fixed probes find. Only a
+//! It gets the pages that `edit` declines. A few fixed probes find a shifted cell-pointer array. Only a
 //! page with many unexplained bytes, as after defragmentation or a split, pays for a hash table of the base.
 //! journal/commit-encoding.md has the measurements behind the constants.
 

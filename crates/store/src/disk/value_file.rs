@@ -35,11 +35,16 @@ const CHECKSUM_BYTES: u64 = 8;
 /// The footer's size and checksum.
 type Trailer = [[u8; 8]; 2];
 /// A log fsync waits for one piece of a background write. Pieces are as small as this rate allows, given how long the
-/// fastest recent one took, so a disk with a slow fsync gets large ones. See journal/store-write-path.md.
+/// fastest recent one took, so a disk with a slow fsync gets large ones. See journal/flush-pieces.md.
 const PACED_BYTES_PER_US: usize = 256;
+/// The fastest piece's duration counts double after this long. If it followed a burst of slow pieces, they would grow, and
+/// so stay slow.
+const DOUBLING_DURATION: Duration = Duration::from_secs(5);
 /// Once pieces have followed each other for this long, the last one's duration counts instead, with its wait for the
 /// device. That keeps the rate on a busy device, and makes the log wait longer.
 const BACKLOG_DURATION: Duration = Duration::from_secs(4);
+/// A backlog grows pieces only to this size. Larger ones write no faster on a busy device.
+const BACKLOG_PIECE_BYTES: usize = 512 << 10;
 /// A longer pause between two pieces ends a backlog.
 const IDLE_DURATION: Duration = Duration::from_millis(200);
 const MIN_PIECE_BYTES: usize = 128 << 10;
@@ -132,7 +137,6 @@ pub struct WritePacer {
 struct PieceSizes {
     next_bytes: usize,
     max_bytes: usize,
-    /// Rises by a sixteenth with each slower piece.
     shortest_duration: Duration,
     /// From the first piece after the last pause to the end of the last piece.
     busy_period: Option<Range<Instant>>,
@@ -154,11 +158,16 @@ impl PieceSizes {
         let duration = end - start;
         let max_bytes = if duration > SLOW_PIECE_DURATION { self.max_bytes / 2 } else { self.max_bytes * 9 / 8 };
         self.max_bytes = max_bytes.clamp(SLOW_DISK_PIECE_BYTES, MAX_PIECE_BYTES);
-        self.shortest_duration = duration.min(self.shortest_duration * 17 / 16);
+        let elapsed = self.busy_period.as_ref().map_or(Duration::ZERO, |period| end - period.end);
+        let growth = elapsed.div_duration_f64(DOUBLING_DURATION).min(1.0).exp2();
+        self.shortest_duration = duration.min(self.shortest_duration.mul_f64(growth));
         let busy_period = self.busy_period.take().filter(|period| start - period.end < IDLE_DURATION);
         let busy_period = self.busy_period.insert(busy_period.map_or(start, |period| period.start)..end);
-        let duration = if end - busy_period.start >= BACKLOG_DURATION { duration } else { self.shortest_duration };
-        self.next_bytes = (duration.as_micros() as usize * PACED_BYTES_PER_US).clamp(MIN_PIECE_BYTES, self.max_bytes);
+        let to_paced_bytes = |duration: Duration| duration.as_micros() as usize * PACED_BYTES_PER_US;
+        let is_backlog = end - busy_period.start >= BACKLOG_DURATION;
+        let backlog_bytes = if is_backlog { to_paced_bytes(duration).min(BACKLOG_PIECE_BYTES) } else { 0 };
+        self.next_bytes =
+            to_paced_bytes(self.shortest_duration).max(backlog_bytes).clamp(MIN_PIECE_BYTES, self.max_bytes);
     }
 }
 
@@ -395,8 +404,18 @@ mod tests {
             sizes.next_bytes
         };
         assert_eq!(write_pieces(Duration::ZERO, &[400, 3_600], 500), MIN_PIECE_BYTES);
-        assert_eq!(write_pieces(Duration::ZERO, &[400, 3_600], 600), 3_600 * PACED_BYTES_PER_US);
+        assert_eq!(write_pieces(Duration::ZERO, &[400, 3_600], 600), BACKLOG_PIECE_BYTES);
         assert_eq!(write_pieces(IDLE_DURATION, &[400, 3_600], 1), MIN_PIECE_BYTES);
-        assert_eq!(write_pieces(IDLE_DURATION, &[2_000], 50), 2_000 * PACED_BYTES_PER_US);
+        // The device is slow for 1 s, then for 6 s, and then for good.
+        assert_eq!(write_pieces(IDLE_DURATION, &[6_000], 167), MIN_PIECE_BYTES);
+        assert_eq!(write_pieces(Duration::ZERO, &[6_000], 833), BACKLOG_PIECE_BYTES);
+        assert_eq!(write_pieces(Duration::ZERO, &[6_000], 3_000), 6_000 * PACED_BYTES_PER_US);
+    }
+
+    #[test]
+    fn first_piece_on_a_disk_with_a_slow_fsync_sets_a_large_size() {
+        let (mut sizes, start) = (PieceSizes::default(), Instant::now());
+        sizes.record_piece(start..start + Duration::from_millis(10));
+        assert_eq!(sizes.next_bytes, MAX_PIECE_BYTES);
     }
 }
