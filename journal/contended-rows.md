@@ -26,7 +26,7 @@ which is the bound that other steps already had.
 
 ## Built and removed: provisional rows
 
-The commit "Let transaction functions run ahead of the quorum, and lock busy rows at once" sent rows to `run_transaction`'s function before they were durable, in all three clients. The client returned the function's value or error only after
+Commit `849668fb` has the code. The commit "Let transaction functions run ahead of the quorum, and lock busy rows at once" sent rows to `run_transaction`'s function before they were durable, in all three clients. The client returned the function's value or error only after
 the server had confirmed the state. That removes Q from the cycle, and one round trip to the quorum from every transaction. It was removed because a client's function is ordinary application code: nothing stops it from acting on a row
 that a failover then loses.
 

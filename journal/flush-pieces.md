@@ -35,3 +35,5 @@ A rule that lets a backlog grow pieces only to 512 KiB, and the fastest piece's 
 - **S7 did not move.** The record and everything that follows from it shrank together. At 60,000 steps/s a record of 424 bytes caused 1,195 in commit buffers, 612 in Raft entries, 337 of headers and padding and 2,158 in flushes, which is 10.1 times.
   [Writing a record once](whole-batches.md#why-the-applied-state-does-not-refer-to-the-log) is still the only large gain.
 - Hot packs with zstd instead of LZ4 would be 30% smaller on these ledgers' pages, and 36 to 43% with each cell pointer subtracted from the previous one. That is about a seventh of all bytes, for an estimated 3 us a step and slower page reads. It was not built.
+
+Commit `7ba95f26` caps the pieces. It was never timed on a quiet machine, so it is not part of the product.

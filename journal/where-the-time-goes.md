@@ -151,7 +151,7 @@ Cells are the generators' median p50 and p99 in ms, from one run. No request fai
 | --- | --- | --- | --- |
 | Fixed, as before | 34, 117 | 55, 4,446 | 7,500 |
 | By the store nodes written (kept) | 33, 142 | 49, 440 | 6,700 |
-| That, by round trips too, and slots weighted by slowness (not kept) | 30, 84 | 56, 1,267 | 7,100 |
+| That, by round trips too, and slots weighted by slowness (not kept: `047e512e`, `3643891b`) | 30, 84 | 56, 1,267 | 7,100 |
 | By the store nodes written, with `9c72faea` | 44, 244 | 88, 2,165 | 7,100 |
 
 The seconds led to [an append that was dropped after 200 ms](bug-slow-round-trip-stops-the-log.md). But the last run has that fix, and still had seconds and 15,000 retries at 156,000, where `f00a4736` had a p99 of 0.2 s at 180,000 on the faster machines.
