@@ -69,7 +69,8 @@ At first the hash's upper half was the count of draws, and hashes with different
 | A `HashMap`, a `reqwest::Client`, or a key that a `run` step generates | Completed | Completed |
 | A span, whose id a tracing layer takes from `Uuid::new_v4` | 4 paused | 4 paused: [a known issue](bug-closure-checks-pause-correct-code.md#open) |
 
-Equal counts are no rare chance: in a quiet process the same workflow is the first before and after a restart.
+Equal counts are no rare chance: in a quiet process the same workflow is the first before and after a restart. Under load, with three serving processes and ten kills, counts paused 5 of 800 traced workflows, and
+let 95 of 800 with a UUID post two different ids. With repeats both numbers were 0. Each build ran once.
 
 **Steps with arguments** (`step_arguments.rs`). Their function is a `fn` pointer, so a capture does not compile. It gets a copy that is decoded from JSON, and that JSON's hash is the step's. Unlike a message's, it covers the order of arrays.
 
