@@ -85,7 +85,8 @@ impl EngineLog {
         let file_system = Arc::new(DirectFileSystem::new(path).map_err(|error| describe_io_error(path, error))?);
         let open_engine = || Engine::open_with_file_system(config, file_system.clone());
         let engine = catch_panic(|| open_engine().map_err(classify_read_error))?;
-        file_system.sync_rewrite_queue(path).map_err(|error| describe_io_error(path, error))?;
+        let append_file_number = engine.file_span(LogQueue::Append).1;
+        file_system.sync_newest_files(path, append_file_number).map_err(|error| describe_io_error(path, error))?;
         let encoded_mark = engine.get(NODE_REGION, MARK_KEY).unwrap_or_default();
         let (last_mark, record_hashes) = (SyncMark::decode(&encoded_mark), hash_records(&engine));
         let [batch_count, synced_count] =
@@ -107,7 +108,7 @@ impl EngineLog {
             recovered_last_indexes: Mutex::new(engine.raft_groups().into_iter().filter_map(find_last_index).collect()),
             erasure_timer,
             max_file_count,
-            erased_file_number: engine.file_span(LogQueue::Append).1.into(),
+            erased_file_number: append_file_number.into(),
             ignored_paths: Mutex::new(
                 list_ignored_files(path, &engine).map_err(|error| describe_io_error(path, error))?,
             ),
@@ -120,7 +121,6 @@ impl EngineLog {
             is_loss_stored: is_loss_stored.into(),
             _directory: directory,
         };
-        // This also syncs the batches that recovery has read but that a killed process never synced.
         log.write_batch(
             |batch| if is_loss_stored { batch.put(NODE_REGION, LOSS_KEY.to_vec(), Vec::new()) } else { Ok(()) },
         )?;

@@ -9,6 +9,8 @@
 
 #[cfg(test)]
 mod power_loss_tests;
+#[cfg(test)]
+mod torn_write_tests;
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -24,7 +26,6 @@ use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
 use super::damage::DamageFlag;
 use super::direct_io::{AlignedBuffer, BLOCK_BYTES, find_write_unit_bytes, open_direct};
-use super::directory::sync_parent;
 use super::full_disk::wait_for_space;
 use super::sector::{
     PAYLOAD_BYTES, SECTOR_BYTES, SectorFile, correct_bit, create_encoder, read_payload, to_file_bytes, to_payload_bytes,
@@ -65,12 +66,14 @@ impl DirectFileSystem {
         *self.rewrite_end.lock()
     }
 
-    /// Makes the rewrite queue durable up to its end, and the names of all files in `directory`. The engine's open syncs
+    /// Makes the newest file of each queue durable, and the names of all files in `directory`. The engine's open syncs
     /// neither the first files that it creates nor the last batch that a killed process left.
-    pub fn sync_rewrite_queue(&self, directory: &Path) -> io::Result<()> {
-        let path = directory.join(format!("{:0FILE_NUMBER_WIDTH$}.rewrite", self.get_rewrite_end().file_number));
-        self.open(&path, Permission::ReadWrite)?.sync()?;
-        sync_parent(&path)
+    pub fn sync_newest_files(&self, directory: &Path, append_file_number: u64) -> io::Result<()> {
+        for (number, extension) in [(append_file_number, "raftlog"), (self.get_rewrite_end().file_number, "rewrite")] {
+            self.open(directory.join(format!("{number:0FILE_NUMBER_WIDTH$}.{extension}")), Permission::ReadWrite)?
+                .sync()?;
+        }
+        File::open(directory)?.sync_all()
     }
 }
 
@@ -206,6 +209,8 @@ impl Handle for LogFile {
     fn sync(&self) -> io::Result<()> {
         #[cfg(test)]
         power_loss_tests::record_sync(&self.path);
+        #[cfg(test)]
+        torn_write_tests::record_sync(&self.path);
         self.file.sync_data().inspect(|()| self.has_unsynced_write.store(false, Ordering::Relaxed))
     }
 }

@@ -243,6 +243,14 @@ impl Cluster {
         *self.get_disk(node).witness.lock() = None;
     }
 
+    /// Performs the queued log writes of `node`, and kills it before it learns of that.
+    pub fn write_log_and_kill_node(&mut self, node: u64) {
+        if let Some(process) = self.processes.get_mut(&node).filter(|process| !process.log_writes.is_empty()) {
+            process.writer.write(&process.log_writes).unwrap();
+        }
+        self.kill_node(node);
+    }
+
     pub fn list_running_nodes(&self) -> Vec<u64> {
         self.processes.keys().copied().collect()
     }

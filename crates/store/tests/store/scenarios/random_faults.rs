@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::hash::Hasher;
+use std::panic::RefUnwindSafe;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use quirelog_faults::{Defect, set_thread_defect};
 use quirelog_protocol::control::{ControlCommand, ControlRequest, NodeId, ReplicaCount};
@@ -14,6 +16,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::cluster::{Cluster, PendingResponse, SHARD};
 use super::direct_load::DirectLoad;
+use super::torn_writes::{Files, reboot_node, tear_log_write};
 
 #[derive(Clone, Copy)]
 enum CommitPath {
@@ -179,6 +182,46 @@ fn run_faults_on_five_replicas(seed: u64, path: CommitPath) -> u64 {
     assert_recovery(cluster, load, node_count)
 }
 
+/// Three nodes on real files, of which one or all lose power during a log write. Returns the number of torn writes.
+fn run_faults_with_torn_writes(seed: u64, path: CommitPath) -> u64 {
+    let mut cluster = path.create_cluster(3, None);
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let mut roots = [1, 2, 3].map(|node| {
+        let root = reboot_node(&mut cluster, node, &Files::new());
+        cluster.assert_replica_complete(node);
+        cluster.wait_until_settled();
+        root
+    });
+    let (mut load, mut torn_count) = (path.create_load(&mut cluster, 3, seed), 0);
+    for _ in 0..6_000 {
+        let node = random.random_range(1..=3);
+        match random.random_range(0..1_000) {
+            0..2 => toggle_node(&mut cluster.isolated_nodes, node),
+            2..4 => toggle_node(&mut cluster.stalled_jobs, node),
+            4..8 => {
+                let nodes = if random.random_bool(0.3) { 1..=3 } else { node..=node };
+                cluster.stalled_logs.extend(nodes.clone());
+                for _ in 0..random.random_range(1..30) {
+                    cluster.advance_clock();
+                    run_round_under_load(&mut cluster, &mut load);
+                }
+                for node in nodes {
+                    let root = &mut roots[node as usize - 1];
+                    let (files, is_torn) = tear_log_write(&mut cluster, node, root, &mut random);
+                    torn_count += u64::from(is_torn);
+                    *root = reboot_node(&mut cluster, node, &files);
+                    assert!(!cluster.file_disks[&node].log.has_lost_writes(), "node {node} reports a lost write");
+                }
+            }
+            500.. => cluster.advance_clock(),
+            _ => {}
+        }
+        run_round_under_load(&mut cluster, &mut load);
+    }
+    assert_recovery(cluster, load, 3);
+    torn_count
+}
+
 fn run_round_under_load(cluster: &mut Cluster, load: &mut Load) {
     let pending = match load {
         Load::Leader(pending) => pending,
@@ -212,14 +255,26 @@ fn assert_recovery(mut cluster: Cluster, load: Load, node_count: u64) -> u64 {
 }
 
 /// `QUIRELOG_SEED_COUNT` lengthens the search, and `QUIRELOG_FIRST_SEED` moves it.
-fn assert_all_seeds_pass(run_seed: fn(u64, CommitPath) -> u64) {
-    let seed_count = std::env::var("QUIRELOG_SEED_COUNT").map_or(30, |count| count.parse().unwrap());
+fn assert_seeds_pass(default_count: u64, run_seed: impl Fn(u64, CommitPath) -> u64 + RefUnwindSafe) {
+    let seed_count = std::env::var("QUIRELOG_SEED_COUNT").map_or(default_count, |count| count.parse().unwrap());
     let first_seed = std::env::var("QUIRELOG_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
     let has_failed = |&seed: &u64| {
         std::panic::catch_unwind(|| [CommitPath::Leader, CommitPath::Direct].map(|path| run_seed(seed, path))).is_err()
     };
     let failed_seeds: Vec<_> = (first_seed..first_seed + seed_count).filter(has_failed).collect();
     assert_eq!(failed_seeds, [0u64; 0]);
+}
+
+fn assert_all_seeds_pass(run_seed: fn(u64, CommitPath) -> u64) {
+    assert_seeds_pass(30, run_seed);
+}
+
+#[test]
+fn torn_writes_lose_no_acknowledged_record() {
+    let torn_count = AtomicU64::new(0);
+    assert_seeds_pass(4, |seed, path| torn_count.fetch_add(run_faults_with_torn_writes(seed, path), Ordering::Relaxed));
+    println!("torn_count is {torn_count:?}");
+    assert!(torn_count.into_inner() > 0);
 }
 
 #[test]

@@ -8,6 +8,8 @@ use quirelog_format::CommitRecord;
 use quirelog_store::disk::open_disks;
 use quirelog_store::disk::sector::SECTOR_BYTES;
 use quirelog_store::memory::DiskImage;
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
 use tempfile::{TempDir, tempdir};
 use walkdir::WalkDir;
 
@@ -19,7 +21,7 @@ use super::omitted_batches::create_batch_request;
 const DELTA_SECTOR_COUNT: usize = 3;
 
 /// By their paths below the data directory.
-type Files = BTreeMap<PathBuf, Vec<u8>>;
+pub type Files = BTreeMap<PathBuf, Vec<u8>>;
 
 fn read_files(root: &TempDir) -> Files {
     let directory = root.path().join("data");
@@ -29,7 +31,7 @@ fn read_files(root: &TempDir) -> Files {
 }
 
 /// Starts `node` on `files`, without a witness.
-fn reboot_node(cluster: &mut Cluster, node: u64, files: &Files) -> TempDir {
+pub fn reboot_node(cluster: &mut Cluster, node: u64, files: &Files) -> TempDir {
     let root = tempdir().unwrap();
     for (path, contents) in files {
         let path = root.path().join("data").join(path);
@@ -49,6 +51,26 @@ fn revert_sector(files: &mut Files, synced: &Files, change_index: usize) -> bool
     });
     let changed_sector = sectors.filter(|(sector, synced_sector)| sector != synced_sector).nth(change_index);
     changed_sector.map(|(sector, synced_sector)| sector.copy_from_slice(synced_sector)).is_some()
+}
+
+/// Cuts the power of `node` during the write of what waits for its stalled log. Returns the files, in which a random subset of
+/// that write's sectors has survived, and whether that is neither none nor all of them.
+pub fn tear_log_write(cluster: &mut Cluster, node: u64, root: &TempDir, random: &mut ChaCha8Rng) -> (Files, bool) {
+    let synced_files = read_files(root);
+    cluster.write_log_and_kill_node(node);
+    let written_files = read_files(root);
+    let (mut files, mut change_index) = (written_files.clone(), 0);
+    let survival_probability = [0.5, 0.9][random.random_range(0..2)];
+    let mut probe_files = files.clone();
+    while revert_sector(&mut probe_files, &synced_files, 0) {
+        if random.random_bool(survival_probability) {
+            change_index += 1;
+        } else {
+            revert_sector(&mut files, &synced_files, change_index);
+        }
+    }
+    let is_torn = files != probe_files && files != written_files;
+    (files, is_torn)
 }
 
 /// Returns whether the write had a sector at `change_index`, and so was torn.
