@@ -127,15 +127,21 @@ impl BackupCluster {
         wait_until(async || self.fetch_pending_purge_count().await == 0).await;
     }
 
+    /// Writes `SECRET` to another segment. It gets a table of its own, since a commit record masks a row that resembles the
+    /// previous one, and a search would miss it.
+    async fn archive_copy_of_secret(&self) {
+        self.api.transact("a", &["CREATE TABLE copies AS SELECT * FROM items"]).await.expect_ok();
+        self.wait_for_backup().await;
+    }
+
     /// Purges a session, and then repeats the uploads of its segments. Returns a time at which it existed.
     async fn upload_segments_after_purge(&self) -> u64 {
         self.insert_values(&[SECRET]).await;
         self.wait_for_backup().await;
         let time_ms = self.take_time_ms().await;
-        self.insert_values(&[SECRET]).await;
-        self.wait_for_backup().await;
+        self.archive_copy_of_secret().await;
         let objects = self.find_secret_objects().await;
-        assert!(!objects.is_empty());
+        assert_eq!(objects.len(), 2);
         self.delete_session().await;
         self.purge_session().await;
         assert_eq!(self.find_secret_objects().await, []);
@@ -195,12 +201,11 @@ async fn sweep_erases_a_late_upload_of_a_purged_session() {
 async fn unlisted_or_damaged_segment_keeps_a_purge_pending_but_not_the_other_segments() {
     for is_damaged in [false, true] {
         let backup = BackupCluster::start().await;
-        for _ in 0..2 {
-            backup.insert_values(&[SECRET]).await;
-            backup.wait_for_backup().await;
-        }
+        backup.insert_values(&[SECRET]).await;
+        backup.wait_for_backup().await;
+        backup.archive_copy_of_secret().await;
         backup.delete_session().await;
-        let (path, bytes) = backup.find_secret_objects().await.pop().unwrap();
+        let [_, (path, bytes)] = backup.find_secret_objects().await.try_into().unwrap();
         if is_damaged {
             backup.cluster.bulk.put(&path, bytes.slice(..bytes.len() - 1).into()).await.unwrap();
         } else {
@@ -824,11 +829,12 @@ async fn restore_whose_cut_is_discarded_meanwhile_is_refused_and_omits_no_sessio
 async fn purge_erases_the_objects_of_an_offloaded_session() {
     let backup = BackupCluster::start().await;
     backup.create_large_session().await;
-    for _ in 0..2 {
-        backup.insert_values(&[SECRET]).await;
+    for table in ["first", "second"] {
+        backup.api.transact("a", &[&format!("CREATE TABLE {table} AS SELECT '{SECRET}' AS value")]).await.expect_ok();
         backup.api.run_maintenance("a", "offload").await;
     }
     backup.wait_for_backup().await;
+    assert!(!backup.find_secret_objects().await.is_empty());
     backup.delete_session().await;
     backup.purge_session().await;
     assert_eq!((backup.count_bulk_packs().await, backup.find_secret_objects().await), (0, vec![]));
