@@ -3,6 +3,7 @@ mod ledger;
 mod object_key;
 mod pack;
 mod page;
+mod sqlite_history;
 
 use proptest::prelude::*;
 use proptest::sample::Index;
