@@ -12,5 +12,5 @@
 
 **Cost.** Up to two system calls for each poll of an attempt.
 
-**Open.** The timeout cannot end a poll, so a closure whose awaits are always ready runs to its end (`attempt_whose_awaits_are_always_ready_times_out`). On a loaded machine, the tester's closure still timed out
+**Open.** The timeout cannot end a poll, so a closure whose awaits are always ready runs to its end (`known_issue_attempt_whose_awaits_are_always_ready_times_out`). On a loaded machine, the tester's closure still timed out
 only after 4 to 15 s. A cooperative budget was not tried: `Runtime::block_on` would supply one, but would make closures panic that call `block_on` themselves.

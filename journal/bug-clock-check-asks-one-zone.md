@@ -13,6 +13,6 @@
 **Still open.** Every group can have a quorum while half of the store nodes are down, for example two of four. Workflows then wait after a jump until a node returns, or a dead one is drained or removed.
 Asking only the nodes that have replicas would not help: during a zone's outage, half of those can be down too. A limit on the wait would bring back the early times, which are worse than the delay.
 
-**Tests.** `jump_is_checked_while_the_first_zone_is_down_or_drained_nodes_are_off` and the expected failure `jump_is_checked_while_half_of_the_store_nodes_are_down`, in `crates/engine/src/clock/checked.rs`.
+**Tests.** `jump_is_checked_while_the_first_zone_is_down_or_drained_nodes_are_off` and the expected failure `known_issue_jump_is_checked_while_half_of_the_store_nodes_are_down`, in `crates/engine/src/clock/checked.rs`.
 
 **Cost.** Each check pings every store node instead of five. There is one every 30 s, and more often while no majority answers.

@@ -25,7 +25,10 @@ A signal that arrives after the deadline of the sleep, but before a delayed work
 
 **Open.** A held `wait_for_signal_with_timeout` can return a signal that arrived after its timeout, if it has raced only with a `send`. By the code, no trial poll reaches it in such a race, so
 it counts as [peeked](bug-peeked-step-never-completes.md). Its timer and its signal then both complete while it is held, as in acb5a70, and the signal is polled first.
-The tests of this fix found it, and no repair was attempted. `held_steps::late_signal_loses_against_a_timeout_that_is_held_between_sends` is expected to fail.
+The tests of this fix found it, and no repair was attempted. With `race` it has since ended (`held_steps::late_signal_loses_against_a_timeout_that_is_held_between_sends`).
+
+A run of journal version 1 that uses `futures::select` has three expected failures in `held_steps.rs`: `known_issue_late_signal_loses_against_a_timeout_that_has_lost_a_select`,
+`known_issue_held_loser_of_a_select_with_a_send_leaves_its_signal_for_the_next_run` and `known_issue_held_messages_that_lost_against_a_ready_future_are_not_sent`.
 
 ## Tests
 

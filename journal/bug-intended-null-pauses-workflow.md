@@ -21,9 +21,9 @@ In a patch field of type `Option<Option<Value>>` they fit, and would turn `Some(
 
 | Value | Why it still pauses | Expected-failure test |
 | --- | --- | --- |
-| An output | Its type need not implement `Deserialize`. A patch field and a plain `Option<Option<T>>` make the same calls to the serializer for `Some(None)`, and only the second loses it. Markers cannot help a client, which reads plain JSON | `patch_field_in_an_output_does_not_pause_the_workflow` |
-| An input that the callee ignores or reads as a type that can be `null`, such as `Value`, or one above the limit | The probe cannot tell that from a type that loses the `Some` | `patch_field_in_the_input_of_an_untyped_callee_does_not_pause_the_workflow` |
-| The input of `continue_as_new` | Applying the probe to it was not tried | `patch_field_does_not_pause_continue_as_new` |
+| An output | Its type need not implement `Deserialize`. A patch field and a plain `Option<Option<T>>` make the same calls to the serializer for `Some(None)`, and only the second loses it. Markers cannot help a client, which reads plain JSON | `known_issue_patch_field_in_an_output_does_not_pause_the_workflow` |
+| An input that the callee ignores or reads as a type that can be `null`, such as `Value`, or one above the limit | The probe cannot tell that from a type that loses the `Some` | `known_issue_patch_field_in_the_input_of_an_untyped_callee_does_not_pause_the_workflow` |
+| The input of `continue_as_new` | Applying the probe to it was not tried | `known_issue_patch_field_does_not_pause_continue_as_new` |
 | A step's result before cluster version 4 | The engine cannot see that the code flattens it. With markers, 0.2.0 would replay another value than the one that the workflow acted on | `result_that_the_code_flattens_is_accepted_before_cluster_version_4` |
 
 The changelog has the upgrade step, and the error of each pause names a change that keeps the JSON (`raw_value_passes_an_intended_null_as_an_input_and_an_output`).

@@ -45,5 +45,5 @@ A few stores for each poll, not timed. A peeked wait consumes its signal even if
 
 **Still open.** An independent model reviewer showed that those limits can cost a payment, in 3 of 3 runs, where acb5a70 stopped. The first peek after the wait has lost a race misses its event, however old that is, and
 so does a peek through `Shared`. With a single check before a payment, the workflow pays and completes. Before the peek, the executor cannot tell such a wait from a held loser or a stream's item. Completing all
-of them would let the items of a `select_all` complete beside a busy consumer, which the check of retries does not expect. No fix was built. `first_peek_after_a_race_sees_the_signal` and
-`peek_through_shared_sees_the_signal` are expected to fail. `race_with_a_zero_sleep_sees_the_signal_that_a_peek_misses` tests the form that the manual recommends.
+of them would let the items of a `select_all` complete beside a busy consumer, which the check of retries does not expect. No fix was built. `known_issue_first_peek_after_a_race_sees_the_signal` and
+`known_issue_peek_through_shared_sees_the_signal` are expected to fail. `race_with_a_zero_sleep_sees_the_signal_that_a_peek_misses` tests the form that the manual recommends.

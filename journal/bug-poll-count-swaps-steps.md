@@ -36,7 +36,7 @@ its polls are those of a `join_all` or of a single branch. Pausing for those wou
 
 `replay_order::rotating_combinators_over_a_shared_step_replay_in_their_first_order`, and `retry_keeps_the_order_of_a_rotating_join` for the removed entry.
 In `http/restore.rs`: `journal_that_began_before_version_4_records_the_order_of_a_later_rotating_join`, `rotating_join_that_ran_before_version_4_pauses_until_resumed` and
-`other_joins_of_a_shared_step_that_ran_before_version_4_replay_without_a_pause`. `rotating_stream_with_a_joining_consumer_that_ran_before_version_4_pauses` is expected to fail.
+`other_joins_of_a_shared_step_that_ran_before_version_4_replay_without_a_pause`. `known_issue_rotating_stream_with_a_joining_consumer_that_ran_before_version_4_pauses` is expected to fail.
 
 ## Cost
 

@@ -23,4 +23,4 @@ On separate processes, a restored session of 80 MiB failed in three of three run
 the memory of both ends, and must arrive within the request timeout of 10 s. A process of 0.2.0 that gets a part through an upgraded relay cannot decode it, and reconnects until its request times out.
 
 **Still open.** An independent model reviewer opened a restored session of 80 MiB at 100 Mbit/s, but in none of six attempts at 50 Mbit/s. The error says that the frame exceeds the limit, because each retry meets the transfer
-that timed out and still runs. A timeout that each part restarts would fix it, and was not built. The expected failure is `reply_that_exceeds_a_frame_arrives_over_a_slow_link`.
+that timed out and still runs. A timeout that each part restarts would fix it, and was not built. The expected failure is `known_issue_reply_that_exceeds_a_frame_arrives_over_a_slow_link`.

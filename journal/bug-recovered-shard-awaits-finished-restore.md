@@ -12,7 +12,7 @@ a serving process would have finished the shard while it was still empty.
 
 **Still open.** After `release-workflows` no shard records the cut, and the other shards have run workflows from it, so a shard that is filled from another cut could lose or repeat messages. Keeping the cut
 needs a new stored stage, which was not built. The command changes nothing, and names the remedy: a restore of the cluster's own backup.
-`shard_that_was_recovered_to_its_state_before_a_restore_is_filled_again_after_the_release` is expected to fail.
+`known_issue_shard_that_was_recovered_to_its_state_before_a_restore_is_filled_again_after_the_release` is expected to fail.
 
 **Tests.** `shard_that_was_recovered_to_its_state_before_a_restore_is_filled_again`. A related lead was no bug: `interrupted_restore_whose_cut_has_expired_is_refused` needed no change.
 

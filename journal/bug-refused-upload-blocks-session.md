@@ -14,4 +14,4 @@ A slow request that is not refused has no new limit. A timeout on the whole uplo
 **Cost.** A vacuum or large step no longer outlasts 15 s of nothing but `SlowDown`.
 
 **Still open.** Other steps wait for each attempt of the large one: those 15 s, or about 27 s if the bucket does not respond. A shorter probe would fail uploads on a link with a long latency,
-and was not tried. The expected failure is `staged_commit_fails_after_the_demand_timeout_if_bulk_storage_is_silent`.
+and was not tried. The expected failure is `known_issue_staged_commit_fails_after_the_demand_timeout_if_bulk_storage_is_silent`.

@@ -23,4 +23,4 @@ The changelog's upgrade steps say to let such workflows finish first, or to chec
 
 ## Test
 
-`released_workflows::released_stream_with_a_consumer_posts_each_item_once_or_pauses` is expected to fail.
+`released_workflows::known_issue_released_stream_with_a_consumer_posts_each_item_once_or_pauses` is expected to fail.

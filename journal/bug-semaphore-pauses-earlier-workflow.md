@@ -11,5 +11,5 @@ earlier poll has rotated it.
 **Failed attempt.** Counting an entry only if its step is polled twice or wakes the function twice, as before. A `Shared` around a stream, awaited by `tokio::join!` in another item, has neither, and its steps then
 exchange their results without a pause. Up to the delivery, the engine sees the same polls and wake-ups in both programs.
 
-**Tests.** In `http/restore.rs`: `join_after_a_semaphore_that_ran_before_version_4_replays_without_a_pause` is expected to fail.
+**Tests.** In `http/restore.rs`: `known_issue_join_after_a_semaphore_that_ran_before_version_4_replays_without_a_pause` is expected to fail.
 `rotating_join_of_a_shared_stream_that_ran_before_version_4_pauses_until_resumed` has the program that needs the pause.

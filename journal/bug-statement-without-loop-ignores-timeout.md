@@ -19,6 +19,6 @@ generation that grows exponentially. The connection is then closed.
 
 A fix needs a check per function call and comparison inside SQLite, so a patched build: in 3.55, only a debug or test build runs any hook for each instruction. The watchdog gives such a statement only spare CPU time, so other sessions continue.
 
-**Tests.** `statement_without_a_loop_times_out`. `statement_without_a_loop_or_an_allocation_times_out` is expected to fail.
+**Tests.** `statement_without_a_loop_times_out`. `known_issue_statement_without_a_loop_or_an_allocation_times_out` is expected to fail.
 
 **Cost.** A thread-local addition per allocation; not measured.

@@ -13,3 +13,5 @@ After a `SIGKILL`, which looks like a machine's failure, a later request still e
 and got the repeated request, while the other was still decoding: nothing keeps a suspect from running in two processes. Without the restart, 18 of 18 runs took two. It depends on timing, so it has no test.
 
 **Tests.** `known_issue_workflow_whose_thread_aborts_beside_another_is_paused_after_two_crashes` and `migration_whose_thread_aborts_fails_although_its_requests_come_late` in the ledger example's `crashes.rs`.
+The expected failures for late requests are `known_issue_migration_that_kills_its_process_fails_although_its_requests_come_late` and
+`known_issue_input_whose_decoder_kills_its_process_is_refused_although_its_requests_come_late`.

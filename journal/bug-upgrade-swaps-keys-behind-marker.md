@@ -20,7 +20,7 @@ No operation continues a workflow in acb5a70's order; the operator has to cancel
 such journal, and one more lookup in each of its transactions, which were not timed.
 
 **Still open.** The check sees the steps that a branch starts before it next waits. If the branch waits for a lock first, the marker decides who gets the lock, and both replays register the same steps in the
-same order. With the released journal, one branch then returned another's receipt. `released_workflow_keeps_its_keys_if_a_lock_follows_an_unrecorded_marker` is expected to fail.
+same order. With the released journal, one branch then returned another's receipt. `known_issue_released_workflow_keeps_its_keys_if_a_lock_follows_an_unrecorded_marker` is expected to fail.
 
 Tried: a pause whenever a branch starts no step after its marker. That pauses this workflow. But a replay cannot tell a branch that waits for a lock from one that has ended, so it also paused a harmless workflow that had
 a marker at the end of each branch (`released_workflow_finishes_if_its_branches_end_at_an_unrecorded_marker`), with the advice to cancel it. It would still miss a lock that is held across the steps, which then never overlap.

@@ -23,5 +23,5 @@ A forced recovery that names C as lost does not prevent this if B reboots after 
 One wait was not needed for safety: if A and B are cut off from each other when C returns, C now relays their releases. The model check shows that the others are needed, and
 [five replicas](five-replicas.md) remove them for any two failures.
 
-**Tests.** The expected failures `intact_majority_resumes_after_a_crash_within_the_delay` and
-`intact_majority_resumes_when_the_absent_voter_returns_after_the_death_of_a_partner`.
+**Tests.** The expected failures `known_issue_intact_majority_resumes_after_a_crash_within_the_delay` and
+`known_issue_intact_majority_resumes_when_the_absent_voter_returns_after_the_death_of_a_partner`.

@@ -48,6 +48,9 @@ child table for that script, so it is ambiguous, and the error says which line t
 The statement itself fails, and not the step at its end, because a client in an interactive transaction reads results between statements. No public function fails one statement from the trace callback:
 an interrupt rolls back the transaction, and the authorizer runs too early to see the rows. So `sqlite.c` points the program's first jump at its `OP_Halt`, and expires it.
 
+That also refuses a `DROP TABLE` which a later `ROLLBACK TO` would undo. When it starts, nothing says that the rollback will come, and a query before it would return child rows that SQLite has deleted.
+A closure or a client could commit that answer after the rollback. The test is `drop_is_refused_in_a_savepoint_that_is_rolled_back_later`.
+
 The rewrite found three more ways to skip an action, each of which has a test:
 
 - A `DROP TABLE IF EXISTS` that was compiled before its table was created was never checked.

@@ -193,6 +193,9 @@ fn main() -> ExitCode {
         if db.prepare("SELECT 1 FROM sqlite_schema WHERE name = 'damaged'")?.exists([])? {
             end_process(Fault::StackOverflow);
         }
+        if db.prepare("SELECT 1 FROM sqlite_schema WHERE name = 'causes_kill'")?.exists([])? {
+            end_process(Fault::Kill);
+        }
         if db.prepare("SELECT 1 FROM sqlite_schema WHERE name = 'fatal_to_thread'")?.exists([])? {
             let mut statement = db.prepare("SELECT call_marker FROM fatal_to_thread")?;
             for call_marker in statement.query_map([], |row| row.get::<_, String>(0))? {

@@ -181,6 +181,14 @@ test("a URL without its last slash or segment reaches no ledger", async () => {
   assert.equal((await client.execute("SELECT * FROM account")).rows.length, 1);
 });
 
+/** See `journal/bug-libsql-url-reaches-shorter-id.md`. It asserts the wrong result, so a fix must invert it. */
+test("known_issue_url_without_its_last_slash_reaches_no_ledger_if_the_id_ends_with_db", async () => {
+  const { session } = await createLedger();
+  const url = `${balancerUrl}/libsql/${encodeURIComponent(`${session}/db`)}/db`;
+  await createClient({ url }).execute(insertAccount("a"));
+  assert.deepEqual(await queryRows(session, "SELECT count(*) FROM account"), [[2]]);
+});
+
 test("a session id may have slashes and other reserved characters", async () => {
   const session = `db/${openLedger().session}/å ?#%2F`;
   const url = `${cluster.urls[0]}/libsql/${encodeURIComponent(session)}/db/`;

@@ -484,7 +484,7 @@ mod tests {
     /// See journal/bug-clock-check-asks-one-zone.md.
     #[tokio::test]
     #[should_panic(expected = "workflows wait although every group has a quorum")]
-    async fn jump_is_checked_while_half_of_the_store_nodes_are_down() {
+    async fn known_issue_jump_is_checked_while_half_of_the_store_nodes_are_down() {
         use NodeState::{Down, Up};
         assert!(!check_after_jump(&[Down, Down, Up, Up]).await, "workflows wait although every group has a quorum");
     }

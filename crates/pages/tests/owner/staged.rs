@@ -198,7 +198,7 @@ async fn staged_commit_finishes_a_slow_upload_that_progresses() {
 /// journal/bug-refused-upload-blocks-session.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the session's other steps waited")]
-async fn staged_commit_fails_after_the_demand_timeout_if_bulk_storage_is_silent() {
+async fn known_issue_staged_commit_fails_after_the_demand_timeout_if_bulk_storage_is_silent() {
     let cluster = Cluster::new();
     let (session, started_at) = (open_with_small_parts(&cluster).await, Instant::now());
     cluster.bulk.state.lock().outage_ends_at = Some(started_at + Duration::from_secs(3600));

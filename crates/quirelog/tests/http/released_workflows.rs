@@ -281,7 +281,7 @@ async fn continue_narrow_workflow(create_app: fn() -> App) -> Value {
 /// A known issue: see journal/bug-upgrade-swaps-keys-behind-marker.md.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "a branch has the receipt of another")]
-async fn released_workflow_keeps_its_keys_if_a_lock_follows_an_unrecorded_marker() {
+async fn known_issue_released_workflow_keeps_its_keys_if_a_lock_follows_an_unrecorded_marker() {
     let workflow =
         continue_narrow_workflow(|| App::new().workflow("pay_concurrently", pay_after_marker_and_lock)).await;
     if workflow["status"] == "paused" {
@@ -316,7 +316,7 @@ async fn released_workflow_finishes_if_its_branches_end_at_an_unrecorded_marker(
 /// which completed the payments 1 and 2 during the first posting. Its stream then returned 2 before 1.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the replay posted another item")]
-async fn released_stream_with_a_consumer_posts_each_item_once_or_pauses() {
+async fn known_issue_released_stream_with_a_consumer_posts_each_item_once_or_pauses() {
     async fn post_approved_payments(context: Context, (): ()) -> Result<()> {
         context.wait_for_signal::<()>("start").await?;
         let context = &context;

@@ -552,7 +552,7 @@ async fn rotating_join_that_ran_before_version_4_pauses_until_resumed() {
 /// A known issue: see journal/bug-poll-count-swaps-steps.md.
 #[tokio::test]
 #[should_panic(expected = "the steps exchanged their results")]
-async fn rotating_stream_with_a_joining_consumer_that_ran_before_version_4_pauses() {
+async fn known_issue_rotating_stream_with_a_joining_consumer_that_ran_before_version_4_pauses() {
     // The first execution's poll count depends on timing. In about 1% of runs it equals the replay's, which hides the bug.
     let mut statuses = Vec::new();
     for _ in 0..6 {
@@ -569,7 +569,7 @@ async fn rotating_join_of_a_shared_stream_that_ran_before_version_4_pauses_until
 /// A known issue: see journal/bug-semaphore-pauses-earlier-workflow.md.
 #[tokio::test]
 #[should_panic(expected = "semaphore: unexpected status")]
-async fn join_after_a_semaphore_that_ran_before_version_4_replays_without_a_pause() {
+async fn known_issue_join_after_a_semaphore_that_ran_before_version_4_replays_without_a_pause() {
     check_replay_without_poll_counts("semaphore", "finish", "completed").await;
 }
 

@@ -197,7 +197,7 @@ async fn shard_that_was_recovered_to_its_state_before_a_restore_is_filled_again(
 /// A known issue: see journal/bug-recovered-shard-awaits-finished-restore.md.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "a forced recovery has undone the restore of a shard")]
-async fn shard_that_was_recovered_to_its_state_before_a_restore_is_filled_again_after_the_release() {
+async fn known_issue_shard_that_was_recovered_to_its_state_before_a_restore_is_filled_again_after_the_release() {
     assert_awaiting_shard_is_filled_again(true).await;
 }
 

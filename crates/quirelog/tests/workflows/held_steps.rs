@@ -309,18 +309,83 @@ async fn held_stop_prevents_the_next_call_after_a_crash_at_any_commit() {
     }
 }
 
-#[tokio::test]
-async fn late_signal_loses_against_a_timeout_that_is_held_between_sends() {
+async fn check_late_signal_between_sends(combinator: &'static str) {
     start_version_1_runs();
-    let run = PaymentRun {
-        stop_kind: "timeout",
-        step_kind: "send",
-        combinator: "race",
-        is_stop_first: true,
-        is_in_stream: false,
-    };
+    let run =
+        PaymentRun { stop_kind: "timeout", step_kind: "send", combinator, is_stop_first: true, is_in_stream: false };
     let mut engine = TestEngine::start(create_payment_app(run)).await.unwrap();
     check_stop_after_second_payment(&mut engine, run).await.unwrap();
+}
+
+#[tokio::test]
+async fn late_signal_loses_against_a_timeout_that_is_held_between_sends() {
+    check_late_signal_between_sends("race").await;
+}
+
+/// A known issue: see journal/bug-held-stop-sends-one-more.md.
+#[tokio::test]
+#[should_panic(expected = "a signal that arrived after its timeout won")]
+async fn known_issue_late_signal_loses_against_a_timeout_that_has_lost_a_select() {
+    check_late_signal_between_sends("select").await;
+}
+
+/// A known issue: see journal/bug-held-stop-sends-one-more.md. `branches.rs` has the same workflow with `race`.
+#[tokio::test]
+#[should_panic(expected = "the held loser dropped an acknowledged signal")]
+async fn known_issue_held_loser_of_a_select_with_a_send_leaves_its_signal_for_the_next_run() {
+    start_version_1_runs();
+    async fn check_stop_in_next_run(context: Context, is_first_run: bool) -> quirelog::Result<bool> {
+        if !is_first_run {
+            return Ok(context.try_take_signal::<()>("stop").await?.is_some());
+        }
+        let mut stop = wait_for_stop(&context);
+        race_with_stop(&mut stop, context.send(SESSION, "pay", &()).boxed(), "select", true).await.transpose()?;
+        context.sleep("period", DAY).await?;
+        context.continue_as_new(&false).await
+    }
+    let app = App::new().workflow("main", check_stop_in_next_run).workflow("pay", async |_: Context, (): ()| Ok(()));
+    let mut engine = TestEngine::start(app).await.unwrap();
+    engine.start_workflow(SESSION, ID, "main", &true).await.unwrap();
+    engine.advance_clock(DAY / 2).await.unwrap();
+    engine.send_signal(SESSION, ID, "stop", &()).await.unwrap();
+    engine.advance_clock(DAY).await.unwrap();
+    assert!(engine.get_output::<bool>(SESSION, ID).await.unwrap(), "the held loser dropped an acknowledged signal");
+}
+
+/// Lets a `send` and a `call` lose against a future that is ready, and asserts that no payment follows.
+async fn check_losing_messages(is_loser_held: bool) {
+    start_version_1_runs();
+    let skip_payments = move |context: Context, (): ()| async move {
+        let send = context.send(SESSION, "pay", &()).map(drop).boxed();
+        let call = context.call::<()>(SESSION, "pay", &()).map(drop).boxed();
+        let mut losers = Vec::new();
+        for message in [send, call] {
+            let Either::Right(((), loser)) = select(message, std::future::ready(())).await else {
+                panic!("a message won against a future that was ready");
+            };
+            losers.extend(is_loser_held.then_some(loser));
+        }
+        context.sleep("end", DAY).await
+    };
+    let pay = async |context: Context, (): ()| post_event(&context, "payment").await.map(drop);
+    let mut engine = TestEngine::start(App::new().workflow("main", skip_payments).workflow("pay", pay)).await.unwrap();
+    start_main(&mut engine).await.unwrap();
+    engine.advance_clock(2 * DAY).await.unwrap();
+    engine.get_output::<()>(SESSION, ID).await.unwrap();
+    let payment_count = read_events(&mut engine, SESSION).await.unwrap().len();
+    assert_eq!(payment_count, 0, "{payment_count} losing messages were sent");
+}
+
+#[tokio::test]
+async fn dropped_messages_that_lost_against_a_ready_future_are_not_sent() {
+    check_losing_messages(false).await;
+}
+
+/// A known issue: see journal/bug-held-stop-sends-one-more.md.
+#[tokio::test]
+#[should_panic(expected = "2 losing messages were sent")]
+async fn known_issue_held_messages_that_lost_against_a_ready_future_are_not_sent() {
+    check_losing_messages(true).await;
 }
 
 #[tokio::test]

@@ -200,21 +200,21 @@ const CLEAR_LIMIT: LimitPatch = LimitPatch { limit: Some(None) };
 /// See `journal/bug-intended-null-pauses-workflow.md`.
 #[tokio::test]
 #[should_panic(expected = "the output paused the workflow")]
-async fn patch_field_in_an_output_does_not_pause_the_workflow() {
+async fn known_issue_patch_field_in_an_output_does_not_pause_the_workflow() {
     assert_eq!(pass_value(CLEAR_LIMIT, "output").await.unwrap(), None, "the output paused the workflow");
 }
 
 /// See `journal/bug-intended-null-pauses-workflow.md`.
 #[tokio::test]
 #[should_panic(expected = "the input paused the workflow")]
-async fn patch_field_in_the_input_of_an_untyped_callee_does_not_pause_the_workflow() {
+async fn known_issue_patch_field_in_the_input_of_an_untyped_callee_does_not_pause_the_workflow() {
     assert_eq!(pass_value(CLEAR_LIMIT, "call").await.unwrap(), None, "the input paused the workflow");
 }
 
 /// See `journal/bug-intended-null-pauses-workflow.md`.
 #[tokio::test]
 #[should_panic(expected = "continue_as_new paused the workflow")]
-async fn patch_field_does_not_pause_continue_as_new() {
+async fn known_issue_patch_field_does_not_pause_continue_as_new() {
     let main = async |context: Context, patch: LimitPatch| match patch.limit {
         None => context.continue_as_new(&CLEAR_LIMIT).await,
         Some(_) => Ok(()),

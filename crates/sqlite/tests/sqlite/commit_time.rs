@@ -122,7 +122,7 @@ fn loading_a_schema_times_out() {
 /// SQLite calls nothing that could stop it between these calls.
 #[test]
 #[should_panic(expected = "the statement ran to its end")]
-fn statement_without_a_loop_or_an_allocation_times_out() {
+fn known_issue_statement_without_a_loop_or_an_allocation_times_out() {
     let mut database = TestDatabase::create(&create_pool(), "CREATE TABLE t AS SELECT hex(zeroblob(500000)) AS memo");
     database.limits.execution_timeout = Duration::from_millis(20);
     // It takes about 200 ms, and then overflows.

@@ -67,6 +67,13 @@ fn drop_that_changes_no_remaining_row_commits() {
     }
 }
 
+/// The statements before `ROLLBACK TO` would return rows that the action deletes in plain SQLite.
+#[test]
+fn drop_is_refused_in_a_savepoint_that_is_rolled_back_later() {
+    let script = "SAVEPOINT s; DROP TABLE account; SELECT count(*) FROM posting; ROLLBACK TO s; RELEASE s";
+    expect_sql_error(create_ledger("CASCADE").execute(script), REFUSAL);
+}
+
 #[test]
 fn drop_is_refused_after_the_pragma_is_on_again() {
     let prefix = format!(

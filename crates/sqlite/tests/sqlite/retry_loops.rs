@@ -102,6 +102,6 @@ fn loop_that_ends_at_an_error_still_ends_after_a_retry_loop() {
 /// See `journal/bug-closure-ignores-interruption.md`.
 #[test]
 #[should_panic(expected = "the closure was not stopped")]
-fn closure_that_retries_until_it_reads_a_row_stops_after_a_page_miss() {
+fn known_issue_closure_that_retries_until_it_reads_a_row_stops_after_a_page_miss() {
     check_loop_ends(&[remove_invoice_page], |db| retry_numbers(|number| insert_returning(db, number)));
 }

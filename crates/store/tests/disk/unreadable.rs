@@ -80,7 +80,7 @@ fn unfinished_snapshot_does_not_replace_an_unreadable_map() {
 /// A known issue. The node cannot tell whether the error will pass, and giving up its log could lose the only copy.
 #[test]
 #[should_panic(expected = "the node starts")]
-fn node_with_an_unreadable_log_starts() {
+fn known_issue_node_with_an_unreadable_log_starts() {
     let root = create_log(1);
     make_unreadable(&root, &root.path().join("data/log-mark"));
     assert!(open_node(root.path()).is_ok(), "the node starts");

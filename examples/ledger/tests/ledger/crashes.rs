@@ -1,5 +1,6 @@
 //! Code that ends its serving process, from `examples/faulty_code.rs`.
 
+use std::fmt::Debug;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -319,25 +320,53 @@ async fn third_kill_during_one_external_call_pauses_its_workflow_until_it_is_res
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn migration_whose_thread_aborts_fails_although_its_requests_come_late() {
-    let mut cluster = start_faulty_servers(1).await.unwrap();
-    execute_without_migration(&cluster, &cluster.client.session("acme"), "CREATE TABLE fatal_to_thread (call_marker)")
-        .await
-        .unwrap();
+/// Sends `request` to the only serving process until it is refused with `expected_code`, each time long after a restart.
+async fn check_late_requests<T: Debug>(
+    mut cluster: TestCluster,
+    request: impl AsyncFn(&Session) -> Result<T, quirelog_client::Error>,
+    expected_code: &str,
+    max_crash_count: usize,
+) {
     let options = ClientOptions { retry_timeout: Duration::ZERO, ..ClientOptions::default() };
     let session = Client::with_options([&cluster.find_node("server-0").unwrap().url], options).unwrap().session("acme");
-    for _ in 0..3 {
-        let error = session.transact(&[Statement::new("SELECT 1")]).await.unwrap_err();
-        if error.code() == Some("migration_failed") {
+    for crash_count in 1.. {
+        if request(&session).await.unwrap_err().code() == Some(expected_code) {
             return;
         }
         wait_until("the process has ended", async || cluster.take_exited_nodes().pop()).await;
+        assert!(crash_count <= max_crash_count, "the requests ended {crash_count} processes");
         cluster.start_node("server-0").unwrap();
         cluster.wait_until_ready().await.unwrap();
         tokio::time::sleep(STARTUP_TRACKING_PERIOD).await;
     }
-    panic!("the migration ended a third process");
+}
+
+/// The statement `setup_sql` selects the migration's fault.
+async fn check_late_migrations(setup_sql: &str, max_crash_count: usize) {
+    let cluster = start_faulty_servers(1).await.unwrap();
+    execute_without_migration(&cluster, &cluster.client.session("acme"), setup_sql).await.unwrap();
+    let migrate = async |session: &Session| session.transact(&[Statement::new("SELECT 1")]).await;
+    check_late_requests(cluster, migrate, "migration_failed", max_crash_count).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn migration_whose_thread_aborts_fails_although_its_requests_come_late() {
+    check_late_migrations("CREATE TABLE fatal_to_thread (call_marker)", 2).await;
+}
+
+/// See journal/bug-uncounted-crashes.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the requests ended 4 processes")]
+async fn known_issue_migration_that_kills_its_process_fails_although_its_requests_come_late() {
+    check_late_migrations("CREATE TABLE causes_kill (id)", 3).await;
+}
+
+/// See journal/bug-uncounted-crashes.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the requests ended 4 processes")]
+async fn known_issue_input_whose_decoder_kills_its_process_is_refused_although_its_requests_come_late() {
+    let start = async |session: &Session| session.start_workflow("faulty", "decode_input", json!("kill")).await;
+    check_late_requests(start_faulty_servers(1).await.unwrap(), start, "invalid_request", 3).await;
 }
 
 /// See journal/bug-uncounted-crashes.md.

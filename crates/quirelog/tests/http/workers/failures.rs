@@ -6,6 +6,7 @@ use std::pin::pin;
 use futures::FutureExt;
 
 use super::*;
+use crate::backup_fixture::BackupCluster;
 
 pub(super) async fn wait_for_name_record(api: &Api) {
     let start_typo = async || api.send("PUT", &format_path("typo"), None, r#"{"name": "scirpt"}"#).await;
@@ -16,6 +17,26 @@ pub(super) async fn wait_for_name_record(api: &Api) {
             .ends_with("workers run: script")
     })
     .await;
+}
+
+/// A known issue: see journal/bug-restored-cluster-lacks-worker-names.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the restored cluster refused the start")]
+async fn known_issue_start_waits_for_an_absent_worker_in_a_restored_cluster() {
+    let start = async |api: &Api, id: &str| {
+        api.send("PUT", &format_path(id), None, json!({"name": WORKFLOW_NAME}).to_string()).await
+    };
+    let source = BackupCluster::start().await;
+    let worker = ScriptedWorker::connect(&source.api, "w", "1").await;
+    wait_for_name_record(&source.api).await;
+    drop(worker);
+    start(&source.api, "x").await.expect_ok();
+    source.wait_for_backup().await;
+    let time_ms = source.take_time_ms().await;
+    let restored = source.restore_into_new_cluster(time_ms).await;
+    let reply = start(&restored.api, "y").await;
+    assert_ne!(reply.status, 400, "the restored cluster refused the start");
+    reply.expect_ok();
 }
 
 #[tokio::test(flavor = "multi_thread")]

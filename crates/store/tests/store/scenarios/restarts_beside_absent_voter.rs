@@ -358,7 +358,7 @@ fn assert_leader_is_elected(cluster: &mut Cluster) {
 /// A known issue: see journal/bug-wait-for-a-third-node.md.
 #[test]
 #[should_panic(expected = "two intact voters elect no leader")]
-fn intact_majority_resumes_after_a_crash_within_the_delay() {
+fn known_issue_intact_majority_resumes_after_a_crash_within_the_delay() {
     let mut cluster = create_cluster(3);
     let [_, node, absent] = cluster.get_roles();
     cluster.kill_node(absent);
@@ -370,7 +370,7 @@ fn intact_majority_resumes_after_a_crash_within_the_delay() {
 /// The same known issue.
 #[test]
 #[should_panic(expected = "two intact voters elect no leader")]
-fn intact_majority_resumes_when_the_absent_voter_returns_after_the_death_of_a_partner() {
+fn known_issue_intact_majority_resumes_when_the_absent_voter_returns_after_the_death_of_a_partner() {
     let mut cluster = create_cluster(3);
     let [partner, node, absent] = cluster.get_roles();
     cluster.kill_node(absent);
