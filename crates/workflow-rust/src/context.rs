@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
 use crate::definition::find_input_probe;
-use crate::null_markers::is_plain_json_sufficient;
+use crate::null_markers::{InputProbe, is_plain_json_sufficient};
 use crate::step::{CancellationDeferral, PendingStep, RunState};
 use crate::system_random::hash_draws;
 use crate::values::{check_plain_json, encode_plain_value, encode_result, encode_value, hash_message, hash_signal};
@@ -32,15 +32,26 @@ pub struct Context {
 struct SharedContext {
     session_id: String,
     workflow_id: String,
+    /// The probe of this workflow's own input type.
+    input_probe: InputProbe,
     registry: Arc<Registry>,
     run: RunState,
 }
 
 impl Context {
-    pub(crate) fn new(session_id: String, workflow_id: String, registry: Arc<Registry>, run: RunState) -> Self {
+    pub(crate) fn new(
+        session_id: String,
+        workflow_id: String,
+        input_probe: InputProbe,
+        registry: Arc<Registry>,
+        run: RunState,
+    ) -> Self {
         // Every message of the release that began such a run could create its target.
         let creates_sessions = run.tree.lock().is_version_1;
-        Self { shared: Arc::new(SharedContext { session_id, workflow_id, registry, run }), creates_sessions }
+        Self {
+            shared: Arc::new(SharedContext { session_id, workflow_id, input_probe, registry, run }),
+            creates_sessions,
+        }
     }
 
     /// The session that this workflow runs in.
@@ -246,7 +257,11 @@ impl Context {
     ///
     /// It returns only if `input` exceeds the size limit.
     pub async fn continue_as_new<T>(&self, input: &impl Serialize) -> Result<T> {
-        let input = self.unwrap_or_pause(encode_plain_value("the input of continue_as_new", input)).await?;
+        let outcome = match encode_plain_value("the input of continue_as_new", input) {
+            Err(_) if is_plain_json_sufficient(input, self.shared.input_probe) => encode_value(input),
+            outcome => outcome,
+        };
+        let input = self.unwrap_or_pause(outcome).await?;
         self.shared.run.exit(Exit::ContinuedAsNew { input }).await
     }
 

@@ -86,7 +86,8 @@ impl RustDefinition {
 
     fn create_program(&self, run: RunInput, hang_guard: Arc<HangGuard>, registry: &Arc<Registry>) -> (Program, String) {
         let RunInput { session_id, workflow_id, input, .. } = run;
-        (Program { start: self.start.clone(), session_id, workflow_id, hang_guard, registry: registry.clone() }, input)
+        let (start, registry) = (self.start.clone(), registry.clone());
+        (Program { start, input_probe: self.input_probe, session_id, workflow_id, hang_guard, registry }, input)
     }
 }
 
@@ -123,6 +124,7 @@ impl Definition for RustDefinition {
 /// The function of one workflow, before its first poll.
 pub struct Program {
     start: Arc<StartFunction>,
+    input_probe: InputProbe,
     session_id: String,
     workflow_id: String,
     hang_guard: Arc<HangGuard>,
@@ -139,7 +141,13 @@ impl Program {
         wake_flag: Arc<WakeFlag>,
     ) -> Function {
         let run = RunState { tree: tree.clone(), steps };
-        let context = Context::new(self.session_id.clone(), self.workflow_id.clone(), self.registry.clone(), run);
+        let context = Context::new(
+            self.session_id.clone(),
+            self.workflow_id.clone(),
+            self.input_probe,
+            self.registry.clone(),
+            run,
+        );
         Function::new((self.start)(context, input), tree, wake_flag, self.hang_guard.clone())
     }
 }

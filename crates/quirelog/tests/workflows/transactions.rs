@@ -211,17 +211,32 @@ async fn known_issue_patch_field_in_the_input_of_an_untyped_callee_does_not_paus
     assert_eq!(pass_value(CLEAR_LIMIT, "call").await.unwrap(), None, "the input paused the workflow");
 }
 
-/// See `journal/bug-intended-null-pauses-workflow.md`.
 #[tokio::test]
-#[should_panic(expected = "continue_as_new paused the workflow")]
-async fn known_issue_patch_field_does_not_pause_continue_as_new() {
+async fn patch_field_reaches_the_next_run_without_a_pause() {
     let main = async |context: Context, patch: LimitPatch| match patch.limit {
         None => context.continue_as_new(&CLEAR_LIMIT).await,
+        Some(_) => Ok(format!("{:?}", patch.limit)),
+    };
+    let scenario = async |engine: &mut TestEngine| {
+        engine.start_workflow(SESSION, ID, "main", &LimitPatch { limit: None }).await?;
+        engine.run_until_idle().await?;
+        assert_eq!(engine.get_output::<String>(SESSION, ID).await?, "Some(None)");
+        Ok(())
+    };
+    check_with_crashes(|| App::new().workflow("main", main), scenario).await;
+}
+
+#[tokio::test]
+async fn input_of_continue_as_new_that_loses_a_value_beside_a_patch_field_pauses_the_workflow() -> Result<()> {
+    let main = async |context: Context, (patch, _): (LimitPatch, Option<Option<u8>>)| match patch.limit {
+        None => context.continue_as_new(&(CLEAR_LIMIT, Some(None::<u8>))).await,
         Some(_) => Ok(()),
     };
-    let mut engine = TestEngine::start(App::new().workflow("main", main)).await.unwrap();
-    engine.start_workflow(SESSION, ID, "main", &LimitPatch { limit: None }).await.unwrap();
-    assert_ne!(get_status(&mut engine).await.unwrap(), Status::Paused, "continue_as_new paused the workflow");
+    let mut engine = TestEngine::start(App::new().workflow("main", main)).await?;
+    engine.start_workflow(SESSION, ID, "main", &(LimitPatch { limit: None }, None::<u8>)).await?;
+    assert_eq!(get_status(&mut engine).await?, Status::Paused);
+    assert!(get_error_message(&mut engine).await?.contains("would become null"));
+    Ok(())
 }
 
 #[tokio::test]
