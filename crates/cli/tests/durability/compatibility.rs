@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quirelog_client::{PastPoint, Session, Statement};
 use quirelog_protocol::version::PROTOCOL_VERSION;
-use quirelog_testkit::{TestCluster, wait_until};
+use quirelog_testkit::{TestCluster, read_metric, wait_until};
 use serde_json::json;
 
 use crate::bucket::{assert_bucket_is_exact, delete_objects, list_all_keys};
@@ -56,6 +56,7 @@ async fn data_of_format_version_4_opens_and_takes_steps() {
     set_option(&mut cluster, "server-0", "bulk-prefix", None);
     resume_cluster(&mut cluster).await;
 
+    assert_ledger_opens_in_both_tiers(&cluster).await;
     let ledger = continue_stored_ledger(&cluster).await;
     restart_servers(&mut cluster).await;
     assert_bucket_is_exact(&cluster, &ledger).await;
@@ -66,6 +67,7 @@ async fn data_of_format_version_5_opens_and_keeps_its_backup() {
     let mut cluster = load_fixture("v5", &STORED_NODES).await;
     resume_cluster(&mut cluster).await;
     assert_eq!(cluster.client.get_cluster().await.unwrap()["cluster_version"], PROTOCOL_VERSION);
+    assert_ledger_opens_in_both_tiers(&cluster).await;
     let mut ledger = continue_stored_ledger(&cluster).await;
     assert_stored_history_is_readable(&cluster).await;
 
@@ -125,6 +127,7 @@ async fn data_of_format_version_4_is_backed_up_and_restored_into_any_shard_count
     let mut cluster = load_fixture("v4", &STORED_NODES).await;
     resume_cluster(&mut cluster).await;
     assert_eq!(cluster.get_backup_status().await.unwrap()["state"], "off");
+    assert_ledger_opens_in_both_tiers(&cluster).await;
     cluster.client.set_backup_retention(Duration::from_secs(3600)).await.unwrap();
     cluster.wait_for_backup().await;
     for shard_count in [1, 3] {
@@ -136,6 +139,7 @@ async fn data_of_format_version_4_is_backed_up_and_restored_into_any_shard_count
 async fn continued_backup_of_format_version_1_is_restored_before_and_after_its_next_base() {
     let mut cluster = load_fixture("v5", &STORED_NODES).await;
     resume_cluster(&mut cluster).await;
+    assert_ledger_opens_in_both_tiers(&cluster).await;
     let ledger = continue_stored_ledger(&cluster).await;
     cluster.wait_for_backup().await;
     ledger.with_client(&restore_backup(&cluster, 3).await.client).assert_intact().await;
@@ -155,6 +159,7 @@ async fn continued_backup_of_format_version_1_is_restored_before_and_after_its_n
 async fn sessions_are_restored_in_place_from_a_backup_of_format_version_1() {
     let mut cluster = load_fixture("v5", &STORED_NODES).await;
     resume_cluster(&mut cluster).await;
+    assert_ledger_opens_in_both_tiers(&cluster).await;
     continue_stored_ledger(&cluster).await;
     for (id, row_count) in [("acme", BULK_ROW_COUNT), ("closed", STEP_ROW_COUNT)] {
         let ledger = Ledger { session: cluster.client.session(id), row_count };
@@ -200,11 +205,23 @@ async fn finish_stored_workflow(session: &Session) {
     assert_eq!(reply.results[0].rows, [[json!("requested")], [json!("approved")]]);
 }
 
+/// `acme` is small, so maintenance may have returned it to the hot tier already.
+async fn assert_ledger_opens_in_both_tiers(cluster: &TestCluster) {
+    let status = cluster.client.session("acme").get_status().await.unwrap();
+    assert!(status.hot_bytes > 0, "{status:?}");
+    if status.bulk_bytes == 0 {
+        let url = &cluster.find_node("server-0").unwrap().url;
+        wait_until("the return from bulk storage is counted", async || {
+            read_metric(url, "quirelog_demotions_total").await.ok().filter(|&count| count > 0.0)
+        })
+        .await;
+    }
+}
+
 /// Checks the rows, the key and the workflow that each fixture has in `acme`, and then rewrites its packs.
 async fn continue_stored_ledger(cluster: &TestCluster) -> Ledger {
     let mut ledger = Ledger { session: cluster.client.session("acme"), row_count: ROW_COUNT };
     let status = ledger.session.get_status().await.unwrap();
-    assert!(status.bulk_bytes > 0 && status.hot_bytes > 0, "{status:?}");
     ledger.assert_intact().await;
 
     // The stored idempotency key makes the repeated step a duplicate.
