@@ -148,6 +148,8 @@ pub enum Defect {
     OffloadOmitsTail,
     /// A session's record is stored without the sequence number of its last write.
     FlushForgetsColdness,
+    /// A shard that is founded again numbers its members' incarnations from 1, like the lost history.
+    FoundingReusesIncarnations,
 }
 
 static PROCESS_DEFECT: LazyLock<Option<Defect>> = LazyLock::new(|| {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::command_batch::CommandBatch;
 use crate::control::{ClusterMap, ControlReply, ControlRequest, NodeId, ServerId};
 use crate::replica_summary::ReplicaSummary;
-use crate::shard::{KnownHistory, Ownership, Query, Rejection, Reply, Votes};
+use crate::shard::{KnownHistory, Ownership, Query, Rejection, Reply, ShardFounding, Votes};
 
 /// A Raft group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -67,6 +67,10 @@ pub enum RequestBody {
     Recovery(Bytes),
     /// Answered by any running node with `FoundingOptions`.
     GetFoundingOptions,
+    /// Answered by any node with `Done` if it holds no replica of the shard, and otherwise with `Failed`.
+    CheckShardAbsent(ShardId),
+    /// Answered with `Done` once the node's new replica is durable, or with `Failed`.
+    FoundShard(ShardFounding),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -32,7 +32,7 @@ use crate::control::{ClusterMap, ControlReply, ControlRequest, NodeId};
 use crate::envelope::{RequestBody, ResponseBody};
 use crate::net::Transport;
 use crate::replica_summary::ReplicaSummary;
-use crate::shard::{Command, KnownHistory, Query, Receipt, Reply};
+use crate::shard::{Command, KnownHistory, Query, Receipt, Reply, ShardFounding};
 use crate::version::submit_next_release_commands;
 use crate::{ReceiptPublisher, Store, StoreError, StoreFuture};
 
@@ -143,6 +143,25 @@ impl StoreClient {
     /// The newest map that the client has seen. Its version only rises, and the first may be stale.
     pub fn watch_map(&self) -> watch::Receiver<Arc<ClusterMap>> {
         self.map.clone()
+    }
+
+    /// Returns what `node` holds of `shard`, or `None` if that is nothing.
+    pub fn find_replica(&self, node: NodeId, address: String, shard: ShardId) -> StoreFuture<Option<String>> {
+        let (transport, cluster_id) = (self.transport.clone(), self.map.borrow().settings.cluster_id);
+        Box::pin(async move {
+            let request = RequestBody::CheckShardAbsent(shard);
+            match map_watcher::call_node(&*transport, &address, Some(cluster_id), Some(node), request).await {
+                Ok(ResponseBody::Done) => Ok(None),
+                Ok(ResponseBody::Failed(description)) => Ok(Some(description)),
+                Ok(_) => Err(StoreError::Unavailable(format!("{address}: the response has another type"))),
+                Err(error) => Err(StoreError::Unavailable(format!("{address}: {error}"))),
+            }
+        })
+    }
+
+    pub fn found_shard(&self, node: NodeId, address: String, founding: ShardFounding) -> StoreFuture<()> {
+        let convert = |body| (body == ResponseBody::Done).then_some(());
+        self.call_node(node, address, RequestBody::FoundShard(founding), convert)
     }
 
     /// Returns the newest state that a replica of the control group reports within `REPLICA_READ_TIMEOUT`.

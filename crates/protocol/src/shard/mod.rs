@@ -5,6 +5,7 @@ mod command;
 mod comparison;
 mod credit;
 mod ensemble;
+mod founding;
 mod history;
 mod location;
 mod offload;
@@ -27,6 +28,7 @@ pub use credit::{
     get_record_charge, get_return_bytes, is_warm_set_oversized,
 };
 pub use ensemble::{BufferId, Ensemble, EnsembleCommand, MIN_MEMBER_COUNT, Members, Quorum, Votes};
+pub use founding::ShardFounding;
 pub use history::{HistoryStatus, KnownHistory, Receipt, RecordId, WriterId};
 pub use location::{BulkCommand, LocationVersion};
 pub use offload::{ColdestSessions, OFFLOAD_USE_PERCENT, OpenSession, WakingSession};

@@ -218,6 +218,7 @@ impl ClusterState {
             RequestBody::ProbeLeader(_) | RequestBody::Ping | RequestBody::Relay(_) => ResponseBody::Done,
             RequestBody::GetVersion => ResponseBody::Done,
             RequestBody::ListReplicas | RequestBody::Recovery(_) => ResponseBody::ReplicaCount(1),
+            RequestBody::CheckShardAbsent(_) | RequestBody::FoundShard(_) => ResponseBody::Done,
             RequestBody::GetFoundingOptions => ResponseBody::FoundingOptions(None),
         };
         (body, self.response_delay)

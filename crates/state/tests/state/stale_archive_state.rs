@@ -8,7 +8,7 @@ use crate::expect_reply;
 use crate::fixture::*;
 
 const ARCHIVE_KEY: &[u8] = b"a";
-const POINT: RestorePoint = RestorePoint { source: ClusterId(7), cut: Cut { number: 1, time_ms: 1 } };
+const POINT: RestorePoint = RestorePoint { source: ClusterId(8), cut: Cut { number: 1, time_ms: 1 } };
 
 fn create_shard(protocol_version: u32) -> Shard {
     Shard { machine: ShardMachine::create_at_version(ShardId(0), SETTINGS, protocol_version), ..Shard::new() }

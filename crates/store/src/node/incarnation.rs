@@ -19,7 +19,16 @@ pub struct Incarnation {
     verified_number: u32,
 }
 
+/// More than a node takes in one generation of a shard.
+const INCARNATIONS_PER_GENERATION: u32 = 1 << 20;
+
 impl Incarnation {
+    /// Supersedes every incarnation of an earlier generation, of which no voter may be left to tell.
+    pub fn create_first_of_generation(generation: u64) -> Self {
+        let number = generation as u32 * INCARNATIONS_PER_GENERATION;
+        Self { number, nonce: 0, verified_number: number }
+    }
+
     pub fn is_verified(self) -> bool {
         self.number == self.verified_number
     }

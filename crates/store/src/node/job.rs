@@ -59,6 +59,7 @@ pub(super) enum Outcome {
         /// The entries of the retained log that follow `state`, if the replica has such a log and can read it.
         retained_entries: Option<Vec<Entry>>,
     },
+    Founded(Box<LoadedState>),
     Scrubbed(Vec<Bytes>),
     CopiesRead {
         to: NodeId,

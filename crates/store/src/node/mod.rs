@@ -31,6 +31,7 @@ use quirelog_protocol::control::{ClusterMap, ControlRequest, NodeId};
 use quirelog_protocol::disk_usage::DiskReport;
 use quirelog_protocol::envelope::{self, RequestBody, ResponseBody};
 use quirelog_protocol::net::ConnectionId;
+use quirelog_protocol::shard::ShardFounding;
 use quirelog_protocol::version::VersionRange;
 use serde::Serialize;
 
@@ -96,6 +97,8 @@ pub fn get_request_group(request: &RequestBody) -> GroupId {
         | RequestBody::Queries { shard, .. }
         | RequestBody::VoteOnCommits { shard, .. }
         | RequestBody::VoteOnEpochs { shard, .. }
+        | RequestBody::CheckShardAbsent(shard)
+        | RequestBody::FoundShard(ShardFounding { shard, .. })
         | RequestBody::ProbeLeader(envelope::GroupId::Shard(shard)) => GroupId::from(*shard),
         _ => GroupId::CONTROL,
     }
@@ -271,7 +274,17 @@ impl Node {
             let is_current = |map: &Arc<ClusterMap>| map.stores.get(node).is_none_or(|own| own.address == info.address);
             return responder(self.context.map.clone().filter(is_current).map_or_else(failure, ResponseBody::Map));
         }
-        self.update_replica(get_request_group(&body), |replica, context| {
+        let group = get_request_group(&body);
+        if let RequestBody::CheckShardAbsent(_) = body {
+            let result = self.replicas.get(&group).map_or(Ok(()), Replica::check_absence);
+            return responder(result.map_or_else(ResponseBody::Failed, |()| ResponseBody::Done));
+        }
+        if let RequestBody::FoundShard(founding) = body {
+            self.replicas.entry(group).or_insert_with(|| Replica::create_empty(&mut self.context, group));
+            self.update_replica(group, |replica, context| replica.begin_founding(context, founding, responder));
+            return;
+        }
+        self.update_replica(group, |replica, context| {
             let is_for_leader = !matches!(
                 body,
                 RequestBody::VoteOnCommits { .. }
@@ -305,6 +318,8 @@ impl Node {
                 | RequestBody::Relay(_)
                 | RequestBody::Recovery(_)
                 | RequestBody::GetFoundingOptions
+                | RequestBody::CheckShardAbsent(_)
+                | RequestBody::FoundShard(_)
                 | RequestBody::ListReplicas => responder(ResponseBody::Done),
             }
         });

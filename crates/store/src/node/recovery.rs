@@ -26,7 +26,7 @@ use super::writer::{FORMATTED_STAMP, is_log_intact, read_log_records};
 use crate::storage::{DiskError, DiskResult, Disks, GroupId, LogWrite};
 
 /// More terms and entries than the lost members can have been ahead.
-const RECOVERY_GAP: u64 = 1 << 40;
+pub(super) const RECOVERY_GAP: u64 = 1 << 40;
 const MAX_PAGE_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -67,6 +67,16 @@ impl ShardMachine {
         }
     }
 
+    /// Call it at the end of a restore in place. The next cut then starts a recording as it does after a forced recovery from
+    /// `restored_cut`, which tells a reader where the lost history begins.
+    pub(super) fn continue_own_history(&mut self, restored_cut: Cut) {
+        let state = &mut self.archive.state;
+        state.marked = restored_cut;
+        // An incomplete shard records nothing, so only `skip_first_position` has used a position of this generation.
+        state.end_position = get_first_position(get_generation(self.header.last_sequence)) - 1;
+        state.start_position = state.end_position;
+    }
+
     pub(super) fn forget_lost_backup(&mut self, generation: u64) {
         let state = &self.archive.state;
         let is_current = generation == get_generation(self.header.last_sequence);

@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use quirelog_format::{
     CommitRecord, Manifest, SessionId, SessionUid, Tier, WorkflowSummary, get_generation, skip_to_next_generation,
 };
+use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{
-    CreditClass, Rejection, RestoreCommand, RestorePoint, RestoreStage, ShardSequence, get_record_charge,
+    CreditClass, Rejection, RestoreCommand, RestorePoint, RestoreStage, ShardFounding, ShardSequence, get_record_charge,
 };
 
 use crate::shard::budget::Purpose;
@@ -15,8 +16,7 @@ use crate::shard::replay::Rule;
 use crate::shard::session::SessionRecord;
 use crate::shard::{ShardMachine, ensure_valid, validate_record};
 
-/// A sequence number has 8 bits for its generation.
-const MAX_GENERATION: u64 = 250;
+const MAX_GENERATION: u64 = ShardFounding::MAX_GENERATION;
 
 impl SessionRecord {
     pub(super) fn has_all_blobs(&self) -> bool {
@@ -36,6 +36,18 @@ impl ShardMachine {
     /// Makes a shard that was just created refuse all sessions until a restore into it has finished.
     pub fn await_restore(&mut self) {
         self.archive.state.restore_stage = RestoreStage::Awaiting;
+    }
+
+    /// An empty shard that replaces a lost one. As after a forced recovery, it retains the backup and the objects of the earlier
+    /// generations.
+    pub fn create_for_restore(founding: ShardFounding, settings: ClusterSettings, protocol_version: u32) -> Self {
+        let mut machine = Self::create_at_version(founding.shard, settings, protocol_version);
+        machine.await_restore();
+        machine.configure_archive(founding.retention_ms, 0);
+        while machine.get_generation() < founding.generation {
+            machine.start_generation();
+        }
+        machine
     }
 
     pub(in crate::shard) fn are_workflows_paused(&self) -> bool {
@@ -69,7 +81,11 @@ impl ShardMachine {
                 self.check_restored_packs()?;
                 self.archive.state.restore_stage = RestoreStage::Paused(point);
                 self.archive.extension.early_opens = Default::default();
-                self.start_recording(self.archive.state.marked.time_ms);
+                if point.source == self.header.budget.settings.cluster_id {
+                    self.continue_own_history(point.cut);
+                } else {
+                    self.start_recording(self.archive.state.marked.time_ms);
+                }
             }
             (RestoreCommand::Prepare { after, uids, is_last }, stage) => {
                 let is_surplus = |uid: &SessionUid| {

@@ -161,6 +161,7 @@ impl Replica {
             flush: FlushState::new(context, applied.index),
             repair: Repair::new(applied.index),
             download: None,
+            founding: None,
             leadership: None,
             transfers: Default::default(),
             buffer,

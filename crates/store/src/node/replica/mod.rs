@@ -12,6 +12,7 @@ mod election;
 mod ensemble;
 mod fencing;
 mod flush;
+mod founding;
 mod garbage;
 mod lifecycle;
 mod map_history;
@@ -40,6 +41,7 @@ use serde::Serialize;
 pub(super) use self::collection::HeldRequest;
 pub(super) use self::comparison::StateHash;
 use self::flush::FlushState;
+use self::founding::Founding;
 pub(super) use self::lifecycle::read_readable_entries;
 use self::lifecycle::read_unapplied_entries;
 use self::peer_heartbeat::PeerHeartbeatState;
@@ -99,6 +101,8 @@ pub struct Replica {
     flush: FlushState,
     repair: Repair,
     download: Option<Download>,
+    /// While it is present, the replica handles no message.
+    founding: Option<Founding>,
     leadership: Option<Box<Leadership>>,
     transfers: TransferHistory,
     buffer: CommitBuffer,
@@ -215,6 +219,9 @@ impl Replica {
     }
 
     pub fn handle_message(&mut self, context: &mut Context, from: NodeId, message: GroupMessage) {
+        if self.founding.is_some() {
+            return;
+        }
         if message.is_append() {
             self.held_appends.push_append(from, message);
             self.deliver_held_appends(context);
@@ -265,6 +272,9 @@ impl Replica {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {
+        if self.founding.is_some() {
+            return self.advance_founding(context);
+        }
         self.tick_download(context);
         if self.is_installing() {
             return;
@@ -331,6 +341,7 @@ impl Replica {
             },
             Outcome::ChunkStaged => self.request_next_chunk(context),
             Outcome::Installed { state, retained_entries } => self.finish_install(context, *state, retained_entries),
+            Outcome::Founded(state) => self.finish_founding(context, *state),
             Outcome::Scrubbed(keys) => self.finish_scrub(keys),
             Outcome::CopiesRead { to, copies, result } => {
                 self.check_read(result)?;

@@ -12,6 +12,7 @@ mod disk_faults;
 mod disk_space;
 mod duplicate_nodes;
 mod five_replicas;
+mod founding;
 mod garbage;
 mod lost_disks;
 mod membership;

@@ -222,6 +222,45 @@ fn run_faults_with_torn_writes(seed: u64, path: CommitPath) -> u64 {
     torn_count
 }
 
+/// Restores the shard on empty disks. One of its nodes then keeps returning on its machine of the lost history, witness included.
+fn run_faults_after_founding(seed: u64, path: CommitPath) -> u64 {
+    const NODE_COUNT: u64 = 8;
+    let (mut cluster, mut random) = (path.create_cluster(NODE_COUNT, None), ChaCha8Rng::seed_from_u64(seed));
+    for _ in 0..random.random_range(0..6) {
+        let node = cluster.get_roles()[random.random_range(0..3)];
+        cluster.cut_power(node);
+        cluster.start_node(node);
+        cluster.wait_until_settled();
+        cluster.commit_records(random.random_range(0..20));
+    }
+    let mut machines = cluster.lose_shard();
+    let nodes = Vec::from_iter(machines.iter().map(|(node, _)| *node));
+    cluster.restore_shard(nodes[random.random_range(0..3)], random.random_range(1..=3));
+    let (unreliable_node, lost_machine) = machines.remove(random.random_range(0..3));
+    let (lost_image, lost_witness) = (lost_machine.disk.image.lock().clone(), *lost_machine.disk.witness.lock());
+    let mut load = path.create_load(&mut cluster, NODE_COUNT, seed);
+    for _ in 0..4_000 {
+        let node = nodes[random.random_range(0..3)];
+        let is_running = cluster.list_running_nodes().contains(&node);
+        match random.random_range(0..1_000) {
+            0..3 => cluster.kill_node(node),
+            3 => cluster.cut_power(node),
+            4..8 => toggle_node(&mut cluster.isolated_nodes, node),
+            8..10 => toggle_node(&mut cluster.stalled_logs, node),
+            10..13 => {
+                cluster.isolated_nodes = [node].into();
+                *cluster.get_disk(unreliable_node).witness.lock() = lost_witness;
+                cluster.restore_node(unreliable_node, lost_image.clone());
+            }
+            16..60 if !is_running => cluster.start_node(node),
+            64..500 => cluster.advance_clock(),
+            _ => {}
+        }
+        run_round_under_load(&mut cluster, &mut load);
+    }
+    assert_recovery(cluster, load, NODE_COUNT)
+}
+
 fn run_round_under_load(cluster: &mut Cluster, load: &mut Load) {
     let pending = match load {
         Load::Leader(pending) => pending,
@@ -295,6 +334,20 @@ fn random_faults_beside_an_absent_voter_lose_no_acknowledged_record() {
 #[test]
 fn random_faults_on_five_replicas_lose_no_acknowledged_record() {
     assert_all_seeds_pass(run_faults_on_five_replicas);
+}
+
+#[test]
+fn random_faults_after_a_founding_lose_no_acknowledged_record() {
+    assert_all_seeds_pass(run_faults_after_founding);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn random_faults_after_a_founding_detect_reused_incarnations() {
+    set_thread_defect(Some(Defect::FoundingReusesIncarnations));
+    assert!(
+        (0..100).any(|seed| std::panic::catch_unwind(|| run_faults_after_founding(seed, CommitPath::Leader)).is_err())
+    );
 }
 
 #[test]
