@@ -19,6 +19,7 @@ mod error;
 mod expiry_records;
 mod history;
 mod idle_images;
+mod interval;
 mod late_changes;
 mod latest_cut;
 mod latest_uploads;
@@ -34,6 +35,7 @@ mod purge;
 mod purge_records;
 mod rebuild;
 mod restore;
+mod restore_records;
 mod retention_leases;
 mod rotating_record;
 mod segment;
@@ -50,11 +52,17 @@ pub use cuts::CutClock;
 pub use digest_writer::{DIGEST_FAN_OUT, DigestWriter};
 pub use error::{Error, Result};
 pub use history::{Listing, PastState, SessionHistory};
+pub use interval::{SessionStates, StateRange};
 pub use late_changes::{LateChanges, Timeline};
 pub use lookup::{Cursor, CutInterval, Lookup};
 pub use omitted_changes::{MAX_OMITTED_DURATION_MS, OmittedChanges};
 pub use pacing::wait_until_upload_is_due;
 pub use plan::RestorePlan;
+pub use restore_records::{RestoreRecord, SettlementStage};
 pub use rotating_record::RotatingRecord;
 pub use shards::{fetch_retention, fetch_status, submit_command};
 pub use verify::{Verification, VerifyOptions};
+
+fn format_time(time_ms: u64) -> impl std::fmt::Display {
+    humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + std::time::Duration::from_millis(time_ms))
+}

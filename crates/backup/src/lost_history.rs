@@ -12,7 +12,7 @@ use crate::orphans::delete_unknown_packs;
 use crate::{Archiver, Error, Result, ShardArchive};
 
 impl ShardArchive {
-    fn get_record_path(&self, kind: &str, generation: u64) -> Path {
+    pub(crate) fn get_record_path(&self, kind: &str, generation: u64) -> Path {
         let cluster_prefix = ObjectKey::format_cluster_prefix(self.layout.cluster);
         Path::from(format!("{cluster_prefix}/meta/{kind}-{:04x}-{generation:02x}", self.layout.shard.0))
     }
@@ -79,7 +79,7 @@ impl Archiver {
             }
         }
         let is_discarded = |key: &ObjectKey| get_generation(key.pack.sequence()) < status.generation;
-        delete_unknown_packs(&*self.store, &self.archive.bucket, self.archive.layout.cluster, self.shard, is_discarded)
-            .await
+        let ShardArchive { bucket, layout, .. } = &self.archive;
+        delete_unknown_packs(&*self.store, bucket, layout.cluster, self.shard, status.generation, is_discarded).await
     }
 }

@@ -20,15 +20,16 @@ pub(crate) async fn delete_orphan_packs(
 ) -> Result<()> {
     let generation = fetch_status(store, shard).await?.generation;
     let is_included = |key: &ObjectKey| get_generation(key.pack.sequence()) < generation && is_purged(key.uid);
-    delete_unknown_packs(store, bucket, cluster, shard, is_included).await
+    delete_unknown_packs(store, bucket, cluster, shard, generation, is_included).await
 }
 
-/// `is_included` must reject the packs of the shard's current generation.
+/// `is_included` must reject the packs of `generation`. It stops if the shard has left that generation.
 pub(crate) async fn delete_unknown_packs(
     store: &dyn Store,
     bucket: &Bucket,
     cluster: ClusterId,
     shard: ShardId,
+    generation: u64,
     is_included: impl Fn(&ObjectKey) -> bool,
 ) -> Result<()> {
     let prefix = Path::from(ObjectKey::format_shard_prefix(cluster, shard));
@@ -41,6 +42,10 @@ pub(crate) async fn delete_unknown_packs(
         let Reply::PackStatuses(statuses) = store.query(shard, query).await? else {
             return Err(Error::from_unexpected_reply("GetPackStatuses"));
         };
+        // A shard that replaces a lost one knows no pack until its restore.
+        if fetch_status(store, shard).await?.generation != generation {
+            return Err(Error::Refused(format!("shard {shard} has left generation {generation}")));
+        }
         for (key, status) in keys.iter().zip(statuses) {
             if status == PackStatus::Unallocated {
                 bucket.delete_object(&Path::from(key.to_string())).await?;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
-use quirelog_format::{ClusterId, SessionId, SessionUid, ShardId};
+use quirelog_format::{ClusterId, Lsn, SessionId, SessionUid, ShardId};
 use quirelog_protocol::shard::{Catalog, Cut, CutMark, RestorePoint, ShardSequence, get_position_generation};
 
 use crate::chain::{Chain, Period};
@@ -19,7 +19,7 @@ const BATCH_BYTES: u64 = 128 << 20;
 
 pub struct RestorePlan {
     pub point: RestorePoint,
-    /// By `ShardId`.
+    /// In ascending order of their ids: all shards of the source, or those that are restored in place.
     pub(crate) shards: Vec<ShardPlan>,
     /// Whether the plan was created without a limit on the cut's time.
     pub(crate) is_for_latest: bool,
@@ -54,7 +54,7 @@ struct MarkHistory {
 }
 
 /// Reads a shard's periods from the newest back, as far as a search needs them.
-struct MarkSearch {
+pub(crate) struct MarkSearch {
     archive: ShardArchive,
     bases: Vec<BaseKey>,
     /// The time at which the bucket last modified each of `bases`.
@@ -74,12 +74,23 @@ struct MarkFilter {
 }
 
 impl MarkSearch {
-    async fn start(archive: ShardArchive) -> Result<Self> {
+    pub async fn start(archive: ShardArchive) -> Result<Self> {
         let (bases, upload_times_ms): (Vec<_>, _) = archive.list_base_uploads().await?.into_iter().unzip();
         Ok(Self { archive, index_limit: bases.len(), bases, upload_times_ms, periods: BTreeMap::new() })
     }
 
-    async fn load_period(&mut self, index: usize) -> Result<&Period> {
+    pub fn find_base_position(&self, index: usize) -> Option<u64> {
+        self.bases.get(index).map(|base| base.position)
+    }
+
+    /// Plans for the last mark of a cut up to `number`. Also returns the index of its period.
+    pub async fn plan_at_or_before(&mut self, number: u64) -> Result<(ShardPlan, usize)> {
+        let filter = MarkFilter { limit: Cut { number, time_ms: u64::MAX }, is_exact: true };
+        let (mark, index) = self.find_mark(filter).await?;
+        Ok((self.plan_shard(mark, index).await?, index))
+    }
+
+    pub async fn load_period(&mut self, index: usize) -> Result<&Period> {
         if !self.periods.contains_key(&index) {
             let period = self.archive.read_period(&self.bases, index, |_| {}).await?;
             self.periods.retain(|other, _| other.abs_diff(index) == 1);
@@ -200,7 +211,7 @@ impl MarkSearch {
         let base_index = if mark.base_position == Some(self.bases[index].position) { index } else { index - 1 };
         let mut fold = ShardFold::new(self.archive.read_catalog(self.bases[base_index]).await?);
         for period_index in base_index..=index {
-            let next_position = self.bases.get(period_index + 1).map(|base| base.position);
+            let next_position = self.find_base_position(period_index + 1);
             let period = self.load_period(period_index).await?;
             let end_position = period.end_position;
             let entries = period.entries.iter().take_while(|(_, entry)| *entry != Entry::Cut(mark));
@@ -319,22 +330,26 @@ impl ShardPlan {
     }
 
     pub fn iterate_batches(&self) -> impl Iterator<Item = &[Chain]> {
-        let mut remaining_chains = &self.chains[..];
-        std::iter::from_fn(move || {
-            let mut size_bytes = 0;
-            let has_capacity = |chain: &&Chain| {
-                let has_capacity = size_bytes < BATCH_BYTES;
-                size_bytes += chain.get_size_bytes();
-                has_capacity
-            };
-            let count = remaining_chains.iter().take_while(has_capacity).count();
-            remaining_chains.split_off(..count).filter(|batch| !batch.is_empty())
-        })
+        split_batches(&self.chains, Chain::get_size_bytes)
     }
 
     pub fn get_size_bytes(&self) -> u64 {
         self.chains.iter().map(Chain::get_size_bytes).sum()
     }
+}
+
+/// Splits `items` into runs of about `BATCH_BYTES`.
+pub(crate) fn split_batches<T>(mut items: &[T], get_size_bytes: fn(&T) -> u64) -> impl Iterator<Item = &[T]> {
+    std::iter::from_fn(move || {
+        let mut size_bytes = 0;
+        let has_capacity = |item: &&T| {
+            let has_capacity = size_bytes < BATCH_BYTES;
+            size_bytes += get_size_bytes(item);
+            has_capacity
+        };
+        let count = items.iter().take_while(has_capacity).count();
+        items.split_off(..count).filter(|batch| !batch.is_empty())
+    })
 }
 
 impl RestorePlan {
@@ -344,9 +359,19 @@ impl RestorePlan {
         let Some(&base) = first_archive.list_bases().await?.last() else {
             return Err(Error::Refused(format!("the bucket holds no backup of cluster {:016x}", source.0)));
         };
-        let start_search = |shard| MarkSearch::start(ShardArchive::new(bucket.clone(), source, ShardId(shard)));
-        let mut searches =
-            try_join_all((0..first_archive.read_catalog(base).await?.shard_count).map(start_search)).await?;
+        let shards = (0..first_archive.read_catalog(base).await?.shard_count).map(ShardId);
+        Self::create_for_shards(bucket, source, shards, limit).await
+    }
+
+    /// As `create`, for `shards` alone.
+    pub(crate) async fn create_for_shards(
+        bucket: &Bucket,
+        source: ClusterId,
+        shards: impl Iterator<Item = ShardId>,
+        limit: Cut,
+    ) -> Result<Self> {
+        let start_search = |shard| MarkSearch::start(ShardArchive::new(bucket.clone(), source, shard));
+        let mut searches = try_join_all(shards.map(start_search)).await?;
         let mut filter = MarkFilter { limit, is_exact: false };
         // A shard that lacks the cut lowers the limit to one that it has, until all have the same.
         let marks = loop {
@@ -398,6 +423,11 @@ impl RestorePlan {
             _ => format!("the backup of the shards {} ends there", ids.join(", ")),
         };
         Some(format!("{cause}, and {}", changes?.describe()?))
+    }
+
+    /// Each session of the plan, with its LSN.
+    pub fn iterate_sessions(&self) -> impl Iterator<Item = (&SessionId, Lsn)> {
+        self.shards.iter().flat_map(|shard| &shard.chains).map(|chain| (&chain.session, chain.last_lsn))
     }
 
     pub fn count_sessions(&self) -> usize {

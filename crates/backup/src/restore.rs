@@ -1,13 +1,15 @@
 //! Fills an empty cluster from a plan. It only reads the source's objects: bulk packs are copied to the new cluster's keys.
 //!
+//! A plan of `in_place` fills only its own shards, in the source cluster, and copies nothing.
+//!
 //! It reads the archive of each source shard once, and sends each session to the shard that `ShardMap` gives it.
 
+mod in_place;
 mod on_demand;
 mod shard_map;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, PoisonError};
-use std::time::{Duration, UNIX_EPOCH};
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -27,7 +29,7 @@ use crate::chain::Chain;
 use crate::orphans::delete_orphan_packs;
 use crate::plan::ShardPlan;
 use crate::verify::{EXPIRY_TIMEOUT, LoadedImages};
-use crate::{Bucket, Error, RestorePlan, Result, fetch_status, submit_command};
+use crate::{Bucket, Error, RestorePlan, Result, fetch_status, format_time, submit_command};
 
 const SHARD_CONCURRENCY: usize = 8;
 /// For each target of a source shard, up to `SHARD_CONCURRENCY` of them.
@@ -46,7 +48,6 @@ type Omissions = BTreeMap<SessionUid, String>;
 struct Target<'a> {
     store: &'a dyn Store,
     cluster: ClusterId,
-    /// By the source's `ShardId`.
     sources: &'a [ShardPlan],
     shard_map: ShardMap,
     copy_permits: Semaphore,
@@ -88,8 +89,8 @@ impl RestorePlan {
             let advice = match has_finished {
                 true => "a restore into it has already finished",
                 false if has_undone_shard => {
-                    "a forced recovery has undone the restore of a shard; stop the clients, whose steps reach no cut, and \
-                     restore this cluster's own backup into a new one, created with --await-restore"
+                    "a forced recovery has undone the restore of a shard; fill it from this cluster's own backup with `quirelog \
+                     backup restore-shard`"
                 }
                 false => "restore into a new one, created with --await-restore",
             };
@@ -104,17 +105,31 @@ impl RestorePlan {
             return Err(Error::Refused(format!("the cluster holds part of another restore; {advice}")));
         }
         if is_for_latest && let Some(evidence) = plan.find_later_history(latest_cut_ms).await? {
-            let [time, selecting_time] = [plan.point.cut.time_ms, plan.get_selecting_time_ms()]
-                .map(|time_ms| humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time_ms)));
-            let advice =
-                format!("try again later, or pass --at {selecting_time} to accept the loss of the later steps");
-            return Err(Error::Refused(format!("the last complete state is from {time}, but {evidence}; {advice}")));
+            return Err(plan.refuse_older_state(&evidence));
         }
         plan.check_settings(settings).map(|()| plan)
     }
 
+    fn refuse_older_state(&self, evidence: &str) -> Error {
+        let [time, selecting_time] = [self.point.cut.time_ms, self.get_selecting_time_ms()].map(format_time);
+        let advice = format!("try again later, or pass --at {selecting_time} to accept the loss of the later steps");
+        Error::Refused(format!("the last complete state is from {time}, but {evidence}; {advice}"))
+    }
+
+    fn is_in_place(&self, settings: ClusterSettings) -> bool {
+        self.point.source == settings.cluster_id
+    }
+
     fn create_shard_map(&self, settings: ClusterSettings) -> ShardMap {
-        ShardMap::new(self.shards.len() as u16, settings.shard_count)
+        let source_count = if self.is_in_place(settings) { settings.shard_count } else { self.shards.len() as u16 };
+        ShardMap::new(source_count, settings.shard_count)
+    }
+
+    fn list_target_shards(&self, settings: ClusterSettings) -> Vec<ShardId> {
+        match self.is_in_place(settings) {
+            true => self.shards.iter().map(|plan| plan.archive.layout.shard).collect(),
+            false => self.create_shard_map(settings).iterate_targets().collect(),
+        }
     }
 
     fn check_settings(&self, settings: ClusterSettings) -> Result<()> {
@@ -157,19 +172,21 @@ impl RestorePlan {
         report_progress: &(dyn Fn(u64) + Sync),
         report_omissions: &(dyn Fn(Vec<String>) + Sync),
     ) -> Result<Vec<String>> {
-        if let Some(ShardPlan { archive, .. }) = self.shards.first() {
+        if let Some(ShardPlan { archive, .. }) = self.shards.first().filter(|_| !self.is_in_place(settings)) {
             archive.bucket.restore_migrations(archive.layout.cluster, self.point.cut.time_ms, store).await?;
         }
         let (cluster, sources, shard_map) = (settings.cluster_id, &self.shards[..], self.create_shard_map(settings));
         let copy_permits = Semaphore::new(COPY_CONCURRENCY);
         let target = Target { store, cluster, sources, shard_map, copy_permits, report_progress };
-        let statuses = try_join_all(shard_map.iterate_targets().map(|shard| fetch_status(store, shard))).await?;
-        let get_status = |shard: &ShardId| &statuses[usize::from(shard.0)];
+        let shards = self.list_target_shards(settings);
+        let statuses = try_join_all(shards.iter().map(|shard| fetch_status(store, *shard))).await?;
+        let statuses: BTreeMap<_, _> = shards.iter().copied().zip(statuses).collect();
+        let get_status = |shard: &ShardId| &statuses[shard];
         let is_unfinished = |shard: &ShardId| get_status(shard).restore_stage != RestoreStage::Paused(self.point);
-        let unfinished_shards: Vec<_> = shard_map.iterate_targets().filter(is_unfinished).collect();
+        let unfinished_shards: Vec<_> = shards.iter().copied().filter(is_unfinished).collect();
         // Once a shard has finished, those that are `Restoring` are complete, and a serving process may finish one at any time.
         let (incomplete_shards, complete_shards): (BTreeSet<_>, BTreeSet<_>) =
-            shard_map.iterate_targets().partition(|shard| {
+            shards.iter().copied().partition(|shard| {
                 unfinished_shards.len() == statuses.len()
                     || matches!(get_status(shard).restore_stage, RestoreStage::Recovered { .. })
                     || is_awaiting_after_recovery(get_status(shard))
@@ -223,7 +240,8 @@ impl Target<'_> {
     }
 
     fn iterate_sources(&self, shard: ShardId) -> impl Iterator<Item = &ShardPlan> {
-        self.shard_map.iterate_sources(shard).map(|source| &self.sources[usize::from(source.0)])
+        let find_index = |source| self.sources.binary_search_by_key(&source, |plan| plan.archive.layout.shard).ok();
+        self.shard_map.iterate_sources(shard).filter_map(find_index).map(|index| &self.sources[index])
     }
 
     /// The sessions that go to `shard`.
@@ -339,6 +357,10 @@ impl Target<'_> {
             self.submit(shard, command).await?;
             after = uids[..end].last().copied();
         }
+        // Nothing was copied, and the retained history names the packs that the shard does not know.
+        if self.sources[0].archive.layout.cluster == self.cluster {
+            return Ok(());
+        }
         // The backup of a history of this cluster that a forced recovery lost names the packs of the sessions that it
         // created, whose uids follow the cut.
         // An admitted session may have dropped a pack that was copied again afterwards.
@@ -367,7 +389,8 @@ impl Target<'_> {
         );
         let source = get_pack_path(plan.archive.layout.cluster, image.uid, info);
         let target = Path::from(ObjectKey { cluster: self.cluster, uid, pack }.to_string());
-        match bucket.copy_object(&source, &target, info.size_bytes).await {
+        let copy = if source == target { Ok(()) } else { bucket.copy_object(&source, &target, info.size_bytes).await };
+        match copy {
             // An interrupted run may have copied it.
             Ok(()) | Err(Error::Missing(_)) => {}
             Err(error) => return Err(error),

@@ -45,7 +45,11 @@ impl ImageVerifier {
 
     /// Reads every page, and compares their sum with the database checksum.
     pub async fn verify_pages(&self, image: SessionImage) -> Result<()> {
-        create_view(&self.0, image, None)?.create_page_stream(true).try_for_each(|_| ready(Ok(()))).await
+        self.open_image(image)?.create_page_stream(true).try_for_each(|_| ready(Ok(()))).await
+    }
+
+    pub(crate) fn open_image(&self, image: SessionImage) -> Result<View> {
+        create_view(&self.0, image, None)
     }
 }
 

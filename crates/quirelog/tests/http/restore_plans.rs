@@ -191,17 +191,6 @@ async fn shard_that_was_recovered_during_a_restore_opens_only_once_it_is_filled_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn shard_that_was_recovered_to_its_state_before_a_restore_is_filled_again() {
-    assert_awaiting_shard_is_filled_again(false).await;
-}
-
-/// A known issue: see journal/bug-recovered-shard-awaits-finished-restore.md.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a forced recovery has undone the restore of a shard")]
-async fn known_issue_shard_that_was_recovered_to_its_state_before_a_restore_is_filled_again_after_the_release() {
-    assert_awaiting_shard_is_filled_again(true).await;
-}
-
-async fn assert_awaiting_shard_is_filled_again(are_workflows_released: bool) {
     let backup = BackupCluster::start().await;
     backup.insert_values(&["1"]).await;
     // An empty shard takes any restore, so the other one gets a session too.
@@ -215,11 +204,6 @@ async fn assert_awaiting_shard_is_filled_again(are_workflows_released: bool) {
     target.await_restore();
     let survivor = target.copy_shard(backup.shard);
     plan.restore_cluster(&target, settings, &|_| {}).await.unwrap();
-    if are_workflows_released {
-        for shard in SHARDS {
-            submit_command(&target, shard, ArchiveCommand::Restore(RestoreCommand::ReleaseWorkflows)).await.unwrap();
-        }
-    }
     target.recover_shard(backup.shard, survivor);
     // The source has later cuts than the shard that has finished.
     backup.wait_for_backup().await;
@@ -238,6 +222,36 @@ async fn assert_awaiting_shard_is_filled_again(are_workflows_released: bool) {
     assert_eq!(omissions, Ok(Vec::new()));
     assert_eq!(fetch_status(&target, backup.shard).await.unwrap().restore_stage, RestoreStage::Paused(point));
     target.query(backup.shard, Query::GetSession(SessionId::new("a").unwrap())).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shard_that_was_recovered_to_its_state_before_a_released_restore_is_restored_from_its_own_backup() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.wait_for_backup().await;
+    let plan = backup.plan_restore(u64::MAX).await.unwrap();
+    let settings = ClusterSettings { cluster_id: ClusterId(2), ..backup.cluster.store.get_settings() };
+    let (store, bucket) = (Arc::new(MemoryStore::new(settings)), Bucket::new(backup.cluster.bulk.clone()));
+    store.await_restore();
+    for shard in SHARDS {
+        submit_command(&*store, shard, ArchiveCommand::Configure { retention_ms: DAY_MS, time_ms: 1 }).await.unwrap();
+    }
+    let survivor = store.copy_shard(backup.shard);
+    plan.restore_cluster(&*store, settings, &|_| {}).await.unwrap();
+    for shard in SHARDS {
+        submit_command(&*store, shard, ArchiveCommand::Restore(RestoreCommand::ReleaseWorkflows)).await.unwrap();
+    }
+    let mut target = CutSource { store: store.clone(), bucket: bucket.clone(), start_ms: 1_000, last_number: 0 };
+    let cut = target.create_cuts(&SHARDS, 1..4).await;
+    store.recover_shard(backup.shard, survivor);
+    target.create_cuts(&SHARDS, 4..6).await;
+
+    let plan = RestorePlan::create_in_place(&bucket, settings, &[backup.shard], None, None).await.unwrap();
+    assert_eq!(plan.point.cut, cut);
+    assert_eq!(plan.restore_cluster(&*store, settings, &|_| {}).await, Ok(Vec::new()));
+    store.query(backup.shard, Query::GetSession(SessionId::new("a").unwrap())).await.unwrap();
+    let cut = target.create_cuts(&SHARDS, 6..10).await;
+    target.assert_restorable(cut).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,151 @@
+//! The states that a shard's sessions had between two cuts.
+
+use std::collections::BTreeMap;
+
+use quirelog_format::{Lsn, SessionId, SessionUid};
+use quirelog_protocol::shard::SessionImage;
+
+use crate::chain::Chain;
+use crate::layout::SegmentKey;
+use crate::plan::{MarkSearch, ShardPlan, split_batches};
+use crate::segment::Entry;
+use crate::{Error, Result, ShardArchive};
+
+/// Consecutive states of one session.
+#[derive(Clone, Debug)]
+pub struct StateRange {
+    chain: Chain,
+    pub first_lsn: Lsn,
+    /// Whether the session was deleted in its last state.
+    pub ends_with_delete: bool,
+}
+
+/// The states of some sessions of one shard.
+pub struct SessionStates {
+    archive: ShardArchive,
+    /// In order of uid, and then of LSN.
+    ranges: Vec<StateRange>,
+    /// One line for each part of the states that the archive lacks.
+    pub problems: Vec<String>,
+}
+
+impl StateRange {
+    fn start_at_end(chain: Chain) -> Self {
+        Self { first_lsn: chain.last_lsn, chain, ends_with_delete: false }
+    }
+
+    pub fn get_session(&self) -> &SessionId {
+        &self.chain.session
+    }
+
+    pub fn get_uid(&self) -> SessionUid {
+        self.chain.uid
+    }
+}
+
+impl SessionStates {
+    /// The state of each session at the plan's mark.
+    pub(crate) fn from_plan(plan: &ShardPlan) -> Self {
+        let ranges = plan.chains.iter().cloned().map(StateRange::start_at_end).collect();
+        Self { archive: plan.archive.clone(), ranges, problems: Vec::new() }
+    }
+
+    /// Every state of each session that changed between the two cuts, with its states at both.
+    pub(crate) async fn read_interval(archive: ShardArchive, first_number: u64, last_number: u64) -> Result<Self> {
+        let mut fold = IntervalFold::default();
+        let problem = match fold.read_entries(&archive, first_number, last_number).await {
+            Ok(()) => None,
+            Err(error @ (Error::BulkUnavailable(_) | Error::Store(_))) => return Err(error),
+            Err(error) => Some(format!("shard {}: {error}", archive.layout.shard)),
+        };
+        let has_changed = |ranges: &Vec<StateRange>| match &ranges[..] {
+            [range] => range.ends_with_delete || range.first_lsn < range.chain.last_lsn,
+            _ => true,
+        };
+        let ranges = fold.ranges_by_uid.into_values().filter(has_changed).flatten().collect();
+        Ok(Self { archive, ranges, problems: fold.problems.into_iter().chain(problem).collect() })
+    }
+
+    pub fn retain_sessions(&mut self, is_retained: impl Fn(SessionUid) -> bool) {
+        self.ranges.retain(|range| is_retained(range.get_uid()));
+    }
+
+    pub fn iterate_batches(&self) -> impl Iterator<Item = &[StateRange]> {
+        split_batches(&self.ranges, |range| range.chain.get_size_bytes())
+    }
+
+    /// Returns the image of each range's last state, whose records include the range. An inner error is damage that no retry ends.
+    pub async fn load_images(&self, ranges: &[StateRange]) -> Result<Vec<Result<SessionImage>>> {
+        let chains: Vec<_> = ranges.iter().map(|range| range.chain.clone()).collect();
+        match self.archive.load_images(&chains).await {
+            Err(error @ (Error::Missing(_) | Error::Corrupt(_))) => Ok(vec![Err(error); chains.len()]),
+            result => result,
+        }
+    }
+}
+
+#[derive(Default)]
+struct IntervalFold {
+    ranges_by_uid: BTreeMap<SessionUid, Vec<StateRange>>,
+    problems: Vec<String>,
+}
+
+impl IntervalFold {
+    async fn read_entries(&mut self, archive: &ShardArchive, first_number: u64, last_number: u64) -> Result<()> {
+        let mut search = MarkSearch::start(archive.clone()).await?;
+        let (plan, first_index) = search.plan_at_or_before(first_number).await?;
+        for record in archive.read_all_purge_records().await? {
+            if record.purge.tombstone > plan.mark.last_sequence {
+                self.problems.push(format!("session {:?} was purged", record.purge.session.as_str()));
+            }
+        }
+        plan.omitted_sessions.values().for_each(|session| self.add_damaged_session(session));
+        let ranges = plan.chains.into_iter().map(|chain| (chain.uid, vec![StateRange::start_at_end(chain)]));
+        self.ranges_by_uid = ranges.collect();
+        let (mut has_started, mut last_cut) = (false, plan.mark.cut);
+        for index in first_index.. {
+            let next_position = search.find_base_position(index + 1);
+            let period = search.load_period(index).await?;
+            for (segment, entry) in &period.entries {
+                match entry {
+                    _ if !has_started => has_started = *entry == Entry::Cut(plan.mark),
+                    Entry::Cut(mark) if mark.cut.number >= last_number => return Ok(()),
+                    Entry::Cut(mark) => last_cut = mark.cut,
+                    _ => self.apply_entry(*segment, entry),
+                }
+            }
+            if next_position != Some(period.end_position) {
+                break;
+            }
+        }
+        Err(Error::Refused(format!("its backup has a gap after {}", crate::format_time(last_cut.time_ms))))
+    }
+
+    fn add_damaged_session(&mut self, session: &SessionId) {
+        self.problems.push(format!("session {:?} was damaged when it was archived", session.as_str()));
+    }
+
+    fn apply_entry(&mut self, segment: SegmentKey, entry: &Entry) {
+        let Some(uid) = entry.get_uid() else { return };
+        let last_range = self.ranges_by_uid.get_mut(&uid).and_then(|ranges| ranges.last_mut());
+        match (entry, last_range) {
+            (Entry::Records { last_lsn, extent, .. }, Some(range)) => {
+                range.chain.add_records(segment, *extent, *last_lsn);
+            }
+            (Entry::Delete { .. }, Some(range)) => range.ends_with_delete = true,
+            (Entry::Image { session, extent: None, .. }, _) => self.add_damaged_session(session),
+            _ => {
+                let Some(range) = Chain::start(segment, entry).map(StateRange::start_at_end) else { return };
+                let ranges = self.ranges_by_uid.entry(uid).or_default();
+                if ranges.is_empty() {
+                    // The image is a new session's first state, so the range before it is the empty database.
+                    let creation = Entry::Create { session: range.get_session().clone(), uid };
+                    ranges.extend(Chain::start(segment, &creation).map(StateRange::start_at_end));
+                }
+                // An image of the only state of the last range replaces that range.
+                ranges.pop_if(|last| last.first_lsn == range.first_lsn);
+                ranges.push(range);
+            }
+        }
+    }
+}

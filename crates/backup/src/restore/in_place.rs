@@ -1,0 +1,123 @@
+//! Plans the restore of lost shards into their own cluster, and finds what the other shards did since. See
+//! journal/shard-restore.md.
+//!
+//! The shards keep their sessions' ids and objects. `RestorePlan::restore_cluster` fills them.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use quirelog_format::{ShardId, get_generation};
+use quirelog_protocol::Store;
+use quirelog_protocol::control::ClusterSettings;
+use quirelog_protocol::shard::{ArchiveQuery, Cut, Query, Reply, RestorePoint, get_position_generation};
+use tokio::time::{Instant, sleep};
+
+use crate::plan::ShardPlan;
+use crate::{
+    Bucket, Error, RestorePlan, RestoreRecord, Result, SessionStates, SettlementStage, ShardArchive, fetch_status,
+    format_time,
+};
+
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+impl RestorePlan {
+    /// Plans for the last cut up to `max_time_ms` that all of `shards` have archived, or for `interrupted_point`.
+    pub async fn create_in_place(
+        bucket: &Bucket,
+        settings: ClusterSettings,
+        shards: &[ShardId],
+        max_time_ms: Option<u64>,
+        interrupted_point: Option<RestorePoint>,
+    ) -> Result<Self> {
+        let number = interrupted_point.map_or(u64::MAX, |point| point.cut.number);
+        let limit = Cut { number, time_ms: max_time_ms.unwrap_or(u64::MAX) };
+        let plan = Self::create_for_shards(bucket, settings.cluster_id, shards.iter().copied(), limit).await?;
+        if let Some(point) = interrupted_point.filter(|point| *point != plan.point) {
+            return Err(Error::Refused(format!(
+                "an earlier run began to restore the state of {}; repeat its options",
+                format_time(point.cut.time_ms)
+            )));
+        }
+        let is_for_latest = interrupted_point.is_none() && max_time_ms.is_none();
+        if is_for_latest && let Some(evidence) = plan.find_later_history(None).await? {
+            return Err(plan.refuse_older_state(&evidence));
+        }
+        plan.check_settings(settings).map(|()| plan)
+    }
+
+    /// The highest generation that the archive of `shard` names.
+    pub async fn find_used_generation(&self, shard: ShardId) -> Result<u64> {
+        let plan = self.get_shard_plan(shard);
+        let base_position = plan.archive.list_bases().await?.last().map(|base| base.position);
+        let base_position = base_position.max(plan.archive.read_latest_base_position().await?).unwrap_or_default();
+        let sequences = plan.tombstones.values().chain([&plan.mark.last_sequence]);
+        Ok(sequences.map(|sequence| get_generation(sequence.0)).fold(get_position_generation(base_position), u64::max))
+    }
+
+    fn get_shard_plan(&self, shard: ShardId) -> &ShardPlan {
+        self.shards.iter().find(|plan| plan.archive.layout.shard == shard).expect("the caller names a planned shard")
+    }
+
+    /// Stores `stage` for the restore of `shard` in `generation`.
+    pub async fn write_record(&self, shard: ShardId, generation: u64, stage: SettlementStage) -> Result<()> {
+        let record = RestoreRecord { cut_number: self.point.cut.number, stage };
+        self.get_shard_plan(shard).archive.write_restore_record(generation, &record).await
+    }
+
+    /// The shards whose planned state follows a restore in place, and precedes the delivery of its settlement. Each has the cut of
+    /// that restore.
+    pub async fn list_unsettled_shards(&self) -> Result<Vec<(ShardId, u64)>> {
+        let find_cut = async |plan: &ShardPlan| {
+            let generation = get_generation(plan.mark.last_sequence.0);
+            let number = plan.archive.find_unsettled_cut(generation, plan.mark.cut.number).await?;
+            Ok::<_, Error>(number.map(|number| (plan.archive.layout.shard, number)))
+        };
+        Ok(try_join_all(self.shards.iter().map(find_cut)).await?.into_iter().flatten().collect())
+    }
+
+    /// The restored state of each session, by shard.
+    pub fn list_restored_states(&self) -> Vec<SessionStates> {
+        self.shards.iter().map(SessionStates::from_plan).collect()
+    }
+
+    /// Returns every state that the sessions of `other_shards` have had from the restored cut until now. It waits until the bucket
+    /// has a cut that follows this call.
+    pub async fn read_later_states(&self, store: &dyn Store, other_shards: &[ShardId]) -> Result<Vec<SessionStates>> {
+        let unsettled_numbers = self.list_unsettled_shards().await?.into_iter().map(|(_, number)| number);
+        let first_number = unsettled_numbers.fold(self.point.cut.number, u64::min);
+        let statuses = try_join_all(other_shards.iter().map(|shard| fetch_status(store, *shard))).await?;
+        let last_number = statuses.iter().map(|status| status.announced.number + 1).max().unwrap_or_default();
+        try_join_all(other_shards.iter().map(|shard| wait_for_archived_cut(store, *shard, last_number))).await?;
+        let mut states = Vec::new();
+        for &shard in other_shards {
+            let archive = ShardArchive::new(self.shards[0].archive.bucket.clone(), self.point.source, shard);
+            states.push(SessionStates::read_interval(archive, first_number, last_number).await?);
+        }
+        Ok(states)
+    }
+}
+
+async fn wait_for_archived_cut(store: &dyn Store, shard: ShardId, number: u64) -> Result<()> {
+    let deadline = Instant::now() + ARCHIVE_TIMEOUT;
+    let wait_for_next_poll = async || {
+        sleep(POLL_INTERVAL).await;
+        (Instant::now() < deadline).then_some(()).ok_or_else(|| {
+            Error::Refused(format!(
+                "the backup of shard {shard} has not caught up within {ARCHIVE_TIMEOUT:?}; it needs a serving process and the bucket"
+            ))
+        })
+    };
+    loop {
+        match store.query(shard, Query::Archive(ArchiveQuery::GetCuts)).await? {
+            Reply::Cuts { marked, .. } if marked.number >= number => break,
+            Reply::Cuts { .. } => wait_for_next_poll().await?,
+            _ => return Err(Error::from_unexpected_reply("GetCuts")),
+        }
+    }
+    let end_position = fetch_status(store, shard).await?.end_position;
+    while fetch_status(store, shard).await?.start_position < end_position {
+        wait_for_next_poll().await?;
+    }
+    Ok(())
+}

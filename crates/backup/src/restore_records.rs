@@ -1,0 +1,66 @@
+//! The record of a shard's restore in place, which carries the settlement of its messages from the command to the release of its
+//! workflows.
+//!
+//! There is one for each generation, so the settlement of one restore never releases another. It stays after the release: a later
+//! restore to a cut before that release lacks the same messages.
+
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+
+use crate::segment::{decode_checked, encode_checked};
+use crate::{Error, Result, ShardArchive};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreRecord {
+    /// The cut to which the shard is restored.
+    pub cut_number: u64,
+    pub stage: SettlementStage,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SettlementStage {
+    Unplanned,
+    /// The workflow core defines the contents.
+    Planned(Vec<u8>),
+    /// Every cut above `announced_number` holds the messages that were delivered again.
+    Delivered {
+        announced_number: u64,
+    },
+}
+
+impl ShardArchive {
+    fn get_restore_record_path(&self, generation: u64) -> Path {
+        self.get_record_path("restored", generation)
+    }
+
+    pub async fn write_restore_record(&self, generation: u64, record: &RestoreRecord) -> Result<()> {
+        let path = self.get_restore_record_path(generation);
+        self.bucket.put_object(&path, encode_checked(record, generation).into()).await.map(drop)
+    }
+
+    pub async fn read_restore_record(&self, generation: u64) -> Result<Option<RestoreRecord>> {
+        let path = self.get_restore_record_path(generation);
+        match self.bucket.read_object(&path, None, 0, |bytes| decode_checked(&bytes, generation)).await {
+            Err(Error::Missing(_)) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Returns the cut of the earliest restore up to `generation` whose settlement the state at `cut_number` lacks.
+    pub(crate) async fn find_unsettled_cut(&self, generation: u64, cut_number: u64) -> Result<Option<u64>> {
+        let mut earliest_number = None;
+        for generation in (1..=generation).rev() {
+            match self.read_restore_record(generation).await? {
+                // That settlement included the earlier ones.
+                Some(RestoreRecord { stage: SettlementStage::Delivered { announced_number }, .. })
+                    if announced_number < earliest_number.unwrap_or(cut_number) =>
+                {
+                    break;
+                }
+                Some(record) => earliest_number = Some(record.cut_number.min(earliest_number.unwrap_or(cut_number))),
+                None => {}
+            }
+        }
+        Ok(earliest_number)
+    }
+}
