@@ -1,5 +1,7 @@
-//! The bucket's part in the operator's commands for a forced recovery. They need neither a store node nor a serving process.
+//! The bucket's part in the operator's commands for a forced recovery and for the restore of a shard.
+//! They need neither a store node nor a serving process.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +10,7 @@ use futures::future::try_join_all;
 use quirelog_backup::{Bucket, ShardArchive};
 use quirelog_format::{ClusterId, ClusterIdentity, ShardId};
 use quirelog_pages::bulk::BulkStore;
+use quirelog_protocol::shard::{Receipt, ShardFounding};
 use quirelog_random::Backoff;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
@@ -16,6 +19,8 @@ use crate::cluster_metadata::{ClusterMetadata, Marker};
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
+const OPEN_TIMEOUT: Duration = Duration::from_secs(60);
+const OPEN_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// One bucket and prefix, with the marker that it had when it was opened.
@@ -25,17 +30,20 @@ pub struct RecoveryBucket {
     marker: Option<Marker>,
 }
 
+async fn read_marker(metadata: &ClusterMetadata) -> anyhow::Result<Option<Marker>> {
+    let (mut backoff, deadline) = (Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY), Instant::now() + RETRY_TIMEOUT);
+    loop {
+        match metadata.read_marker().await {
+            Err(_) if Instant::now() < deadline => sleep(backoff.draw_delay()).await,
+            result => return Ok(result?),
+        }
+    }
+}
+
 impl RecoveryBucket {
     pub async fn open(bulk: Arc<dyn BulkStore>, cluster: ClusterId) -> anyhow::Result<Self> {
         let metadata = ClusterMetadata::new(bulk.clone(), cluster);
-        let (mut backoff, deadline) =
-            (Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY), Instant::now() + RETRY_TIMEOUT);
-        let marker = loop {
-            match metadata.read_marker().await {
-                Err(_) if Instant::now() < deadline => sleep(backoff.draw_delay()).await,
-                result => break result?,
-            }
-        };
+        let marker = read_marker(&metadata).await?;
         Ok(Self { marker, metadata, bucket: Bucket::new(bulk) })
     }
 
@@ -113,6 +121,49 @@ impl RecoveryBucket {
         marker.identity = ClusterIdentity(xxh3_64(&serde_json::to_vec(&marker)?));
         self.metadata.write_claim(marker.identity).await?;
         Ok(self.metadata.update_marker(stored, marker).await?.identity)
+    }
+
+    /// Records and returns a generation of `shard` above `used_generation` and the marker's. A serving process that reads it
+    /// refuses the shard's earlier replicas, and need not close its gate when the new generation starts.
+    pub async fn raise_generation(&self, shard: ShardId, used_generation: u64) -> anyhow::Result<u64> {
+        let stored = self.fetch_marker().await?;
+        let mut marker = stored.clone();
+        let receipt = &mut marker.shards[usize::from(shard.0)].receipt;
+        let generation = receipt.generation.max(used_generation) + 1;
+        ensure!(
+            generation <= ShardFounding::MAX_GENERATION,
+            "shard {shard} has used all {} generations; restore the cluster instead",
+            ShardFounding::MAX_GENERATION
+        );
+        *receipt = Receipt { generation, ..Receipt::default() };
+        self.metadata.update_marker(&stored, marker).await?;
+        Ok(generation)
+    }
+
+    /// Returns once every serving process that reaches the bucket has had the time to learn of `generations`.
+    pub async fn wait_for_open_generations(&self, generations: &BTreeMap<ShardId, u64>) -> anyhow::Result<()> {
+        let deadline = Instant::now() + OPEN_TIMEOUT;
+        loop {
+            let records = self.fetch_marker().await?.shards;
+            if generations
+                .iter()
+                .all(|(shard, generation)| records[usize::from(shard.0)].open_generation >= *generation)
+            {
+                return Ok(());
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "no serving process has opened the new generation within {OPEN_TIMEOUT:?}"
+            );
+            sleep(OPEN_POLL_INTERVAL).await;
+        }
+    }
+
+    async fn fetch_marker(&self) -> anyhow::Result<Marker> {
+        let marker = read_marker(&self.metadata).await?;
+        marker.with_context(|| {
+            format!("{} is absent; a serving process writes it again", self.metadata.get_marker_path())
+        })
     }
 
     /// Gives up every history that precedes a shard's current generation. Returns the number of shards that have one.

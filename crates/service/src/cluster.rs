@@ -72,10 +72,10 @@ impl SessionService {
         Ok(self.engine.fetch_backup_status().await)
     }
 
-    /// Lets the workflows of a restored cluster run.
+    /// Lets the workflows of a restored cluster or shard run.
     pub async fn release_workflows(&self, grant: &Grant) -> Result<EmptyReply> {
         self.prepare_change(grant, Operation::ReleaseWorkflows).await?;
-        self.engine.release_workflows().await?;
+        self.workflows.release_restored_shards().await?;
         Ok(EmptyReply {})
     }
 

@@ -29,9 +29,15 @@ impl TestCluster {
 
     /// Runs `quirelog backup` with `arguments` on this cluster's bucket.
     pub async fn run_backup_command(&self, arguments: &[&str]) -> anyhow::Result<Output> {
+        Ok(self.build_backup_command(arguments)?.output().await?)
+    }
+
+    /// Dropping its process kills it.
+    pub fn build_backup_command(&self, arguments: &[&str]) -> anyhow::Result<tokio::process::Command> {
         let mut command = tokio::process::Command::new(find_quirelog_binary()?);
         command.arg("backup").args(arguments).args(["--bulk-anonymous", "--bulk-endpoint", &self.find_node("s3")?.url]);
-        Ok(command.kill_on_drop(true).output().await?)
+        command.kill_on_drop(true);
+        Ok(command)
     }
 
     /// The option that makes this cluster the target of `quirelog backup restore`.

@@ -1,7 +1,7 @@
 //! Messages between sessions, as the outbox stores them and as they travel.
 
 use quirelog_faults::{Defect, has_defect};
-use quirelog_format::SessionId;
+use quirelog_format::{SessionId, ShardId};
 use quirelog_protocol::shard::{ShardSequence, Tombstone};
 use quirelog_workflow_protocol::MessageRequest;
 use serde::{Deserialize, Serialize};
@@ -207,7 +207,7 @@ pub struct OutgoingMessage {
 }
 
 /// The oldest unacknowledged messages from one session to another, in order.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct MessageBatch {
     /// Identifies the sender's outbox. It is random, so a re-created or cloned session is a new sender.
     pub origin: String,
@@ -216,6 +216,19 @@ pub struct MessageBatch {
     pub first_origin: Option<String>,
     /// Each message with its sequence number in that outbox.
     pub messages: Vec<(i64, Message)>,
+    /// The sender's shard and its generation. A batch of a lost history must not arrive after a restore has listed those that did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sender_history: Option<(ShardId, u64)>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub redelivery: Option<Redelivery>,
+}
+
+/// Marks a batch that the release of a restored shard sends; see `shard_restore`. The target's workflows, with those that
+/// the batch starts, may have taken steps that are lost.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Redelivery {
+    /// Whether the target stays held after the release of its shard.
+    pub needs_hold: bool,
 }
 
 /// What identifies one run of a workflow, also in a restored export.

@@ -2,6 +2,7 @@
 
 mod bucket;
 mod lost_history;
+mod shard_restore;
 
 use std::time::Duration;
 
@@ -41,9 +42,11 @@ pub enum BackupCommand {
     Verify(bucket::VerifyCommand),
     /// Fill a newly created cluster from the backup of another, which is only read. Its workflows stay paused
     Restore(Box<bucket::RestoreCommand>),
-    /// Let the workflows of a restored cluster run
+    /// Restore a shard of which every replica is lost, from its own backup, while the other shards serve. Its workflows stay paused
+    RestoreShard(Box<shard_restore::RestoreShardCommand>),
+    /// Let the workflows of a restored cluster or shard run
     ReleaseWorkflows(ConnectionOptions),
-    /// Give up the disks from before a forced recovery, so that the objects that only they name are deleted
+    /// Give up the disks from before a forced recovery or a shard's restore, so that the objects that only they name are deleted
     DiscardLostHistory(lost_history::DiscardCommand),
     /// Erase a deleted session from the backup without waiting for the retention
     Purge {
@@ -57,6 +60,7 @@ pub async fn run_command(command: BackupCommand) -> anyhow::Result<()> {
     match command {
         BackupCommand::Verify(command) => command.verify_backup().await,
         BackupCommand::Restore(command) => command.restore_cluster().await,
+        BackupCommand::RestoreShard(command) => command.restore_shards().await,
         BackupCommand::DiscardLostHistory(command) => command.discard_lost_history().await,
         BackupCommand::Status(connection) => {
             let connection = connection.connect()?;

@@ -2,6 +2,7 @@
 //! workflows of a restored cluster paused.
 
 mod past_states;
+mod shard_restore;
 mod status;
 
 use std::sync::Arc;
@@ -61,6 +62,12 @@ impl Backup {
             latest_cut_ms: AtomicU64::new(0),
             refreshed_at: Default::default(),
             copied_migration_revision: AtomicU64::new(0),
+        }
+    }
+
+    fn observe_release(&self, shard: ShardId, status: &ArchiveStatus) {
+        if status.restore_stage == RestoreStage::Running {
+            self.released_generations[usize::from(shard.0)].fetch_max(status.generation, Ordering::Relaxed);
         }
     }
 
@@ -126,18 +133,35 @@ impl Engine {
             }
             BackupSettings { retention_ms, .. } => ArchiveCommand::ConfigureAndDiscard { retention_ms, time_ms },
         };
-        self.submit_to_all_shards(command, Some(precondition)).await
+        self.submit_to_all_shards(command, precondition).await
     }
 
-    /// A released shard forgets its restore, so none is released before all have finished.
-    pub async fn release_workflows(&self) -> Result<()> {
+    /// A released shard forgets its restore, so none is released before all have finished, and `apply_settlement` has succeeded
+    /// for each one that was restored in place.
+    pub async fn release_workflows<F: Future<Output = Result<()>>>(
+        &self,
+        apply_settlement: impl Fn(Vec<u8>) -> F,
+    ) -> Result<()> {
         let statuses = try_join_all(self.list_shards().map(|shard| fetch_status(&*self.store, shard))).await?;
         let statuses: Vec<_> = statuses.into_iter().map(Some).collect();
         if is_restore_incomplete(&statuses) {
-            return Err(Error::unavailable("the restore has not finished; run `quirelog backup restore`"));
+            return Err(Error::unavailable(
+                "the restore has not finished; run `quirelog backup restore` or `restore-shard`",
+            ));
         }
         finish_remaining_shards(&*self.store, &statuses).await?;
-        self.submit_to_all_shards(ArchiveCommand::Restore(RestoreCommand::ReleaseWorkflows), None).await
+        let mut held_shards = Vec::from_iter(self.list_shards().zip(statuses.into_iter().flatten()));
+        held_shards.retain(|(_, status)| status.restore_stage != RestoreStage::Running);
+        let release = async {
+            for (shard, status) in held_shards.iter().filter(|(_, status)| self.is_restored_in_place(status)) {
+                self.settle_shard(*shard, status.generation, &apply_settlement).await?;
+            }
+            let command = ArchiveCommand::Restore(RestoreCommand::ReleaseWorkflows);
+            let replies = held_shards.iter().map(|(shard, _)| submit_command(&*self.store, *shard, command.clone()));
+            Ok(try_join_all(Vec::from_iter(replies)).await.map(drop)?)
+        };
+        // A part of it may have taken effect.
+        release.await.map_err(|error: Error| error.with_outcome(Outcome::Unknown))
     }
 
     /// Starts to erase the deleted incarnations of `session` from the backup.
@@ -146,11 +170,7 @@ impl Engine {
             return Ok(());
         }
         match self
-            .submit_conditionally(
-                self.find_shard(session),
-                ArchiveCommand::RequestPurge(session.clone()),
-                Some(precondition),
-            )
+            .submit_conditionally(self.find_shard(session), ArchiveCommand::RequestPurge(session.clone()), precondition)
             .await
         {
             Err(quirelog_backup::Error::Store(StoreError::Rejected(Rejection::NotFound))) => {
@@ -206,7 +226,7 @@ impl Engine {
         }
     }
 
-    async fn submit_to_all_shards(&self, command: ArchiveCommand, precondition: Option<Precondition>) -> Result<()> {
+    async fn submit_to_all_shards(&self, command: ArchiveCommand, precondition: Precondition) -> Result<()> {
         let replies =
             self.list_shards().map(|shard| self.submit_conditionally(shard, command.clone(), precondition.clone()));
         // One shard may apply a command that another rejects.
@@ -217,9 +237,8 @@ impl Engine {
         &self,
         shard: ShardId,
         command: ArchiveCommand,
-        precondition: Option<Precondition>,
+        precondition: Precondition,
     ) -> quirelog_backup::Result<()> {
-        let Some(precondition) = precondition else { return submit_command(&*self.store, shard, command).await };
         Ok(self.store.submit(shard, Command::ConditionalArchive { precondition, command }).await.map(drop)?)
     }
 
@@ -358,7 +377,7 @@ async fn watch_release(engine: Arc<Engine>, shard: ShardId) {
         engine.backup.release_requests[index].notified().await;
         match fetch_status(&*engine.store, shard).await {
             Ok(status) if status.restore_stage == RestoreStage::Running => {
-                engine.backup.released_generations[index].fetch_max(status.generation, Ordering::Relaxed);
+                engine.backup.observe_release(shard, &status)
             }
             _ => sleep(RELEASE_POLL_INTERVAL).await,
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use quirelog_format::{PageSource, SLOT_COUNT, ShardId};
+use quirelog_format::{PageSource, SLOT_COUNT, ShardId, get_generation};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -65,7 +65,14 @@ pub async fn close_unused_sessions(engine: Arc<Engine>) {
                 && (idle_ticks > max_idle_ticks || (idle_ticks > MAX_IDLE_TICKS_IF_ABSENT && !session.exists()))
         };
         let is_lost = |session: &Session| routes.get_assignment(session.id()).version > session.assignment_version;
-        let is_unused = |session: &Arc<Session>| session.is_closed() || is_lost(session) || is_idle(session);
+        // The restore of a shard moves no slot, and a session that waits for nothing would not learn that its state is lost.
+        let is_replaced = |session: &Session| {
+            get_generation(session.pages().epoch().0)
+                < get_generation(engine.membership.get_known_sequence(session.id()).0)
+        };
+        let is_unused = |session: &Arc<Session>| {
+            session.is_closed() || is_lost(session) || is_replaced(session) || is_idle(session)
+        };
         let mut unused_sessions = Vec::new();
         for first_slot in (0..SLOT_COUNT).step_by(SCANNED_SLOT_COUNT.into()) {
             for session in engine.sessions.remove_where(first_slot..first_slot + SCANNED_SLOT_COUNT, is_unused) {

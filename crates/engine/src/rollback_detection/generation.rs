@@ -119,6 +119,11 @@ impl RollbackDetector {
         is_open
     }
 
+    /// The highest generation of `shard` in a marker that this process has read.
+    pub fn get_recorded_generation(&self, shard: ShardId) -> u64 {
+        self.status.borrow().shards.get(usize::from(shard.0)).map_or(0, |status| status.recorded_generation)
+    }
+
     /// `receipts` are a marker's, by `ShardId`.
     pub(super) fn record_generations(&self, receipts: impl IntoIterator<Item = Receipt>) {
         self.status.send_modify(|status| {

@@ -168,7 +168,7 @@ pub fn get_operation(route: Route) -> Option<Operation> {
         Route::ConfigureBackup => define_operation::<BackupStatus>("Change the backup's retention")
             .with_body::<BackupSettings>(),
         Route::SkipBucketCheck => define_operation::<BucketCheckReply>("Declare that no store disk was restored, so that shards resume without the bucket"),
-        Route::ReleaseWorkflows => define_operation::<EmptyReply>("Let the workflows of a restored cluster run"),
+        Route::ReleaseWorkflows => define_operation::<EmptyReply>("Let the workflows of a restored cluster or shard run"),
         Route::GetStore => define_operation::<StoreStatus>("Count a store node's replicas"),
         Route::AddStore => define_operation::<ClusterDescription>("Add a store node").with_body::<NewStore>(),
         Route::DrainStore => define_operation::<ClusterDescription>("Move its replicas away"),

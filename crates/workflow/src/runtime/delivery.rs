@@ -16,7 +16,7 @@ use super::binding::{build_deleted_target_error, fetch_binding, get_own_binding}
 use super::retry::{CalleePlans, retry_callee};
 use super::{Runtime, Task, WakeGuard, WorkflowSession, wake_task};
 use crate::entry::Outcome;
-use crate::message::{Binding, Message, MessageBatch, format_reply_inbox_name};
+use crate::message::{Binding, Message, MessageBatch, Redelivery, format_reply_inbox_name};
 use crate::tables::calls::{self, Call};
 use crate::tables::lifecycle::{self, MESSAGE_START_HASH, NewWorkflow};
 use crate::tables::{self, deadlines, holds, inbox, outbox, signals};
@@ -52,6 +52,7 @@ pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, ta
             resolve_bindings(runtime, session, target, batch).await?;
         } else if let Some(&(last_sequence, _)) = batch.messages.last() {
             gate.wait().await?;
+            let batch = MessageBatch { sender_history: Some(runtime.engine.get_history(session)), ..batch };
             send_batch(runtime, session.id(), target, &batch).await?;
             write_tables(session, |step| outbox::delete_messages(step.get_engine_connection(), target, last_sequence))
                 .await?;
@@ -75,7 +76,7 @@ async fn hold_unreleased_messages(session: &Session) -> Result<()> {
 /// A restore that has the receipt must have the message, and one that has the acknowledgement must have the receipt.
 async fn send_batch(runtime: &Runtime, sender: &SessionId, target: &SessionId, batch: &MessageBatch) -> Result<()> {
     quirelog_faults::reach("outbox.before_send");
-    let peer = runtime.peer.upgrade().ok_or_else(|| Error::unavailable("this process has stopped"))?;
+    let peer = runtime.get_peer()?;
     runtime.engine.order_commits(sender, target).await?;
     peer.send_messages(target, batch).await?;
     runtime.engine.order_commits(target, sender).await?;
@@ -160,6 +161,15 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
         // The sender's binding may reflect a creation whose reply has not arrived here. A view waits for that reply.
         session.confirm().await?.into_ungated();
     }
+    match (runtime.engine.awaits_settlement(&session).await?, batch.redelivery) {
+        (true, None) => {
+            let detail = format!("the shard of session {:?} was restored, and awaits its release", target.as_str());
+            return Err(Error::unavailable(detail));
+        }
+        // A late copy must not hold the session again.
+        (false, Some(_)) => return session.confirm().await?.wait().await.map(drop),
+        (true, Some(_)) | (false, None) => {}
+    }
     let current = get_own_binding(&session);
     let is_for_session = |binding: Binding| binding.is_current(current);
     let (messages, dropped_messages): (Vec<_>, Vec<_>) =
@@ -202,6 +212,7 @@ async fn apply_messages(
     let (target, retention_ms) = (session.id(), convert_to_ms(runtime.engine.config.limits.retention));
     let mut wake_guard = WakeGuard::new(session);
     let write = session.write(|step| {
+        batch.sender_history.map_or(Ok(()), |history| runtime.engine.check_history(history))?;
         // Every message is work that the cluster has accepted, and a refused one would block the replies behind it.
         step.remove_size_limit();
         let db = step.get_engine_connection();
@@ -210,10 +221,13 @@ async fn apply_messages(
             tables::ensure_tables(db, target)?;
             for (sequence, message) in messages {
                 if outbox::accept_sequence(step.get_engine_connection(), &batch.origin, *sequence)? {
+                    // A cancellation must see the mark of its callee, which the same batch may have started.
+                    apply_redelivery(step, batch)?;
                     tasks.extend(apply_message(step, batch, message, plans, retention_ms, &mut changes)?);
                     accepted_messages.push(message);
                 }
             }
+            apply_redelivery(step, batch)?;
             tables::update_summary(step)?;
         }
         wake_guard.tasks = tasks;
@@ -235,6 +249,12 @@ async fn apply_messages(
     }
     wake_guard.wake_tasks(runtime);
     Ok(gate)
+}
+
+fn apply_redelivery(step: &mut Step<'_>, batch: &MessageBatch) -> Result<()> {
+    let Some(Redelivery { needs_hold }) = batch.redelivery else { return Ok(()) };
+    outbox::record_lost_steps(step.get_engine_connection())?;
+    if needs_hold && !step.summary().is_held() { holds::hold_workflows(step) } else { Ok(()) }
 }
 
 fn apply_message(

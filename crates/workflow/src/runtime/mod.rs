@@ -102,6 +102,10 @@ impl Runtime {
         self.registry.expects_worker && self.workers.is_empty()
     }
 
+    pub(crate) fn get_peer(&self) -> Result<Arc<dyn Peer>> {
+        self.peer.upgrade().ok_or_else(|| Error::unavailable("this process has stopped"))
+    }
+
     fn describe_missing_code(&self, name: &str) -> String {
         format!("workflow {name:?} is not registered in serving process {}", self.engine.config.name)
     }

@@ -9,6 +9,7 @@ use rusqlite::Connection;
 
 use super::journal::{MAX_ENTRY_COUNT, compute_position};
 use super::lifecycle::{self, WorkflowRow};
+use super::outbox;
 use crate::Error;
 use crate::runtime::Task;
 
@@ -44,10 +45,12 @@ pub(super) fn build_cancellation_reply(db: &Connection, row: &WorkflowRow) -> Re
 }
 
 /// Whether the workflow has committed a transaction, sent a message, or may have begun an attempt. The key of a `run` step
-/// is journaled before its first attempt. The journals of earlier runs are unknown.
+/// is journaled before its first attempt. The journals of earlier runs are unknown, like the steps that a shard's restore lost.
 fn may_have_effect(db: &Connection, row: &WorkflowRow) -> Result<bool> {
     let sql = "SELECT 1 FROM _quirelog_workflow_journal WHERE position BETWEEN ?1 AND ?2 \
         AND kind IN ('transact', 'send', 'call', 'send_signal', 'run_key') AND error IS NULL";
     let range = (compute_position(row.journal_key, 0), compute_position(row.journal_key, MAX_ENTRY_COUNT));
-    Ok(row.journal_key != row.key || db.prepare_cached(sql)?.exists(range)?)
+    Ok(row.journal_key != row.key
+        || outbox::may_have_lost_steps(db, row.key)?
+        || db.prepare_cached(sql)?.exists(range)?)
 }

@@ -21,6 +21,7 @@ pub mod progress;
 pub mod restore;
 pub mod schema;
 pub mod signals;
+pub mod traffic;
 pub mod undone;
 
 use quirelog_engine::error::{Error, Result};

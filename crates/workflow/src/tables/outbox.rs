@@ -8,7 +8,7 @@ use rusqlite::{Connection, OptionalExtension};
 use super::{Json, Millis, build_corruption_error, calls, execute, query_page, query_value, undone};
 use crate::message::{EarlierCopies, Message, MessageBatch, OutgoingMessage};
 
-const MAX_BATCH_MESSAGE_COUNT: u32 = 128;
+pub const MAX_BATCH_MESSAGE_COUNT: u32 = 128;
 /// Exceeds the number of messages in a lost history. It is far below the size of a generation, so that the sequence
 /// numbers of a session that was never imported stay in their generation, as version 0.2.0 expects.
 const MIN_SKIP_PER_GENERATION: i64 = 1 << 32;
@@ -68,7 +68,7 @@ pub fn read_batch(db: &Connection, target: &SessionId) -> Result<MessageBatch> {
     messages.retain(|(sequence, _)| *sequence <= last_sequence);
     let sql = "SELECT (SELECT substr(origin, 7) FROM _quirelog_workflow_senders WHERE origin GLOB 'first:*')";
     let first_origin = query_value(db, sql, [])?;
-    Ok(MessageBatch { origin, first_origin, messages })
+    Ok(MessageBatch { origin, first_origin, messages, ..MessageBatch::default() })
 }
 
 /// Call it before `replace_origin`. The origin that orders the session's messages is stored among the senders with the prefix
@@ -124,10 +124,27 @@ pub(super) fn find_key_origin(db: &Connection, journal_key: i64) -> Result<Strin
     query_value(db, sql, [journal_key])
 }
 
-/// Whether the session had allocated `key` before its last restore or import.
+/// Whether the session had allocated `key` before its last restore or import, or that of its shard.
 pub(super) fn is_restored_key(db: &Connection, key: i64) -> Result<bool> {
-    let sql = "SELECT EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin GLOB 'keys:*' AND sequence >= ?1)";
+    let sql = "SELECT EXISTS (SELECT 1 FROM _quirelog_workflow_senders \
+        WHERE (origin GLOB 'keys:*' OR origin = 'lost:') AND sequence >= ?1)";
     query_value(db, sql, [key])
+}
+
+/// Records that the restore of the session's shard may have lost steps of each workflow so far. The row `lost:` among the senders
+/// has the last of their keys.
+pub fn record_lost_steps(db: &Connection) -> Result<()> {
+    let sql = "INSERT INTO _quirelog_workflow_senders SELECT 'lost:', last_key FROM _quirelog_workflow_state WHERE true \
+        ON CONFLICT DO UPDATE SET sequence = excluded.sequence WHERE sequence < excluded.sequence";
+    execute(db, sql, []).map(drop)
+}
+
+pub(super) fn may_have_lost_steps(db: &Connection, key: i64) -> Result<bool> {
+    query_value(
+        db,
+        "SELECT EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin = 'lost:' AND sequence >= ?1)",
+        [key],
+    )
 }
 
 pub(super) fn generate_origin() -> String {

@@ -10,5 +10,6 @@ mod processes;
 mod released_cluster;
 mod restore;
 mod session_restore;
+mod shard_restore;
 mod store_faults;
 mod workflows;

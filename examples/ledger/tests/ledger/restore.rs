@@ -22,7 +22,7 @@ pub fn configure_cluster(options: &mut DevOptions) {
 }
 
 /// Commits step `number` of a ledger's sequence under its own key, and returns its LSN.
-async fn commit_step(ledger: &Session, number: usize) -> Result<u64> {
+pub async fn commit_step(ledger: &Session, number: usize) -> Result<u64> {
     let statements = [
         Statement::new("CREATE TABLE IF NOT EXISTS steps(number INTEGER, padding BLOB)"),
         Statement::new("INSERT INTO steps VALUES (?, randomblob(2000))").bind(number as u64),

@@ -61,6 +61,19 @@ pub(super) fn parse_cluster_id(text: &str) -> Result<ClusterId, String> {
     u64::from_str_radix(text, 16).map(ClusterId).map_err(|_| "a cluster id is up to 16 hexadecimal digits".to_owned())
 }
 
+/// Fails if `at_ms` is far after the state that it selects.
+pub(super) fn check_time(at_ms: Option<u64>, plan: &RestorePlan) -> anyhow::Result<()> {
+    let (time_ms, selecting_ms) = (plan.point.cut.time_ms, plan.get_selecting_time_ms());
+    let Some(at_ms) = at_ms.filter(|at_ms| *at_ms > selecting_ms.max(time_ms + MAX_OMITTED_DURATION_MS)) else {
+        return Ok(());
+    };
+    let [at, time, selecting_time] = [at_ms, time_ms, selecting_ms].map(format_time);
+    bail!(
+        "the backup does not cover {at}. Its last state before that is from {time}; pass --at {selecting_time} to \
+             use it"
+    )
+}
+
 impl SourceOptions {
     /// `target` is no candidate for the source.
     async fn open_backup(&self, target: Option<ClusterId>) -> anyhow::Result<(Bucket, ClusterId)> {
@@ -79,18 +92,6 @@ impl SourceOptions {
             [] => bail!("the bucket holds no backup under this prefix"),
             _ => bail!("the bucket holds backups of the clusters {}; choose one with --source", ids.join(", ")),
         }
-    }
-
-    fn check_time(&self, plan: &RestorePlan) -> anyhow::Result<()> {
-        let (time_ms, selecting_ms) = (plan.point.cut.time_ms, plan.get_selecting_time_ms());
-        let Some(at_ms) = self.at.filter(|at_ms| *at_ms > selecting_ms.max(time_ms + MAX_OMITTED_DURATION_MS)) else {
-            return Ok(());
-        };
-        let [at, time, selecting_time] = [at_ms, time_ms, selecting_ms].map(format_time);
-        bail!(
-            "the backup does not cover {at}. Its last state before that is from {time}; pass --at {selecting_time} to \
-             use it"
-        )
     }
 
     fn print_result(
@@ -122,7 +123,7 @@ impl VerifyCommand {
             Err(quirelog_backup::Error::Missing(_)) => RestorePlan::create(&bucket, source, limit).await?,
             result => result?,
         };
-        self.source.check_time(&plan)?;
+        check_time(self.source.at, &plan)?;
         let options = VerifyOptions { skip_pages: self.skip_pages, include_history: self.all_history };
         let progress = start_progress("verifying", Some(plan.get_size_bytes()));
         let mut problems = plan.verify(options, &|size_bytes| progress.inc(size_bytes)).await?.problems;
@@ -148,12 +149,18 @@ impl RestoreCommand {
         complete_startup_verification(Arc::new(store.clone()), bucket.store.clone(), settings).await;
         let mut plan = RestorePlan::create_for_cluster(&bucket, source, self.source.at, &store, settings).await?;
         plan.opens_on_demand = self.open_on_demand;
-        self.source.check_time(&plan)?;
+        check_time(self.source.at, &plan)?;
         // The copies would overwrite the packs of another cluster with the same id.
         let claim = claim_bucket(Arc::new(store.clone()), bucket.store.clone(), settings).await;
         claim.context(
             "cannot restore here; if another cluster has this id, create the new one with another --cluster-id",
         )?;
+        for (shard, _) in plan.list_unsettled_shards().await? {
+            eprintln!(
+                "warning: shard {shard} had been restored in place and not released at that time, so it lacks the messages that the \
+                 release delivers again; reconcile them, or restore a state from after that release"
+            );
+        }
         let progress = start_progress("restoring", Some(plan.get_size_bytes()));
         let report_progress = |size_bytes| progress.inc(size_bytes);
         let report_omissions = |omissions| {

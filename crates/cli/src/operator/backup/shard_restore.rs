@@ -1,0 +1,225 @@
+//! `quirelog backup restore-shard`. See journal/shard-restore.md.
+//!
+//! Its stages are: check that the shards are lost, plan, raise their generations, found them, fill them, and plan the settlement
+//! of their messages. A repeated command finds the stage from the store nodes, and continues there.
+
+mod replicas;
+mod report;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use futures::future::try_join_all;
+use quirelog_backup::{Bucket, RestorePlan, SettlementStage, fetch_status};
+use quirelog_engine::RecoveryBucket;
+use quirelog_engine::clock::{format_time, parse_time};
+use quirelog_format::ShardId;
+use quirelog_pages::ImageVerifier;
+use quirelog_pages::bulk::BulkOptions;
+use quirelog_protocol::control::{ClusterSettings, ControlReply, ControlRequest};
+use quirelog_protocol::net::{TcpTransport, TlsOptions};
+use quirelog_protocol::shard::{RestorePoint, RestoreStage, ShardFounding};
+use quirelog_protocol::{Store, StoreClient, StoreClientConfig};
+use quirelog_workflow::Settlement;
+
+use self::report::Report;
+use super::bucket::check_time;
+use crate::operator::output::{Output, start_progress};
+use crate::recovery::open_bucket;
+
+const RISK: &str = "The restore loses the shard's steps that its backup lacks, which are those of the last seconds before the loss \
+    if the backup was current. The lost nodes must never start on their old data directories again. If one of their disks can \
+    still be read, run recover-store on it instead. Pass --accept-data-loss to continue";
+
+#[derive(clap::Args)]
+pub struct RestoreShardCommand {
+    /// The shards of which every replica is lost
+    #[arg(value_name = "SHARD", required = true)]
+    shards: Vec<u16>,
+    /// Accept the loss of the steps that the backup of those shards lacks
+    #[arg(long)]
+    accept_data_loss: bool,
+    /// Addresses of some store nodes, separated by commas
+    #[arg(long, env = "QUIRELOG_STORES", value_name = "HOST:PORT", value_delimiter = ',', required = true)]
+    stores: Vec<String>,
+    /// Use the last state without a step that began after this time, in RFC 3339 [default: the latest]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    at: Option<u64>,
+    /// Print one JSON document
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    bulk: BulkOptions,
+    #[command(flatten)]
+    tls: TlsOptions,
+}
+
+struct ShardRestore {
+    store: StoreClient,
+    settings: ClusterSettings,
+    /// In ascending order, like `other_shards`.
+    shards: Vec<ShardId>,
+    other_shards: Vec<ShardId>,
+}
+
+/// What the store nodes hold of the shards to restore.
+#[derive(Default)]
+struct Progress {
+    absent_shards: Vec<ShardId>,
+    /// Of those that an earlier run has founded.
+    generations: BTreeMap<ShardId, u64>,
+    point: Option<RestorePoint>,
+}
+
+impl RestoreShardCommand {
+    pub async fn restore_shards(self) -> anyhow::Result<()> {
+        quirelog_process::reserve_descriptors();
+        let restore = self.connect().await?;
+        let (store, settings) = (&restore.store, restore.settings);
+        let mut progress = restore.fetch_progress().await?;
+        let retention_ms = restore.fetch_retention_ms().await?;
+        let metadata = open_bucket(&self.bulk, settings.cluster_id).await?;
+        restore.check_bucket(&metadata, &self.bulk).await?;
+        let bucket = Bucket::new(self.bulk.build_store().context("invalid bulk storage options")?);
+        let plan = RestorePlan::create_in_place(&bucket, settings, &restore.shards, self.at, progress.point).await?;
+        check_time(self.at, &plan)?;
+        let time = format_time(plan.point.cut.time_ms);
+        ensure!(self.accept_data_loss, "the backup has the shard as of {time}. {RISK}");
+
+        let incomplete = "the restore is incomplete; the same command continues it";
+        for shard in std::mem::take(&mut progress.absent_shards) {
+            let generation = metadata.raise_generation(shard, plan.find_used_generation(shard).await?).await?;
+            replicas::found_shard(store, ShardFounding { shard, generation, retention_ms })
+                .await
+                .context(incomplete)?;
+            progress.generations.insert(shard, generation);
+        }
+        let omissions = restore.fill_shards(&plan, &progress.generations).await.context(incomplete)?;
+        eprintln!("the sessions take queries and transactions again, as of {time}; comparing their messages");
+
+        let verifier = ImageVerifier::new(bucket.store.clone(), settings.cluster_id);
+        let settlement = restore.plan_settlement(&plan, &progress.generations, &metadata, verifier).await;
+        let report = Report::new(&plan, &restore.shards, omissions, settlement.context(incomplete)?);
+        Output { is_json: self.json }.print_message(&report, &report)?;
+        eprintln!(
+            "note: the shard's workflows, and messages to it, are held until you run `quirelog backup release-workflows`"
+        );
+        report.check_outcome()
+    }
+
+    async fn connect(&self) -> anyhow::Result<ShardRestore> {
+        let transport = Arc::new(TcpTransport::new(&self.tls)?);
+        let store = StoreClient::connect(transport, StoreClientConfig::new(self.stores.clone())).await?;
+        let settings = store.watch_map().borrow().settings;
+        if let Some(shard) = self.shards.iter().find(|shard| **shard >= settings.shard_count) {
+            bail!("there is no shard {shard}: the cluster has the shards 0 to {}", settings.shard_count - 1);
+        }
+        let (shards, other_shards): (_, Vec<_>) =
+            (0..settings.shard_count).map(ShardId).partition(|shard| self.shards.contains(&shard.0));
+        ensure!(!other_shards.is_empty(), "if every shard is lost, use `quirelog backup restore` with a new cluster");
+        Ok(ShardRestore { store, settings, shards, other_shards })
+    }
+}
+
+impl ShardRestore {
+    /// Fails unless each shard has no replica, or is in a restore in place.
+    async fn fetch_progress(&self) -> anyhow::Result<Progress> {
+        let mut progress = Progress::default();
+        for &shard in &self.shards {
+            let holders = replicas::list_holders(&self.store, shard).await?;
+            if holders.is_empty() {
+                progress.absent_shards.push(shard);
+                continue;
+            }
+            let Ok(status) = fetch_status(&self.store, shard).await else {
+                bail!(
+                    "shard {shard} does not answer, but is not lost: {}. Recover it from those replicas with `quirelog \
+                     recover-store`, or start their nodes on empty directories to give them up",
+                    holders.join("; ")
+                );
+            };
+            match status.restore_stage {
+                RestoreStage::Awaiting if status.generation > 0 => {}
+                RestoreStage::Restoring(point)
+                | RestoreStage::Recovered { point, .. }
+                | RestoreStage::Paused(point)
+                    if point.source == self.settings.cluster_id =>
+                {
+                    let is_same = progress.point.replace(point).is_none_or(|other| other == point);
+                    ensure!(is_same, "different commands have restored those shards; repeat each one by itself");
+                }
+                _ => bail!("shard {shard} is not lost: {}", holders.join("; ")),
+            }
+            progress.generations.insert(shard, status.generation);
+        }
+        Ok(progress)
+    }
+
+    /// Returns that of the other shards, and fails unless they serve.
+    async fn fetch_retention_ms(&self) -> anyhow::Result<u64> {
+        let fetch_retention_ms = async |&shard: &ShardId| {
+            let advice = "recover it first, or name it too if it has no replica left";
+            let status = fetch_status(&self.store, shard)
+                .await
+                .with_context(|| format!("shard {shard} does not answer; {advice}"))?;
+            ensure!(!status.restore_stage.is_incomplete(), "shard {shard} awaits a restore too; name it as well");
+            ensure!(status.retention_ms > 0, "the backup of shard {shard} is off");
+            Ok(status.retention_ms)
+        };
+        Ok(try_join_all(self.other_shards.iter().map(fetch_retention_ms)).await?.into_iter().fold(0, u64::max))
+    }
+
+    /// A copy of the prefix would have an older backup, and the serving processes would not see the new generation.
+    async fn check_bucket(&self, metadata: &RecoveryBucket, bulk: &BulkOptions) -> anyhow::Result<()> {
+        let ControlReply::ReplicaState(state) = self.store.call_control(ControlRequest::ReadReplica).await? else {
+            bail!("the control group's reply has another type");
+        };
+        metadata
+            .check_identity(state.identity.context("no serving process of the cluster has reached a bucket")?)
+            .await?;
+        let path = bulk.get_location()?.path;
+        match state.location.map(|location| location.path) {
+            Some(recorded_path) if recorded_path != path => bail!("the cluster uses {recorded_path}, not {path}"),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns one line for each session that is left out.
+    async fn fill_shards(
+        &self,
+        plan: &RestorePlan,
+        generations: &BTreeMap<ShardId, u64>,
+    ) -> anyhow::Result<Vec<String>> {
+        for (&shard, &generation) in generations {
+            // A step must not be acknowledged by the founder's disk alone.
+            replicas::wait_for_voters(&self.store, shard).await?;
+            if fetch_status(&self.store, shard).await?.restore_stage.is_incomplete() {
+                plan.write_record(shard, generation, SettlementStage::Unplanned).await?;
+            }
+        }
+        let progress = start_progress("restoring", Some(plan.get_size_bytes()));
+        let omissions =
+            plan.restore_cluster(&self.store, self.settings, &|size_bytes| progress.inc(size_bytes)).await?;
+        Ok([plan.describe_omissions(), omissions].concat())
+    }
+
+    async fn plan_settlement(
+        &self,
+        plan: &RestorePlan,
+        generations: &BTreeMap<ShardId, u64>,
+        metadata: &RecoveryBucket,
+        verifier: ImageVerifier,
+    ) -> anyhow::Result<Settlement> {
+        // From then on the other sessions refuse a message that a lost step had sent.
+        metadata.wait_for_open_generations(generations).await?;
+        let later_states = plan.read_later_states(&self.store, &self.other_shards).await?;
+        let shard_count = self.settings.shard_count;
+        let settlement = Settlement::plan(plan, later_states, verifier, self.shards.clone(), shard_count).await?;
+        for (&shard, &generation) in generations {
+            let stage = SettlementStage::Planned(settlement.encode_repairs(shard, shard_count));
+            plan.write_record(shard, generation, stage).await?;
+        }
+        Ok(settlement)
+    }
+}

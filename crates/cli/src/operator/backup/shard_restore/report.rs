@@ -1,0 +1,105 @@
+//! What the restore of a shard prints.
+
+use std::fmt;
+
+use anyhow::ensure;
+use quirelog_backup::RestorePlan;
+use quirelog_engine::clock::format_time;
+use quirelog_format::{SessionId, ShardId};
+use quirelog_workflow::{LostSend, Settlement};
+use serde::Serialize;
+
+use crate::operator::output::{escape_control_characters, format_items, format_table};
+
+#[derive(Serialize)]
+pub struct Report {
+    shards: Vec<ShardId>,
+    at: String,
+    /// No record shows which of them took steps after `at`.
+    sessions: Vec<RestoredSession>,
+    /// The sessions that the backup shows to have been changed, created or deleted after `at`. Empty with `--at`, and in a
+    /// repeated command.
+    later_changed_sessions: Vec<SessionId>,
+    /// One line for each session that is left out.
+    problems: Vec<String>,
+    #[serde(flatten)]
+    settlement: Settlement,
+}
+
+#[derive(Serialize)]
+struct RestoredSession {
+    session: SessionId,
+    lsn: u64,
+}
+
+impl Report {
+    pub fn new(plan: &RestorePlan, shards: &[ShardId], problems: Vec<String>, settlement: Settlement) -> Self {
+        let sessions = plan.iterate_sessions().map(|(id, lsn)| RestoredSession { session: id.clone(), lsn: lsn.0 });
+        let mut sessions = Vec::from_iter(sessions);
+        sessions.sort_by(|left, right| left.session.cmp(&right.session));
+        let later_changed_sessions = plan.get_omitted_changes().sessions.into_iter().collect();
+        let at = format_time(plan.point.cut.time_ms);
+        Self { shards: shards.to_vec(), at, sessions, later_changed_sessions, problems, settlement }
+    }
+
+    /// Fails if the operator has more to do than the release.
+    pub fn check_outcome(&self) -> anyhow::Result<()> {
+        let Settlement { lost_sends, lost_targets, unchecked, .. } = &self.settlement;
+        let count = self.problems.len() + lost_sends.len() + lost_targets.len() + unchecked.len();
+        ensure!(count == 0, "the shard is restored, but {count} of the listed items need your decision");
+        Ok(())
+    }
+}
+
+fn format_lost_sends(sends: &[LostSend]) -> String {
+    let mut rows =
+        vec![["SENDER", "TARGET", "TARGET LSN", "STARTED WORKFLOW", "NAME", "INPUT"].map(String::from).to_vec()];
+    for LostSend { sender, target, target_lsn, started_workflows } in sends {
+        let sender = sender.as_ref().map_or("(unknown)", SessionId::as_str);
+        let workflows = started_workflows.iter().map(|workflow| [&*workflow.id, &workflow.name, &workflow.input]);
+        for workflow in workflows.chain(started_workflows.is_empty().then_some(["(none)", "", ""])) {
+            let cells = [sender, target.as_str(), &target_lsn.to_string()].map(String::from);
+            rows.push(cells.into_iter().chain(workflow.map(String::from)).collect());
+        }
+    }
+    format_table(rows.into_iter())
+}
+
+fn format_lines(lines: impl IntoIterator<Item = impl AsRef<str>>) -> String {
+    Vec::from_iter(lines.into_iter().map(|line| escape_control_characters(line.as_ref()))).join("\n")
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { shards, at, sessions, later_changed_sessions, problems, settlement } = self;
+        let Settlement { redelivered_message_count, lost_sends, lost_targets, unchecked, held_sessions, .. } =
+            settlement;
+        let format_ids = |ids: &[SessionId]| format_lines(ids.iter().map(SessionId::as_str));
+        let sections = [
+            ("Sessions that may have lost steps", sessions.len(), format_items(sessions, &["session", "lsn"])),
+            (
+                "Sessions that are known to have changed later",
+                later_changed_sessions.len(),
+                format_ids(later_changed_sessions),
+            ),
+            ("Sessions that are left out", problems.len(), format_lines(problems)),
+            ("Messages of lost steps that stay in effect", lost_sends.len(), format_lost_sends(lost_sends)),
+            (
+                "Messages for sessions or workflows that the shard lacks",
+                lost_targets.len(),
+                format_items(lost_targets, &["sender", "target", "message"]),
+            ),
+            ("History whose messages could not be checked", unchecked.len(), format_lines(unchecked)),
+            ("Sessions that stay held after the release", held_sessions.len(), format_ids(held_sessions)),
+        ];
+        for (title, count, text) in sections.into_iter().filter(|(_, count, _)| *count > 0) {
+            writeln!(formatter, "{title} ({count}):\n{text}\n")?;
+        }
+        let shards = Vec::from_iter(shards.iter().map(ShardId::to_string)).join(", ");
+        write!(
+            formatter,
+            "restored {} sessions of shard {shards} as of {at}; the release delivers {redelivered_message_count} messages again",
+            sessions.len()
+        )
+    }
+}

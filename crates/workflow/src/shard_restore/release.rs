@@ -1,0 +1,40 @@
+//! Applies the settlement of each shard that was restored in place, and then releases the shards' workflows.
+//!
+//! Until then such a shard refuses the messages of live outboxes, whose higher sequence numbers would make it drop the lost ones.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use quirelog_engine::error::{Error, Result};
+use quirelog_format::SessionId;
+
+use super::{Repairs, SessionRepair};
+use crate::message::{MessageBatch, Redelivery};
+use crate::runtime::Runtime;
+
+const SESSION_CONCURRENCY: usize = 64;
+
+impl Runtime {
+    /// Ends the hold of a restored cluster, or of its restored shards. It can be repeated after a failure.
+    pub async fn release_restored_shards(&self) -> Result<()> {
+        let apply_repairs = |bytes: Vec<u8>| async move {
+            let repairs: Repairs = serde_json::from_slice(&bytes)
+                .map_err(|error| Error::internal(format!("invalid settlement of a shard's restore: {error}")))?;
+            let repairs = stream::iter(repairs).map(|(session, repair)| self.repair_session(session, repair));
+            repairs.buffer_unordered(SESSION_CONCURRENCY).try_collect::<()>().await
+        };
+        self.engine.release_workflows(apply_repairs).await
+    }
+
+    async fn repair_session(
+        &self,
+        session: SessionId,
+        SessionRepair { needs_hold, batches }: SessionRepair,
+    ) -> Result<()> {
+        let peer = self.get_peer()?;
+        // The hold needs the tables, which a message may create.
+        let last_batch = MessageBatch { redelivery: Some(Redelivery { needs_hold }), ..MessageBatch::default() };
+        for batch in batches.into_iter().chain([last_batch]) {
+            peer.send_messages(&session, &batch).await?;
+        }
+        Ok(())
+    }
+}

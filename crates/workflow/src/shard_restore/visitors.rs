@@ -1,0 +1,147 @@
+//! What the settlement reads of each session's archived states.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use quirelog_engine::error::Result;
+use quirelog_format::{SessionId, ShardId};
+
+use super::StartedWorkflow;
+use super::state_reader::{OpenRange, SessionVisitor};
+use crate::message::{Message, MessageBatch};
+use crate::tables::traffic::{self, Positions, Traffic};
+
+pub struct RestoredShards {
+    pub shards: Vec<ShardId>,
+    pub shard_count: u16,
+}
+
+/// Reads a restored session.
+#[derive(Default)]
+pub struct RestoredSession {
+    pub traffic: Traffic,
+    pub has_callee_with_deadline: bool,
+    /// The ids of the workflows that other sessions have signalled. The visit removes those that the session has.
+    pub absent_workflow_ids: BTreeSet<String>,
+}
+
+/// Follows a session of another shard.
+pub struct OtherSession {
+    restored_shards: Arc<RestoredShards>,
+    /// At the restored cut.
+    pub first_received: Option<Positions>,
+    /// The highest positions of all states.
+    pub traffic: Traffic,
+    /// The messages for the restored shards, by target and origin.
+    pub outboxes: BTreeMap<(SessionId, String), SentMessages>,
+}
+
+#[derive(Default)]
+pub struct SentMessages {
+    /// That of the first state that has one of them.
+    pub first_lsn: u64,
+    pub first_origin: Option<String>,
+    pub messages: BTreeMap<i64, Message>,
+    /// The first of them that is still in the outbox.
+    pending_sequence: Option<i64>,
+}
+
+/// Finds the steps of a session that received messages of lost steps.
+pub struct ArrivalSearch {
+    /// For each origin in question, the last message that is accounted for.
+    positions: Positions,
+    last_key: i64,
+    /// The origin and the LSN of each such step.
+    pub arrivals: Vec<(String, u64, Vec<StartedWorkflow>)>,
+}
+
+fn raise_positions(positions: &mut Positions, others: Positions) {
+    for (origin, sequence) in others {
+        let position = positions.entry(origin).or_default();
+        *position = sequence.max(*position);
+    }
+}
+
+impl SessionVisitor for RestoredSession {
+    fn visit_range(&mut self, range: &OpenRange) -> Result<()> {
+        range.query_state(*range.get_lsns().end(), |db| {
+            self.traffic = traffic::read_traffic(db)?;
+            self.has_callee_with_deadline = traffic::has_callee_with_deadline(db)?;
+            for id in self.absent_workflow_ids.clone() {
+                if traffic::has_workflow(db, &id)? {
+                    self.absent_workflow_ids.remove(&id);
+                }
+            }
+            Ok(())
+        })
+    }
+}
+
+impl OtherSession {
+    pub fn new(restored_shards: Arc<RestoredShards>) -> Self {
+        Self { restored_shards, first_received: None, traffic: Traffic::default(), outboxes: BTreeMap::new() }
+    }
+
+    fn read_outbox(&mut self, range: &OpenRange, lsn: u64) -> Result<()> {
+        let RestoredShards { shards, shard_count } = &*self.restored_shards;
+        let is_restored = |target: &SessionId| shards.contains(&target.slot().shard(*shard_count));
+        let batches = range.query_state(lsn, |db| traffic::list_next_batches(db, is_restored))?;
+        self.outboxes.values_mut().for_each(|sent| sent.pending_sequence = None);
+        for (target, MessageBatch { origin, first_origin, messages, .. }) in batches {
+            if !messages.iter().any(|(_, message)| message.is_unresolved()) {
+                let create_entry = || SentMessages { first_lsn: lsn, first_origin, ..SentMessages::default() };
+                let sent = self.outboxes.entry((target, origin)).or_insert_with(create_entry);
+                sent.pending_sequence = messages.first().map(|(sequence, _)| *sequence);
+                sent.messages.extend(messages);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl SessionVisitor for OtherSession {
+    fn visit_range(&mut self, range: &OpenRange) -> Result<()> {
+        let (first_lsn, last_lsn) = range.get_lsns().into_inner();
+        let first = range.query_state(first_lsn, traffic::read_traffic)?;
+        let last = range.query_state(last_lsn, traffic::read_traffic)?;
+        // The last state also shows which of the earlier ranges' messages are still pending.
+        let lsns = if first.has_outbox_rows || first.sent != last.sent { first_lsn } else { last_lsn }..=last_lsn;
+        self.first_received.get_or_insert(first.received);
+        raise_positions(&mut self.traffic.sent, first.sent);
+        raise_positions(&mut self.traffic.sent, last.sent);
+        raise_positions(&mut self.traffic.received, last.received);
+        // No message leaves a held session, and its release may discard or rebind them.
+        lsns.filter(|lsn| !range.is_held(*lsn)).try_for_each(|lsn| self.read_outbox(range, lsn))?;
+        // A delete discards the messages that were not acknowledged.
+        for sent in self.outboxes.values_mut().filter(|_| range.range.ends_with_delete) {
+            sent.messages.retain(|sequence, _| sent.pending_sequence.is_none_or(|pending| *sequence < pending));
+        }
+        Ok(())
+    }
+}
+
+impl ArrivalSearch {
+    pub fn new(positions: Positions) -> Self {
+        Self { positions, last_key: 0, arrivals: Vec::new() }
+    }
+}
+
+impl SessionVisitor for ArrivalSearch {
+    fn visit_range(&mut self, range: &OpenRange) -> Result<()> {
+        range.get_lsns().try_for_each(|lsn| {
+            range.query_state(lsn, |db| {
+                for (origin, position) in &mut self.positions {
+                    let sequence = traffic::read_position(db, origin)?;
+                    if sequence > *position {
+                        *position = sequence;
+                        let workflows = traffic::list_workflows_after(db, self.last_key)?.into_iter();
+                        let workflows = workflows.map(|(id, name, input)| StartedWorkflow { id, name, input });
+                        self.arrivals.push((origin.clone(), lsn, workflows.collect()));
+                    }
+                }
+                self.last_key = traffic::read_last_key(db)?;
+                Ok(())
+            })
+        })
+    }
+}
