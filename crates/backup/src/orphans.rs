@@ -54,3 +54,32 @@ pub(crate) async fn delete_unknown_packs(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+    use quirelog_format::PackId;
+    use quirelog_state::MemoryStore;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn sweep_deletes_no_pack_after_the_shard_has_left_its_generation() {
+        let (store, bucket) = (MemoryStore::new(MemoryStore::DEFAULT_SETTINGS), Bucket::new(Arc::new(InMemory::new())));
+        let (cluster, shard) = (store.get_settings().cluster_id, ShardId(0));
+        let key = ObjectKey { cluster, uid: SessionUid::new(shard, 100), pack: PackId::new(shard, 101) };
+        let path = Path::from(key.to_string());
+        bucket.put_object(&path, vec![0].into()).await.unwrap();
+        for _ in 0..2 {
+            store.recover_shard(shard, store.copy_shard(shard));
+        }
+
+        let result = delete_unknown_packs(&store, &bucket, cluster, shard, 1, |_| true).await;
+        assert!(matches!(result, Err(Error::Refused(_))), "{result:?}");
+        assert_eq!(bucket.get_object_size(&path).await, Ok(1));
+        delete_unknown_packs(&store, &bucket, cluster, shard, 2, |_| true).await.unwrap();
+        assert!(matches!(bucket.get_object_size(&path).await, Err(Error::Missing(_))));
+    }
+}

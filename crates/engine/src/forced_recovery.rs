@@ -125,10 +125,19 @@ impl RecoveryBucket {
 
     /// Records and returns a generation of `shard` above `used_generation` and the marker's. A serving process that reads it
     /// refuses the shard's earlier replicas, and need not close its gate when the new generation starts.
+    ///
+    /// Fails if the marker's generation has changed since `open`: a second raise would fence the replica of a concurrent command.
     pub async fn raise_generation(&self, shard: ShardId, used_generation: u64) -> anyhow::Result<u64> {
         let stored = self.fetch_marker().await?;
         let mut marker = stored.clone();
         let receipt = &mut marker.shards[usize::from(shard.0)].receipt;
+        let opened_generation =
+            self.marker.as_ref().map(|marker| marker.shards[usize::from(shard.0)].receipt.generation);
+        ensure!(
+            opened_generation == Some(receipt.generation),
+            "another command has begun generation {} of shard {shard}; run one command at a time",
+            receipt.generation
+        );
         let generation = receipt.generation.max(used_generation) + 1;
         ensure!(
             generation <= ShardFounding::MAX_GENERATION,

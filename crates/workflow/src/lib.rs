@@ -46,7 +46,7 @@ pub use runtime::{HangGuard, Peer, Runtime};
 pub use schedule::Schedule;
 pub use search_index::{build_search_terms, list_indexed_workflows};
 pub use session_restore::RestoreRequest;
-pub use shard_restore::{LostSend, LostTarget, Settlement, StartedWorkflow};
+pub use shard_restore::{InboxMessage, LostSend, LostTarget, Settlement, StartedWorkflow};
 pub use tables::journal::StoredEntry;
 pub use time::{convert_to_ms, convert_to_timestamp};
 pub use work::{AttemptStage, Continuation, Queue, Work};

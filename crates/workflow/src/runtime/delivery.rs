@@ -187,7 +187,8 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
         .collect();
     let retry_guard = if retried_ids.is_empty() { None } else { Some(session.workflows().retry_lock.lock().await) };
     let plans = runtime.plan_callee_retries(&session, retried_ids).await?;
-    let needs_tables = has_start || must_reply;
+    let must_hold = session.exists() && batch.redelivery.is_some_and(|redelivery| redelivery.needs_hold);
+    let needs_tables = has_start || must_reply || must_hold;
     // A step has one row in the session's journal, and a signal needs it.
     let mut parts = messages.split_inclusive(|(_, message)| matches!(message, Message::Signal(_)));
     let last_part = parts.next_back().unwrap_or_default();

@@ -20,6 +20,7 @@ use std::collections::BTreeMap;
 use quirelog_format::{SessionId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::WorkflowParent;
 use crate::message::MessageBatch;
 
 /// The result of `Settlement::plan`.
@@ -40,12 +41,13 @@ pub struct Settlement {
 /// Messages that a lost step sent, and that took effect in one step of `target`.
 #[derive(Serialize)]
 pub struct LostSend {
-    /// `None` if the sender's first workflow is lost too.
+    /// `None` if no restored session has the origin of the messages, and none of them has started a workflow.
     pub sender: Option<SessionId>,
     pub target: SessionId,
     pub target_lsn: u64,
-    /// Empty if the messages were only replies, signals, retries or cancellations.
     pub started_workflows: Vec<StartedWorkflow>,
+    /// Both lists are empty if the messages were retries or cancellations, or had no effect.
+    pub inbox_messages: Vec<InboxMessage>,
 }
 
 #[derive(Serialize)]
@@ -53,6 +55,21 @@ pub struct StartedWorkflow {
     pub id: String,
     pub name: String,
     pub input: String,
+    pub parent: Option<WorkflowParent>,
+    /// Whether `parent` is in its restored session, or is started by a message that the release delivers again. Only such a
+    /// workflow repeats the message under the same id.
+    pub is_parent_restored: bool,
+}
+
+/// A reply or a signal that a workflow of the target has received.
+#[derive(Serialize)]
+pub struct InboxMessage {
+    pub workflow_id: String,
+    /// `signal:` and the signal's name, or `reply:` and the id of the called workflow or of the signal that it answers.
+    pub name: String,
+    /// The JSON of the payload, the output or the error.
+    pub value: String,
+    pub is_error: bool,
 }
 
 /// A message for an incarnation of `target`, or a signal for a workflow, that the restored shard does not have.

@@ -11,7 +11,7 @@ use quirelog_pages::ImageVerifier;
 use super::redelivery::{Queue, build_batches, list_started_ids};
 use super::state_reader::StateReader;
 use super::visitors::{ArrivalSearch, OtherSession, RestoredSession, RestoredShards};
-use super::{LostSend, LostTarget, Settlement};
+use super::{LostTarget, Settlement};
 use crate::message::{Binding, Message};
 use crate::tables::traffic::Positions;
 
@@ -32,6 +32,10 @@ fn list_senders<'a>(
                 senders.insert(origin, (id, sequence));
             }
         }
+    }
+    // A copy that was exported in the lost steps has their sequence numbers, which must not hide their messages.
+    for (id, (_, RestoredSession { traffic, .. })) in restored {
+        senders.extend(traffic.origin.iter().map(|origin| (origin.as_str(), (id, traffic.sent[origin]))));
     }
     senders
 }
@@ -84,7 +88,8 @@ impl Settlement {
             let sessions = reader.visit_sessions(&states, create_visitor, &mut settlement.unchecked).await?;
             restored.extend(sessions.into_iter().map(|(uid, (id, session))| (id, (uid, session))));
         }
-        settlement.add_lost_sends(&reader, later_states, &restored, &others).await?;
+        settlement.add_lost_sends(&reader, later_states, &restored_shards, &restored, &others).await?;
+        settlement.mark_restored_parents(&reader, plan, &restored, &queues_by_target).await?;
         for (target, queues) in queues_by_target {
             settlement.add_redeliveries(&target, queues, restored.get(&target));
         }
@@ -96,6 +101,7 @@ impl Settlement {
         &mut self,
         reader: &StateReader,
         later_states: Vec<SessionStates>,
+        restored_shards: &RestoredShards,
         restored: &RestoredSessions,
         others: &OtherSessions,
     ) -> Result<()> {
@@ -112,21 +118,62 @@ impl Settlement {
                 }
             }
         }
+        let mut arrivals = Vec::new();
         for mut states in later_states {
             states.retain_sessions(|uid| unexplained_origins.contains_key(&uid));
             let create_visitor = |range: &StateRange| ArrivalSearch::new(unexplained_origins[&range.get_uid()].clone());
-            for (target, search) in
-                reader.visit_sessions(&states, create_visitor, &mut self.unchecked).await?.into_values()
-            {
-                for (origin, target_lsn, started_workflows) in search.arrivals {
-                    let sender = senders.get(origin.as_str()).map(|(id, _)| *id).filter(|id| restored.contains_key(id));
-                    self.lost_sends.push(LostSend {
-                        sender: sender.cloned(),
-                        target: target.clone(),
-                        target_lsn,
-                        started_workflows,
-                    });
-                }
+            let searches = reader.visit_sessions(&states, create_visitor, &mut self.unchecked).await?;
+            arrivals.extend(searches.into_values().flat_map(|(_, search)| search.arrivals));
+        }
+        // A lost step may have created an origin. The workflows that its messages have started name their parent's session.
+        let mut sessions_by_origin = BTreeMap::new();
+        for (origin, send) in &arrivals {
+            let parents = send.started_workflows.iter().filter_map(|workflow| workflow.parent.as_ref());
+            let parent_sessions = parents.filter_map(|parent| SessionId::new(&parent.session).ok());
+            let mut sessions =
+                senders.get(origin.as_str()).map(|(id, _)| (*id).clone()).into_iter().chain(parent_sessions);
+            if let Some(session) = sessions.find(|session| restored_shards.contains_session(session)) {
+                sessions_by_origin.insert(origin.clone(), session);
+            }
+        }
+        for (origin, mut send) in arrivals {
+            send.sender = sessions_by_origin.get(&origin).cloned();
+            self.lost_sends.push(send);
+        }
+        Ok(())
+    }
+
+    /// Sets `is_parent_restored` of each workflow in `lost_sends`.
+    async fn mark_restored_parents(
+        &mut self,
+        reader: &StateReader,
+        plan: &RestorePlan,
+        restored: &RestoredSessions,
+        queues_by_target: &BTreeMap<SessionId, Vec<Queue>>,
+    ) -> Result<()> {
+        let mut parent_ids_by_uid = BTreeMap::<SessionUid, BTreeSet<String>>::new();
+        for send in &self.lost_sends {
+            let Some((uid, _)) = send.sender.as_ref().and_then(|sender| restored.get(sender)) else { continue };
+            let ids = send.started_workflows.iter().filter_map(|workflow| workflow.parent.as_ref()?.id.clone());
+            parent_ids_by_uid.entry(*uid).or_default().extend(ids);
+        }
+        let list_queued_ids = |(target, queues): (&SessionId, &Vec<Queue>)| (target.clone(), list_started_ids(queues));
+        let mut restored_ids: BTreeMap<_, _> = queues_by_target.iter().map(list_queued_ids).collect();
+        for mut states in plan.list_restored_states() {
+            states.retain_sessions(|uid| parent_ids_by_uid.contains_key(&uid));
+            let create_visitor = |range: &StateRange| RestoredSession {
+                absent_workflow_ids: parent_ids_by_uid[&range.get_uid()].clone(),
+                ..RestoredSession::default()
+            };
+            for (uid, (id, session)) in reader.visit_sessions(&states, create_visitor, &mut self.unchecked).await? {
+                restored_ids.entry(id).or_default().extend(&parent_ids_by_uid[&uid] - &session.absent_workflow_ids);
+            }
+        }
+        for send in &mut self.lost_sends {
+            let Some(ids) = send.sender.as_ref().and_then(|sender| restored_ids.get(sender)) else { continue };
+            for workflow in &mut send.started_workflows {
+                let parent_id = workflow.parent.as_ref().and_then(|parent| parent.id.as_ref());
+                workflow.is_parent_restored = parent_id.is_some_and(|id| ids.contains(id));
             }
         }
         Ok(())
@@ -186,5 +233,34 @@ impl Settlement {
             self.repairs.entry(id.clone()).or_default();
         }
         self.held_sessions = held_ids.into_iter().collect();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tables::traffic::Traffic;
+
+    /// Returns the sender of the origin `o` and its last known sequence number. The restored session has the number 3, and a
+    /// session of another shard has 7.
+    fn find_sender(restored_origin: &str) -> (String, i64) {
+        let create_traffic = |origin: &str, sequence| Traffic {
+            origin: Some(origin.to_owned()),
+            sent: [(origin.to_owned(), sequence), ("o".to_owned(), sequence)].into(),
+            ..Traffic::default()
+        };
+        let mut other = OtherSession::new(Arc::new(RestoredShards { shards: Vec::new(), shard_count: 2 }));
+        other.traffic = create_traffic(if restored_origin == "o" { "copy" } else { "o" }, 7);
+        let others = [(SessionUid(1), (SessionId::new("other").unwrap(), other))].into();
+        let session = RestoredSession { traffic: create_traffic(restored_origin, 3), ..RestoredSession::default() };
+        let restored = [(SessionId::new("restored").unwrap(), (SessionUid(2), session))].into();
+        let (id, sequence) = list_senders(&restored, &others)["o"];
+        (id.as_str().to_owned(), sequence)
+    }
+
+    #[test]
+    fn imported_copy_does_not_account_for_the_messages_of_its_source() {
+        assert_eq!(find_sender("o"), ("restored".to_owned(), 3));
+        assert_eq!(find_sender("copy"), ("other".to_owned(), 7));
     }
 }

@@ -30,7 +30,7 @@ impl Runtime {
         SessionRepair { needs_hold, batches }: SessionRepair,
     ) -> Result<()> {
         let peer = self.get_peer()?;
-        // The hold needs the tables, which a message may create.
+        // Only an existing session is held, and a message may create it.
         let last_batch = MessageBatch { redelivery: Some(Redelivery { needs_hold }), ..MessageBatch::default() };
         for batch in batches.into_iter().chain([last_batch]) {
             peer.send_messages(&session, &batch).await?;

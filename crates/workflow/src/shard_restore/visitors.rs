@@ -6,10 +6,10 @@ use std::sync::Arc;
 use quirelog_engine::error::Result;
 use quirelog_format::{SessionId, ShardId};
 
-use super::StartedWorkflow;
+use super::LostSend;
 use super::state_reader::{OpenRange, SessionVisitor};
 use crate::message::{Message, MessageBatch};
-use crate::tables::traffic::{self, Positions, Traffic};
+use crate::tables::traffic::{self, LastKeys, Positions, Traffic};
 
 pub struct RestoredShards {
     pub shards: Vec<ShardId>,
@@ -21,7 +21,7 @@ pub struct RestoredShards {
 pub struct RestoredSession {
     pub traffic: Traffic,
     pub has_callee_with_deadline: bool,
-    /// The ids of the workflows that other sessions have signalled. The visit removes those that the session has.
+    /// The ids of the workflows to look up. The visit removes those that the session has.
     pub absent_workflow_ids: BTreeSet<String>,
 }
 
@@ -50,9 +50,9 @@ pub struct SentMessages {
 pub struct ArrivalSearch {
     /// For each origin in question, the last message that is accounted for.
     positions: Positions,
-    last_key: i64,
-    /// The origin and the LSN of each such step.
-    pub arrivals: Vec<(String, u64, Vec<StartedWorkflow>)>,
+    last_keys: LastKeys,
+    /// Each such step with its origin. The caller sets `sender`.
+    pub arrivals: Vec<(String, LostSend)>,
 }
 
 fn raise_positions(positions: &mut Positions, others: Positions) {
@@ -77,14 +77,19 @@ impl SessionVisitor for RestoredSession {
     }
 }
 
+impl RestoredShards {
+    pub fn contains_session(&self, session: &SessionId) -> bool {
+        self.shards.contains(&session.slot().shard(self.shard_count))
+    }
+}
+
 impl OtherSession {
     pub fn new(restored_shards: Arc<RestoredShards>) -> Self {
         Self { restored_shards, first_received: None, traffic: Traffic::default(), outboxes: BTreeMap::new() }
     }
 
     fn read_outbox(&mut self, range: &OpenRange, lsn: u64) -> Result<()> {
-        let RestoredShards { shards, shard_count } = &*self.restored_shards;
-        let is_restored = |target: &SessionId| shards.contains(&target.slot().shard(*shard_count));
+        let is_restored = |target: &SessionId| self.restored_shards.contains_session(target);
         let batches = range.query_state(lsn, |db| traffic::list_next_batches(db, is_restored))?;
         self.outboxes.values_mut().for_each(|sent| sent.pending_sequence = None);
         for (target, MessageBatch { origin, first_origin, messages, .. }) in batches {
@@ -122,7 +127,7 @@ impl SessionVisitor for OtherSession {
 
 impl ArrivalSearch {
     pub fn new(positions: Positions) -> Self {
-        Self { positions, last_key: 0, arrivals: Vec::new() }
+        Self { positions, last_keys: LastKeys::default(), arrivals: Vec::new() }
     }
 }
 
@@ -134,12 +139,17 @@ impl SessionVisitor for ArrivalSearch {
                     let sequence = traffic::read_position(db, origin)?;
                     if sequence > *position {
                         *position = sequence;
-                        let workflows = traffic::list_workflows_after(db, self.last_key)?.into_iter();
-                        let workflows = workflows.map(|(id, name, input)| StartedWorkflow { id, name, input });
-                        self.arrivals.push((origin.clone(), lsn, workflows.collect()));
+                        let send = LostSend {
+                            sender: None,
+                            target: range.range.get_session().clone(),
+                            target_lsn: lsn,
+                            started_workflows: traffic::list_workflows_after(db, self.last_keys)?,
+                            inbox_messages: traffic::list_inbox_messages_after(db, self.last_keys)?,
+                        };
+                        self.arrivals.push((origin.clone(), send));
                     }
                 }
-                self.last_key = traffic::read_last_key(db)?;
+                self.last_keys = traffic::read_last_keys(db)?;
                 Ok(())
             })
         })

@@ -7,14 +7,17 @@ use quirelog_engine::error::Result;
 use quirelog_format::SessionId;
 use rusqlite::Connection;
 
-use super::{build_corruption_error, has_tables, lifecycle, outbox, query_value};
+use super::{build_corruption_error, has_tables, lifecycle, lineage, outbox, query_value};
 use crate::message::MessageBatch;
+use crate::{InboxMessage, StartedWorkflow};
 
 /// Sequence numbers, by the origin of an outbox.
 pub type Positions = BTreeMap<String, i64>;
 
 #[derive(Clone, Default)]
 pub struct Traffic {
+    /// The origin of the session's next message.
+    pub origin: Option<String>,
     /// The last message that the session has enqueued under each of its origins.
     pub sent: Positions,
     /// The last message that it has received from each origin.
@@ -34,6 +37,7 @@ pub fn read_traffic(db: &Connection) -> Result<Traffic> {
         UNION ALL SELECT origin, last_sequence FROM _quirelog_workflow_state";
     let received_sql = "SELECT origin, sequence FROM _quirelog_workflow_senders WHERE origin NOT GLOB '*:*'";
     Ok(Traffic {
+        origin: query_value(db, "SELECT origin FROM _quirelog_workflow_state", [])?,
         sent: query_positions(db, sent_sql)?,
         received: query_positions(db, received_sql)?,
         has_outbox_rows: query_value(db, "SELECT EXISTS (SELECT 1 FROM _quirelog_workflow_outbox)", [])?,
@@ -65,15 +69,47 @@ pub fn read_position(db: &Connection, origin: &str) -> Result<i64> {
     if has_tables(db)? { query_value(db, sql, [origin]) } else { Ok(0) }
 }
 
-pub fn read_last_key(db: &Connection) -> Result<i64> {
-    if has_tables(db)? { query_value(db, "SELECT last_key FROM _quirelog_workflow_state", []) } else { Ok(0) }
+/// The next step's workflows and inbox rows get higher keys than these.
+#[derive(Clone, Copy, Default)]
+pub struct LastKeys {
+    workflow: i64,
+    inbox: i64,
 }
 
-/// The id, name and input of each workflow with a key above `key`. The tables must exist.
-pub fn list_workflows_after(db: &Connection, key: i64) -> Result<Vec<(String, String, String)>> {
-    let sql = "SELECT id, name, input FROM _quirelog_workflows JOIN _quirelog_workflow_inputs USING (key) \
+pub fn read_last_keys(db: &Connection) -> Result<LastKeys> {
+    if !has_tables(db)? {
+        return Ok(LastKeys::default());
+    }
+    Ok(LastKeys {
+        workflow: query_value(db, "SELECT last_key FROM _quirelog_workflow_state", [])?,
+        inbox: query_value(db, "SELECT coalesce(max(sequence), 0) FROM _quirelog_workflow_inbox", [])?,
+    })
+}
+
+/// The tables must exist. The caller sets `is_parent_restored`.
+pub fn list_workflows_after(db: &Connection, keys: LastKeys) -> Result<Vec<StartedWorkflow>> {
+    let sql = "SELECT key, id, name, input FROM _quirelog_workflows JOIN _quirelog_workflow_inputs USING (key) \
         WHERE key > ?1 AND id NOT NULL ORDER BY key";
-    Ok(db.prepare_cached(sql)?.query_map([key], |row| row.try_into())?.collect::<rusqlite::Result<_>>()?)
+    let mut workflows = Vec::new();
+    for row in db.prepare_cached(sql)?.query_map([keys.workflow], |row| row.try_into())? {
+        let (key, id, name, input) = row?;
+        let (_, parent) = lineage::read_start(db, key)?;
+        workflows.push(StartedWorkflow { id, name, input, parent, is_parent_restored: false });
+    }
+    Ok(workflows)
+}
+
+/// The tables must exist.
+pub fn list_inbox_messages_after(db: &Connection, keys: LastKeys) -> Result<Vec<InboxMessage>> {
+    let sql = "SELECT id, inbox.name, coalesce(inbox.error, inbox.output), inbox.error NOT NULL \
+        FROM _quirelog_workflow_inbox AS inbox JOIN _quirelog_workflows USING (key) \
+        WHERE sequence > ?1 AND id NOT NULL AND (inbox.name GLOB 'reply:*' OR inbox.name GLOB 'signal:*') ORDER BY sequence";
+    let mut statement = db.prepare_cached(sql)?;
+    let messages = statement.query_map([keys.inbox], |row| {
+        let (workflow_id, name, value, is_error) = row.try_into()?;
+        Ok(InboxMessage { workflow_id, name, value, is_error })
+    })?;
+    Ok(messages.collect::<rusqlite::Result<_>>()?)
 }
 
 /// Whether a caller may still cancel one of the session's workflows at a deadline.

@@ -85,11 +85,22 @@ impl RestoreShardCommand {
         let plan = RestorePlan::create_in_place(&bucket, settings, &restore.shards, self.at, progress.point).await?;
         check_time(self.at, &plan)?;
         let time = format_time(plan.point.cut.time_ms);
+        // The cut of an earlier run is older than the backup of a shard that was lost since.
+        if let (Some(_), Some(shard), None) = (progress.point, progress.absent_shards.first(), self.at) {
+            bail!(
+                "an earlier run has restored some of those shards to {time}, and shard {shard} was lost after it; name only \
+                 the shards without a replica, or pass --at {} to accept the loss of all their steps since then",
+                format_time(plan.get_selecting_time_ms())
+            );
+        }
         ensure!(self.accept_data_loss, "the backup has the shard as of {time}. {RISK}");
 
         let incomplete = "the restore is incomplete; the same command continues it";
         for shard in std::mem::take(&mut progress.absent_shards) {
-            let generation = metadata.raise_generation(shard, plan.find_used_generation(shard).await?).await?;
+            let used_generation = plan.find_used_generation(shard).await?;
+            // The plan has taken time, and the serving processes refuse any replica that precedes the new generation.
+            replicas::check_absence(store, shard).await?;
+            let generation = metadata.raise_generation(shard, used_generation).await?;
             replicas::found_shard(store, ShardFounding { shard, generation, retention_ms })
                 .await
                 .context(incomplete)?;
@@ -215,7 +226,15 @@ impl ShardRestore {
         metadata.wait_for_open_generations(generations).await?;
         let later_states = plan.read_later_states(&self.store, &self.other_shards).await?;
         let shard_count = self.settings.shard_count;
-        let settlement = Settlement::plan(plan, later_states, verifier, self.shards.clone(), shard_count).await?;
+        let mut settlement = Settlement::plan(plan, later_states, verifier, self.shards.clone(), shard_count).await?;
+        for &shard in &self.other_shards {
+            let stage = fetch_status(&self.store, shard).await?.restore_stage;
+            if matches!(stage, RestoreStage::Paused(point) if point.source == self.settings.cluster_id) {
+                settlement.unchecked.push(format!(
+                    "shard {shard} was restored by another command, and its release may deliver messages of these lost steps"
+                ));
+            }
+        }
         for (&shard, &generation) in generations {
             let stage = SettlementStage::Planned(settlement.encode_repairs(shard, shard_count));
             plan.write_record(shard, generation, stage).await?;

@@ -1,4 +1,4 @@
-//! A cluster of six store nodes, in which three hold every replica of some shards.
+//! A cluster in which three store nodes hold every replica of some shards.
 
 use std::collections::BTreeMap;
 use std::process::Output;
@@ -25,9 +25,18 @@ pub struct Fixture {
 impl Fixture {
     /// The control group survives the loss unless `loses_control_group`.
     pub async fn start(shard_count: u16, ledger_count: usize, loses_control_group: bool) -> Result<Self> {
+        Self::start_with_stores(6, shard_count, ledger_count, loses_control_group).await
+    }
+
+    pub async fn start_with_stores(
+        store_count: u16,
+        shard_count: u16,
+        ledger_count: usize,
+        loses_control_group: bool,
+    ) -> Result<Self> {
         let cluster = TestCluster::start(|options| {
             configure_cluster(options);
-            (options.stores, options.shard_count, options.servers) = (Some(6), Some(shard_count), 2);
+            (options.stores, options.shard_count, options.servers) = (Some(store_count), Some(shard_count), 2);
         })
         .await?;
         let groups = wait_until("every group is placed", async || {
@@ -53,15 +62,20 @@ impl Fixture {
 
     /// Creates a ledger in one of the lost shards, or in another.
     pub async fn open_ledger(&mut self, is_lost: bool) -> Result<Session> {
+        let ledger = self.allocate_session(is_lost).await?;
+        run_workflow(&ledger, "open", "open_ledger", json!({ "capital_cents": CAPITAL_CENTS })).await?;
+        Ok(ledger)
+    }
+
+    /// Returns a session of such a shard that does not exist yet.
+    pub async fn allocate_session(&mut self, is_lost: bool) -> Result<Session> {
         let shard_count = self.cluster.client.get_cluster_status().await?.description.shard_count;
         loop {
             let id = format!("ledger-{}", self.next_ledger_index);
             self.next_ledger_index += 1;
             if self.lost_shards.contains(&quirelog_format::SessionId::new(&id)?.slot().shard(shard_count).0) == is_lost
             {
-                let ledger = self.cluster.client.session(id);
-                run_workflow(&ledger, "open", "open_ledger", json!({ "capital_cents": CAPITAL_CENTS })).await?;
-                return Ok(ledger);
+                return Ok(self.cluster.client.session(id));
             }
         }
     }

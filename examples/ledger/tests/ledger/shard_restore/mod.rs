@@ -141,6 +141,84 @@ async fn messages_of_lost_steps_are_delivered_again_or_listed() -> Result<()> {
 }
 
 #[tokio::test]
+async fn report_names_the_workflow_and_the_value_of_each_message_and_holds_a_sender_without_workflows() -> Result<()> {
+    let mut fixture = Fixture::start(2, 2, false).await?;
+    let ([repeater, credited], healthy) =
+        (<[_; 2]>::try_from(fixture.lost.clone()).ok().unwrap(), fixture.healthy[0].clone());
+    let newcomer = fixture.allocate_session(true).await?;
+    commit_step(&newcomer, 0).await?;
+    start_large_transfer(&repeater, "repeated", &healthy, None).await?;
+    fixture.stop_backup().await?;
+    run_workflow(&newcomer, "open", "open_ledger", json!({ "capital_cents": CAPITAL_CENTS })).await?;
+    run_transfer(&newcomer, "first", &healthy, 11).await?;
+    approve_transfer(&repeater, "repeated").await?;
+    wait_for_status(&repeater, "repeated", "completed").await;
+    run_transfer(&healthy, "credit", &credited, 22).await?;
+    fixture.lose_nodes().await?;
+    fixture.replace_nodes().await?;
+    let report = fixture.restore_shards().await?;
+
+    let find_send = |sender: &Session| {
+        let send = report["lost_sends"].as_array().unwrap().iter().find(|send| send["sender"] == sender.id());
+        send.unwrap_or_else(|| panic!("no message of {} in {report}", sender.id()))
+    };
+    for (sender, parent_id, is_restored) in [(&newcomer, "first", false), (&repeater, "repeated", true)] {
+        let workflow = &find_send(sender)["started_workflows"][0];
+        assert_eq!(workflow["parent"], json!({ "session": sender.id(), "id": parent_id }));
+        assert_eq!(workflow["is_parent_restored"], is_restored);
+    }
+    let [reply] = &find_send(&credited)["inbox_messages"].as_array().unwrap()[..] else { panic!("{report}") };
+    assert_eq!((&reply["workflow_id"], &reply["is_error"]), (&json!("credit"), &json!(false)));
+    fixture.cluster.client.release_workflows().await?;
+    assert!(newcomer.get_held_work().await?.is_held);
+    let callee_id = reply["name"].as_str().unwrap().strip_prefix("reply:").unwrap();
+    assert_eq!(credited.get_workflow(callee_id).await?.status, "running");
+    Ok(())
+}
+
+#[tokio::test]
+async fn concurrent_commands_leave_a_shard_that_serves() -> Result<()> {
+    let mut fixture = Fixture::start(2, 1, false).await?;
+    commit_step(&fixture.lost[0], 0).await?;
+    fixture.cluster.wait_for_backup().await;
+    fixture.lose_nodes().await?;
+    fixture.replace_nodes().await?;
+    // Every command finds the shard absent before the first one has read the backup.
+    let outputs = futures::future::try_join_all([0; 4].map(|_| fixture.run_command(&["--accept-data-loss"]))).await?;
+    assert!(outputs.iter().any(|output| output.status.success()), "{outputs:?}");
+    fixture.cluster.client.release_workflows().await?;
+    commit_step(&fixture.lost[0], 1).await?;
+    assert_eq!(count_steps(&fixture.lost[0]).await?, 2);
+    Ok(())
+}
+
+#[tokio::test]
+async fn shard_that_is_lost_before_the_release_of_another_keeps_its_later_steps() -> Result<()> {
+    let mut fixture = Fixture::start_with_stores(9, 3, 1, false).await?;
+    fixture.cluster.wait_for_backup().await;
+    fixture.lose_nodes().await?;
+    fixture.replace_nodes().await?;
+    fixture.restore_shards().await?;
+
+    let first_shard = fixture.lost_shards[0];
+    let group = fixture.cluster.client.get_cluster_status().await?.groups.pop().unwrap();
+    let second_shard = group.shard.unwrap();
+    assert!(group.voters.iter().all(|name| !fixture.lost_nodes.contains(name)), "{:?}", group.voters);
+    (fixture.lost_shards, fixture.lost_nodes) = (vec![second_shard], group.voters);
+    let ledger = fixture.allocate_session(true).await?;
+    commit_step(&ledger, 0).await?;
+    fixture.cluster.wait_for_backup().await;
+    fixture.lose_nodes().await?;
+    fixture.replace_nodes().await?;
+    let output = fixture.run_command_for_shards(&[first_shard, second_shard], &["--accept-data-loss"]).await?;
+    assert_refused(output, "was lost after it");
+    let report = fixture.restore_shards().await?;
+    assert!(report["unchecked"].to_string().contains("was restored by another command"), "{report}");
+    assert_eq!(count_steps(&ledger).await?, 1);
+    Ok(())
+}
+
+#[tokio::test]
 async fn damaged_backup_of_another_shard_is_reported_as_unchecked() -> Result<()> {
     let mut fixture = Fixture::start(2, 1, false).await?;
     let (bucket, prefix) =

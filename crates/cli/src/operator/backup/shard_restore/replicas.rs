@@ -41,13 +41,17 @@ pub async fn list_holders(store: &StoreClient, shard: ShardId) -> anyhow::Result
     Ok(holders)
 }
 
+pub async fn check_absence(store: &StoreClient, shard: ShardId) -> anyhow::Result<()> {
+    let holders = list_holders(store, shard).await?;
+    ensure!(holders.is_empty(), "shard {shard} has a replica again: {}", holders.join("; "));
+    Ok(())
+}
+
 /// The founder is the lowest node of the placement, so that two commands at the same time choose the same one.
 pub async fn found_shard(store: &StoreClient, founding: ShardFounding) -> anyhow::Result<()> {
     let (shard, deadline) = (founding.shard, Instant::now() + FOUNDER_TIMEOUT);
     loop {
-        // The plan has taken time.
-        let holders = list_holders(store, shard).await?;
-        ensure!(holders.is_empty(), "shard {shard} has a replica again: {}", holders.join("; "));
+        check_absence(store, shard).await?;
         let map = store.watch_map().borrow().clone();
         let node = map.shard_replicas[usize::from(shard.0)].iter().copied().min();
         let node = node.with_context(|| format!("no store node has room for shard {shard}"))?;

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use quirelog_backup::RestorePlan;
 use quirelog_engine::clock::format_time;
 use quirelog_format::{SessionId, ShardId};
-use quirelog_workflow::{LostSend, Settlement};
+use quirelog_workflow::{InboxMessage, LostSend, Settlement, StartedWorkflow};
 use serde::Serialize;
 
 use crate::operator::output::{escape_control_characters, format_items, format_table};
@@ -52,14 +52,26 @@ impl Report {
 }
 
 fn format_lost_sends(sends: &[LostSend]) -> String {
-    let mut rows =
-        vec![["SENDER", "TARGET", "TARGET LSN", "STARTED WORKFLOW", "NAME", "INPUT"].map(String::from).to_vec()];
-    for LostSend { sender, target, target_lsn, started_workflows } in sends {
+    let header = ["SENDER", "TARGET", "TARGET LSN", "TARGET WORKFLOW", "MESSAGE", "SENT BY", "VALUE"];
+    let mut rows = vec![header.map(String::from).to_vec()];
+    for LostSend { sender, target, target_lsn, started_workflows, inbox_messages } in sends {
         let sender = sender.as_ref().map_or("(unknown)", SessionId::as_str);
-        let workflows = started_workflows.iter().map(|workflow| [&*workflow.id, &workflow.name, &workflow.input]);
-        for workflow in workflows.chain(started_workflows.is_empty().then_some(["(none)", "", ""])) {
+        let starts = started_workflows.iter().map(|StartedWorkflow { id, name, input, parent, is_parent_restored }| {
+            let parent_id = parent.as_ref().and_then(|parent| parent.id.as_deref()).unwrap_or("(unknown)");
+            let state = if *is_parent_restored { "restored" } else { "lost" };
+            [id.clone(), format!("start:{name}"), format!("{parent_id} ({state})"), input.clone()]
+        });
+        let others = inbox_messages.iter().map(|InboxMessage { workflow_id, name, value, is_error }| {
+            let value = if *is_error { format!("error {value}") } else { value.clone() };
+            [workflow_id.clone(), name.clone(), String::new(), value]
+        });
+        let mut messages = Vec::from_iter(starts.chain(others));
+        if messages.is_empty() {
+            messages.push(["", "(other)", "", ""].map(String::from));
+        }
+        for message in messages {
             let cells = [sender, target.as_str(), &target_lsn.to_string()].map(String::from);
-            rows.push(cells.into_iter().chain(workflow.map(String::from)).collect());
+            rows.push(cells.into_iter().chain(message).collect());
         }
     }
     format_table(rows.into_iter())
