@@ -45,8 +45,27 @@ so a repeated start sends a new message. That is why the sender stays held. The 
 
 - Snapshots by LSN of the history before the loss were `not_found`, because the restored shard began its recording like a new cluster. It now continues its own, as after a forced recovery.
 - A founder that reused the incarnations of the lost history let an old disk elect a lagging voter. That is the planted defect `FoundingReusesIncarnations`, which a directed scenario and the store's random faults both find.
-- The sweep of a discarded history could have asked the new, empty shard about its packs, and deleted all of them. It now checks the generation after each answer. This was found by reading, and has no test.
+- The sweep of a discarded history could have asked the new, empty shard about its packs, and deleted all of them. It now checks the generation after each answer. This was found by reading.
 - A command that ran right after the nodes' start failed, because the founder had no cluster map yet. It now repeats the request for 10 s.
+
+## What an independent model tester found
+
+The first four were run on real processes with a Python worker. The last was found by reading.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A credit was booked twice at the release of the shard, with no session held | The sender's first workflow was lost, so no restored session had its origin. The client repeated the start | The started workflow's parent names the sender. The hold creates the workflow tables if the session has none |
+| A signal took effect although its sender had been refused, and the report's row was empty. A row could also not be matched with the manual's cases | The report listed only started workflows, without their parents. A message that is delivered again can have another outcome | It lists each reply and signal with its value, and each parent with whether it was restored. The manual has a decision for each kind |
+| A second lost shard went back to the cut of the first, and lost 12 s of archived steps with exit code 0 | Named with a shard that awaited its release, it took that restore's cut, which skips the check for later history | Refused without `--at`. Restored by itself, its report says that the other release may deliver messages of its lost steps |
+| Two commands at once left the shard refused as rolled back | Each raised the generation, and the replica of the first preceded the marker | A command raises only the generation that it read before its last check for replicas. One that starts between another's raise and its founding can still fence that replica, which has not served by then |
+| Messages of lost steps would be missing from the report | An export from the lost steps that was imported into another shard has the source's origin with later sequence numbers | The restored session decides on its current origin |
+
+Five runs under load followed the fixes, four of them with large transactions and offloads. They used Python and TypeScript workers, three replicas or five, and killed the command five times and six other processes in each.
+Of 5,449 acknowledged writes, 227 were lost, all in the lost shards and at most 2.9 s before the loss. Of 1,578 requested transfers, 33 had credits without their debit, and the report listed each. No row was repeated, and a later restore of the cluster had the same rows.
+Two or three old disks that returned together left the shard without a leader, and served nothing.
+
+**Not settled, and so listed.** A repeat with another input, or after the target's retention, takes effect twice. The restore of a session prevents both with the ids of the undone messages
+([entry](bug-session-restore-silent-results.md)). Here the targets' backups have those ids, and the parent names the workflow that would keep them, so the same marks could be written at the release. That was not built. The sender is held, and the report has the first message.
 
 ## F5
 
