@@ -16,3 +16,6 @@ It needs a file that ends without padding, since the recovery cuts padding and s
 **Test.** `power_loss_during_a_start_tears_no_batch_that_a_killed_process_left_unsynced` fails without the fix.
 
 **A wrong guess.** The random test first failed on several seeds with the same error. Its record of syncs was thread-local, and the engine recovers on other threads, so it tore sectors that were synced.
+
+**What the random tests detect.** After the fix, 2,000 seeds of the log's test tore 10,024 files, and 80 seeds of the cluster's tore 285 writes, without a failure. At their default seed counts, both fail if a torn last batch counts as a loss or is not tolerated.
+Only the log's test fails if a write is not synced. Neither fails without the sync between the batches of a rewrite, which `torn_rewrite_displaces_no_synced_entry` covers.
