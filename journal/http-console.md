@@ -31,3 +31,23 @@ On 100,066 ledgers, the slowest of 273 loads took 359 ms; [the manual](../docs/b
 A search without a match takes 6 ms, because it scans the shards' index in memory. **A million ledgers were not measured.**
 
 Three planted defects each failed a browser test: a new key for each attempt, a new sequence for each attempt, and plain `JSON.parse`. The tests found one real bug: a link kept the editor's text of the time when it was rendered.
+
+## The independent test
+
+A model that had not written the console found four defects. In each, a control outlived the state that it was rendered for. Each has a browser test that fails without its fix.
+
+| Defect | Fix |
+| --- | --- |
+| An editor that was open while its session was deleted created the session again with its next commit | A write checks that the session exists after it has read its bound sequence, so no delete falls between the two. Binding at the time of rendering was rejected: an editor stays open for hours, and each view would need another request |
+| With a time typed in **As of** but not applied, the editor read and wrote the present | It runs nothing until the field equals the applied time. Applying the field on blur was rejected, because the new page would take the keystrokes meant for the editor |
+| Back and Forward during a write hid its commit, because the dialog compared URLs, and the page of that URL was a new one | The dialog observes navigations |
+| An unconfirmed dialog stayed over the next page, also over a past state | A navigation closes it |
+
+Six tabs then committed SQL and sent signals through the dialog, and each reported outcome was compared with the rows:
+
+| Faults | Writes | Committed | Did not take effect | Left unknown | Wrong or doubled |
+| --- | --- | --- | --- | --- | --- |
+| 29 random kills and pauses of serving processes and store nodes, before the fixes | 1,271 | 1,263 | 8 | 0 | 0 |
+| 17 kills of the receiving process within about 15 ms of a request, after the fixes | 1,186 | 1,164, of which 9 by **Send again** | 17 | 5, of which 2 had committed | 0 |
+
+Random faults never gave an unknown outcome, so the second run aimed at requests and kept the process down for 5 s.

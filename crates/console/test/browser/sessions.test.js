@@ -31,6 +31,21 @@ test("every type of value shows exactly", async (context) => {
   await expectTexts(page.locator(".value.blob"), ["x'000aff'", "x''"]);
 });
 
+test("text is quoted if it has outer spaces, or could pass for a number or a blob", async (context) => {
+  await cluster.transact(
+    "quoted",
+    "CREATE TABLE item (name, amount)",
+    "INSERT INTO item VALUES ('Cash', 42), ('Cash ', '42'), (' ', 1), ('x''00''', 2)",
+  );
+  const page = await openPage(context, "session", { id: "quoted" });
+  const quotedTexts = await page
+    .locator(".value")
+    .evaluateAll((values) =>
+      values.filter((value) => getComputedStyle(value, "::after").content === `"'"`).map((value) => value.textContent),
+    );
+  assert.deepEqual(quotedTexts, ["Cash ", "42", " ", "x'00'"]);
+});
+
 test("a long value is cut visibly, and can be shown whole", async (context) => {
   await cluster.transact("long", "CREATE TABLE item AS SELECT zeroblob(500) AS value");
   const page = await openPage(context, "session", { id: "long" });

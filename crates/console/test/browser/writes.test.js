@@ -3,7 +3,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { clickButton, expectVisible, setUpConsole, submitSql } from "./browser.js";
+import { clickButton, clickLink, expectTexts, expectVisible, setUpConsole, submitSql } from "./browser.js";
 
 const { cluster, openPage } = setUpConsole((cluster) => cluster.start());
 const INSERT = "INSERT INTO entry VALUES (9007199254740993)";
@@ -121,4 +121,61 @@ test("a write that commits after its page was left is still reported", async (co
   await commitInsert(page);
   await expectVisible(page.getByRole("dialog"), "The request took effect");
   assert.deepEqual(await readEntries("left"), [["9007199254740993"]]);
+});
+
+test("a write is still reported if its page was left and opened again", async (context) => {
+  const page = await openEditor(context, "reopened");
+  await page.route("**/transactions", async (route) => {
+    const editorUrl = await page.evaluate(() => location.href);
+    await page.goto(`${cluster.url}/ui#/sessions`);
+    await expectTexts(page.locator("h1"), ["Sessions"]);
+    await page.goto(editorUrl);
+    await expectTexts(page.locator("h1"), ["reopened"]);
+    await route.continue();
+  });
+  await commitInsert(page);
+  await expectVisible(page.getByRole("dialog"), "The request took effect");
+});
+
+test("leaving the page discards a write that has not been confirmed", async (context) => {
+  const page = await openEditor(context, "discarded");
+  await clickLink(page, "Tables");
+  await expectVisible(page, "No rows.");
+  await clickLink(page, "SQL");
+  await page.getByRole("switch").check();
+  await submitSql(page, INSERT);
+  await page.getByRole("dialog").waitFor();
+  await page.goBack();
+  await page.getByRole("dialog").waitFor({ state: "detached" });
+  assert.deepEqual(await readEntries("discarded"), []);
+});
+
+test("a write does not create a session that was deleted while its editor was open", async (context) => {
+  const page = await openEditor(context, "deleted");
+  await cluster.send("DELETE", "/v1/sessions/deleted");
+  await page.getByRole("switch").check();
+  await submitSql(page, "CREATE TABLE note (text)");
+  await clickButton(page.getByRole("dialog"), "Commit");
+  await expectVisible(page, "The request did not take effect");
+  assert.deepEqual((await cluster.send("GET", "/v1/sessions?prefix=deleted")).sessions, []);
+});
+
+test("the editor runs nothing while the text of As of is not the time that it reads", async (context) => {
+  const page = await openEditor(context, "unapplied");
+  await page.getByLabel("As of").fill("LSN 1");
+  await submitSql(page, "SELECT 1");
+  await expectVisible(page, '"As of" has changed');
+  await page.getByRole("switch").check();
+  await submitSql(page, INSERT);
+  assert.equal(await page.getByRole("dialog").count(), 0);
+  await page.getByLabel("As of").clear();
+  await commitInsert(page);
+  await expectVisible(page, "Committed at LSN 2");
+});
+
+test("a write needs no crypto.randomUUID, which a page lacks behind a proxy without TLS", async (context) => {
+  const page = await openEditor(context, "insecure");
+  await page.evaluate(() => Reflect.deleteProperty(Crypto.prototype, "randomUUID"));
+  await commitInsert(page);
+  await expectVisible(page, "Committed at LSN 2");
 });

@@ -46,9 +46,7 @@ export class Write {
 
   async #sendAttempt() {
     // It is read once, so a refusal of it means that the session was deleted during this write.
-    this.#sequence ??= formatExactNumber(
-      (await sendRequest(encodePath`/v1/sessions/${this.session}/sequence`)).sequence,
-    );
+    this.#sequence ??= await fetchBoundSequence(this.session);
     const headers = {
       "Idempotency-Key": this.key,
       "Quirelog-Request-Id": this.#requestId,
@@ -67,8 +65,20 @@ export class Write {
   }
 }
 
-/** The server checks such a key without reading bulk storage. */
+/**
+ * Throws `not_found` unless `session` exists, because a transaction would create it. The check follows the read of
+ * the sequence, so the server refuses the write after any delete that the check has missed.
+ * @param {string} session
+ */
+async function fetchBoundSequence(session) {
+  const { sequence } = await sendRequest(encodePath`/v1/sessions/${session}/sequence`);
+  await sendRequest(encodePath`/v1/sessions/${session}`);
+  return formatExactNumber(sequence);
+}
+
+/** The server checks such a key without reading bulk storage. `crypto.randomUUID` would need a secure context. */
 function createUuidV7() {
   const time = Date.now().toString(16).padStart(12, "0");
-  return `${time.slice(0, 8)}-${time.slice(8)}-7${crypto.randomUUID().slice(15)}`;
+  const digits = Array.from(crypto.getRandomValues(new Uint8Array(18)), (byte) => (byte % 16).toString(16)).join("");
+  return `${time.slice(0, 8)}-${time.slice(8)}-7${digits.slice(0, 3)}-8${digits.slice(3, 6)}-${digits.slice(6)}`;
 }

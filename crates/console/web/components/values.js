@@ -11,6 +11,8 @@ const MAX_CELL_LENGTH = 300;
 const MAX_BLOCK_LENGTH = 2_000;
 // Characters that are invisible or reorder their neighbours, apart from tab, line feed and the joiners of scripts.
 const INVISIBLE_PATTERN = /([^\P{Cc}\t\n]|[\p{Bidi_Control}\u00ad\u200b\u2060\ufeff])/u;
+// Text whose outer whitespace would be invisible, or that starts like a blob.
+const AMBIGUOUS_TEXT_PATTERN = /^\s|\s$|^x'/;
 
 /** @param {SqlValue} value */
 export function createSqlValue(value) {
@@ -20,7 +22,7 @@ export function createSqlValue(value) {
   if (typeof value === "string") {
     return value === ""
       ? createElement("span", { class: "value marker" }, "empty text")
-      : createText(value, "value text", MAX_CELL_LENGTH);
+      : createText(value, AMBIGUOUS_TEXT_PATTERN.test(value) ? "value text quoted" : "value text", MAX_CELL_LENGTH);
   }
   if (typeof value === "number" || JSON.isRawJSON(value)) {
     return createElement("span", { class: "value number" }, formatExactNumber(value));

@@ -4,7 +4,6 @@
 /** @import { Column } from "./layout.js" */
 
 import { createElement } from "../core/dom.js";
-import { formatRelativeTime } from "../core/format.js";
 import { formatLink } from "../core/location.js";
 import { createBadge, createHint, createTable, createTime } from "./layout.js";
 import { createText } from "./values.js";
@@ -61,7 +60,7 @@ export function createWorkflowLink(session, id, label = id) {
 
 /** @param {Workflow} workflow */
 export function createWaitList({ waiting_for: waits, wake_at: wakeAt }) {
-  return [...waits.map(createWait), wakeAt && createHint(`Next deadline ${formatRelativeTime(wakeAt)}`)];
+  return [...waits.map(createWait), wakeAt && createHint("Next deadline: ", createTime(wakeAt))];
 }
 
 /** @param {Wait} wait */
@@ -87,13 +86,17 @@ export function createWorkflowDetail(workflow) {
  */
 export function createWorkflowTable(workflows, { showsSession, emptyText }) {
   /** @type {Column<FoundWorkflow>} */
-  const sessionColumn = { label: "Session", render: ({ session }) => createSessionLink(session) };
+  const sessionColumn = { label: "Session", class: "name", render: ({ session }) => createSessionLink(session) };
   return createTable(
     [
-      { label: "Workflow", render: ({ session, id, name }) => [createWorkflowLink(session, id), createHint(name)] },
+      {
+        label: "Workflow",
+        class: "name",
+        render: ({ session, id, name }) => [createWorkflowLink(session, id), createHint(name)],
+      },
       ...(showsSession ? [sessionColumn] : []),
       { label: "Status", render: createStatusBadge },
-      { label: "Detail", render: createWorkflowDetail },
+      { label: "Detail", class: "prose", render: createWorkflowDetail },
       { label: "Started", class: "nowrap", render: (workflow) => createTime(workflow.created_at) },
     ],
     workflows,

@@ -1,4 +1,4 @@
-/** Confirms a write, sends it, and reports its outcome. It outlives its page, so that no navigation hides that. */
+/** Confirms a write, sends it, and reports its outcome. Once it is sent, no navigation hides that. */
 
 /** @import { Write } from "../api/write.js" */
 /** @import { Child } from "../core/dom.js" */
@@ -29,7 +29,7 @@ export function openWriteDialog({ title, content, confirmLabel, isDestructive, c
   /** @type {WriteResult} */
   let result = { outcome: "not_committed" };
   let isSending = false;
-  const pageUrl = location.href;
+  let hasLeftPage = false;
   const [fields, status] = [createElement("fieldset", { class: "stack" }, content), createElement("div")];
   const confirmButton = createElement("button", { class: isDestructive ? "danger" : "primary" }, confirmLabel);
   const closeButton = createButton("Close", () => dialog.close());
@@ -42,7 +42,7 @@ export function openWriteDialog({ title, content, confirmLabel, isDestructive, c
       write ??= createWrite(values);
       result = { outcome: "committed", reply: await write.send() };
       write = undefined;
-      if (location.href === pageUrl) {
+      if (!hasLeftPage) {
         dialog.close();
       } else {
         // The page that would report it has been left.
@@ -68,7 +68,15 @@ export function openWriteDialog({ title, content, confirmLabel, isDestructive, c
   const dialog = createElement("dialog", { "aria-label": title }, form);
   /** @param {Event} event */
   const warnOfUnknownOutcome = (event) => write !== undefined && event.preventDefault();
+  const handleNavigation = () => {
+    hasLeftPage = true;
+    // Unsent, it would offer a write over the view of another session or of a past time.
+    if (write === undefined && result.outcome === "not_committed") {
+      dialog.close();
+    }
+  };
   addEventListener("beforeunload", warnOfUnknownOutcome);
+  addEventListener("hashchange", handleNavigation);
   document.body.append(dialog);
   dialog.showModal();
   return new Promise((resolve) => {
@@ -79,6 +87,7 @@ export function openWriteDialog({ title, content, confirmLabel, isDestructive, c
         return;
       }
       removeEventListener("beforeunload", warnOfUnknownOutcome);
+      removeEventListener("hashchange", handleNavigation);
       dialog.remove();
       resolve(result);
     });

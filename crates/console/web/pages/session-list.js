@@ -19,7 +19,7 @@ const FILTER_LABELS = { "": "All", failed: "With failed workflows", paused: "Wit
 const FIELDS = [{ name: "prefix", label: "Session id starts with", placeholder: "Any session" }];
 /** @type {Column<SessionStatus>[]} */
 const COLUMNS = [
-  { label: "Session", render: ({ id }) => createSessionLink(id) },
+  { label: "Session", class: "name", render: ({ id }) => createSessionLink(id) },
   { label: "Needs attention", render: createAttentionBadges },
   { label: "LSN", class: "numeric", render: ({ lsn }) => formatExactNumber(lsn) },
   { label: "Size", class: "numeric", render: (session) => formatBytes(session.size_bytes) },

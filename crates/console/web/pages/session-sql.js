@@ -24,8 +24,9 @@ const SQLITE_READONLY = 8;
  * A link fills the editor, but neither runs its text nor allows writes.
  * @param {string} session
  * @param {PageContext} context
+ * @param {() => boolean} isPastFieldEdited Whether the field "As of" differs from the parameter `at`.
  */
-export async function renderSqlEditor(session, { parameters, signal }) {
+export async function renderSqlEditor(session, { parameters, signal }, isPastFieldEdited) {
   const pastPoint = parsePastPoint(parameters.at ?? "");
   const placeholder = "SELECT name FROM sqlite_schema";
   const editor = createElement("textarea", { name: "sql", "aria-label": "SQL", rows: 7, placeholder }, parameters.sql);
@@ -58,11 +59,13 @@ export async function renderSqlEditor(session, { parameters, signal }) {
     let content;
     if (statements.length === 0) {
       content = [createNotice("info", "Enter a statement")];
+    } else if (isPastFieldEdited()) {
+      content = [createNotice("warning", '"As of" has changed', 'Nothing has run. Press "Show" to apply it first.')];
     } else if (writeSwitch.checked) {
       content = await commitStatements(session, statements);
     } else {
       content = await runQuery(session, statements, pastPoint, querySignal).then(
-        (reply) => [...reply.results.map(createResult), createHint(describeState(reply))],
+        (reply) => [createHint(describeState(reply)), ...reply.results.map(createResult)],
         (error) => [createQueryErrorNotice(error)],
       );
     }

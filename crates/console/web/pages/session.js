@@ -31,12 +31,14 @@ export async function renderSession(context) {
   const { id = "", tab: tabName, at } = context.parameters;
   const currentTab = TABS.find((tab) => tab.name === tabName) ?? TABS[0];
   const pastText = currentTab?.hasPast ? at?.trim() : undefined;
+  const pastForm = createFilterForm(PAST_FIELDS, context.parameters, "Show");
+  const isPastFieldEdited = () => String(new FormData(pastForm).get("at")).trim() !== (pastText ?? "");
   const [status, tabContent] = await Promise.all([
     // A deleted session still has past states.
     getSession(id, context.signal).catch((error) =>
       hasErrorCode(error, "not_found") ? undefined : Promise.reject(error),
     ),
-    renderOrReport(async () => currentTab?.render(id, context) ?? []),
+    renderOrReport(async () => currentTab?.render(id, context, isPastFieldEdited) ?? []),
   ]);
   const tabs = TABS.map((tab) => ({
     label: tab.label,
@@ -60,14 +62,9 @@ export async function renderSession(context) {
         ["Hot tier", formatBytes(status.hot_bytes)],
         ["Bulk storage", formatBytes(status.bulk_bytes)],
         ["Owner", status.owner],
-        ["Next deadline", status.wake_at && createTime(status.wake_at)],
+        ["Next timer or cleanup", status.wake_at && createTime(status.wake_at)],
       ]),
-    createElement(
-      "div",
-      { class: "tab-bar" },
-      createLinkGroup("tabs", "Views", tabs),
-      currentTab?.hasPast && createFilterForm(PAST_FIELDS, context.parameters, "Show"),
-    ),
+    createElement("div", { class: "tab-bar" }, createLinkGroup("tabs", "Views", tabs), currentTab?.hasPast && pastForm),
     pastText && createNotice("warning", `You are looking at the past: ${pastText}`, presentButton),
     // The editor stays hidden too, because a write would create the session.
     ...(status || pastText ? tabContent : [absenceNotice]),

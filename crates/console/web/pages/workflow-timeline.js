@@ -60,6 +60,7 @@ export async function renderTimeline(address, { parameters, signal }) {
       { label: "Time since the previous entry", class: "waterfall", render: (row) => createBar(row, minMs, maxMs) },
       {
         label: "Result",
+        class: "prose",
         render: ({ entry }) =>
           entry.error ? createText(entry.error, "code error-text") : createJsonLine(entry.output),
       },

@@ -42,7 +42,11 @@ export async function renderTree(address, { parameters, signal }) {
       label: "Status",
       render: ({ workflow }) => (workflow ? createStatusBadge(workflow) : createBadge("not read", "neutral")),
     },
-    { label: "Detail", render: (node) => (node.workflow ? createWorkflowDetail(node.workflow) : node.read_error) },
+    {
+      label: "Detail",
+      class: "prose",
+      render: (node) => (node.workflow ? createWorkflowDetail(node.workflow) : node.read_error),
+    },
   ];
   const choice = createChoice("Descendants", "show", show, { all: "All descendants", awaited: "Only awaited calls" });
   return [choice, createTable(columns, nodes, "")];
