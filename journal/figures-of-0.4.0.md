@@ -20,7 +20,7 @@
 | T1, at p99 <= 15 ms | 30,000, and 2x PostgreSQL | 12,000 each time: 1.0x | 12,000 each time, with a lower p50 and p99 |
 | S7, multiple of the record | 6 | 10.1 to 14.0 from 20,000 up; 31 at 2,000 | 10.5 to 12.9; 28 to 35 |
 
-So the release gained 0.5 to 1.3 ms at the median up to 20,000 steps/s, which is about what the [sync of receipts](../docs/benchmarks.md#the-sync-of-receipts) cost, and 5 to 9% of CPU time at 50,000.
+So the release gained 0.5 to 1.3 ms at the median up to 20,000 steps/s, which is about what the [sync of receipts](store-write-path.md) cost, and 5 to 9% of CPU time at 50,000.
 The highest rate within the limit did not clearly move, and neither did the bytes written.
 
 ## Where the gaps are
