@@ -85,6 +85,12 @@ pub async fn load_workflow(
                     Box::pin(runtime.workers.wait_for_worker()).await;
                     continue;
                 }
+                // A worker has connected since the placement. A test engine would take a recorded wait for idleness.
+                Some(Placement::NoWorker)
+                    if runtime.workers.has_worker(session.id().as_str(), name, excluded_builds) =>
+                {
+                    continue;
+                }
                 Some(Placement::NoWorker) if !excluded_builds.is_empty() => {
                     excluded_builds.clear();
                     continue;
