@@ -131,7 +131,12 @@ async fn data_of_format_version_4_is_backed_up_and_restored_into_any_shard_count
     cluster.client.set_backup_retention(Duration::from_secs(3600)).await.unwrap();
     cluster.wait_for_backup().await;
     for shard_count in [1, 3] {
-        continue_stored_ledger(&restore_backup(&cluster, shard_count).await).await;
+        let target = restore_backup(&cluster, shard_count).await;
+        // The source may have returned the ledger to the hot tier before the restored cut.
+        if cluster.client.session("acme").get_status().await.unwrap().bulk_bytes > 0 {
+            assert_ledger_opens_in_both_tiers(&target).await;
+        }
+        continue_stored_ledger(&target).await;
     }
 }
 
