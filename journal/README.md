@@ -21,10 +21,12 @@ An entry's area follows from the words in its file name.
 - [A restore into another shard count](restore-with-another-shard-count.md)
 - [Records of the latest upload in a versioned bucket](rotating-backup-records.md)
 - [Restoring one session in place](session-restore.md)
+- [Restoring one shard in place](shard-restore.md)
 
 ### Clients and the HTTP API
 
 - [Failover as a client sees it](client-failover.md)
+- [A web console without a build step](http-console.md)
 - [Securing the HTTP API](http-security.md)
 - [Two Python clients with one set of routes](python-clients.md)
 - [Python's drivers](python-drivers.md)
@@ -70,6 +72,7 @@ An entry's area follows from the words in its file name.
 - [A workflow core without a language, and branches that the engine owns](engine-owned-branches.md)
 - [Damage, engine faults and a step's own failures](error-classes.md)
 - [The timeline of a failover](failover-timeline.md)
+- [Flushes beside the log at 100,000 steps/s](flush-pieces.md)
 - [A base that does not copy idle sessions](idle-images.md)
 - [Interactive transactions](interactive-transactions.md)
 - [The latency of ordinary ledgers beside a heavy one](isolation-latency.md)
@@ -82,6 +85,9 @@ An entry's area follows from the words in its file name.
 - [The slowest operations other than a step](other-operations.md)
 - [Refusing work under overload](overload.md)
 - [External calls during a planned stop](planned-stops.md)
+- [A profile-guided build](profile-guided-build.md)
+- [An independent check of the promises of 0.4.0](promise-check-of-0.4.0.md)
+- [The fault tests on real S3 servers](real-s3-servers-under-faults.md)
 - [Repair within the disks' capacity](repair-within-capacity.md)
 - [Memory that one client can take](resource-limits.md)
 - [From fifteen serving machines to sixty](scaling-out.md)
@@ -181,6 +187,7 @@ An entry's area follows from the words in its file name.
 - [One stream for requests and workers](stream-protocol.md)
 - [When a waiting workflow leaves memory](workflow-eviction.md)
 - [The index of workflows](workflow-index.md)
+- [Seeing why a workflow is stuck](workflow-inspection.md)
 - [Messages between sessions](workflow-outbox.md)
 - [Matching a replay to the journal](workflow-replay.md)
 - [Pruning, repeats and message sizes](workflow-retention.md)
@@ -196,18 +203,22 @@ An entry's area follows from the words in its file name.
 - [The checks of closures pause correct workflows](bug-closure-checks-pause-correct-code.md)
 - [A closure that ignores every SQL error never sees its interruption](bug-closure-ignores-interruption.md)
 - [Damage to one replica's queue leaves a gap in the backup](bug-damaged-queue-chunk-causes-backup-gap.md)
+- [An UPDATE of a tree with an expression index committed an orphan](bug-expression-index-hides-orphan.md)
 - [A workflow pauses for a value that was meant to be `null`](bug-intended-null-pauses-workflow.md)
 - [The late copy of a call undid a later one](bug-late-copy-of-a-write.md)
-- [Django stored or refused values at the ends of their ranges](bug-python-django-value-ranges.md)
+- [A libSQL URL without its final slash reaches another session if the id ends with `/db`](bug-libsql-url-reaches-shorter-id.md)
+- [Branches of `tokio::join!` that awaited a shared step exchanged their keys](bug-poll-count-swaps-steps.md)
 - [A damaged session that kept committing could not be opened after a restore](bug-rebuilt-image-exceeds-a-frame.md)
-- [A restore could not be repeated if a forced recovery had undone it in one shard (partly open)](bug-recovered-shard-awaits-finished-restore.md)
 - [A large step blocked its session for ten minutes while its upload was refused](bug-refused-upload-blocks-session.md)
-- [A session's restore lost or repeated work without saying so](bug-session-restore-silent-results.md)
+- [A stream that ran on 0.2.0 can replay its items in another order](bug-released-stream-replays-in-another-order.md)
+- [A restored cluster refuses the start of a worker's workflow until a worker connects](bug-restored-cluster-lacks-worker-names.md)
+- [A workflow of 0.2.0 that uses a `Semaphore` pauses needlessly (open)](bug-semaphore-pauses-earlier-workflow.md)
 - [A statement without a loop ignored the step timeout](bug-statement-without-loop-ignores-timeout.md)
 - [Two empty disks wait for a voter that died long before](bug-two-empty-disks-wait-for-a-dead-voter.md)
 - [Some of what a step's closure captures is not checked](bug-typescript-closures-are-unchecked.md)
 - [Crashes that name no code are counted late, or not at all](bug-uncounted-crashes.md)
 - [One unreadable file stopped a store node at every start](bug-unreadable-sector-stops-store.md)
+- [The upgrade exchanged keys in a journal that acb5a70 had continued behind an unrecorded marker](bug-upgrade-swaps-keys-behind-marker.md)
 - [A shard waits for its third node although two intact ones are up](bug-wait-for-a-third-node.md)
 
 ## Ended bugs
@@ -227,6 +238,7 @@ An entry's area follows from the words in its file name.
 - [One store node that was 4 s fast dated every cut late](bug-fast-store-node-dates-cuts-late.md) (see [the confirmation of cuts](cut-confirmations.md#wrong-clocks))
 - [An interrupted restore left copies of a purged session](bug-interrupted-restore-keeps-purged-packs.md)
 - [A burst of large steps caused a gap in the backup, with no fault](bug-large-step-burst-causes-backup-gap.md) (see [backpressure through credit](backup-backpressure.md))
+- [A bulk load in steps of 1 MB wrote 35 times its size to the backup](bug-large-steps-multiply-the-backup.md)
 - [A base with a late time hid its period from lookups and restores by time](bug-late-base-hides-its-period.md)
 - [A cut that is marked late refuses the second before it](bug-late-mark-refuses-a-time.md) (see [the confirmation of cuts](cut-confirmations.md))
 - [A restore by time included steps from after an outage](bug-late-mark-restores-later-steps.md) (see [the confirmation of cuts](cut-confirmations.md))
@@ -274,6 +286,7 @@ An entry's area follows from the words in its file name.
 - [Deleted data that recovery had revived survived every erasure](bug-revived-log-entries-outlive-erasure.md)
 - [A savepoint restored an orphan that no check covered](bug-savepoint-restores-unchecked-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
 - [A segment in flight outlived a backup that was turned off](bug-segment-outlives-a-disabled-backup.md)
+- [A session's restore lost or repeated work without saying so](bug-session-restore-silent-results.md)
 - [A shorter retention did not end the older history](bug-shorter-retention-keeps-history.md) (see [discarding history on request](discarding-history.md))
 - [While one shard was down, the others expired the last restorable cut](bug-silent-shard-expires-whole-backup.md)
 - [Steady large steps caused gaps in the backup, with no fault](bug-steady-large-steps-cause-backup-gaps.md)
@@ -302,6 +315,7 @@ An entry's area follows from the words in its file name.
 - [An `http://` URL in `AWS_ENDPOINT_URL` failed](bug-http-endpoint-variable.md)
 - [The copy of an ignored signal or cancellation acted after a retry](bug-ignored-request-acts-later.md)
 - [A 0.2.0 process that missed `set-version` still forwarded requests](bug-outdated-process-forwards-requests.md)
+- [Django stored or refused values at the ends of their ranges](bug-python-django-value-ranges.md)
 - [A `QuirelogError` hung a `multiprocessing.Pool`](bug-python-error-hangs-process-pool.md)
 - [A committed step raised `RuntimeError`](bug-python-step-fails-without-threads.md)
 - [Python steps that depended on more than the journal](bug-python-steps-share-state.md)
@@ -332,6 +346,7 @@ An entry's area follows from the words in its file name.
 - [After two forced recoveries, an LSN selected the lost history](bug-lsn-after-two-recoveries.md)
 - [`migrate-all` skipped sessions whose migration a forced recovery had lost](bug-progress-file-outlives-recovery.md)
 - [Receipt objects accumulated in a slow bucket](bug-receipt-objects-accumulate.md)
+- [A restore could not be repeated if a forced recovery had undone it in one shard](bug-recovered-shard-awaits-finished-restore.md)
 - [A forced recovery left rebooted majorities waiting for a lost node](bug-recovery-after-a-reboot.md)
 - [A forced recovery just after a replica move left a shard without a leader](bug-recovery-after-the-removal-of-a-voter.md)
 - [A forced recovery deleted a pack that the backup named](bug-recovery-deletes-reserved-pack.md)
@@ -415,7 +430,6 @@ An entry's area follows from the words in its file name.
 - [Dropping and adding columns committed orphan rows](bug-column-change-commits-orphan-rows.md)
 - [DDL reported changed rows](bug-ddl-reports-changed-rows.md)
 - [Due sessions filled the table of open sessions during a bucket outage](bug-due-sessions-filled-the-session-table.md)
-- [An UPDATE of a tree with an expression index committed an orphan](bug-expression-index-hides-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
 - [With rusqlite's `extra_check`, every DDL step failed](bug-extra-check-breaks-ddl.md)
 - [No FTS5 option could be set](bug-fts5-option-refused.md)
 - [Harmless steps scan the tables with foreign keys](bug-harmless-step-scans-tables.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
@@ -449,6 +463,7 @@ An entry's area follows from the words in its file name.
 - [The automatic budget ignored the smallest disk](bug-automatic-budget-ignored-a-disk.md)
 - [Concurrent clones took memory outside every budget](bug-concurrent-clones-exceed-memory.md)
 - [A time omitted a correctly timed step that followed one from a fast clock](bug-corrected-clock-omits-steps.md)
+- [A command died of SIGSEGV at its exit](bug-crash-at-exit.md)
 - [A delete during an outage of the bucket forgot the session's keys](bug-delete-in-an-outage-forgets-keys.md)
 - [After a delete under a fast clock, a time selected the deleted session](bug-delete-time-from-a-fast-clock.md)
 - [A delete timed out in the Rust client while the bucket was slow](bug-delete-times-out-on-slow-bucket.md)
@@ -513,6 +528,7 @@ An entry's area follows from the words in its file name.
 
 ### Tiers and caches
 
+- [On SeaweedFS one lost object stopped a whole restore](bug-copy-of-a-missing-object-on-seaweedfs.md)
 - [Damage to a temporary file was committed](bug-damaged-temporary-file-is-committed.md)
 - [Large steps failed after the cache directory was deleted](bug-deleted-cache-fails-large-steps.md)
 - [Large steps failed for good after the cache's disk had failed](bug-failed-cache-disk-fails-large-steps.md)
@@ -556,9 +572,8 @@ An entry's area follows from the words in its file name.
 - [A version marker in one branch swapped the steps of two branches](bug-marker-swaps-steps.md)
 - [A retried schedule pauses for harmless missed deadlines](bug-needless-deadline-pause.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
 - [A step that the code polled between its other steps never completed](bug-peeked-step-never-completes.md) (see [engine-owned branches](engine-owned-branches.md))
-- [Branches of `tokio::join!` that awaited a shared step exchanged their keys](bug-poll-count-swaps-steps.md)
+- [A power loss just after a start left a torn batch in the log](bug-power-loss-during-start.md)
 - [A delayed copy of a refused workflow request could still act](bug-refused-workflow-request-acts-later.md)
-- [A stream that ran on 0.2.0 can replay its items in another order](bug-released-stream-replays-in-another-order.md)
 - [A signal that was sent again after a retry was acknowledged and dropped](bug-resent-signal-dropped.md) (see [signals for finished workflows](requests-for-finished-workflows.md))
 - [One `resume` disables the deadline pause for later timers](bug-resume-disables-deadline-pause.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
 - [A resumed copy's messages were dropped as repeats](bug-resumed-copy-loses-its-messages.md)
@@ -583,16 +598,16 @@ An entry's area follows from the words in its file name.
 - [One unreadable session stopped every search and `retry-all`](bug-search-stops-at-unreadable-session.md)
 - [A second cancellation was lost at `continue_as_new`](bug-second-cancellation-lost.md)
 - [`tokio::select!` stalled a workflow in `TestEngine`](bug-select-stalls-in-test-engine.md)
-- [A workflow of 0.2.0 that uses a `Semaphore` pauses needlessly (open)](bug-semaphore-pauses-earlier-workflow.md)
 - [A retried call took the resent reply to its earlier failure](bug-stale-reply-fails-retried-call.md)
 - [A start with a random key read a cold page of the key index](bug-start-reads-cold-key-index.md)
 - [`Some(None)` and `Some(inf)` in a step's result became `None`](bug-step-result-becomes-null.md)
 - [A stream with a consumer stored a quadratic number of trial polls](bug-stream-journal-is-quadratic.md)
+- [A worker's test engine moved its clock past a workflow that could run](bug-test-engine-idle-during-reconnection.md)
 - [A timeout passes during the pause for a missed deadline](bug-timeout-passes-during-deadline-pause.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
 - [A timer was early by a suspension if the next clock check failed](bug-timer-after-unchecked-suspension.md)
 - [A tokio timer or a detached task beside a step is not reported](bug-timer-or-task-beside-a-step.md)
 - [Nested streams and shared futures replayed in another order than they ran](bug-trial-polls-change-replay-order.md)
-- [The upgrade exchanged keys in a journal that acb5a70 had continued behind an unrecorded marker](bug-upgrade-swaps-keys-behind-marker.md)
+- [In a UTF-16 session, a wait for a signal could spin or miss its signal](bug-utf16-signal-order.md)
 - [In a UTF-16 session, a keyed start ran again after a delete](bug-utf16-start-key.md)
 - [Concurrent branches took each other's journal entries after a cancellation](bug-wake-order-swaps-steps.md)
 - [A join of over 2,048 streams replayed in another order than it ran](bug-wide-join-replay-order.md)
