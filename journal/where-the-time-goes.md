@@ -188,3 +188,46 @@ The first step of an idle ledger had a p99 of 6.9 s against a limit of about 0.2
 stand-in answered some requests with errors after 9 to 13 s. So that run probably measured the one machine that stood in for the bucket, which was not sampled.
 
 Two imports or clones of the setup failed because the control group had removed their process as slow, on machines with heavy steal time.
+
+## Sixty machines, three builds
+
+**Question.** Does overload end worse than at `f00a4736`, and what fills the Raft thread? The machines and the workload are those [above](#fifteen-and-sixty-machines-at-f00a4736), but all rows ran on one set of machines, once each.
+Cells are the generators' median p50, their median p99 and the worst p99, in ms. No request failed. A refused step returns after 1 to 2 s, so a p99 of seconds means that over 1% were refused once.
+
+| Sixty machines | 108,000 a second | 156,000 | 204,000 | Retries at 204,000 |
+| --- | --- | --- | --- | --- |
+| `544f3115` | 18, 56, 96 | 45, 620, 804 | 47, 331, 755 | 1,991 |
+| With [the changes for month end](month-end.md), without link-time optimization | 21, 71, 118 | 37, 108, 183 | 48, 1,341, 4,506 | 40,213 |
+| `f00a4736`, without it | 26, 116, 224 | 53, 239, 1,983 | 67, 280, 3,365, without one generator that had stopped as saturated | 18,825 |
+| The changes with it, an hour later. **Unchecked:** a timeout ended six generators before their audits | 17, 68, 167 | 25, 167, 214 | 32, 226, 2,871, from nine generators | 11,503 |
+| Four clusters of fifteen | | | | |
+| `544f3115` | 11, 28, 73 | 22, 70, 81 | 21, 105, 163 | 1,301 |
+| With the changes, without link-time optimization | 12, 51, 58 | 16, 49, 65 | 21, 132, 216 | 3,644 |
+| With the changes and with it, an hour later | 10, 43, 57 | 14, 40, 92 | 17, 70, 184 | 1,722 |
+| `f00a4736`, without it | 14, 42, 63 | 21, 66, 135 | 30, 126, 321 | 4,256 |
+
+**The Raft thread was not full.** The 0.93 cores were those of two runtime threads, which also serve the network. At 156,000 a second the Raft task had 0.54 cores, in the new build and in `f00a4736` alike. Of that, votes took 0.16, applying 0.14 and
+the pruning of commit buffers 0.04. A serving machine was 88% busy in both: 30 to 33 computing, 11 to 12 in system calls, 32 to 34 in the tunnel and 11 to 12 stolen. Up to 156,000 the new build is no worse than `f00a4736`. At 204,000 it had twice the retries in its one checked run, and `544f3115` a tenth; single runs do not show which build ends worse there.
+Sixty machines did 2.8 times the work of fifteen at a median p99 of 100 ms, against a target of 3.5.
+
+## A million ledgers, again
+
+**Question.** Where does the time go with real sizes, the backup on, and the bucket on 16 machines? [docs/benchmarks.md](../docs/benchmarks.md#a-million-ledgers) has the results. The machines were not those of the first run, so the two cannot be compared.
+Cells of three are the median machine, the 90th percentile and the last.
+
+| | 10,000 steps a second | With 2,000 wakes a second | Month end | The fleet, 20,000 a second |
+| --- | --- | --- | --- | --- |
+| Small ledgers' p50; p99, ms | 7.2; 24 | 61; 3,928 | 88; 34,374 | 8.7; 46 |
+| The limit | The floor's p50 was 8 ms | One GET: 30; 200. Wakes took 250; 2,329 | 25 ms at p99 | The floor: 8.7; 34 |
+| Commits a second | 11,500 | | 75,200 | 23,200 |
+| A serving machine is busy, % | 31, 43, 60 | 83, 96, 99 | 92, 97, 99 | 50, 60, 72 |
+| Its medians: computing; in system calls; the tunnel, the bucket's router and interrupts; stolen | 12; 5; 13; 0 | 16; 22; 35; 10 | 44; 13; 26; 9 | 19; 8; 20; 1 |
+| A store machine is busy, % | 53, 58, 60 | 60, 61, 63 | 73, 75, 76 | 62, 64, 68 |
+| A bucket machine is busy, % | 4, 5, 6 | 31, 35, 36 | | 4, 6, 16 |
+
+**Wakes wait for the serving machines, and no longer for the bucket.** Each received 72 MB/s, and spent 57% of its time on that in the kernel, the tunnel and the router. Ledgers of 30 MiB are 12% of the wakes and four fifths of the bytes, because they are read whole.
+That rule was chosen on an idle process without a limit on bandwidth. Reading them whole only while the process has spare CPU time is the next thing to try.
+
+**Month end waits for the serving machines too.** A commit took 0.89 ms of the process and 1.5 ms of the machine, so 120 cores carry about 80,000 a second, and month end needs 80,000 to 90,000.
+The last machines were those with more work: the process with the longest queue of workflows refused 760 requests a second, against a median of 17. The Raft task had 0.70 cores, of which the pruning of commit buffers took 0.12.
+It visits every buffered session on each tick, so it grows with a backlog.
