@@ -114,7 +114,14 @@ impl BulkRouter {
             return Ok(convert_response(responses.swap_remove(failed_index.unwrap_or(0))));
         }
         let bodies = try_join_all(responses.into_iter().map(reqwest::Response::text)).await?;
-        Ok(if path.starts_with("/_stats") { sum_stats(&bodies)? } else { merge_listings(&bodies)? }.into_response())
+        let body = if path.starts_with("/_stats") {
+            sum_stats(&bodies)?
+        } else if bodies[0].contains("<ListMultipartUploadsResult") {
+            merge_upload_listings(&bodies)
+        } else {
+            merge_listings(&bodies)?
+        };
+        Ok(body.into_response())
     }
 }
 
@@ -142,18 +149,18 @@ fn iterate_elements<'a>(xml: &'a str, tag: &str) -> impl Iterator<Item = &'a str
     parts.into_iter().filter_map(move |part| Some(part.split_once(&end_tag)?.0))
 }
 
+fn merge_upload_listings(bodies: &[String]) -> String {
+    let uploads = bodies.iter().flat_map(|body| iterate_elements(body, "Upload"));
+    let elements: String = uploads.map(|upload| format!("<Upload>{upload}</Upload>")).collect();
+    format!("<ListMultipartUploadsResult>{elements}</ListMultipartUploadsResult>")
+}
+
 /// The emulator's continuation token is the last name of its page, and the benchmark's keys have no escaped character. The merged
 /// page ends with the earliest token, since only up to there does it have the names of every emulator.
 fn merge_listings(bodies: &[String]) -> anyhow::Result<String> {
     let last_name = bodies.iter().flat_map(|body| iterate_elements(body, "NextContinuationToken")).min();
     let mut xml = format!("<ListBucketResult><IsTruncated>{}</IsTruncated>", last_name.is_some());
     xml.extend(last_name.map(|name| format!("<NextContinuationToken>{name}</NextContinuationToken>")));
-    xml.extend(
-        bodies
-            .iter()
-            .flat_map(|body| iterate_elements(body, "Upload"))
-            .map(|upload| format!("<Upload>{upload}</Upload>")),
-    );
     for (tag, name_tag) in [("Contents", "Key"), ("CommonPrefixes", "Prefix")] {
         let mut elements = BTreeMap::new();
         for element in bodies.iter().flat_map(|body| iterate_elements(body, tag)) {

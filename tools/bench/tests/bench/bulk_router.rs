@@ -44,6 +44,15 @@ async fn routed_bucket_lists_copies_and_deletes_objects_of_all_emulators() {
         assert_eq!(bucket.get_range(path, 1..4).await.unwrap(), "ont");
         assert_eq!(bucket.head(path).await.unwrap().size, 8);
     }
+    for path in &paths[..8] {
+        bucket.put_multipart(path).await.unwrap();
+    }
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let uploads = client.get(format!("{url}/bucket?uploads")).send().await.unwrap().text().await.unwrap();
+    assert!(
+        uploads.starts_with("<ListMultipartUploadsResult>") && uploads.matches("<Upload>").count() == 8,
+        "{uploads}"
+    );
     assert!(BulkProbe(url).get_stats().await.unwrap().object_count >= OBJECT_COUNT as u64);
     for backend in &backends {
         assert!(BulkProbe(format!("http://{backend}")).get_stats().await.unwrap().object_count > 1_000);
