@@ -91,6 +91,11 @@ impl Scheduler {
         }
     }
 
+    /// Whether more work of `class` waits than one round starts.
+    pub fn is_backlogged(&self, class: Class) -> bool {
+        self.state.lock().queues[class as usize].is_backlogged()
+    }
+
     /// Runs `work`, and charges `session` for each poll that takes long.
     pub fn measure_work<F: Future>(
         &self,

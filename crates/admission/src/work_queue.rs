@@ -118,6 +118,11 @@ impl WorkQueue {
         self.congestion.is_active(now)
     }
 
+    /// Whether more work waits than one round starts.
+    pub fn is_backlogged(&self) -> bool {
+        self.waiter_count > self.round_units
+    }
+
     pub fn has_waiters(&self) -> bool {
         self.waiter_count > 0
     }

@@ -26,7 +26,7 @@ mod writer;
 
 use std::panic::AssertUnwindSafe;
 use std::pin::{Pin, pin};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -54,6 +54,9 @@ use crate::{MessageBatch, Registry, WorkerPool};
 const MAX_TASK_COUNT: u32 = 2_048;
 /// The tasks' share of a session's queue of transactions, so that a client's step waits for few of theirs.
 const MAX_QUEUED_TRANSACTION_COUNT: usize = 16;
+/// A session stays due while its tasks wait for a saturated CPU, and a dispatch for each poll would take half of their turns. So
+/// only one poll in this many dispatches then, for the session's other timers.
+const DEFERRED_WAKE_PERIOD: u32 = 20;
 /// After an infrastructure error. Retries end only with the session's epoch.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(5));
 /// A congested shard's refusal comes before any SQL runs, so a retry costs little. Clients retry it after a second, and a task
@@ -114,7 +117,13 @@ impl Runtime {
 
 impl SessionWaker for Runtime {
     fn wake_session(self: Arc<Self>, session: &Arc<Session>) {
-        wake_session(&self, session);
+        let state = session.workflows();
+        let is_waiting = state.transaction_permits.available_permits() < MAX_QUEUED_TRANSACTION_COUNT
+            && session.get_admission().cpu.is_backlogged(Class::Workflow);
+        if !is_waiting || state.deferred_wake_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(DEFERRED_WAKE_PERIOD)
+        {
+            wake_session(&self, session);
+        }
     }
 }
 
@@ -159,6 +168,8 @@ pub struct SessionState {
     pub(crate) refusals: std::sync::OnceLock<Vec<u64>>,
     /// Whether a short run has committed in this epoch, after which `tables::ensure_tables` has nothing to do.
     has_current_tables: AtomicBool,
+    /// The polls that found a task waiting for a saturated CPU, plus one.
+    deferred_wake_count: AtomicU32,
     /// Whether a task was refused for lack of room.
     has_backlog: AtomicBool,
     /// By workflow key, with the number of watchers. Unlike a `watch` channel, `Notify` wakes them in a fixed order.
@@ -192,6 +203,7 @@ impl Default for SessionState {
             retry_lock: Default::default(),
             refusals: Default::default(),
             has_current_tables: AtomicBool::new(false),
+            deferred_wake_count: AtomicU32::new(1),
             has_backlog: AtomicBool::new(false),
             watchers: Mutex::default(),
         }
