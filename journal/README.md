@@ -79,6 +79,7 @@ An entry's area follows from the words in its file name.
 - [One form for keys, exact numbers, and strict queries](keys-and-values.md)
 - [The libSQL endpoint](libsql-endpoint.md)
 - [The manual and its checks](manual.md)
+- [Month end on a million ledgers](month-end.md)
 - [What a restore of the latest state may omit](omitted-changes.md)
 - [One ledger at its highest rate](one-busy-ledger.md)
 - [An ORM inside a step](orm-in-a-step.md)
