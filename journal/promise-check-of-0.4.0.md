@@ -1,7 +1,8 @@
 # An independent check of the promises of 0.4.0
 
 A model that wrote none of the code listed what the requirements and the manual promise, recorded what clients and workers sent and received under faults, and checked the record.
-**No run lost, repeated or garbled a step.** Directed cases found two wrong errors and a way for a serving process to crash. The last commit that was checked is f0c71ab9.
+**No run lost, repeated or garbled a step.** Directed cases found two wrong errors and a way for a serving process to crash. Those are fixed.
+Another model, which wrote none of the code either, [repeated the check](#the-repeat-on-the-final-code) on the final code, af41bf9f, and found no broken promise.
 
 ## Method
 
@@ -33,7 +34,7 @@ B stands for the five basic promises. The other letters stand for the manual's g
 | G6 | Only a write within about 3 s of a delete gets `session_deleted` | `error_codes`, for ids that were never deleted. Directed: **broken, finding 1** |
 | G7 | A shard that lacks acknowledged steps refuses to serve | Directed: all three disks old, and no cache directories |
 | G8 | A fault costs only time | `progress`, `exits`: no process ends by itself. Directed: **finding 2** |
-| G9 | Damaged bytes are repaired or reported. A process uses only its own cluster's objects. No pack's key is written twice | Not checked |
+| G9 | Damaged bytes are repaired or reported. A process uses only its own cluster's objects. No pack's key is written twice | The last by `pack_keys`, in the repeat. The others: not checked |
 | T1 | An interactive transaction is serializable, and returns the result of the run that committed | `serializability`: what it read is the state just before its row |
 | T2 | A rollback leaves nothing, and a read-only transaction sees one state | `not_committed`, `reads` |
 | T3 | A start in a commit is atomic with it | `workflow_starts`. A signal in a commit: not checked |
@@ -43,7 +44,7 @@ B stands for the five basic promises. The other letters stand for the manual's g
 | W4 | A timer is never early, and expires once, also beside one wrong clock | `timers` |
 | W5 | An acknowledged signal is taken once, oldest first, through timeouts and `continue_as_new` | `workflow_steps`, `messages` |
 | W6 | A worker's failure is no result, and only one run of a function commits | `worker_runs`, `workflow_steps`, `progress` |
-| W7 | Cancellation by a client, retries, schedules, versions, pauses of faulty code, workflows in Rust | Not checked |
+| W7 | Cancellation by a client, retries, schedules, versions, pauses of faulty code, workflows in Rust | Workflows in Rust: by the audit, in the repeat. The others: no rule |
 | M1 | `send`, `call` and `send_signal` take effect once, in order, across languages | `messages`: also the outputs of concurrent children |
 | M2 | A call that is `is_not_run()` at its deadline has no effect | `messages` |
 | K1 | A restore has every step acknowledged before its time, and none that began after `--at` | `cut` |
@@ -57,9 +58,9 @@ B stands for the five basic promises. The other letters stand for the manual's g
 | E2 | The time limits for store files and caches | Not checked |
 | R1 | Three replicas survive one empty or old disk, and five survive two at once | All rules. Zones and changes of the count: not checked |
 | L1 | A libSQL transaction is serializable, and `SQLITE_BUSY` has committed nothing | `serializability`, `not_committed`, in Hrana itself. Its client libraries: not checked |
-| C1 | A client retries without a second commit, and its `outcome` covers all attempts | G2 and G3 for each client. TLS, tokens and load balancers: not checked |
+| C1 | A client retries without a second commit, and its `outcome` covers all attempts | G2 and G3 for each client. TLS and tokens: in the repeat. Load balancers: not checked |
 
-Latency, throughput and the target sizes were not checked. The machine was overloaded, and the nodes kept their data on a memory file system. A kill drops no unsynced write, so nothing here tests fsync.
+Latency, throughput and the target sizes were not checked. The machine was overloaded, and until the repeat the nodes kept their data on a memory file system. A kill drops no unsynced write, so nothing here tests fsync.
 
 ## Runs
 
@@ -99,7 +100,7 @@ After each run, 34 corruptions of its record are checked, at least one for each 
 | `no_epoch_check_on_read` | `linearizability`: three stale reads in 60 s |
 | `cleanup_ignores_pins` | `error_codes`, `progress`, `cut` and `verification` |
 | `offload_omits_tail` | The store refuses the offload, so the run ends in its setup |
-| `no_cut_order` | **Missed** in four cuts of the random load. The directed case shows it in 1 of 24 cuts, and none of 24 without it. So K2's evidence is the weakest |
+| `no_cut_order` | **Missed** in four cuts of the random load. The directed case shows it in 1 of 24 cuts, and none of 24 without it. The repeat has [a stronger case](#new-directed-cases) |
 
 ### Mistakes of the check
 
@@ -133,3 +134,58 @@ if the parent of a paused process exits and orphans its process group, the kerne
 "the backup has no state of session at its delete". That is false, and the manual promises `already_exists`. It happened in 9 of 9 tries. With a higher LSN the reply is right, and without the write the restore succeeds. Nothing is lost.
 
 Both are fixed. With [the standby's fix](bug-crash-at-exit.md), the first row's setup had no crash in 91 calls, and 6 of 6 such restores got `already_exists`.
+
+## The repeat on the final code
+
+The clients and workers were rebuilt from each commit, and all builds were debug builds. The check gained TLS with tokens (`admin` for clients, `write` for workers), and a 24th rule for the runs on af41bf9f:
+`pack_keys` found none of 2,204 packs written with two contents.
+
+| Seed | Commit | Replicas | Seconds | Data on | Variation | Calls | Faults | Offloads | Returns | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 101 | d9b4fbd9 | 3 | 170 | Memory | TLS and tokens | 31,418 | 85 | 132 | 76 | Pass |
+| 102 | d9b4fbd9 | 5 | 170 | Disk | | 29,691 | 90 | 131 | 64 | Pass |
+| 103 | d9b4fbd9 | 3 | 200 | Disk | Budget of 40 MiB, one clock an hour ahead | 34,435 | 104 | 427 | 157 | **`snapshots` failed**, see below |
+| 104 | d9b4fbd9 | 5 | 240 | Disk | TLS and tokens, denser faults | 39,595 | 171 | 150 | 83 | Pass |
+| 105 | d9b4fbd9 | 3 | 170 | Memory | Commits through the leader | 29,125 | 87 | 136 | 69 | Pass |
+| 103 | af41bf9f | 3 | 200 | Disk | As above. Two listed gaps | 32,234 | 103 | 360 | 141 | Pass |
+| 111 | af41bf9f | 3 | 200 | Disk | | 28,882 | 107 | 77 | 64 | Pass |
+| 112 | af41bf9f | 5 | 200 | Disk | TLS and tokens | 31,087 | 96 | 199 | 101 | Pass |
+| 113 | af41bf9f | 3 | 170 | Disk | TLS and tokens | 29,912 | 82 | 109 | 62 | Pass |
+| 114 | af41bf9f | 5 | 170 | Disk | Denser faults | 25,425 | 119 | 75 | 42 | Pass |
+
+Together they have 311,804 calls, 27,368 workflows, 1,044 faults and 21 restored cuts. Each of the 1,008 process exits followed the check's own SIGKILL or SIGTERM. In each run that passed, every corruption of the record made its rule fail.
+
+**The failure of seed 103 was the check's.** A session's restore got `not_found` for a step in a gap of the backup, and its error named that gap. The check read the list of gaps only at the end, when that one had expired.
+It now reads the list every second, and excuses a missing state only if a gap covers its step. Before, any gap excused all of them. With that budget a shard has about 3 MiB free, and one step writes up to 2.5 MiB,
+which is outside [the assumption](../docs/guarantees.md#the-bucket-keeps-up-with-the-slowed-steps). No log line says why a queue was dropped, so that cause is inferred.
+
+**Workflows in Rust.** `python3 -m audit run-local` ran all its scenarios with the seed 4101 on d9b4fbd9 and 4102 on af41bf9f. It found no violation in 143,703 and 143,779 attempts under load, nor in its eleven cases of lost disks.
+
+**The earlier directed cases** hold: all 17 without a planted defect on d9b4fbd9, and 13 of them on af41bf9f, which leaves out three controls and the first case for cuts. With the setup that crashed in finding 2, no process exited in 184 delayed calls.
+
+**Planted defects** show that two rules are less sensitive than the first check suggested. `no_epoch_check_on_read` failed `linearizability` in only 1 of 4 runs of 60 to 100 s.
+The first directed case for cuts missed `no_cut_order` in all 24 cuts.
+
+### New directed cases
+
+**Late marks (K2).** The process that creates the cuts loses a quarter of its packets to the store nodes, so its marks reach four shards at different times. The 12 sessions are moved to the other two processes, and run about 35 transfers a second.
+
+| Commit | Defect | Distinct cuts | Cuts with an effect that lacks its cause | Transfers in flight in the released cuts | Of those, lost or repeated |
+| --- | --- | --- | --- | --- | --- |
+| d9b4fbd9 | `no_cut_order` | 22 | 7 | | |
+| d9b4fbd9 | None | 22 | 0 | 373 | 0 |
+| af41bf9f | None | 20 | 0 | 474 | 0 |
+
+**The restore of a shard.** Under transfers of both workers, the bucket is down for 3 s, and then three of six store nodes lose their disks, with two of four shards. After `backup restore-shard`, a serving process is killed 50 ms into the release, which is then repeated.
+In four runs on d9b4fbd9 and one on af41bf9f, 300 acknowledged starts were lost, all in the lost shards, and 2,253 messages were delivered again. No step was repeated, every surviving debit got its credits,
+and the report listed exactly the credits that have no debit.
+
+### Second readings
+
+| Commit | Result |
+| --- | --- |
+| 16fd08dd | A conflicting replay is repeated at most 8 times in one load, each time in a new run that executes no step. So it cannot lose or repeat one |
+| 71f645ae | It adds refusals, rows of the report and holds, and no loop. The directed case above agrees |
+| 3a9eb761 | The loader tries again only under the condition with which the placement selects workers, so it cannot spin |
+| 698b66c6 | As strict in four tests. The fifth no longer required bulk packs in the restored cluster, though it had them in 16 of 16 restores. 79078a9e requires them again whenever the source has them |
+| ee557989 | The argument holds for a marked service, but the assumption covered only values that a step stores. A random value that workflow code stored in one reached two external calls as two values, while an unmarked object paused the workflow. 79078a9e widens the assumption |
