@@ -50,5 +50,5 @@ So a slowdown below the timeout made small ledgers fail, which no slowdown may d
 **Tests.** `crashed_process_leaves_evidence_of_the_lost_steps_in_its_cache_directory`, the three tests with `receipt_file` in their names in `durability/history.rs`, and those in `receipt_sync.rs`.
 The older tests of the marker delete the cache directory, or the file would pass them.
 
-**Cost.** A second fsync in series with the store's: [about 1 ms at the median](store-write-path.md), at an unchanged 40,000 steps/s. While its cache disk fails,
+**Cost.** A second fsync in series with the store's: [about 1 ms at the median](figures-of-0.3.0.md#the-sync-of-receipts), at an unchanged 40,000 steps/s. While its cache disk fails,
 a process's steps take a request to the bucket longer.

@@ -55,7 +55,7 @@ On young ledgers, interactive transactions at 20,000 a second have a p90 of 7.7 
 
 This build has [whole batches](whole-batches.md) and the [cheaper step path](step-path.md). The layout was the same, on another machine of that type: 1,530 MiB/s, 0.17 ms for an fsync and 0.12 ms for a round trip.
 The builds did not alternate, so part of each difference may be the machine's. Four clusters ran 8 s a rate, and every ledger matched. Runs 1 and 3 had the default flush size, and 2 and 4 had 16 MiB.
-Run 1 was the first on a new virtual machine, whose cores waited 20 s for the host, against 1 to 2 s in the others. [docs/benchmarks.md](../docs/benchmarks.md#post-invoice) has each rate.
+Run 1 was the first on a new virtual machine, whose cores waited 20 s for the host, against 1 to 2 s in the others. [figures-of-0.4.0.md](figures-of-0.4.0.md#the-next-figures-in-the-manual) has each rate.
 
 | | Before | Runs 1 and 3 | Runs 2 and 4 | Limit |
 | --- | --- | --- | --- | --- |
@@ -116,6 +116,50 @@ In run 1, copying into the page cache took 4.4% of the stores' cores, against un
   over 14 ms. In those the disk wrote 450 to 590 MB/s and was 85 to 96% busy, and in the others it wrote up to 760. No trace separates its host's load from the flushes. Half of the bytes are flushes and compaction.
 - **At 60,000, no single phase.** The quorum's p99 is 4 to 8 ms, and Tokio's queue, the batch and the receipt have 1 to 2 each. The stores' log threads were runnable without a core for 0.6 to 1.1 times as long as they ran, with a third of the cores idle.
 - **CPU time** is 146 to 182 us a step at 100,000, or 3.2 to 4 times the limit. The serving processes have four fifths of it, in a [flat profile](step-path.md#what-stands-in-the-way).
+
+## The final figures of release 0.4.0
+
+[docs/benchmarks.md](../docs/benchmarks.md#post-invoice) has each run. The aged runs of `2a98562d` alternated with `02f3a14` and PostgreSQL on one machine: 2,320 MiB/s, 0.13 ms for an fsync and 0.095 ms for a round trip.
+The others are of `767850a5`, on a second machine, whose host took up to 6.8 cores during some short runs. All are plain builds, measured by an author of none of the code, and every ledger matched.
+Before the first run, 72 GiB of each machine's memory were written once, because [the first cluster on a new machine](#post-invoice-at-6532f3be) had waited for its host.
+
+| Goal | Target | Runs | Result |
+| --- | --- | --- | --- |
+| S1 | 100,000 at p99 <= 10 ms, and 6x PostgreSQL | 70,000, 60,000, 70,000. PostgreSQL: 2,000, 16,000, 16,000. `02f3a14`: 20,000 each time, with no rate between that and 40,000 | Missed: 3.8 to 4.4x PostgreSQL's best |
+| S2, us | 100; the client 30 | 175, 197, 181; 45, 51, 48 | Missed |
+| S3, ms | 1.2; 2.0 | 1.22, 1.41, 1.30; 2.23, 2.33, 2.32 | Missed |
+| S4 | p99 <= 10 ms; CPU within 15% | Six of ten minutes, and 35 ms in the last; 12% | The p99 is missed, and the CPU time met. One run |
+| S5 | 70,000 at p99 <= 10 ms | 30,000, 30,000, 40,000 | Missed |
+| S6 | 40,000; 2,000 at p99 <= 15 ms | At most 15,200, 9,900 and 19,500 completed; 87 ms on `544f3115` | Missed |
+| S7 | 6x the record | 8.2 to 11.4 from 20,000 up, and 10.8 to 12.1 in the ten minutes. `02f3a14`: 10.9 to 13.2, of a record of 620 bytes instead of 425 | Missed |
+| W1 | 20,000 at p99 <= 15 ms | TypeScript 14,000, 20,000, 20,000; Python 12,000 each time | Missed in Python. TypeScript met the rate twice, and once of those missed at 17,000. No peer ran beside them |
+| W2, ms | 2.5 | TypeScript 3.52, 3.73, 2.46; Python 2.89, 3.34, 2.61 | Missed |
+| W3, s | 0.5; 3 | At most 0.49; 2.7 | Met |
+| W4 | 0.5 s; no memory | At most 0.26 s. From 10,000 to 40,000 sleepers, Python grew by 0.7 MiB, and TypeScript by 17, -4 and -7 | Met, though TypeScript's memory varies too much to show a small cost |
+| T1 | 30,000, and 2x PostgreSQL | None, 2,000, 18,000; PostgreSQL 12,000, 2,000, 14,000 | Missed: 1.3x in the only run on a quiet host |
+
+The aging took 90, 102 and 99 s, against 130, 138 and 140 for `02f3a14`. `quirelog-bench operations` was not run.
+
+**The first version with this benchmark**, `044e039`, ran once under its own `quirelog-bench`, which has four shards, shared cores, a plain HTTP client and no aging. Two lines of that program were changed: the hot budget became 64 GiB, and saturation
+no longer ended the run. Twenty-five periods of 8 s at 50,000 a second aged it. The first five had a p99 of 24 to 79 ms at 237 to 255 us, and the last completed 32,300 a second. Five of them had failed or unsent requests.
+It then had a p50 and p99 of 1.4 and 3.6 ms at 2,000, 2.1 and 78 at 20,000, and 3.5 and 253 at 40,000, and completed 38,000 of 60,000. So its median was as low as today's, and what has improved since is the tail on aged ledgers.
+
+| p50, p99 in ms | Run 3, 2,000 | Run 3, 20,000 | Run 3, 60,000 | Run 3, 100,000 | Run 2, 100,000 | Long run, minute 1 | Minute 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **The step** | 1.3, 2.3 | 2.3, 5.6 | 3.1, 8.7 | 5.0, 17 | 4.7, 27 | 3.1, 8.9 | 4.6, 35 |
+| Of that, in the serving process | 0.92, 1.9 | 1.7, 4.8 | 2.2, 5.6 | 3.6, 14 | 3.2, 18 | 2.3, 6.4 | 3.2, 33 |
+| Tokio's queue | 0.01, 0.03 | 0.01, 0.51 | 0.01, 0.92 | 0.14, 2.7 | 0.13, 3.7 | 0.01, 0.94 | 0.02, 1.3 |
+| Execution | 0.09, 0.24 | 0.08, 0.22 | 0.08, 0.21 | 0.08, 0.22 | 0.07, 0.21 | 0.08, 0.21 | 0.08, 0.23 |
+| Waiting for a batch | 0.01, 0.04 | 0.40, 1.4 | 0.48, 1.5 | 0.51, 2.1 | 0.51, 2.5 | 0.48, 1.5 | 0.55, 10 |
+| The quorum's round trip | 0.79, 1.5 | 0.99, 2.8 | 1.3, 3.2 | 2.4, 6.8 | 2.1, 8.0 | 1.3, 3.9 | 2.1, 23 |
+| Of that, a store's queue | 0.10, 0.63 | 0.21, 1.1 | 0.28, 1.5 | 0.46, 2.7 | 0.39, 2.9 | 0.27, 1.9 | 0.44, 12 |
+| Of that, its write and fsync | 0.35, 0.91 | 0.38, 1.1 | 0.46, 1.5 | 0.73, 2.6 | 0.59, 2.3 | 0.43, 1.5 | 0.57, 11 |
+| The floor | 0.77, 1.4 | 1.1, 2.1 | 1.3, 4.2 | 1.4, 3.5 | 1.4, 7.5 | 1.3, 4.2 | 1.6, 16 |
+
+- **At 100,000, no single phase makes the tail.** The stores' write has a median of 0.6 to 0.7 ms, where `6532f3be` had 9. The serving processes run on 12 to 13 of their 15 cores, and have four fifths of the CPU time.
+- **In the tenth minute the disk was slow for the floor too.** The stores' flush threads ran on 0.59 cores, against 0.28 in the first, with at most 0.01 cores stolen. No trace separates the flushes from the host's disk.
+- **Bytes.** At 60,000 in run 3, a record of 423 bytes costs 1,191 in commit buffers, 638 in Raft entries, 436 in headers and padding, 1,430 in flushes and 53 in compaction. The first three alone are 5.4 times the record.
+- **The periods at 2,000 follow the aging**, and flushed 32 to 62 kB a step. In two of three runs their p99 was higher than `02f3a14`'s: 5.3 and 6.0 ms against 3.8 to 4.4.
 
 ## Fifteen and sixty machines at `f00a4736`
 
