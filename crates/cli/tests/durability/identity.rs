@@ -47,9 +47,10 @@ async fn second_cluster_with_the_same_id_and_prefix_is_refused() {
     recreate_cluster(&mut cluster).await;
     resume_cluster(&mut cluster).await;
     Ledger::create(&cluster.client, "acme", 20).await.promote_packs().await;
-    let keys = list_object_keys(&cluster).await;
 
     recreate_cluster(&mut cluster).await;
+    // The first cluster wrote its backup until it was killed.
+    let keys = list_object_keys(&cluster).await;
     assert_start_is_refused(&mut cluster, "server-0", "marker belongs to another cluster").await;
     // As if the first cluster still ran a release without markers.
     delete_objects(&cluster, "/meta/").await;
