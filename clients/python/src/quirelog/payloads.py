@@ -6,6 +6,7 @@ msgspec converts the types. Pydantic is optional, so its models are recognized w
 import dataclasses
 import math
 import sys
+from collections.abc import Collection
 from datetime import datetime
 from decimal import Decimal
 from functools import lru_cache
@@ -14,6 +15,7 @@ from typing import Any
 import msgspec
 
 _SCALAR_TYPES = frozenset([type(None), bool, int, str])
+_COLLECTION_TYPES = (list, tuple, set, frozenset)
 
 
 class PayloadError(TypeError, ValueError):
@@ -51,40 +53,74 @@ def format_type(value_type: Any) -> str:
     return value_type.__qualname__ if isinstance(value_type, type) else repr(value_type)
 
 
+@lru_cache(maxsize=4096)
+def list_field_names(value_type: type) -> tuple[str, ...] | None:
+    """Returns None unless it is a record: a dataclass, an attrs class, a msgspec struct or a Pydantic model."""
+    if dataclasses.is_dataclass(value_type):
+        return tuple(field.name for field in dataclasses.fields(value_type))
+    if issubclass(value_type, msgspec.Struct):
+        return value_type.__struct_fields__
+    if is_model_type(value_type):
+        return tuple(value_type.model_fields)  # type: ignore[attr-defined]
+    attributes = getattr(value_type, "__attrs_attrs__", None)
+    return None if attributes is None else tuple(attribute.name for attribute in attributes)
+
+
 def _get_children(value: Any) -> dict[Any, Any] | None:
     """Returns the elements or fields of a container by their index, key or name."""
     if isinstance(value, dict):
         return value
     if isinstance(value, list | tuple):
         return dict(enumerate(value))
-    if dataclasses.is_dataclass(value):
-        return {field.name: getattr(value, field.name) for field in dataclasses.fields(value)}
-    if isinstance(value, msgspec.Struct):
-        return msgspec.structs.asdict(value)
-    return dict(value) if is_model_type(type(value)) else None
+    if (field_names := list_field_names(type(value))) is None:  # type: ignore[arg-type]
+        return None
+    if is_model_type(type(value)):
+        return {name: getattr(value, name) for name in field_names} | (value.__pydantic_extra__ or {})
+    return {name: getattr(value, name, msgspec.UNSET) for name in field_names}
 
 
-def _check_finite(value: Any) -> None:
-    if type(value) in _SCALAR_TYPES:
+def _complete_records(values: Collection[Any], record_types: set[type]) -> None:
+    """Stores every field of the records in `values` in its instance, and adds their classes to `record_types`.
+
+    msgspec leaves the default of a dataclass's field in the class, and encodes only the instance's `__dict__`.
+    It also writes a float that is not finite as null, so that raises `ValueError` here.
+    """
+    if _SCALAR_TYPES.issuperset(map(type, values)):
         return
-    if isinstance(value, float):
-        if not math.isfinite(value):
-            raise ValueError(f"{value!r} is not finite, so it has no JSON form")
-    else:
-        for child in value if isinstance(value, set | frozenset) else (_get_children(value) or {}).values():
-            _check_finite(child)
+    for value in values:
+        value_type: Any = type(value)
+        if value_type in _SCALAR_TYPES:
+            continue
+        if isinstance(value, float):
+            if not math.isfinite(value):
+                raise ValueError(f"{value!r} is not finite, so it has no JSON form")
+        elif isinstance(value, dict):
+            _complete_records(value.values(), record_types)
+        elif isinstance(value, _COLLECTION_TYPES):
+            _complete_records(value, record_types)
+        elif (fields := _get_children(value)) is not None:
+            record_types.add(value_type)
+            attributes = getattr(value, "__dict__", fields)
+            if not fields.keys() <= attributes.keys() and not is_model_type(value_type):
+                for name in fields:
+                    if name not in attributes and getattr(value_type, name, None) is fields[name]:
+                        attributes[name] = fields[name]
+            _complete_records(fields.values(), record_types)
+
+
+def list_record_types(values: Collection[Any]) -> set[type]:
+    record_types: set[type] = set()
+    _complete_records(values, record_types)
+    return record_types
 
 
 def encode_payload(value: Any) -> bytes:
     """Integers and decimals keep all their digits. Raises `PayloadError`."""
     try:
-        text = _encoder.encode(value)
-        # The encoder writes a float that is not finite as null.
-        if b"null" in text:
-            _check_finite(value)
+        _complete_records((value,), set())
+        return _encoder.encode(value)
     except (TypeError, ValueError, RecursionError, msgspec.EncodeError) as error:
         raise PayloadError(str(error)) from error
-    return text
 
 
 def _find_change(value: Any, decoded: Any) -> str | None:

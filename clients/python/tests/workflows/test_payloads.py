@@ -1,7 +1,7 @@
 """Typed values: what comes back exactly, and what is refused."""
 
 import enum
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from typing import Any, Generic, TypeVar
@@ -65,6 +65,25 @@ PAYMENT = Payment(amount=LONG_DECIMAL, dueDate=date(2030, 1, 1))
 def test_value_comes_back_exactly(value_type: Any, value: Any) -> None:
     codec = get_codec(value_type)
     assert repr(codec.decode(codec.encode_checked(value))) == repr(value)
+
+
+def test_field_that_took_its_default_is_sent_and_returned() -> None:
+    async def forward_page(context: Context, page: Page[Invoice]) -> Page[Invoice]:
+        await context.send("bank", "book", page)
+        return page
+
+    core = FakeCore(forward_page, '{"items": [{"cents": 100}]}')
+    assert core.commands[0]["request"]["message"]["input"] == '{"items":[{"cents":100,"currency":"EUR"}]}'
+    core.deliver('"id"')
+    assert core.get_output() == {"items": [{"cents": 100, "currency": "EUR"}]}
+
+
+def test_field_that_the_constructor_does_not_set_is_encoded() -> None:
+    @dataclass(frozen=True)
+    class Fee:
+        currency: str = field(default="NOK", init=False)
+
+    assert encode_payload([Fee()]) == b'[{"currency":"NOK"}]'
 
 
 def test_time_in_a_repeated_hour_keeps_its_offset() -> None:

@@ -1,20 +1,27 @@
-"""The hash of the values that a step gets. Journals store it, so it must never change.
+"""The hash of the values that a step gets: `names << 32 | values`. A replay compares only hashes with equal `names`.
 
-It ignores only the order of a set's elements, which differs between processes.
+`names` covers the names of the records' fields and of the captured variables, which a deployment may change. Journals
+store the hash, so other `values` for the same data need other `names`. `values` ignores only the order of a set's
+elements, which differs between processes.
 """
 
+from functools import lru_cache
 from typing import Any
 
 from xxhash import xxh3_64_hexdigest, xxh32_intdigest
 
+from ..payloads import is_model_type, list_field_names, list_record_types
 from .members import SCALAR_TYPES, OuterValues, is_atomic_type, list_members
 
-# With it, the whole hash stays below 2**53.
-_MAX_NAMES_HASH = (1 << 21) - 1
+_MAX_NAMES_HASH = (1 << 20) - 1
 
 
 def _hash_text(text: str) -> int:
     return xxh32_intdigest(text.encode())
+
+
+def _hash_names(names: set[Any]) -> int:
+    return 1 + _hash_text(repr(sorted(map(repr, names)))) % _MAX_NAMES_HASH if names else 0
 
 
 class ValueHasher:
@@ -24,14 +31,17 @@ class ValueHasher:
         self._outer_values = outer_values
         # It keeps the object, so that no other gets its id.
         self._digests_by_id: dict[int, tuple[str, object]] = {}
+        self.names: set[Any] = set()
+        """Those of the members of each record that it has read."""
 
     def hash_function(self, function: object, argument_hash: int | None) -> int | None:
         """Adds the variables that `function` captures to the hash of its arguments."""
         members = list_members(function, self._outer_values)
         if not members:
             return argument_hash
-        names_hash = 1 + _hash_text(repr(sorted(str(name) for name, _ in members))) % _MAX_NAMES_HASH
-        return names_hash << 32 | _hash_text(f"{self.format_value(function)} {argument_hash}")
+        values_hash = _hash_text(f"{self.format_value(function)} {argument_hash}")
+        self.names.add((tuple(sorted(str(name) for name, _ in members)), (argument_hash or 0) >> 32))
+        return _hash_names(self.names) << 32 | values_hash
 
     def format_value(self, value: Any) -> str:
         if is_atomic_type(type(value)):  # type: ignore[arg-type]
@@ -41,6 +51,8 @@ class ValueHasher:
         # A cycle ends here.
         self._digests_by_id[id(value)] = "cycle", value
         members = list_members(value, self._outer_values)
+        if members and list_field_names(type(value)) is not None:  # type: ignore[arg-type]
+            self.names.add(tuple(name for name, _ in members))
         texts = [
             f"{name if type(name) in SCALAR_TYPES else self.format_value(name)!r}:"
             f"{member if type(member) in SCALAR_TYPES else self.format_value(member)!r}"
@@ -59,7 +71,16 @@ def hash_json(json: bytes) -> int:
 
 
 def hash_arguments(arguments: tuple[Any, ...], arguments_json: bytes) -> int:
-    """`arguments_json` is the array of `arguments`. It is faster to hash, but does not tell a set from a list."""
-    if arguments_json.count(b"[") == 1:
-        return hash_json(arguments_json)
-    return _hash_text(ValueHasher().format_value(arguments))
+    """`arguments_json` is the array of `arguments`."""
+    record_types = frozenset(list_record_types(arguments))
+    # The JSON is faster to hash, but does not tell a set from a list, and a model can omit or mask a field.
+    if arguments_json.count(b"[") == 1 and not any(map(is_model_type, record_types)):
+        return _hash_field_names(record_types) << 32 | hash_json(arguments_json)
+    hasher = ValueHasher()
+    values_hash = _hash_text(hasher.format_value(arguments))
+    return _hash_names(hasher.names) << 32 | values_hash
+
+
+@lru_cache(maxsize=4096)
+def _hash_field_names(record_types: frozenset[type]) -> int:
+    return _hash_names({list_field_names(record_type) for record_type in record_types})

@@ -85,9 +85,9 @@ class VariableWatch:
             self._renew_baselines()
         if not self._unhashed_starts:
             return
-        hasher = ValueHasher(self._outer_values)
         for step, function, command in self._unhashed_starts:
             with self._catch_errors(step):
+                hasher = ValueHasher(self._outer_values)
                 command["argument_hash"] = hasher.hash_function(function, command.get("argument_hash"))
         self._unhashed_starts.clear()
 
