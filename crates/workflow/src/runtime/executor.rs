@@ -372,7 +372,7 @@ impl Executor<'_> {
         // Markers that were reached together must be written together.
         self.is_eviction_due = self.is_replay_requested() && entry.step.kind != EntryKind::Version;
         self.reruns.expire(self.writer.count_entries());
-        self.run.set_entry_time(self.writer.last_time_ms);
+        self.run.set_entry_time(self.writer.last_entry_time_ms);
         self.run.deliver(entry);
         CONTINUE
     }

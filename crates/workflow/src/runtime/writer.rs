@@ -31,8 +31,8 @@ pub struct Writer<'a> {
     /// Each entry with its time.
     buffer: Vec<(Entry, u64, Option<OutgoingMessage>)>,
     buffered_bytes: usize,
-    /// The time of the last buffered entry or transaction.
-    pub last_time_ms: u64,
+    /// The time that the journal has, or will have, for the last entry of this execution. A replay delivers that time.
+    pub last_entry_time_ms: u64,
     /// A copy of `Operations::min_time_ms`.
     pub min_time_ms: u64,
     /// A copy of `version_1::Report::has_name_collision`.
@@ -49,13 +49,14 @@ pub struct Transaction<'a, 'step> {
     pub tasks: Vec<Task>,
     pub is_summary_stale: bool,
     entry_count: u32,
+    last_entry_time_ms: u64,
     journal: Journal,
 }
 
 struct Written<T> {
     value: T,
     entry_count: u32,
-    time_ms: u64,
+    last_entry_time_ms: u64,
     tasks: Vec<Task>,
 }
 
@@ -75,7 +76,7 @@ impl<'a> Writer<'a> {
             stored_entry_count,
             buffer: Vec::new(),
             buffered_bytes: 0,
-            last_time_ms: 0,
+            last_entry_time_ms: 0,
             min_time_ms: 0,
             has_name_collision: false,
         }
@@ -88,8 +89,8 @@ impl<'a> Writer<'a> {
     pub fn buffer_entry(&mut self, entry: Entry, outgoing: Option<OutgoingMessage>) {
         self.buffered_bytes += entry.get_payload_size_bytes();
         self.buffered_bytes += outgoing.as_ref().map_or(0, |outgoing| outgoing.message.get_payload_size_bytes());
-        self.last_time_ms = self.runtime.engine.clock.now_ms().max(self.min_time_ms);
-        self.buffer.push((entry, self.last_time_ms, outgoing));
+        self.last_entry_time_ms = self.runtime.engine.clock.now_ms().max(self.min_time_ms);
+        self.buffer.push((entry, self.last_entry_time_ms, outgoing));
     }
 
     pub fn is_buffer_full(&self) -> bool {
@@ -156,8 +157,8 @@ impl<'a> Writer<'a> {
             }
         };
         let value = result.map(|written| {
-            let Written { value, entry_count, time_ms, tasks } = written?;
-            (self.stored_entry_count, self.last_time_ms) = (entry_count, time_ms);
+            let Written { value, entry_count, last_entry_time_ms, tasks } = written?;
+            (self.stored_entry_count, self.last_entry_time_ms) = (entry_count, last_entry_time_ms);
             self.buffered_bytes = 0;
             let targets = self.buffer.drain(..).filter_map(|(_, _, outgoing)| Some(Task::Deliver(outgoing?.target)));
             targets.chain(tasks).for_each(|task| wake_task(self.runtime, self.session, task));
@@ -188,6 +189,7 @@ impl<'a> Writer<'a> {
             tasks: Vec::new(),
             is_summary_stale: false,
             entry_count,
+            last_entry_time_ms: self.last_entry_time_ms,
             journal: self.journal,
         };
         for (entry, time_ms, outgoing) in &self.buffer {
@@ -207,7 +209,8 @@ impl<'a> Writer<'a> {
         if transaction.is_summary_stale {
             tables::update_summary(transaction.step)?;
         }
-        Ok(Some(Written { value, entry_count: transaction.entry_count, time_ms, tasks: transaction.tasks }))
+        let Transaction { entry_count, last_entry_time_ms, tasks, .. } = transaction;
+        Ok(Some(Written { value, entry_count, last_entry_time_ms, tasks }))
     }
 }
 
@@ -228,6 +231,7 @@ impl Transaction<'_, '_> {
     fn append_entry_at(&mut self, entry: &Entry, time_ms: u64) -> Result<()> {
         journal::append_entry(self.get_connection(), self.journal, self.entry_count, entry, time_ms)?;
         self.entry_count += 1;
+        self.last_entry_time_ms = time_ms;
         Ok(())
     }
 
