@@ -14,6 +14,7 @@ from ..workflow.annotations import is_async_function
 from ..workflow.errors import Defect, WorkflowError, describe_exception, encode_error, select_error
 from ..workflow.options import Attempt
 from ..workflow.steps import Step, StepBody, enclosing_step
+from .call_counter import CallCounter
 from .threads import Completion, ThreadPool
 
 AttemptEnd: TypeAlias = dict[str, Any] | Defect
@@ -46,7 +47,10 @@ class AttemptTable:
         self._successes: OrderedDict[str, tuple[float, str]] = OrderedDict()
         self._success_bytes = 0
 
-    def start_attempt(self, step: Step, attempt: Attempt, listener: Callable[[AttemptEnd], None]) -> None:
+    def start_attempt(
+        self, step: Step, attempt: Attempt, listener: Callable[[AttemptEnd], None], calls: CallCounter
+    ) -> None:
+        """`calls` counts the attempt for as long as it can use the function of `step`."""
         key = attempt.idempotency_key
         if success := self._successes.get(key):
             listener({"Ok": success[1]})
@@ -55,7 +59,8 @@ class AttemptTable:
         else:
             variables = copy_context()
             variables.run(enclosing_step.set, step)
-            task = asyncio.create_task(self._run_attempt(step, attempt), context=variables)
+            task = asyncio.create_task(self._run_attempt(step, attempt, calls), context=variables)
+            calls.count_task(task)
             self._attempts[key] = _RunningAttempt(task, [listener])
 
     def remove_listener(self, key: str, listener: Callable[[AttemptEnd], None], keeps_attempt: bool) -> None:
@@ -76,11 +81,11 @@ class AttemptTable:
     def list_tasks(self) -> list[asyncio.Task[None]]:
         return [running.task for running in self._attempts.values()]
 
-    async def _run_attempt(self, step: Step, attempt: Attempt) -> None:
+    async def _run_attempt(self, step: Step, attempt: Attempt, calls: CallCounter) -> None:
         key = attempt.idempotency_key
         end: AttemptEnd
         try:
-            end = await self._call_with_timeout(step, attempt)
+            end = await self._call_with_timeout(step, attempt, calls)
         except Defect as defect:
             end = defect
         if self._keeps_attempts and isinstance(end, dict) and "Ok" in end:
@@ -90,11 +95,12 @@ class AttemptTable:
         for listener in self._attempts.pop(key).listeners:
             listener(end)
 
-    async def _call_with_timeout(self, step: Step, attempt: Attempt) -> dict[str, Any]:
+    async def _call_with_timeout(self, step: Step, attempt: Attempt, calls: CallCounter) -> dict[str, Any]:
         body = step.body
         assert isinstance(body, StepBody)
         body.variables.begin_call(step, body.function)
-        call = asyncio.create_task(self._call_function(body, attempt))
+        call = asyncio.create_task(self._call_function(body, attempt, calls))
+        calls.count_task(call)
         try:
             for _ in range(TIMEOUT_INTERVAL_COUNT):
                 await asyncio.wait([call], timeout=body.timeout_s / TIMEOUT_INTERVAL_COUNT)
@@ -117,13 +123,16 @@ class AttemptTable:
             cause = WorkflowError(describe_exception(cause))
         return encode_error(cause)
 
-    async def _call_function(self, body: StepBody, attempt: Attempt) -> Completion:
+    async def _call_function(self, body: StepBody, attempt: Attempt, calls: CallCounter) -> Completion:
         """Returns an exception as a value, because asyncio stops its loop for a task's `SystemExit`."""
         try:
             if is_async_function(body.function):
                 value, error = body.call_with_copies(attempt), None
             else:
-                value, error = await self._threads.start_function(body.call_with_copies, attempt)
+                calls.begin_call()
+                value, error = await self._threads.start_function(
+                    body.call_with_copies, attempt, end_callback=calls.end_call
+                )
             # A lambda can return the coroutine of an async function.
             return await value if inspect.isawaitable(value) else value, error
         except BaseException as raised_error:  # noqa: BLE001 - it becomes the attempt's outcome

@@ -10,6 +10,7 @@ from ..workflow.instance import WorkflowInstance
 from ..workflow.options import Attempt
 from ..workflow.steps import Command, Step, get_step_key
 from .attempts import AttemptEnd
+from .call_counter import CallCounter
 from .protocol import ServerMessage
 from .transaction import TransactionCall
 
@@ -25,6 +26,7 @@ class Run:
         self._transaction: TransactionCall | None = None
         # The idempotency key and the listener of each attempt in progress, by its step.
         self._attempts: dict[Step, tuple[str, Callable[[AttemptEnd], None]]] = {}
+        self._calls = CallCounter()
         self._is_evicted = False
 
     def activate(self, activations: list[dict[str, Any]], is_live: bool) -> None:
@@ -50,7 +52,7 @@ class Run:
         if step := self._instance.get_step(message.step):
             key, listener = message.idempotency_key, partial(self._end_attempt, step)
             self._attempts[step] = key, listener
-            self._connection.attempts.start_attempt(step, Attempt(key, message.number), listener)
+            self._connection.attempts.start_attempt(step, Attempt(key, message.number), listener, self._calls)
 
     def send_step_message(
         self, step: Step, message: dict[str, Any], statements: list[EncodedStatement] | None = None
@@ -85,7 +87,8 @@ class Run:
             self._transaction = None
         while self._attempts:
             self._connection.attempts.remove_listener(*self._attempts.popitem()[1], keeps_attempt=keeps_attempts)
-        self._instance.evict()
+        # The workflow's `finally` blocks can change the variables that an attempt is reading.
+        self._calls.call_when_idle(self._instance.evict)
 
     def _send_answers(self, answers: list[list[Command]]) -> None:
         try:

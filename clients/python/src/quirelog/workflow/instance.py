@@ -87,13 +87,10 @@ class WorkflowInstance:
         return exit_command and exit_command.get("reason")  # type: ignore[return-value]
 
     def evict(self) -> None:
-        """Frees the coroutines. Their `finally` blocks run, but take no step."""
+        """Frees the coroutines. Their `finally` blocks run, but take no step. No attempt may be using their variables."""
         self._steps.loop.pause("the workflow was evicted")
         self._steps.is_replay = True
-        # An attempt can outlast the run.
-        self._steps.variables.begin_turn()
         self._steps.loop.evict()
-        self._steps.variables.end_turn()
         self._steps.awaits.close_coroutines()
         self._steps.clear()
 
