@@ -323,6 +323,8 @@ class Context:
         """Restarts this workflow with `workflow_input` and an empty journal. Its id and buffered signals are kept."""
         self._steps.check_caller("continue_as_new")
         input_json = self._encode("the input of continue_as_new", workflow_input)
+        if reason := self._steps.loop.find_unretrieved_bug():
+            self._steps.loop.pause(reason)
         self._steps.loop.set_exit({"type": "continue_as_new", "input": input_json.decode()})
         await self._steps.loop.create_step_future()
         raise Defect("a workflow ran after continue_as_new")

@@ -8,6 +8,7 @@ import asyncio
 import logging
 import sys
 import traceback
+import weakref
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Coroutine
 from contextvars import Context as Variables
@@ -17,7 +18,7 @@ from threading import get_ident
 from types import FrameType
 from typing import Any, NoReturn, TypeVar
 
-from .errors import Defect, WorkflowError, describe_exception, format_location
+from .errors import Defect, WorkflowError, describe_exception, format_location, select_error
 
 T = TypeVar("T")
 
@@ -48,6 +49,25 @@ class _Task(asyncio.Task[Any]):
     def __hash__(self) -> int:
         return self.ordinal
 
+    def cancel(self, msg: Any = None) -> bool:
+        """asyncio's would count as a retrieval of a failed task's exception."""
+        return not self.done() and super().cancel(msg)
+
+    def exception(self) -> BaseException | None:
+        error = super().exception()
+        # `gather` and `shield` retrieve it only to pass it on to their own future.
+        if error is not None and (caller := sys._getframe(1)).f_globals is _TASKS_GLOBALS:
+            outer = caller.f_locals.get("outer")
+            if outer is not None and isinstance(loop := self.get_loop(), WorkflowLoop):
+                loop.watch_future(outer)
+        return error
+
+
+def _describe_unretrieved_bug(error: BaseException | None) -> str | None:
+    if error is None or isinstance(cause := select_error(error), WorkflowError | Evicted):
+        return None
+    return f"nothing awaits a task that raised {describe_exception(cause)}"
+
 
 def _refuse(description: str) -> Any:
     def refuse_call(loop: "WorkflowLoop", *arguments: object, **keywords: object) -> NoReturn:
@@ -59,8 +79,9 @@ def _refuse(description: str) -> Any:
 class WorkflowLoop(asyncio.AbstractEventLoop):
     def __init__(self) -> None:
         self._ready: deque[tuple[Callable[..., object], tuple[Any, ...], Variables]] = deque()
-        self._tasks: list[_Task] = []
-        self._task_count_after_pruning = 0
+        # By ordinal. A task that has ended is removed at once, so that it is freed when the code no longer holds it.
+        self._tasks: dict[int, _Task] = {}
+        self._watched_futures: weakref.WeakValueDictionary[int, asyncio.Future[Any]] | None = None
         self._task_count = 0
         self._future_count = 0
         self._is_evicted = False
@@ -91,7 +112,7 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
     ) -> None:
         """Closes a dropped async generator in a task of this loop, since the outer loop has no repeatable order."""
         if get_ident() == self.thread_id:
-            self.start_task(generator.aclose(), None, copy_context())
+            self._start_child_task(generator.aclose(), None, copy_context())
         elif outer_finalizer:
             outer_finalizer(generator)
 
@@ -122,7 +143,7 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
         """Unwinds every task. The caller discards the steps that they start."""
         self._is_evicted = True
         for _ in range(MAX_UNWIND_COUNT):
-            tasks, self._tasks = [task for task in self._tasks if not task.done()], []
+            tasks, self._tasks = [task for task in self._tasks.values() if not task.done()], {}
             if not tasks:
                 break
             for task in tasks:
@@ -133,14 +154,14 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
         # `cancel` alone would run the code's handlers of a cancellation that did not happen.
         try:
             task.variables.run(task.get_coro().throw, Evicted())
-            self._tasks.append(task)
+            self._tasks[task.ordinal] = task
         except BaseException:  # noqa: BLE001, S110 - the coroutine has ended, and nothing awaits its outcome
             pass
         # This breaks the reference cycle between the task and the future that it awaits.
         task.cancel()
 
     def is_cancelling(self, coroutine: Coroutine[Any, Any, Any]) -> bool:
-        return any(task.cancelling() and task.get_coro() is coroutine for task in self._tasks)
+        return any(task.cancelling() and task.get_coro() is coroutine for task in self._tasks.values())
 
     def create_step_future(self) -> asyncio.Future[Any]:
         """For a future that the code never sees."""
@@ -172,7 +193,30 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
             if frame.f_code.co_qualname.startswith(("as_completed", "_AsCompletedIterator")):
                 self._check_ordered([coro], "asyncio.as_completed")
             frame = frame.f_back
-        return self.start_task(coro, name, copy_context() if context is None else context)
+        return self._start_child_task(coro, name, copy_context() if context is None else context)
+
+    def _start_child_task(self, coroutine: Coroutine[Any, Any, Any], name: str | None, variables: Variables) -> _Task:
+        task = self.start_task(coroutine, name, variables)
+        task.add_done_callback(self._remove_task, context=variables)
+        return task
+
+    def _remove_task(self, task: _Task) -> None:
+        self._tasks.pop(task.ordinal, None)
+        if task._log_traceback:
+            self.watch_future(task)
+
+    def watch_future(self, future: asyncio.Future[Any]) -> None:
+        """Adds it to those that `find_unretrieved_bug` checks."""
+        if self._watched_futures is None:
+            self._watched_futures = weakref.WeakValueDictionary()
+        self._watched_futures[id(future)] = future
+
+    def find_unretrieved_bug(self) -> str | None:
+        """Describes an exception of a task that the code still holds and has not retrieved, unless it is a `WorkflowError`."""
+        for future in (*(self._watched_futures or {}).values(), *self._tasks.values()):
+            if future._log_traceback and (reason := _describe_unretrieved_bug(future._exception)):
+                return reason
+        return None
 
     def start_task(self, coroutine: Coroutine[Any, Any, Any], name: str | None, variables: Variables) -> _Task:
         # The constructor already needs the hash.
@@ -180,10 +224,7 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
         task.ordinal = self._task_count = self._task_count + 1
         task.variables = variables
         task.__init__(coroutine, loop=self, name=name or f"Task-{task.ordinal}", context=variables)  # type: ignore[misc]
-        if len(self._tasks) > 2 * self._task_count_after_pruning + 8:
-            self._tasks = [other for other in self._tasks if not other.done()]
-            self._task_count_after_pruning = len(self._tasks)
-        self._tasks.append(task)
+        self._tasks[task.ordinal] = task
         return task
 
     def _check_ordered(self, awaitables: Any, function_name: str) -> None:
@@ -193,9 +234,10 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
             )
 
     def call_exception_handler(self, context: dict[str, Any]) -> None:
-        """Reports the exception of a task that nothing has awaited."""
+        """asyncio calls it when it frees a future whose exception nothing has retrieved."""
         error = context.get("exception")
-        if error is not None and not isinstance(error, WorkflowError | Defect | Evicted):
+        if (reason := _describe_unretrieved_bug(error)) and not isinstance(error, Defect):
+            self.pause(reason)
             _logger.error("%s", context["message"], exc_info=error)
 
     def get_debug(self) -> bool:

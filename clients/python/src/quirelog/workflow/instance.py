@@ -121,7 +121,7 @@ class WorkflowInstance:
         self._input_json = ""
         try:
             outcome = self._encode_output(await self._definition(self._context, workflow_input))
-            if reason := self._steps.awaits.find_unstarted_call(loop):
+            if reason := self._steps.awaits.find_unstarted_call(loop) or loop.find_unretrieved_bug():
                 loop.pause(reason)
             loop.set_exit({"type": "finish", "outcome": outcome})
         except BaseException as error:  # noqa: BLE001 - it becomes the workflow's outcome
