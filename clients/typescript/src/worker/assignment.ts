@@ -39,7 +39,7 @@ export class Assignment {
   handleMessage(message: RunMessage): void {
     switch (message.type) {
       case "activate":
-        void this.#answerActivations(message.activations, message.is_live);
+        void this.#answerActivations(message.activations, message.is_live, message.transaction_step);
         break;
       case "statement_results":
         this.#findTransaction(message.step)?.handleResults(message);
@@ -66,7 +66,7 @@ export class Assignment {
   }
 
   /** `sendCommit` is called before the answers are sent, so that one write carries both. */
-  async #answerActivations(activations: Activation[], isLive: boolean, sendCommit?: () => void): Promise<void> {
+  async #answerActivations(activations: Activation[], isLive: boolean, transactionStep?: StepId, sendCommit?: () => void): Promise<void> {
     const run = this.#run;
     let answers = "";
     let exit: Command | undefined;
@@ -97,7 +97,7 @@ export class Assignment {
     if (run.isEnded) {
       this.evict(false, exit?.type === "pause" ? exit.reason : undefined);
     } else if (isLive) {
-      const step = run.findOldestTransaction();
+      const step = transactionStep === undefined ? run.findOldestTransaction() : run.findStep(transactionStep);
       if (step !== undefined && step.execution === undefined) {
         this.#startTransaction(step);
       }
@@ -140,7 +140,7 @@ export class Assignment {
     } else if (this.#run.isShort && output !== undefined) {
       const job = { type: "deliver", step: step.id, outcome: { Ok: output } } as const;
       const activation = { job, is_replay: false, time_ms: this.#run.timeMs };
-      void this.#answerActivations([activation], false, () => this.host.sendMessage(body, statements));
+      void this.#answerActivations([activation], false, undefined, () => this.host.sendMessage(body, statements));
     } else {
       this.host.sendMessage(body, statements);
     }

@@ -336,15 +336,13 @@ export class Context {
     }
     const deferral = {
       drop: () => {
-        if (branch.members?.delete(deferral) ?? true) {
-          this.#run.addDeferrals(-1);
-        }
+        branch.members?.delete(deferral);
+        this.#run.endDeferral(deferral);
       },
     };
-    this.#run.addDeferrals(1);
     branch.members?.add(deferral);
     try {
-      return await body();
+      return await this.#run.beginDeferral(deferral, body);
     } finally {
       deferral.drop();
     }

@@ -44,6 +44,9 @@ export class StepScope {
 
 export const scopes = new AsyncLocalStorage<Branch | StepScope | undefined>();
 
+/** The deferrals of cancellation whose functions have started the running code. Some may have ended. */
+export const enclosingDeferrals = new AsyncLocalStorage<readonly Droppable[]>();
+
 export function findBranch(): Branch | undefined {
   const scope = scopes.getStore();
   return scope instanceof Branch ? scope : undefined;

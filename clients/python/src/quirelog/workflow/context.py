@@ -312,11 +312,11 @@ class Context:
     def defer_cancellation(self) -> Iterator[None]:
         """A cancellation of the workflow that arrives during the `with` block interrupts the first step after it."""
         self._steps.check_caller("defer_cancellation")
-        self._steps.add_cancellation_deferrals(1)
+        deferral = self._steps.begin_deferral()
         try:
             yield
         finally:
-            self._steps.add_cancellation_deferrals(-1)
+            self._steps.end_deferral(deferral)
 
     @check_awaited
     async def continue_as_new(self, workflow_input: object = None) -> NoReturn:

@@ -69,6 +69,9 @@ class Step:
 enclosing_step: ContextVar[Step] = ContextVar("enclosing_step")
 """Set while a `StepBody` runs."""
 
+_enclosing_deferrals: ContextVar[tuple[object, ...]] = ContextVar("enclosing_deferrals", default=())
+"""Those that the current task, or one that created it, has begun. Some may have ended."""
+
 
 def get_step_key(step_id: dict[str, Any]) -> StepKey:
     return step_id["kind"], step_id["name"], step_id["occurrence"]
@@ -90,7 +93,7 @@ class StepTable:
         """Those of the current activation."""
         self._returned_versions: dict[tuple[str, int], int] = {}
         self._occurrence_counts: dict[tuple[str, str], int] = {}
-        self._deferral_count = 0
+        self._open_deferrals: set[object] = set()
         self.awaits = AwaitCheck()
 
     def check_caller(self, description: str) -> None:
@@ -127,6 +130,8 @@ class StepTable:
         command: Command = {"type": "start", "step": step_id, "request": request}
         if argument_hash is not None:
             command["argument_hash"] = argument_hash
+        if self._open_deferrals and not self._open_deferrals.isdisjoint(_enclosing_deferrals.get()):
+            command["defers_cancellation"] = True
         self.commands.append(command)
         if isinstance(body, StepBody):
             self.variables.add_step(step, body.function, command)
@@ -172,6 +177,14 @@ class StepTable:
         self.commands.append({"type": "pass_marker", "step": step_id, "version": version})
         return version
 
-    def add_cancellation_deferrals(self, count: int) -> None:
-        self._deferral_count += count
-        self.commands.append({"type": "defer_cancellation", "is_deferred": self._deferral_count > 0})
+    def begin_deferral(self) -> object:
+        """Returns the argument for `end_deferral`."""
+        deferral = object()
+        _enclosing_deferrals.set((*self._open_deferrals.intersection(_enclosing_deferrals.get()), deferral))
+        self._open_deferrals.add(deferral)
+        self.commands.append({"type": "defer_cancellation", "is_deferred": True})
+        return deferral
+
+    def end_deferral(self, deferral: object) -> None:
+        self._open_deferrals.remove(deferral)
+        self.commands.append({"type": "defer_cancellation", "is_deferred": bool(self._open_deferrals)})
