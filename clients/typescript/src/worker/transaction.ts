@@ -3,6 +3,7 @@
 import { decodeProblem, type QuirelogError } from "../errors.js";
 import { StatementRunner } from "../statement-runner.js";
 import type { EncodedStatement, Result, ValueCodec } from "../values.js";
+import type { ArgumentSnapshot } from "./argument-snapshot.js";
 import { describeBug, encodeError, listCauses, TerminalError, WorkflowError } from "./errors.js";
 import { describeEncodingError, describeExcess, encodeResult } from "./payloads.js";
 import { formatStep, MAX_VALUE_BYTES, type StatementResults } from "./protocol.js";
@@ -20,6 +21,11 @@ export type SendRequest = (
   statements?: EncodedStatement[],
   output?: string,
 ) => void;
+
+export interface TransactionBody extends FunctionBody<StatementRunner> {
+  /** Undefined if all of `parameters` are primitives. */
+  snapshot: ArgumentSnapshot | undefined;
+}
 
 /** What the function of a step gets, so that it sees nothing of its execution. */
 class StepTransaction extends StatementRunner {
@@ -53,15 +59,16 @@ export class TransactionExecution implements Execution {
   }
 
   async execute(): Promise<void> {
-    const body = this.step.body as FunctionBody<StatementRunner> | EncodedStatement[];
+    const body = this.step.body as TransactionBody | EncodedStatement[];
     const db = new StepTransaction(this.codec, (statements, count) => this.#sendStatements(statements, count));
     try {
       if (Array.isArray(body)) {
         this.#send("commit_transaction", "", body);
         return;
       }
-      this.#endWatch = this.step.branch.run.watchCall(this.step);
-      const value = await scopes.run(this.#scope, body.call, db, ...body.parameters);
+      const parameters = body.snapshot?.takeArguments() ?? body.parameters;
+      this.#endWatch = this.step.branch.run.watchCall(this.step, parameters);
+      const value = await scopes.run(this.#scope, body.call, db, ...parameters);
       const deferredStatements = await db.seal();
       this.#checkVariables();
       this.#commit(value, deferredStatements);
