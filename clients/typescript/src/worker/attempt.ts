@@ -7,7 +7,7 @@
 import { encodeError } from "./errors.js";
 import { describeEncodingError, describeExcess, encodeResult } from "./payloads.js";
 import { formatStep, MAX_VALUE_BYTES, type Outcome } from "./protocol.js";
-import { StepScope, scopes } from "./scope.js";
+import { runInScope, StepScope } from "./scope.js";
 import type { Execution, FunctionBody, Step } from "./step.js";
 
 /** `setTimeout` fires at once for a longer delay. */
@@ -121,8 +121,7 @@ class AttemptExecution implements Execution {
       const mistake = run.variables?.mistake;
       return mistake === undefined ? end(result) : this.#end()?.step.branch.run.pause(mistake);
     };
-    scopes
-      .run(this.#scope, async () => call(attempt))
+    runInScope(this.#scope, async () => call(attempt))
       .then(
         endCall((value) => this.#endWithValue(value)),
         endCall((error) => this.#end()?.sendOutcome({ Err: encodeError(error) })),
@@ -146,7 +145,7 @@ class AttemptExecution implements Execution {
   abort(reason = new DOMException("the step has ended", "AbortError")): void {
     this.#end();
     // The listeners are the step's code, and not the workflow's.
-    scopes.run(this.#scope, () => this.#controller.abort(reason));
+    runInScope(this.#scope, () => this.#controller.abort(reason));
   }
 
   #expire(timeoutMs: number): void {

@@ -7,7 +7,7 @@ import { wrapCombinators } from "./combinators.js";
 import { describeBug, findCallSite } from "./errors.js";
 import { formatStep } from "./protocol.js";
 import type { WorkflowRun } from "./run.js";
-import { Branch, findBranch, StepScope, scopes } from "./scope.js";
+import { Branch, findBranch, SCOPE_RESOURCE_TYPE, StepScope, scopes } from "./scope.js";
 import { wrapSystemClock } from "./system-clock.js";
 
 /** Node publishes to each of them inside the call that uses the network. */
@@ -37,7 +37,7 @@ export function installGuards(): void {
   }
   createHook({
     init(_asyncId, type, _triggerAsyncId, resource) {
-      if (type !== "PROMISE" && type !== "TickObject") {
+      if (type !== "PROMISE" && type !== "TickObject" && type !== SCOPE_RESOURCE_TYPE) {
         findBranch()?.run.noteResource(type, resource);
       }
     },

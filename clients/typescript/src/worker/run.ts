@@ -16,7 +16,7 @@ import {
   type StepId,
   type StepKind,
 } from "./protocol.js";
-import { Branch, type Droppable, enclosingDeferrals, StepScope, scopes } from "./scope.js";
+import { Branch, type Droppable, enclosingDeferrals, runInScope, StepScope, scopes } from "./scope.js";
 import { STEP, Step, type StepPromise } from "./step.js";
 import { StepTable } from "./step-table.js";
 import type { StepFunction, VariableWatch } from "./variable-watch.js";
@@ -75,7 +75,7 @@ export class WorkflowRun {
     if (markers !== undefined || this.#markers !== undefined) {
       this.#getMarkers().setRecorded(markers ?? []);
     }
-    scopes.run(this.#root, () => {
+    runInScope(this.#root, () => {
       if (job.type === "start") {
         this.runFunction(this).then(
           (exit) => this.#handleReturn(exit),

@@ -1,6 +1,6 @@
 /** Tells whose code is running: a workflow's own, the function of one of its steps, or neither. */
 
-import { AsyncLocalStorage } from "node:async_hooks";
+import { AsyncLocalStorage, AsyncResource } from "node:async_hooks";
 
 import type { StepId } from "./protocol.js";
 import type { WorkflowRun } from "./run.js";
@@ -43,6 +43,21 @@ export class StepScope {
 }
 
 export const scopes = new AsyncLocalStorage<Branch | StepScope | undefined>();
+
+export const SCOPE_RESOURCE_TYPE = "QuirelogScope";
+
+/**
+ * Calls the application's code from the worker's. `AsyncLocalStorage.enterWith` changes the current async resource, which
+ * could be a socket that serves all sessions, so each call gets its own.
+ */
+export function runInScope<T>(scope: Branch | StepScope, call: () => T): T {
+  const resource = new AsyncResource(SCOPE_RESOURCE_TYPE, { requireManualDestroy: true });
+  try {
+    return resource.runInAsyncScope(() => scopes.run(scope, call));
+  } finally {
+    resource.emitDestroy();
+  }
+}
 
 /** The deferrals of cancellation whose functions have started the running code. Some may have ended. */
 export const enclosingDeferrals = new AsyncLocalStorage<readonly Droppable[]>();

@@ -7,7 +7,7 @@ import type { ArgumentSnapshot } from "./argument-snapshot.js";
 import { describeBug, encodeError, listCauses, TerminalError, WorkflowError } from "./errors.js";
 import { describeEncodingError, describeExcess, encodeResult } from "./payloads.js";
 import { formatStep, MAX_VALUE_BYTES, type StatementResults } from "./protocol.js";
-import { StepScope, scopes } from "./scope.js";
+import { runInScope, StepScope } from "./scope.js";
 import type { Execution, FunctionBody, Step } from "./step.js";
 
 /**
@@ -66,9 +66,10 @@ export class TransactionExecution implements Execution {
         this.#send("commit_transaction", "", body);
         return;
       }
+      const { call } = body;
       const parameters = body.snapshot?.takeArguments() ?? body.parameters;
       this.#endWatch = this.step.branch.run.watchCall(this.step, parameters);
-      const value = await scopes.run(this.#scope, body.call, db, ...parameters);
+      const value = await runInScope(this.#scope, () => call(db, ...parameters));
       const deferredStatements = await db.seal();
       this.#checkVariables();
       this.#commit(value, deferredStatements);
