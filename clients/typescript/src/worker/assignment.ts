@@ -66,7 +66,12 @@ export class Assignment {
   }
 
   /** `sendCommit` is called before the answers are sent, so that one write carries both. */
-  async #answerActivations(activations: Activation[], isLive: boolean, transactionStep?: StepId, sendCommit?: () => void): Promise<void> {
+  async #answerActivations(
+    activations: Activation[],
+    isLive: boolean,
+    transactionStep?: StepId,
+    sendCommit?: () => void,
+  ): Promise<void> {
     const run = this.#run;
     let answers = "";
     let exit: Command | undefined;

@@ -121,11 +121,10 @@ class AttemptExecution implements Execution {
       const mistake = run.variables?.mistake;
       return mistake === undefined ? end(result) : this.#end()?.step.branch.run.pause(mistake);
     };
-    runInScope(this.#scope, async () => call(attempt))
-      .then(
-        endCall((value) => this.#endWithValue(value)),
-        endCall((error) => this.#end()?.sendOutcome({ Err: encodeError(error) })),
-      );
+    runInScope(this.#scope, async () => call(attempt)).then(
+      endCall((value) => this.#endWithValue(value)),
+      endCall((error) => this.#end()?.sendOutcome({ Err: encodeError(error) })),
+    );
   }
 
   setReceiver(receiver?: Receiver): void {

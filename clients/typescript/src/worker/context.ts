@@ -115,8 +115,10 @@ export class Context {
     ...parameters: unknown[]
   ): Promise<unknown> {
     if (!Array.isArray(body)) {
-      const snapshot = parameters.some(isObject) ? new ArgumentSnapshot(parameters, this.#run.isSharedValue) : undefined;
-      const functionBody: TransactionBody = { call: checkFunction("body", body), parameters, snapshot };
+      const snapshot = parameters.some(isObject)
+        ? new ArgumentSnapshot(parameters, this.#run.isSharedValue)
+        : undefined;
+      const functionBody: TransactionBody = { call: checkFunction("body", body as TransactionBody["call"]), parameters, snapshot };
       return this.#takeStep("transact", "transact", name, TRANSACT_REQUEST, decodeResult, undefined, functionBody);
     }
     const statements = body.map(normalizeStatement);

@@ -88,7 +88,14 @@ export interface StatementResults {
 }
 
 export type RunMessage = { run_id: number } & (
-  | { type: "activate"; run?: RunInput; is_short?: boolean; activations: Activation[]; is_live: boolean; transaction_step?: StepId }
+  | {
+      type: "activate";
+      run?: RunInput;
+      is_short?: boolean;
+      activations: Activation[];
+      is_live: boolean;
+      transaction_step?: StepId;
+    }
   | ({ type: "statement_results" } & StatementResults)
   | { type: "start_attempt"; step: StepId; number: number; idempotency_key: string }
   | { type: "evict"; keeps_attempts: boolean }

@@ -245,4 +245,46 @@ describe("a transact step", { concurrency: 4 }, () => {
     assert.deepEqual(await engine.query("ledger", "SELECT cents FROM account"), [[100], [5]]);
     assert.ok(engine.crashCount > 0);
   });
+
+  for (const isNested of [false, true]) {
+    test(`keeps no statement of a branch that outlasts a failed Drizzle transaction, nested: ${isNested}`, async (test) => {
+      const postOrReject = async (orm: Pick<SqliteRemoteDatabase, "transaction" | "insert">) => {
+        const posting = orm.transaction(async (transaction) => {
+          const postValidLines = async () => {
+            await transaction.insert(accounts).values({ cents: -500 });
+            await transaction.insert(accounts).values({ cents: 500 });
+          };
+          const postInvalidLine = async () => await transaction.insert(accounts).values({ id: 1, cents: 0 });
+          await Promise.all([postInvalidLine(), postValidLines()]);
+        });
+        await posting.catch(() => orm.insert(accounts).values({ cents: 7 }));
+      };
+      const { status, balances } = await runWorkflow(test, (context) =>
+        context.transact("post", (db) => {
+          const orm = drizzle(createDrizzleDriver(db));
+          return isNested ? orm.transaction(postOrReject) : postOrReject(orm);
+        }),
+      );
+      assert.deepEqual([status, balances], ["completed", [100, 7]]);
+    });
+  }
+
+  /** It asserts the wrong result of an entry in docs/known-issues.md, so it fails once that is fixed. */
+  test("known_issue_late_drizzle_branch: a branch that awaits no statement during the rollback writes after it", async (test) => {
+    const { balances } = await runWorkflow(test, (context) =>
+      context.transact("post", async (db) => {
+        let lateBranch: Promise<unknown> | undefined;
+        let continueBranch = () => {};
+        const posting = drizzle(createDrizzleDriver(db)).transaction(async (transaction) => {
+          lateBranch = new Promise<void>((resolve) => {
+            continueBranch = resolve;
+          }).then(() => transaction.insert(accounts).values({ cents: 500 }));
+          await Promise.all([lateBranch, transaction.insert(accounts).values({ id: 1, cents: 0 })]);
+        });
+        await posting.catch(() => continueBranch());
+        await lateBranch?.catch(() => {});
+      }),
+    );
+    assert.deepEqual(balances, [100, 500]);
+  });
 });

@@ -44,7 +44,9 @@ class Run:
             self._transaction.abandon()
             self._transaction = None
         if is_live and self._transaction is None:
-            next_step = instance.get_step(transaction_step) if transaction_step else instance.find_oldest_transact_step()
+            next_step = (
+                instance.get_step(transaction_step) if transaction_step else instance.find_oldest_transact_step()
+            )
             if next_step:
                 self._transaction = TransactionCall(self, next_step, self._connection.threads)
 

@@ -40,6 +40,10 @@ class _Future(asyncio.Future[Any]):
     def __hash__(self) -> int:
         return self.ordinal
 
+    def cancel(self, msg: Any = None) -> bool:
+        """asyncio's would count as a retrieval of the exception of a future that has failed."""
+        return not self.done() and super().cancel(msg)
+
 
 class _Task(asyncio.Task[Any]):
     __slots__ = ("ordinal", "variables")
@@ -50,7 +54,7 @@ class _Task(asyncio.Task[Any]):
         return self.ordinal
 
     def cancel(self, msg: Any = None) -> bool:
-        """asyncio's would count as a retrieval of a failed task's exception."""
+        """As that of `_Future`."""
         return not self.done() and super().cancel(msg)
 
     def exception(self) -> BaseException | None:

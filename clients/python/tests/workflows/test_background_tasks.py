@@ -1,0 +1,91 @@
+"""The exception of a task pauses the workflow once the code can no longer retrieve it."""
+
+import asyncio
+from collections.abc import Callable
+from datetime import timedelta
+from typing import Any
+
+import pytest
+from fake_core import FakeCore
+
+from quirelog import Context
+
+DAY = timedelta(days=1)
+
+
+async def post_payment(context: Context) -> None:
+    await context.wait_for_signal("payment")
+    raise KeyError("NOK")
+
+
+def assert_pause(core: FakeCore) -> None:
+    assert core.get_pause_reason().startswith(f"nothing awaits a task that raised KeyError at {__file__}:")
+
+
+def test_bug_in_a_task_that_the_code_does_not_hold_pauses_at_once() -> None:
+    async def collect_payments(context: Context) -> None:
+        asyncio.create_task(post_payment(context))
+        await context.wait_for_signal("close")
+
+    core = FakeCore(collect_payments)
+    core.deliver(index=1)
+    assert_pause(core)
+
+
+@pytest.mark.parametrize("ending", ["return", "cancel", "continue_as_new"])
+@pytest.mark.parametrize("start_task", [asyncio.create_task, asyncio.gather, asyncio.shield])
+def test_bug_in_a_held_task_pauses_before_the_workflow_ends(start_task: Callable[[Any], Any], ending: str) -> None:
+    # The tasks outlast the workflow's function, as they do in a reference cycle.
+    listeners = []
+
+    async def collect_payments(context: Context) -> None:
+        listeners.append(start_task(post_payment(context)))
+        await context.wait_for_signal("close")
+        if ending == "cancel":
+            listeners[0].cancel()
+        elif ending == "continue_as_new":
+            await context.continue_as_new()
+
+    core = FakeCore(collect_payments)
+    core.deliver(index=1)
+    core.deliver()
+    assert_pause(core)
+
+
+@pytest.mark.parametrize("start_task", [asyncio.create_task, asyncio.gather, asyncio.shield])
+def test_exception_of_a_task_may_be_handled_after_later_steps(start_task: Callable[[Any], Any]) -> None:
+    async def collect_payments(context: Context) -> object:
+        listener = start_task(post_payment(context))
+        await context.wait_for_signal("close")
+        await context.sleep("rest", DAY)
+        try:
+            return await listener
+        except KeyError:
+            return "handled"
+
+    core = FakeCore(collect_payments)
+    for index in (1, 0, 0):
+        core.deliver(index=index)
+    assert core.get_output() == "handled"
+
+
+def test_exceptions_that_gather_returns_are_retrieved() -> None:
+    async def collect_payments(context: Context) -> int:
+        return len(await asyncio.gather(post_payment(context), post_payment(context), return_exceptions=True))
+
+    core = FakeCore(collect_payments)
+    core.deliver()
+    core.deliver()
+    assert core.get_output() == 2
+
+
+def test_failed_step_of_a_task_that_nothing_awaits_does_not_pause() -> None:
+    async def collect_payments(context: Context) -> str:
+        asyncio.create_task(post_payment(context))
+        await context.wait_for_signal("close")
+        return "closed"
+
+    core = FakeCore(collect_payments)
+    core.deliver_error("failure", index=1)
+    core.deliver()
+    assert core.get_output() == "closed"
