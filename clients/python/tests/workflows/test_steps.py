@@ -454,3 +454,19 @@ def test_cancelled_task_of_a_transaction_function_does_not_pause_the_workflow(st
     assert has_ended.wait(WAIT_TIMEOUT_S)
     engine.deploy(create_app(main))
     assert (engine.get_workflow("acme", "main").status, read_cents(engine)) == ("completed", 1)
+
+
+def test_exception_whose_text_cannot_be_read_fails_its_attempt(start_main: StartMain) -> None:
+    class GatewayError(Exception):
+        def __str__(self) -> Any:
+            return self.args[0]
+
+    def charge_card(attempt: Attempt) -> None:
+        raise GatewayError(502)
+
+    async def pay_invoice(context: Context) -> None:
+        await context.run("charge", charge_card, policy=RetryPolicy(max_attempts=1))
+
+    workflow = start_main(pay_invoice).get_workflow("acme", "main")
+    assert workflow.status == "failed"
+    assert "GatewayError" in (workflow.error or "")

@@ -5,13 +5,15 @@
  */
 
 import { encodeError } from "./errors.js";
-import { describeEncodingError, describeExcess, encodeResult } from "./payloads.js";
-import { formatStep, MAX_VALUE_BYTES, type Outcome } from "./protocol.js";
+import { describeEncodingError, encodeResult } from "./payloads.js";
+import { formatStep, type Outcome } from "./protocol.js";
 import { runInScope, StepScope } from "./scope.js";
-import type { Execution, FunctionBody, Step } from "./step.js";
+import type { FunctionBody, Step } from "./step.js";
 
 /** `setTimeout` fires at once for a longer delay. */
 const MAX_TIMEOUT_MS = 2 ** 31 - 1;
+/** The timeout runs as this many timers in a row, so that a pause of the process expires only one of them. */
+const TIMEOUT_INTERVAL_COUNT = 16;
 const SUCCESS_RETENTION_MS = 60_000;
 const MAX_SUCCESS_BYTES = 64 << 20;
 /** An estimate for its key, its objects and its entry in the map. */
@@ -55,7 +57,7 @@ export class AttemptTable {
       execution = new AttemptExecution(receiver.step, number, idempotencyKey, this);
       this.#executions.set(idempotencyKey, execution);
     }
-    execution.setReceiver(receiver);
+    execution.addReceiver(receiver);
   }
 
   /** `json` is the result of an attempt that has succeeded. */
@@ -96,11 +98,12 @@ function estimateBytes(json: string): number {
   return 2 * json.length + SUCCESS_OVERHEAD_BYTES;
 }
 
-class AttemptExecution implements Execution {
+class AttemptExecution {
   readonly #controller = new AbortController();
   readonly #scope: StepScope;
-  readonly #timer: NodeJS.Timeout;
-  #receiver: Receiver | undefined;
+  #timer: NodeJS.Timeout | undefined;
+  /** A former and a new owner of the session can both be waiting. */
+  readonly #receivers = new Set<Receiver>();
   #isEnded = false;
 
   constructor(
@@ -111,34 +114,35 @@ class AttemptExecution implements Execution {
   ) {
     const { call, timeoutMs } = step.body as AttemptBody;
     this.#scope = new StepScope(step.id);
-    this.#timer = setTimeout(() => this.#expire(timeoutMs), Math.min(timeoutMs, MAX_TIMEOUT_MS));
+    this.#startTimer(timeoutMs, TIMEOUT_INTERVAL_COUNT);
     const attempt: Attempt = { idempotencyKey, number, signal: this.#controller.signal };
-    // The receiver can be another run by then, which lacks the change too.
+    // The receivers can be other runs by then, which lack the change too.
     const { run } = step.branch;
     const endWatch = run.watchCall(step);
     const endCall = (end: (result: unknown) => void) => (result: unknown) => {
       endWatch?.();
       const mistake = run.variables?.mistake;
-      return mistake === undefined ? end(result) : this.#end()?.step.branch.run.pause(mistake);
+      return mistake === undefined ? end(result) : this.#endWithPause(mistake);
     };
     runInScope(this.#scope, async () => call(attempt)).then(
       endCall((value) => this.#endWithValue(value)),
-      endCall((error) => this.#end()?.sendOutcome({ Err: encodeError(error) })),
+      endCall((error) => this.#endWithOutcome({ Err: encodeError(error) })),
     );
   }
 
-  setReceiver(receiver?: Receiver): void {
-    if (this.#receiver !== undefined) {
-      this.#receiver.step.execution = undefined;
-    }
-    this.#receiver = receiver;
-    if (receiver !== undefined) {
-      receiver.step.execution = this;
-    }
-  }
-
-  detach(): void {
-    this.setReceiver(undefined);
+  addReceiver(receiver: Receiver): void {
+    const detach = () => {
+      receiver.step.execution = undefined;
+      this.#receivers.delete(receiver);
+    };
+    const abort = () => {
+      detach();
+      if (this.#receivers.size === 0) {
+        this.abort();
+      }
+    };
+    this.#receivers.add(receiver);
+    receiver.step.execution = { abort, detach };
   }
 
   abort(reason = new DOMException("the step has ended", "AbortError")): void {
@@ -147,38 +151,54 @@ class AttemptExecution implements Execution {
     runInScope(this.#scope, () => this.#controller.abort(reason));
   }
 
+  #startTimer(timeoutMs: number, remainingCount: number): void {
+    const endInterval = () =>
+      remainingCount > 1 ? this.#startTimer(timeoutMs, remainingCount - 1) : this.#expire(timeoutMs);
+    // `setTimeout` drops a fraction of a millisecond.
+    const intervalMs = Math.ceil(timeoutMs / TIMEOUT_INTERVAL_COUNT);
+    this.#timer = setTimeout(endInterval, Math.min(intervalMs, MAX_TIMEOUT_MS));
+  }
+
   #expire(timeoutMs: number): void {
     const error = new DOMException(`attempt timed out after ${timeoutMs} ms`, "TimeoutError");
-    this.#end()?.sendOutcome({ Err: encodeError(error) });
+    this.#endWithOutcome({ Err: encodeError(error) });
     this.abort(error);
   }
 
   #endWithValue(value: unknown): void {
-    const valueName = `the result of ${formatStep(this.#scope.step)}`;
     let json: string;
     try {
       json = encodeResult(value);
     } catch (error) {
-      this.#end()?.step.branch.run.pause(describeEncodingError(valueName, error));
+      this.#endWithPause(describeEncodingError(`the result of ${formatStep(this.#scope.step)}`, error));
       return;
     }
-    const excess = describeExcess(valueName, json, MAX_VALUE_BYTES);
-    if (excess === undefined) {
-      this.#end(json)?.sendOutcome({ Ok: json });
-    } else {
-      this.#end()?.sendOutcome({ Err: { kind: "outcome_unknown", message: excess } });
+    this.#endWithOutcome({ Ok: json });
+  }
+
+  #endWithOutcome(outcome: Outcome): void {
+    for (const receiver of this.#end("Ok" in outcome ? outcome.Ok : undefined)) {
+      receiver.sendOutcome(outcome);
     }
   }
 
-  /** Only the first call counts. Returns the step that still awaits the attempt. */
-  #end(json?: string): Receiver | undefined {
-    const receiver = this.#receiver;
+  #endWithPause(reason: string): void {
+    for (const { step } of this.#end()) {
+      step.branch.run.pause(reason);
+    }
+  }
+
+  /** Only the first call counts. Returns the steps that still await the attempt. */
+  #end(json?: string): Receiver[] {
+    const receivers = [...this.#receivers];
+    for (const { step } of receivers) {
+      step.execution?.detach();
+    }
     if (!this.#isEnded) {
       this.#isEnded = true;
       clearTimeout(this.#timer);
-      this.detach();
       this.table.removeExecution(this.idempotencyKey, json);
     }
-    return receiver;
+    return receivers;
   }
 }

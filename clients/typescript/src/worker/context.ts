@@ -118,7 +118,11 @@ export class Context {
       const snapshot = parameters.some(isObject)
         ? new ArgumentSnapshot(parameters, this.#run.isSharedValue)
         : undefined;
-      const functionBody: TransactionBody = { call: checkFunction("body", body as TransactionBody["call"]), parameters, snapshot };
+      const functionBody: TransactionBody = {
+        call: checkFunction("body", body as TransactionBody["call"]),
+        parameters,
+        snapshot,
+      };
       return this.#takeStep("transact", "transact", name, TRANSACT_REQUEST, decodeResult, undefined, functionBody);
     }
     const statements = body.map(normalizeStatement);

@@ -6,6 +6,9 @@ import type { EncodedError, ErrorKind } from "./protocol.js";
 
 /** A longer message is truncated, since it is stored. A UTF-16 unit takes at most 3 bytes of the core's 16 KiB. */
 const MAX_MESSAGE_LENGTH = 5_461;
+/** A getter can return a new cause each time. */
+const MAX_CAUSE_COUNT = 64;
+const UNREADABLE_MESSAGE = "an error whose message cannot be read";
 /** As a stack trace spells it, which depends on source maps. A bundle has none. */
 const SDK_DIRECTORY = /at (?:.*\()?(.*)worker[\\/]errors\.[jt]s:/.exec(new Error().stack ?? "")?.[1];
 
@@ -59,27 +62,40 @@ export function truncateMessage(message: string): string {
 /** `error` and its causes, outermost first. */
 export function listCauses(error: unknown): unknown[] {
   const causes = [error];
-  for (let cause = error; cause instanceof Error && cause.cause !== undefined && !causes.includes(cause.cause);) {
-    cause = cause.cause;
-    causes.push(cause);
+  for (const outer of causes) {
+    const cause = readOrDefault(() => (outer instanceof Error ? outer.cause : undefined), undefined);
+    if (cause !== undefined && !causes.includes(cause) && causes.length < MAX_CAUSE_COUNT) {
+      causes.push(cause);
+    }
   }
   return causes;
 }
 
+/** A property of the application's error can be a getter that throws. */
+function readOrDefault<T>(read: () => T, defaultValue: T): T {
+  try {
+    return read();
+  } catch {
+    return defaultValue;
+  }
+}
+
 /** The message of `error`, with those of its causes that it does not quote. */
 export function describeError(error: unknown): string {
+  const describeCause = (cause: unknown) =>
+    cause instanceof Error ? String(cause.message) : typeof cause === "string" ? cause : inspect(cause);
   return listCauses(error)
-    .map((cause) =>
-      cause instanceof Error ? String(cause.message) : typeof cause === "string" ? cause : inspect(cause),
-    )
+    .map((cause) => readOrDefault(() => describeCause(cause), UNREADABLE_MESSAGE))
     .reduce((message, cause) => (message.includes(cause) ? message : `${message}: ${cause}`));
 }
 
 /** Describes an error that is a bug, with its class and the application's line that threw it. */
 export function describeBug(error: unknown): string {
-  return error instanceof Error
-    ? `${error.name}: ${describeError(error)}${findApplicationFrame(error.stack)}`
-    : describeError(error);
+  const message = describeError(error);
+  return readOrDefault(
+    () => (error instanceof Error ? `${error.name}: ${message}${findApplicationFrame(error.stack)}` : message),
+    message,
+  );
 }
 
 /** Returns ` at` and the application's line that is running, or an empty text. */

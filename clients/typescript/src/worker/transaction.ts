@@ -4,9 +4,9 @@ import { decodeProblem, type QuirelogError } from "../errors.js";
 import { StatementRunner } from "../statement-runner.js";
 import type { EncodedStatement, Result, ValueCodec } from "../values.js";
 import type { ArgumentSnapshot } from "./argument-snapshot.js";
-import { describeBug, encodeError, listCauses, TerminalError, WorkflowError } from "./errors.js";
-import { describeEncodingError, describeExcess, encodeResult } from "./payloads.js";
-import { formatStep, MAX_VALUE_BYTES, type StatementResults } from "./protocol.js";
+import { describeBug, encodeError, listCauses, WorkflowError } from "./errors.js";
+import { describeEncodingError, encodeResult } from "./payloads.js";
+import { formatStep, type StatementResults } from "./protocol.js";
 import { runInScope, StepScope } from "./scope.js";
 import type { Execution, FunctionBody, Step } from "./step.js";
 
@@ -144,10 +144,6 @@ export class TransactionExecution implements Execution {
     } catch (error) {
       this.#scope.run?.pause(describeEncodingError(valueName, error));
       return;
-    }
-    const excess = describeExcess(valueName, json, MAX_VALUE_BYTES);
-    if (excess !== undefined) {
-      throw new TerminalError(excess);
     }
     this.#send("commit_transaction", `,"output":${JSON.stringify(json)}`, deferredStatements, json);
   }

@@ -10,6 +10,7 @@ import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 
 import { type Context, TerminalError, WorkflowError } from "../../src/index.js";
+import { runWorkflow } from "./engine.js";
 import { assertPause, RunDriver } from "./run-driver.js";
 
 const THIS_LINE = / at .*mistakes\.test\.[jt]s:\d+:\d+/.source;
@@ -124,12 +125,21 @@ test("a result that JSON cannot hold pauses the workflow", async () => {
   assertPause(await driver.runAttempt("run charge"), /the result of run "charge" .* value\.lines\[0\]\.cents is NaN/);
 });
 
-test("an oversized value is an error with the step's name and the limit", async () => {
-  const driver = new RunDriver((context) => context.run("export", () => "ø".repeat(8 << 20)));
-  await driver.start();
-  assert.deepEqual(await driver.runAttempt("run export"), [
-    'outcome_unknown: the result of run "export" has 16777218 bytes, over the limit of 16777216',
-  ]);
+for (const kind of ["run", "transact"] as const) {
+  test(`an oversized result of a ${kind} step pauses with the step's name and the limit`, async (test) => {
+    const exportLines = () => "ø".repeat(8 << 20);
+    const { status, error } = await runWorkflow(test, async (context) => {
+      await (kind === "run" ? context.run("export", exportLines) : context.transact("export", exportLines));
+    });
+    assert.equal(status, "paused");
+    assert.match(
+      error ?? "",
+      new RegExp(`^${kind} "export" needs a message of \\d+ bytes, over the limit of 16776192`),
+    );
+  });
+}
+
+test("an oversized message is an error with the step's name and the limit", async () => {
   assert.deepEqual(await new RunDriver((context) => context.call("a", "close", "x".repeat(1 << 20))).start(), [
     'finish not_run: the input of call "close" has 1048578 bytes, over the limit of 1048576',
   ]);

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 
-import type { Attempt } from "../../src/index.js";
+import type { Attempt, RetryPolicy } from "../../src/index.js";
 import { AttemptTable } from "../../src/worker/attempt.js";
 import { IsolationLock } from "../../src/worker/isolation-lock.js";
 import { RunDriver } from "./run-driver.js";
@@ -14,11 +14,12 @@ class MovedWorkflow {
   readonly calls: { attempt: Attempt; resolve(value: unknown): void; reject(error: Error): void }[] = [];
   readonly #attempts = new AttemptTable();
 
-  async startRun(): Promise<{ driver: RunDriver; outcome: Promise<string[]> }> {
+  async startRun(policy: RetryPolicy = {}): Promise<{ driver: RunDriver; outcome: Promise<string[]> }> {
     const driver = new RunDriver((context) =>
       context.run(
         "charge",
         (attempt) => new Promise((resolve, reject) => this.calls.push({ attempt, resolve, reject })),
+        policy,
       ),
     );
     driver.attempts = this.#attempts;
@@ -39,6 +40,33 @@ test("the next run takes over an attempt in progress, and a stale run cannot abo
   );
   workflow.calls[0]?.resolve(7);
   assert.deepEqual(await outcome, ["7"]);
+});
+
+test("the late request of a former owner does not take the result from the new owner's run", async () => {
+  const workflow = new MovedWorkflow();
+  const [newRun, formerRun] = [await workflow.startRun(), await workflow.startRun()];
+  const evictedRun = await workflow.startRun();
+  evictedRun.driver.run.evict(false);
+  assert.equal(workflow.calls[0]?.attempt.signal.aborted, false);
+  workflow.calls[0]?.resolve(7);
+  assert.deepEqual(await Promise.all([newRun.outcome, formerRun.outcome]), [["7"], ["7"]]);
+});
+
+test("a pause of the process for longer than an attempt's timeout does not expire it", async (test) => {
+  test.mock.timers.enable({ apis: ["setTimeout"] });
+  const workflow = new MovedWorkflow();
+  const { outcome } = await workflow.startRun({ attemptTimeoutMs: 1_000 });
+  test.mock.timers.tick(1_300);
+  workflow.calls[0]?.resolve(7);
+  assert.deepEqual(await outcome, ["7"]);
+});
+
+test("an error whose properties throw fails its attempt", async () => {
+  const workflow = new MovedWorkflow();
+  const { outcome } = await workflow.startRun();
+  const failingProperty = { get: () => assert.fail("the response is absent") };
+  workflow.calls[0]?.reject(Object.defineProperties(new Error(), { message: failingProperty, cause: failingProperty }));
+  assert.deepEqual(await outcome, ["failure: an error whose message cannot be read"]);
 });
 
 test("a success is kept for the next run, and a failure is not", async () => {

@@ -65,8 +65,15 @@ def truncate_message(message: str) -> str:
     return message.encode(errors="backslashreplace")[:MAX_MESSAGE_BYTES].decode(errors="ignore")
 
 
+def _format_message(error: BaseException) -> str:
+    try:
+        return str(error)
+    except Exception as format_error:  # noqa: BLE001 - the application's `__str__` can raise any
+        return f"<its __str__ raised {type(format_error).__qualname__}>"
+
+
 def encode_error(error: WorkflowError) -> dict[str, Any]:
-    return {"Err": {"kind": error.kind, "message": truncate_message(str(error))}}
+    return {"Err": {"kind": error.kind, "message": truncate_message(_format_message(error))}}
 
 
 def decode_error(fields: dict[str, Any]) -> WorkflowError:
@@ -105,4 +112,4 @@ def describe_exception(error: BaseException) -> str:
     if isinstance(error, Defect):
         return str(error)
     location = format_location(reversed(list(traceback.walk_tb(error.__traceback__))))
-    return f"{type(error).__qualname__}{location}: {error}"
+    return f"{type(error).__qualname__}{location}: {_format_message(error)}"

@@ -91,6 +91,8 @@ class WorkflowInstance:
         self._steps.loop.pause("the workflow was evicted")
         self._steps.is_replay = True
         self._steps.loop.evict()
+        # This releases the functions of the steps that those blocks have begun.
+        self._steps.variables.end_turn()
         self._steps.awaits.close_coroutines()
         self._steps.clear()
 

@@ -1,0 +1,15 @@
+# A bug in a Python task was only logged
+
+**Found by** an independent model tester of workers.
+
+**How it showed.** A listener from `asyncio.create_task` raised `KeyError` for the second of three signals. The workflow completed with one payment.
+
+**Cause.** The event loop's exception handler only logged. `Task.cancel` also clears asyncio's mark of an unretrieved exception.
+
+**Fix.** The workflow pauses as soon as it is certain that nothing retrieves the exception: when the task is freed, or when the workflow returns or continues as new. The loop no longer holds ended tasks, a late `cancel` keeps the mark, and the futures of `gather` and `shield` are followed.
+
+Pausing in the turn of the exception, as TypeScript does, would leave a corrected release nothing to catch up on. It was rejected because it stops a correct program: `for task in tasks: try: await task ... except ValueError` retrieves a later task's exception some steps after it was raised. A `WorkflowError` that nothing retrieves still does not pause, since the loser of `asyncio.wait` ends so in correct programs.
+
+**Test.** `test_background_tasks.py`.
+
+**Cost.** While the code holds the failed task, its other steps continue and are recorded. A sleeping workflow whose task has already failed pauses at its next wake.
