@@ -1,25 +1,25 @@
-"""The JSON form of a workflow's inputs, outputs, signals and step results.
+"""The JSON form of a workflow's inputs, outputs, signals and step results. msgspec converts the types.
 
-msgspec converts the types. Pydantic is optional, so its models are recognized without importing it.
+A value is stored or sent only if its reader would decode an equal one. Where the reader's type is unknown or plain JSON,
+each record in the value must come back equal as its own class.
 """
 
-import dataclasses
-import math
 import sys
-from collections.abc import Collection
-from datetime import datetime
+from collections.abc import Callable, Iterator
 from decimal import Decimal
-from functools import lru_cache
+from functools import cached_property, lru_cache, partial
 from typing import Any
 
 import msgspec
+import msgspec.inspect
 
-_SCALAR_TYPES = frozenset([type(None), bool, int, str])
-_COLLECTION_TYPES = (list, tuple, set, frozenset)
+from .pydantic_json import DecimalQuoter, convert_to_json_value
+from .records import COLLECTION_TYPES, JSON_SCALAR_TYPES, complete_records, is_model_type, list_field_names
+from .round_trip import Comparison, get_children
 
 
 class PayloadError(TypeError, ValueError):
-    """A value has no JSON form, or JSON text does not have the expected type."""
+    """A value has no JSON form or would come back as another, or JSON text does not have the expected type."""
 
 
 def parse_real(text: str) -> float | Decimal:
@@ -28,22 +28,24 @@ def parse_real(text: str) -> float | Decimal:
     return real if Decimal(repr(real)) == exact else exact
 
 
-def is_model_type(value_type: object) -> bool:
-    pydantic = sys.modules.get("pydantic")
-    return pydantic is not None and isinstance(value_type, type) and issubclass(value_type, pydantic.BaseModel)
-
-
 def _encode_model(value: Any) -> msgspec.Raw:
     if not is_model_type(type(value)):
         raise TypeError(f"a value of type {type(value).__qualname__} has no JSON form")
     return msgspec.Raw(value.model_dump_json(by_alias=True, round_trip=True))
 
 
-def _decode_model(model_type: Any, value: Any) -> Any:
+def _decode_model(quoter: DecimalQuoter, model_type: Any, value: Any) -> Any:
     if not is_model_type(model_type):
         raise TypeError(f"{format_type(model_type)} has no JSON form")
-    # Pydantic parses a JSON number as a float, so one with more digits reaches it as a string.
-    return model_type.model_validate_json(msgspec.json.encode(value))
+    if not model_type.__pydantic_complete__:
+        model_type.model_rebuild()
+    return model_type.model_validate_json(quoter.encode_json(model_type.__pydantic_core_schema__, value))
+
+
+def _parse_recorded_real(quoter: DecimalQuoter, text: str) -> float | Decimal:
+    if isinstance(number := parse_real(text), float):
+        quoter.record_number(text, number)
+    return number
 
 
 _encoder = msgspec.json.Encoder(enc_hook=_encode_model, decimal_format="number")
@@ -53,99 +55,68 @@ def format_type(value_type: Any) -> str:
     return value_type.__qualname__ if isinstance(value_type, type) else repr(value_type)
 
 
-@lru_cache(maxsize=4096)
-def list_field_names(value_type: type) -> tuple[str, ...] | None:
-    """Returns None unless it is a record: a dataclass, an attrs class, a msgspec struct or a Pydantic model."""
-    if dataclasses.is_dataclass(value_type):
-        return tuple(field.name for field in dataclasses.fields(value_type))
-    if issubclass(value_type, msgspec.Struct):
-        return value_type.__struct_fields__
-    if is_model_type(value_type):
-        return tuple(value_type.model_fields)  # type: ignore[attr-defined]
-    attributes = getattr(value_type, "__attrs_attrs__", None)
-    return None if attributes is None else tuple(attribute.name for attribute in attributes)
-
-
-def _get_children(value: Any) -> dict[Any, Any] | None:
-    """Returns the elements or fields of a container by their index, key or name."""
-    if isinstance(value, dict):
-        return value
-    if isinstance(value, list | tuple):
-        return dict(enumerate(value))
-    if (field_names := list_field_names(type(value))) is None:  # type: ignore[arg-type]
-        return None
-    if is_model_type(type(value)):
-        return {name: getattr(value, name) for name in field_names} | (value.__pydantic_extra__ or {})
-    return {name: getattr(value, name, msgspec.UNSET) for name in field_names}
-
-
-def _complete_records(values: Collection[Any], record_types: set[type]) -> None:
-    """Stores every field of the records in `values` in its instance, and adds their classes to `record_types`.
-
-    msgspec leaves the default of a dataclass's field in the class, and encodes only the instance's `__dict__`.
-    It also writes a float that is not finite as null, so that raises `ValueError` here.
-    """
-    if _SCALAR_TYPES.issuperset(map(type, values)):
-        return
-    for value in values:
-        value_type: Any = type(value)
-        if value_type in _SCALAR_TYPES:
-            continue
-        if isinstance(value, float):
-            if not math.isfinite(value):
-                raise ValueError(f"{value!r} is not finite, so it has no JSON form")
-        elif isinstance(value, dict):
-            _complete_records(value.values(), record_types)
-        elif isinstance(value, _COLLECTION_TYPES):
-            _complete_records(value, record_types)
-        elif (fields := _get_children(value)) is not None:
-            record_types.add(value_type)
-            attributes = getattr(value, "__dict__", fields)
-            if not fields.keys() <= attributes.keys() and not is_model_type(value_type):
-                for name in fields:
-                    if name not in attributes and getattr(value_type, name, None) is fields[name]:
-                        attributes[name] = fields[name]
-            _complete_records(fields.values(), record_types)
-
-
-def list_record_types(values: Collection[Any]) -> set[type]:
-    record_types: set[type] = set()
-    _complete_records(values, record_types)
-    return record_types
-
-
-def encode_payload(value: Any) -> bytes:
-    """Integers and decimals keep all their digits. Raises `PayloadError`."""
+def encode_unchecked(value: Any, record_types: set[type] | None = None) -> bytes:
+    """Integers and decimals keep all their digits. It adds the classes of its records to `record_types`."""
     try:
-        _complete_records((value,), set())
+        complete_records((value,), set() if record_types is None else record_types)
         return _encoder.encode(value)
     except (TypeError, ValueError, RecursionError, msgspec.EncodeError) as error:
         raise PayloadError(str(error)) from error
 
 
-def _find_change(value: Any, decoded: Any) -> str | None:
-    """Describes the first part of `value` that `decoded` does not preserve, starting with its path."""
-    value_type, decoded_type = type(value), type(decoded)
-    is_compatible = (
-        value_type is decoded_type
-        or (value_type in (list, tuple) and decoded_type in (list, tuple))
-        or (isinstance(value, dict) and decoded_type is dict)
-        or (value_type is int and decoded_type in (float, Decimal))
-    )
-    if not is_compatible:
-        return f" of type {value_type.__qualname__} would come back as {decoded_type.__qualname__}"
-    children = None if value_type in _SCALAR_TYPES else _get_children(value)
-    if children is None:
-        # `==` is false for times of two zones if one is in the hour that a daylight saving change repeats.
-        is_equal = value.isoformat() == decoded.isoformat() if value_type is datetime else value == decoded
-        return None if is_equal else f" would come back as {decoded!r} instead of {value!r}"
-    decoded_children = _get_children(decoded) or {}
-    for key, child in children.items():
-        if key not in decoded_children:
-            return f" would lose its key {key!r}"
-        if change := _find_change(child, decoded_children[key]):
+def encode_payload(value: Any) -> bytes:
+    """For a reader whose type is unknown. Raises `PayloadError`."""
+    record_types: set[type] = set()
+    text = encode_unchecked(value, record_types)
+    if record_types and (change := _find_record_change(value)):
+        raise PayloadError(f"value{change}")
+    return text
+
+
+def _find_record_change(value: Any) -> str | None:
+    """Decodes each outermost record in `value` as its own class."""
+    value_type: Any = type(value)
+    if value_type in JSON_SCALAR_TYPES:
+        return None
+    if list_field_names(value_type) is not None and (codec := _find_codec(value_type)):
+        try:
+            return _OUTPUT_COMPARISON.find_change(value, codec.convert(value))
+        except Exception as error:  # noqa: BLE001 - a validator can raise any
+            return f" would not come back: {error}"
+    children = dict(enumerate(value)) if isinstance(value, COLLECTION_TYPES) else get_children(value)
+    for key, child in (children or {}).items():
+        if change := _find_record_change(child):
             return f"[{key!r}]{change}"
     return None
+
+
+def _is_json_form(value: Any, decoded: Any) -> bool:
+    try:
+        return bool(decoded == get_codec(Any).convert(value) or decoded == convert_to_json_value(value))
+    except ValueError:
+        return False
+
+
+_PLAIN_RESULT_COMPARISON = Comparison()
+_RESULT_COMPARISON = Comparison(accepts_base_types=True)
+_INPUT_COMPARISON = Comparison(True, accepts_typed_reader=True, find_record_change=_find_record_change)
+_OUTPUT_COMPARISON = Comparison(True, True, is_json_form=_is_json_form, find_record_change=_find_record_change)
+
+
+def _list_type_nodes(root: msgspec.inspect.Type) -> Iterator[msgspec.inspect.Type]:
+    """Returns `root` and the types in it. A Pydantic model is a `CustomType` without any."""
+    pending_nodes: list[Any] = [root]
+    visited_ids: set[int] = set()
+    while pending_nodes:
+        node = pending_nodes.pop()
+        if isinstance(node, tuple):
+            pending_nodes += node
+        elif isinstance(node, msgspec.inspect.Field):
+            pending_nodes.append(node.type)
+        elif isinstance(node, msgspec.inspect.Type) and id(node) not in visited_ids:
+            visited_ids.add(id(node))
+            yield node
+            pending_nodes += msgspec.structs.astuple(node)
 
 
 class PayloadCodec:
@@ -154,33 +125,94 @@ class PayloadCodec:
     def __init__(self, value_type: Any) -> None:
         self._value_type = value_type
         try:
-            self._decode = msgspec.json.Decoder(value_type, dec_hook=_decode_model, float_hook=parse_real).decode
+            self._decoder = msgspec.json.Decoder(value_type, float_hook=parse_real)
+            nodes = list(_list_type_nodes(msgspec.inspect.type_info(value_type)))
         except (TypeError, NameError) as error:
             raise PayloadError(f"{format_type(value_type)} has no JSON form: {error}") from error
+        dataclass_nodes = [node for node in nodes if isinstance(node, msgspec.inspect.DataclassType)]
+        self._has_defaults = any(not field.required for node in dataclass_nodes for field in node.fields)
+        self._has_pydantic_dataclass = any(hasattr(node.cls, "__pydantic_validator__") for node in dataclass_nodes)
+        custom_types = [node.cls for node in nodes if isinstance(node, msgspec.inspect.CustomType)]
+        self._has_custom_type = bool(custom_types)
+        self.has_declared_type = value_type is not Any and all(map(is_model_type, custom_types))
+        """False for `Any`, and for a type that contains one that cannot be decoded, such as `object` or a protocol."""
+        self._has_bytes = any(isinstance(node, _BYTES_NODE_TYPES) for node in nodes)
 
-    def decode(self, text: str | bytes) -> Any:
+    def decode(self, text: str | bytes, uses_current_rules: Callable[[], bool] = lambda: True) -> Any:
+        """It calls `uses_current_rules` only where release 0.4.0 would decode another value, and returns that one for False."""
         try:
-            return self._decode(text)
-        except (msgspec.DecodeError, RecursionError) as error:
+            if self._has_pydantic_dataclass and uses_current_rules():
+                return self._validate_with_pydantic(text)
+            decoder = self._decoder
+            if self._has_custom_type:
+                quoter = DecimalQuoter(uses_current_rules)
+                decoder = msgspec.json.Decoder(
+                    self._value_type,
+                    dec_hook=partial(_decode_model, quoter),
+                    float_hook=partial(_parse_recorded_real, quoter),
+                )
+            value = decoder.decode(text)
+            if self._has_defaults:
+                complete_records((value,), set())
+            return value
+        except (ValueError, msgspec.DecodeError, RecursionError) as error:
             raise PayloadError(f"it is not a valid {format_type(self._value_type)}: {error}") from error
+
+    def _validate_with_pydantic(self, text: str | bytes) -> Any:
+        """msgspec has no hook for a dataclass. It encodes the fields of one by their names, and not their aliases."""
+        adapter, quoter = self._type_adapter, DecimalQuoter(lambda: True)
+        value = msgspec.json.Decoder(float_hook=partial(_parse_recorded_real, quoter)).decode(text)
+        return adapter.validate_json(quoter.encode_json(adapter.core_schema, value), by_name=True)
+
+    @cached_property
+    def _type_adapter(self) -> Any:
+        if self._has_bytes:
+            raise TypeError("a Pydantic dataclass would read the base64 text of bytes as UTF-8; use a BaseModel")
+        return sys.modules["pydantic"].TypeAdapter(self._value_type)
 
     def convert(self, value: Any) -> Any:
         """Decodes the JSON form of `value`."""
-        return self.decode(encode_payload(value))
+        return self.decode(encode_unchecked(value))
 
-    def encode_checked(self, value: Any) -> bytes:
-        """Refuses a value that `decode` would return as another. Lists and tuples count as the same."""
-        text = encode_payload(value)
-        decoded = self.decode(text)
-        if type(value) in _SCALAR_TYPES and type(decoded) is type(value) and decoded == value:
-            return text
-        if change := _find_change(value, decoded):
-            raise PayloadError(
-                f"result{change}; declare its type in the function's return annotation or with `result_type`"
-            )
+    def encode_result(self, value: Any) -> bytes:
+        """For a step's function, whose caller gets this codec's type."""
+        if self._value_type is not Any:
+            return self._encode_checked(value, _RESULT_COMPARISON, "result{}")
+        message = "result{}; declare its type in the function's return annotation or with `result_type`"
+        return self._encode_checked(value, _PLAIN_RESULT_COMPARISON, message)
+
+    def encode_input(self, value: Any) -> bytes:
+        """For a workflow whose parameter has this codec's type. Plain JSON in `value` may stand for that type."""
+        if not self.has_declared_type:
+            return encode_payload(value)
+        return self._encode_checked(value, _INPUT_COMPARISON, "value{}")
+
+    def encode_output(self, value: Any) -> bytes:
+        """As `encode_input`, but clients read its JSON too, so a part whose type is `Any` may have any JSON form."""
+        if not self.has_declared_type:
+            return encode_payload(value)
+        return self._encode_checked(value, _OUTPUT_COMPARISON, "value{}")
+
+    def _encode_checked(self, value: Any, comparison: Comparison, message_format: str) -> bytes:
+        text = encode_unchecked(value)
+        if change := comparison.find_change(value, self.decode(text)):
+            raise PayloadError(message_format.format(change))
         return text
+
+
+_BYTES_NODE_TYPES = (msgspec.inspect.BytesType, msgspec.inspect.ByteArrayType, msgspec.inspect.MemoryViewType)
 
 
 @lru_cache(maxsize=4096)
 def get_codec(value_type: Any) -> PayloadCodec:
     return PayloadCodec(value_type)
+
+
+@lru_cache(maxsize=4096)
+def _find_codec(record_type: type) -> PayloadCodec | None:
+    """Returns None for a class that no reader can declare, such as one with a union of two dataclasses."""
+    try:
+        codec = get_codec(record_type)
+    except (PayloadError, NotImplementedError):
+        return None
+    return codec if codec.has_declared_type else None

@@ -9,7 +9,6 @@ import pydantic
 import pytest
 
 from quirelog import App, Context, Transaction
-from quirelog.payloads import encode_payload
 from quirelog.testing import TestEngine
 from quirelog.workflow.argument_hash import hash_arguments
 
@@ -26,7 +25,7 @@ class Order(pydantic.BaseModel):
 
 def compute_hash(*arguments: object) -> tuple[int, int]:
     """Returns `names` and `values`."""
-    return divmod(hash_arguments(arguments, encode_payload(arguments)), 1 << 32)
+    return divmod(hash_arguments(arguments), 1 << 32)
 
 
 @pytest.mark.parametrize(

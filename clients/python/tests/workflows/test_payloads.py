@@ -64,7 +64,7 @@ PAYMENT = Payment(amount=LONG_DECIMAL, dueDate=date(2030, 1, 1))
 )
 def test_value_comes_back_exactly(value_type: Any, value: Any) -> None:
     codec = get_codec(value_type)
-    assert repr(codec.decode(codec.encode_checked(value))) == repr(value)
+    assert repr(codec.decode(codec.encode_result(value))) == repr(value)
 
 
 def test_field_that_took_its_default_is_sent_and_returned() -> None:
@@ -88,7 +88,7 @@ def test_field_that_the_constructor_does_not_set_is_encoded() -> None:
 
 def test_time_in_a_repeated_hour_keeps_its_offset() -> None:
     time = datetime(2030, 10, 27, 2, 30, fold=1, tzinfo=ZoneInfo("Europe/Oslo"))
-    assert get_codec(datetime).encode_checked(time) == b'"2030-10-27T02:30:00+01:00"'
+    assert get_codec(datetime).encode_result(time) == b'"2030-10-27T02:30:00+01:00"'
 
 
 def test_model_reads_every_digit_of_a_number() -> None:
@@ -109,7 +109,7 @@ def test_model_reads_every_digit_of_a_number() -> None:
 )
 def test_result_that_would_change_is_refused(value_type: Any, value: Any, expected_text: str) -> None:
     with pytest.raises(PayloadError, match=expected_text):
-        get_codec(value_type).encode_checked(value)
+        get_codec(value_type).encode_result(value)
 
 
 @pytest.mark.parametrize(
@@ -122,7 +122,7 @@ def test_number_that_is_not_finite_is_refused(value: Any) -> None:
 
 def test_argument_hash_is_stable_and_ignores_only_the_order_of_sets() -> None:
     def compute_hash(*arguments: object) -> int:
-        return hash_arguments(arguments, encode_payload(arguments))
+        return hash_arguments(arguments)
 
     assert compute_hash("debit", "credit") == 790_508_661 != compute_hash("credit", "debit")
     stored_hash = 1_488_818_261

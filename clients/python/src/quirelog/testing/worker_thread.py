@@ -4,6 +4,7 @@ import asyncio
 import threading
 from concurrent.futures import Future
 from contextlib import suppress
+from contextvars import copy_context
 
 from ..app import App
 from ..worker.worker import Worker
@@ -13,8 +14,12 @@ class WorkerThread:
     def __init__(self, app: App, url: str) -> None:
         """Returns once the worker has connected, or raises its error."""
         started: Future[asyncio.Task[None]] = Future()
+        # As a worker that the test's thread had started, it has that thread's context variables.
         self._thread = threading.Thread(
-            target=lambda: asyncio.run(self._run_worker(app, url, started)), name="quirelog-worker", daemon=True
+            target=copy_context().run,
+            args=[lambda: asyncio.run(self._run_worker(app, url, started))],
+            name="quirelog-worker",
+            daemon=True,
         )
         self._thread.start()
         self._task = started.result()

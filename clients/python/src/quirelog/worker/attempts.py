@@ -6,14 +6,13 @@ import logging
 import time
 from collections import OrderedDict
 from collections.abc import Callable
-from contextvars import copy_context
 from dataclasses import dataclass
 from typing import Any, TypeAlias
 
 from ..workflow.annotations import is_async_function
 from ..workflow.errors import Defect, WorkflowError, describe_exception, encode_error, select_error
 from ..workflow.options import Attempt
-from ..workflow.steps import Step, StepBody, enclosing_step
+from ..workflow.steps import Step, StepBody
 from .call_counter import CallCounter
 from .threads import Completion, ThreadPool
 
@@ -57,8 +56,8 @@ class AttemptTable:
         elif running := self._attempts.get(key):
             running.listeners.append(listener)
         else:
-            variables = copy_context()
-            variables.run(enclosing_step.set, step)
+            assert isinstance(step.body, StepBody)
+            variables = step.body.create_call_variables(step)
             task = asyncio.create_task(self._run_attempt(step, attempt, calls), context=variables)
             calls.count_task(task)
             self._attempts[key] = _RunningAttempt(task, [listener])

@@ -61,7 +61,12 @@ class Connection:
                 return
             definition = self._worker.definitions[fields.workflow_name]
             instance = WorkflowInstance(
-                definition, fields.session_id, fields.workflow_id, fields.input, message.is_short
+                definition,
+                fields.session_id,
+                fields.workflow_id,
+                fields.input,
+                message.is_short,
+                self._worker.decimal_context,
             )
             run = self.runs[run_id] = Run(self, run_id, instance)
         match message.type:

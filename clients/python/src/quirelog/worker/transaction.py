@@ -3,7 +3,6 @@
 import asyncio
 import inspect
 from collections.abc import Callable
-from contextvars import copy_context
 from functools import partial
 from queue import SimpleQueue
 from typing import Any, Protocol
@@ -13,7 +12,7 @@ from ..transaction import AsyncTransaction, Transaction, decode_statement_error
 from ..values import Result, decode_results
 from ..workflow.annotations import is_async_function
 from ..workflow.errors import Defect, WorkflowError, describe_exception, encode_error, select_error
-from ..workflow.steps import Step, StepBody, enclosing_step
+from ..workflow.steps import Step, StepBody
 from .protocol import ServerMessage
 from .threads import Completion, ThreadPool, call_function
 
@@ -53,8 +52,7 @@ class TransactionCall:
             run.send_step_message(step, {"type": "commit_transaction"}, body)
             return
         body.variables.begin_call(step, body.function)
-        variables = copy_context()
-        variables.run(enclosing_step.set, step)
+        variables = body.create_call_variables(step)
         if is_async_function(body.function):
             self._future = asyncio.create_task(self._call_async_function(body), context=variables)
         else:

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Any
 from ..aio import AsyncClient
 from ..backoff import Backoff
 from ..messages import QuirelogError, TransportError
+from ..workflow.decimal_context import copy_custom_context
 from ..workflow.definition import WorkflowDefinition
 from .attempts import AttemptTable
 from .connection import Connection
@@ -54,6 +55,7 @@ class Worker:
         self._initial_reconnect_delay_s = 0.0005 if is_in_test else INITIAL_RECONNECT_DELAY_S
         self.definitions = dict(app.definitions)
         WorkflowDefinition.record_outer_values(self.definitions.values())
+        self.decimal_context = copy_custom_context()
         self.hello: dict[str, Any] = {
             "type": "hello",
             "worker_id": f"{socket.gethostname()}-{os.getpid()}-{secrets.token_hex(4)}",

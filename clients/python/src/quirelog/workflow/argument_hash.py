@@ -10,7 +10,8 @@ from typing import Any
 
 from xxhash import xxh3_64_hexdigest, xxh32_intdigest
 
-from ..payloads import is_model_type, list_field_names, list_record_types
+from ..payloads import encode_unchecked
+from ..records import is_model_type, list_field_names
 from .members import SCALAR_TYPES, OuterValues, is_atomic_type, list_members
 
 _MAX_NAMES_HASH = (1 << 20) - 1
@@ -70,12 +71,13 @@ def hash_json(json: bytes) -> int:
     return xxh32_intdigest(json)
 
 
-def hash_arguments(arguments: tuple[Any, ...], arguments_json: bytes) -> int:
-    """`arguments_json` is the array of `arguments`."""
-    record_types = frozenset(list_record_types(arguments))
+def hash_arguments(arguments: tuple[Any, ...]) -> int:
+    """Raises `PayloadError` if one has no JSON form."""
+    record_types: set[type] = set()
+    arguments_json = encode_unchecked(arguments, record_types)
     # The JSON is faster to hash, but does not tell a set from a list, and a model can omit or mask a field.
     if arguments_json.count(b"[") == 1 and not any(map(is_model_type, record_types)):
-        return _hash_field_names(record_types) << 32 | hash_json(arguments_json)
+        return _hash_field_names(frozenset(record_types)) << 32 | hash_json(arguments_json)
     hasher = ValueHasher()
     values_hash = _hash_text(hasher.format_value(arguments))
     return _hash_names(hasher.names) << 32 | values_hash

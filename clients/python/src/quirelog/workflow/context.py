@@ -2,11 +2,12 @@
 
 from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from contextlib import contextmanager
+from contextvars import copy_context
 from datetime import datetime, timedelta
 from typing import Any, NoReturn, TypeVar, TypeVarTuple, overload
 from uuid import UUID
 
-from ..payloads import PayloadCodec, PayloadError, encode_payload, get_codec
+from ..payloads import PayloadCodec, PayloadError, encode_unchecked, get_codec
 from ..transaction import AsyncTransaction, Transaction
 from ..values import Result, Statement, decode_results, encode_statement
 from .annotations import get_annotation_codec
@@ -36,10 +37,18 @@ class Context:
     reuse a name. A step that fails raises a `WorkflowError`.
     """
 
-    def __init__(self, session_id: str, workflow_id: str, steps: StepTable, creates_sessions: bool = False) -> None:
+    def __init__(
+        self,
+        session_id: str,
+        workflow_id: str,
+        steps: StepTable,
+        definition: WorkflowDefinition[Any, Any],
+        creates_sessions: bool = False,
+    ) -> None:
         self.session_id = session_id
         self.workflow_id = workflow_id
         self._steps = steps
+        self._definition = definition
         self._creates_sessions = creates_sessions
 
     @property
@@ -206,7 +215,7 @@ class Context:
 
     def with_session_creation(self) -> "Context":
         """Returns a context whose `send` and `call` create a target session that has never existed."""
-        return Context(self.session_id, self.workflow_id, self._steps, creates_sessions=True)
+        return Context(self.session_id, self.workflow_id, self._steps, self._definition, creates_sessions=True)
 
     @check_awaited
     async def send(
@@ -322,27 +331,34 @@ class Context:
     async def continue_as_new(self, workflow_input: object = None) -> NoReturn:
         """Restarts this workflow with `workflow_input` and an empty journal. Its id and buffered signals are kept."""
         self._steps.check_caller("continue_as_new")
-        input_json = self._encode("the input of continue_as_new", workflow_input)
+        input_json = self._encode("the input of continue_as_new", self._definition.encode_input, workflow_input)
         if reason := self._steps.loop.find_unretrieved_bug():
             self._steps.loop.pause(reason)
         self._steps.loop.set_exit({"type": "continue_as_new", "input": input_json.decode()})
         await self._steps.loop.create_step_future()
         raise Defect("a workflow ran after continue_as_new")
 
-    def _encode(self, description: str, value: object) -> bytes:
+    def _encode(self, description: str, encode_value: Callable[[Any], T], value: object) -> T:
         try:
-            return encode_payload(value)
+            return encode_value(value)
         except PayloadError as error:
             self._steps.loop.raise_defect(f"{description} cannot be stored: {error}")
 
     def _hash_arguments(self, arguments: tuple[Any, ...]) -> int | None:
-        return hash_arguments(arguments, self._encode("an argument of a step", arguments)) if arguments else None
+        return self._encode("an argument of a step", hash_arguments, arguments) if arguments else None
 
     def _create_body(self, function: Any, arguments: tuple[Any, ...], result_type: object) -> StepBody:
         if not callable(function):
             raise TypeError(f"a step needs a function, not {function!r}")
         codec = get_annotation_codec(function, "return") if result_type is None else get_codec(result_type)
-        return StepBody(function, copy_arguments(arguments), codec, self._steps.variables)
+        return StepBody(
+            function,
+            copy_arguments(arguments),
+            codec,
+            self._steps.variables,
+            copy_context(),
+            self._steps.copy_decimal_context(),
+        )
 
     def _start_message(
         self,
@@ -354,7 +370,9 @@ class Context:
     ) -> Step:
         name = target.name if isinstance(target, WorkflowDefinition) else target
         description = f'the input of {kind} "{name}"'
-        input_json = self._encode(description, value)
+        encode_input = target.encode_input if isinstance(target, WorkflowDefinition) else _PLAIN_CODEC.encode_input
+        # The message of a replay has been sent already.
+        input_json = self._encode(description, encode_unchecked if self._steps.is_replay else encode_input, value)
         if len(input_json) > MAX_MESSAGE_BYTES:
             raise NotRunError(f"{description} has {len(input_json)} bytes, over the limit of {MAX_MESSAGE_BYTES}")
         message = {
@@ -380,13 +398,13 @@ class Context:
         """The first run decodes the journal's text too, so it sees exactly what a replay will."""
         value_json = await self._wait_for_json(step)
         try:
-            return codec.decode(value_json)
+            return self._steps.decode_value(codec, value_json)
         except PayloadError as error:
             self._steps.loop.raise_defect(f"{step}: the recorded value cannot be used: {error}")
 
     def _decode_signal(self, step: Step, codec: PayloadCodec, payload_json: str) -> Any:
         try:
-            return codec.decode(payload_json)
+            return self._steps.decode_value(codec, payload_json)
         except PayloadError as error:
             self._steps.commands.append({"type": "reject_signal", "step": step.id})
             raise WorkflowError(f'signal "{step.key[1]}" has an invalid payload: {error}') from None

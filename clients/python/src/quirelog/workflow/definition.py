@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Coroutine
 from functools import cached_property, update_wrapper
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
-from ..payloads import PayloadCodec
+from ..payloads import PayloadCodec, PayloadError, encode_payload
 from .annotations import get_annotation_codec
 from .members import OuterValues
 
@@ -46,6 +46,24 @@ class WorkflowDefinition(Generic[InputT, OutputT]):
         outer_values = OuterValues(definition._function for definition in definitions)
         for definition in definitions:
             vars(definition).setdefault("outer_values", outer_values)
+
+    def encode_input(self, workflow_input: object) -> bytes:
+        """Raises `PayloadError` if the function would get another value."""
+        try:
+            codec = self.input_codec
+        except PayloadError:
+            # The workflow itself pauses for its annotation.
+            return encode_payload(workflow_input)
+        return codec.encode_input(workflow_input)
+
+    def encode_output(self, output: object) -> bytes:
+        """Raises `PayloadError` if a caller would get another value."""
+        try:
+            codec = self.output_codec
+        except PayloadError:
+            # Only a caller needs an annotation that has a JSON form.
+            return encode_payload(output)
+        return codec.encode_output(output)
 
     # An annotation may name a class that is defined after the function.
     @cached_property

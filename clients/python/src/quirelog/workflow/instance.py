@@ -1,9 +1,9 @@
 """One run of a workflow: turns activations into turns of its event loop, and returns what its code did as commands."""
 
+import decimal
 from contextvars import Context as Variables
 from typing import Any
 
-from ..payloads import PayloadError, encode_payload
 from .context import Context
 from .definition import WorkflowDefinition
 from .errors import (
@@ -25,13 +25,16 @@ class WorkflowInstance:
         workflow_id: str,
         input_json: str,
         is_short: bool = False,
+        decimal_context: decimal.Context | None = None,
     ) -> None:
+        """`decimal_context` is that of the worker, unless it is the default."""
         self.is_short = is_short
         """Such a run commits whole or not at all, so it is never replayed."""
         self._definition = definition
         self._input_json = input_json
+        self._decimal_context = decimal_context
         self._steps = StepTable(VariableWatch(definition.outer_values, may_be_replayed=not is_short))
-        self._context = Context(session_id, workflow_id, self._steps)
+        self._context = Context(session_id, workflow_id, self._steps, definition)
         self.has_exited = False
         """Whether an answer has ended the run."""
 
@@ -46,6 +49,7 @@ class WorkflowInstance:
         steps.is_replay, steps.loop.time_ms = activation["is_replay"], activation["time_ms"]
         if (markers := activation.get("markers", ())) or steps.recorded_versions:
             steps.recorded_versions = {get_step_key(marker["step"]): marker["version"] for marker in markers}
+            steps.pass_recorded_sdk_markers()
         steps.variables.begin_turn()
         self._run_job(activation["job"])
         steps.variables.end_turn()
@@ -116,8 +120,10 @@ class WorkflowInstance:
 
     async def _run_function(self) -> None:
         loop = self._steps.loop
+        if self._decimal_context:
+            self._steps.install_decimal_context(self._decimal_context)
         try:
-            workflow_input = self._definition.input_codec.decode(self._input_json)
+            workflow_input = self._steps.decode_value(self._definition.input_codec, self._input_json)
         except Exception as error:  # noqa: BLE001 - a validator can raise any
             return loop.pause(f"invalid workflow input: {error}")
         self._input_json = ""
@@ -138,8 +144,8 @@ class WorkflowInstance:
 
     def _encode_output(self, output: object) -> dict[str, Any]:
         try:
-            output_json = encode_payload(output)
-        except PayloadError as error:
+            output_json = self._definition.encode_output(output)
+        except Exception as error:  # noqa: BLE001 - a validator can raise any
             self._steps.loop.pause(f"the output cannot be stored: {error}")
             return {}
         return {"Ok": output_json.decode()}

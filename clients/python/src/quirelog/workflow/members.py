@@ -31,7 +31,7 @@ from uuid import UUID
 
 import msgspec
 
-from ..payloads import is_model_type
+from ..records import is_model_type
 
 Members: TypeAlias = list[tuple[Any, Any]]
 """Pairs of a name or a key, and a value. The name of an element is None."""

@@ -1,10 +1,12 @@
 """The steps that a workflow has in progress, and the commands that announce them."""
 
 import asyncio
+import decimal
 import json
 from collections import deque
 from collections.abc import Callable
-from contextvars import ContextVar
+from contextvars import Context as Variables
+from contextvars import ContextVar, copy_context
 from dataclasses import dataclass
 from threading import get_ident
 from typing import Any, TypeAlias
@@ -21,6 +23,10 @@ Command: TypeAlias = dict[str, Any]
 StepKey: TypeAlias = tuple[str, str, int]
 """The kind, name and occurrence."""
 
+# The SDK's own markers. A workflow that 0.4.0 began has none, and is replayed with the values that it had.
+_DECODING_MARKER = "quirelog:decoding"
+_DECIMAL_CONTEXT_MARKER = "quirelog:decimal_context"
+
 _UNCANCELLABLE_KINDS = ("time", "random")
 _CANCELLATION = {"Err": {"kind": "cancelled", "message": "the workflow was cancelled"}}
 
@@ -33,7 +39,22 @@ class StepBody:
     arguments: tuple[Any, ...]
     result_codec: PayloadCodec
     variables: VariableWatch
+    context_variables: Variables
+    """Those of the task that began the step."""
+    decimal_context: decimal.Context
     timeout_s: float = 0
+
+    def create_call_variables(self, step: "Step") -> Variables:
+        """Returns the context variables for one call: the worker's, overridden by the workflow's."""
+        variables = copy_context()
+        variables.run(self._set_variables, step)
+        return variables
+
+    def _set_variables(self, step: "Step") -> None:
+        for variable, value in self.context_variables.items():
+            variable.set(value)
+        decimal.setcontext(self.decimal_context.copy())
+        enclosing_step.set(step)
 
     def call_function(self, first_argument: object) -> Any:
         """For the only call of the function, which may change the arguments."""
@@ -56,7 +77,7 @@ class Step:
         """Raises `Defect` for a result of the step's function that would come back as another."""
         assert isinstance(self.body, StepBody)
         try:
-            return self.body.result_codec.encode_checked(value).decode()
+            return self.body.result_codec.encode_result(value).decode()
         except Exception as error:  # A validator can raise any.
             raise Defect(f"{self}: its result cannot be stored: {error}") from error
 
@@ -92,6 +113,9 @@ class StepTable:
         self.recorded_versions: dict[StepKey, int] = {}
         """Those of the current activation."""
         self._returned_versions: dict[tuple[str, int], int] = {}
+        self._passed_sdk_markers: set[str] = set()
+        self._step_decimal_context: decimal.Context | None = None
+        """Replaces the workflow's own."""
         self._occurrence_counts: dict[tuple[str, str], int] = {}
         self._open_deferrals: set[object] = set()
         self.awaits = AwaitCheck()
@@ -176,6 +200,39 @@ class StepTable:
         step_id = {"kind": "version", "name": name, "occurrence": key[2]}
         self.commands.append({"type": "pass_marker", "step": step_id, "version": version})
         return version
+
+    def pass_recorded_sdk_markers(self) -> None:
+        """The code of a later build may no longer need them."""
+        for name in (_DECODING_MARKER, _DECIMAL_CONTEXT_MARKER):
+            if ("version", name, 0) in self.recorded_versions:
+                self._pass_sdk_marker(name)
+
+    def _pass_sdk_marker(self, name: str) -> bool:
+        """Returns False in the replay of a part that did not pass it. A run records it once."""
+        if name not in self._passed_sdk_markers:
+            if self.recorded_versions.pop(("version", name, 0), None) is None and self.is_replay:
+                return False
+            self._passed_sdk_markers.add(name)
+            step_id = {"kind": "version", "name": name, "occurrence": 0}
+            self.commands.append({"type": "pass_marker", "step": step_id, "version": 1})
+        return True
+
+    def decode_value(self, codec: PayloadCodec, text: str) -> Any:
+        return codec.decode(text, self._pass_decoding_marker)
+
+    def _pass_decoding_marker(self) -> bool:
+        return self._pass_sdk_marker(_DECODING_MARKER)
+
+    def install_decimal_context(self, worker_context: decimal.Context) -> None:
+        """Call it in the workflow's first task."""
+        if self._pass_sdk_marker(_DECIMAL_CONTEXT_MARKER):
+            decimal.setcontext(worker_context.copy())
+        else:
+            self._step_decimal_context = worker_context
+
+    def copy_decimal_context(self) -> decimal.Context:
+        """For a step that the current task begins."""
+        return (self._step_decimal_context or decimal.getcontext()).copy()
 
     def begin_deferral(self) -> object:
         """Returns the argument for `end_deferral`."""

@@ -1,0 +1,106 @@
+"""Compares a value with the one that its reader decodes. Each function describes the first change, starting with its path."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from datetime import datetime
+from decimal import Decimal
+from enum import Enum
+from typing import Any
+
+from .records import JSON_SCALAR_TYPES, is_model_type, read_fields
+
+_PLAIN_TYPES = JSON_SCALAR_TYPES | {float, list, dict}
+
+
+@dataclass(frozen=True)
+class Comparison:
+    """Besides equal values of one class, it accepts a list for a tuple, a float or `Decimal` for an int, and these."""
+
+    accepts_base_types: bool = False
+    """A `str` or `int` for an equal instance of a subclass, such as a `StrEnum`."""
+    accepts_typed_reader: bool = False
+    """Any value for plain JSON that the sender wrote itself, outside a record."""
+    is_json_form: Callable[[Any, Any], bool] | None = None
+    """Plain JSON for a typed value, if this function of the two confirms it."""
+    find_record_change: Callable[[Any], str | None] = lambda value: None
+    """Checks the records in a value that either of the last two rules has accepted."""
+
+    def find_change(self, value: Any, decoded: Any, is_in_record: bool = False) -> str | None:
+        value_type, decoded_type = type(value), type(decoded)
+        if value_type is decoded_type and value_type in JSON_SCALAR_TYPES:
+            return _compare_values(value, decoded)
+        if not self._are_compatible(value, decoded_type):
+            if (self.accepts_typed_reader and not is_in_record and value_type in _PLAIN_TYPES) or (
+                self.is_json_form and decoded_type in _PLAIN_TYPES | {Decimal} and self.is_json_form(value, decoded)
+            ):
+                return self.find_record_change(value)
+            return f" of type {value_type.__qualname__} would come back as {decoded_type.__qualname__}"
+        if (children := get_children(value)) is None:
+            return _compare_values(value, decoded)
+        decoded_children = get_children(decoded) or {}
+        if isinstance(value, dict):
+            converts_keys = self.is_json_form or (
+                self.accepts_typed_reader and not is_in_record and _has_text_keys(value)
+            )
+            if converts_keys and len(value) == len(decoded) and _has_text_keys(value) != _has_text_keys(decoded):
+                decoded_children = dict(zip(value, decoded.values(), strict=True))
+        elif not isinstance(value, list | tuple):
+            is_in_record = True
+            if _uses_enum_values(value_type):
+                children = {
+                    name: child.value
+                    if isinstance(child, Enum) and not isinstance(decoded_children.get(name), Enum)
+                    else child
+                    for name, child in children.items()
+                }
+        for key, child in children.items():
+            if key not in decoded_children:
+                return f" would lose its key {key!r}"
+            if change := self.find_change(child, decoded_children[key], is_in_record):
+                return f"[{key!r}]{change}"
+        if len(decoded_children) > len(children):
+            return f" would gain the key {next(key for key in decoded_children if key not in children)!r}"
+        return None
+
+    def _are_compatible(self, value: Any, decoded_type: type) -> bool:
+        value_type = type(value)
+        return (
+            value_type is decoded_type
+            or (value_type in (list, tuple) and decoded_type in (list, tuple))
+            or (isinstance(value, dict) and decoded_type is dict)
+            or (value_type is int and decoded_type in (float, Decimal))
+            or (self.accepts_base_types and decoded_type in (str, int) and issubclass(value_type, decoded_type))
+            or _get_generic_model(value_type) is _get_generic_model(decoded_type)
+        )
+
+
+def get_children(value: Any) -> dict[Any, Any] | None:
+    """Returns the elements or fields of a container by their index, key or name."""
+    if isinstance(value, dict):
+        return value
+    return dict(enumerate(value)) if isinstance(value, list | tuple) else read_fields(value)
+
+
+def _compare_values(value: Any, decoded: Any) -> str | None:
+    # `==` is false for times of two zones if one is in the hour that a daylight saving change repeats.
+    is_equal = value.isoformat() == decoded.isoformat() if type(value) is datetime else value == decoded
+    if is_equal:
+        return None
+    if repr(value) == repr(decoded):
+        return f" of type {type(value).__qualname__} would come back with other contents"
+    return f" would come back as {decoded!r} instead of {value!r}"
+
+
+def _has_text_keys(dictionary: dict[Any, Any]) -> bool:
+    return all(type(key) is str for key in dictionary)
+
+
+def _get_generic_model(value_type: Any) -> Any:
+    """Pydantic makes a subclass for `Page[Decimal]`. Returns `Page` for that, and otherwise `value_type`."""
+    return (is_model_type(value_type) and value_type.__pydantic_generic_metadata__["origin"]) or value_type
+
+
+def _uses_enum_values(record_type: Any) -> bool:
+    """Such a model replaces an enum with its value, except in a default."""
+    config = record_type.model_config if is_model_type(record_type) else getattr(record_type, "__pydantic_config__", {})
+    return bool(config.get("use_enum_values"))

@@ -1,0 +1,48 @@
+# One round-trip check for Python's values
+
+**Invariant.** A value that a workflow or a client stores or sends comes back equal for its reader, or is refused before it leaves. Only step results were checked.
+
+## Who the reader is
+
+| Path | The value is decoded as | Besides equal values, it accepts |
+| --- | --- | --- |
+| A step's result | The declared type, or plain JSON | A `StrEnum` for a declared `str` |
+| A message to a registered function, `continue_as_new` | Its parameter's type | Also plain JSON that the sender wrote for that type, outside a record |
+| An output | The return annotation | Also the JSON form of a value whose declared type is `Any` |
+| A message by name, a signal, a client's input or keyed result, and any path without a usable annotation | Each record as its own class | As for an output |
+
+| Option | Result |
+| --- | --- |
+| The check of results on every path | It refuses `return {"total": Decimal("1.10")}`, whose JSON has every digit, and every dataclass in a message by name |
+| A check only where the reader's type is known | Signals and clients stay unchecked |
+| Accept any plain JSON in place of a typed value | An excluded `Decimal` field whose default is `0` passes. So the decoded value must equal the JSON form |
+| Decode by the return annotation whenever there is one | The first version did. 21 existing tests failed, since `-> object` cannot be decoded |
+| Dump models by field name, with excluded fields and secrets | It changes the JSON that 0.4.0's readers get, and stores secrets that were masked on purpose |
+
+A replay does not check a message, which has been sent already. A paused workflow's last activation is no replay, so a resume checks it again.
+
+## Workflows that 0.4.0 began
+
+Three fixes change what workflow code sees for the same journal: a model's `Decimal("100.5")` becomes `100.50`, a Pydantic dataclass's validators run, and the worker's rounding applies.
+A sleeping workflow would then pause on its argument hashes, or silently continue with another amount than it has posted. No hash can hide that, because the code derives other values from them.
+
+So the SDK passes a version marker of its own at the first such value, and a replay without it decodes as 0.4.0 did. It passes each recorded one again by itself, so a later build need not reach the same point.
+Most workflows record none. One that has recorded it pauses on a worker of 0.4.0, until a newer worker takes it.
+
+## Decimals in a model
+
+Pydantic parses a JSON number as a float, and keeps the scale only of a string.
+
+| Option | Result |
+| --- | --- |
+| A string for every number with trailing zeros | A field of type `Any` gets a string, and a strict `float` fails |
+| Validate Python objects instead of JSON | A strict model refuses the strings of dates and UUIDs |
+| **A string where the model's core schema has a `decimal`** | It follows aliases, unions and references. In a union with `float` or `str` the number stays a number |
+
+## What remains
+
+- Every field is encoded, so `model_fields_set` is not preserved. Omitting unset fields is the bug that turned 100 NOK into 100 EUR.
+- A number with more digits than a float still reaches a model's `Any` field as a string, which keeps its digits. A Python sender's check refuses it.
+- A subclass that is sent by name arrives as the class that the callee declares, since the sender does not know that.
+
+**Test.** `clients/python/tests/workflows/test_round_trips.py` sends 200 seeded records, nested from dataclasses, models and Pydantic dataclasses, over seven paths.
