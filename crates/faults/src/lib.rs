@@ -178,6 +178,8 @@ pub enum Switch {
     Version1Runs,
     /// Each entry of a workflow's journal is committed by itself, so that a crash can follow any of them.
     UnbufferedJournal,
+    /// Each reading moves the clock of a new `TestEngine` by 1 ms. `QUIRELOG_TICKING_TEST_CLOCK` selects that for a process.
+    TickingTestClock,
 }
 
 thread_local! {
@@ -193,4 +195,8 @@ pub fn set_thread_switch(switch: Switch, is_on: bool) {
 #[inline]
 pub fn has_switch(switch: Switch) -> bool {
     IS_ENABLED && THREAD_SWITCHES.get() & (1 << switch as u8) != 0
+}
+
+pub fn is_test_clock_ticking() -> bool {
+    has_switch(Switch::TickingTestClock) || (IS_ENABLED && std::env::var_os("QUIRELOG_TICKING_TEST_CLOCK").is_some())
 }

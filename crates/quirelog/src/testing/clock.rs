@@ -6,11 +6,12 @@ use tokio::sync::watch;
 
 pub struct ManualClock {
     now_ms: watch::Sender<u64>,
+    is_ticking: bool,
 }
 
 impl ManualClock {
     pub fn new(now_ms: u64) -> Self {
-        Self { now_ms: watch::Sender::new(now_ms) }
+        Self { now_ms: watch::Sender::new(now_ms), is_ticking: quirelog_faults::is_test_clock_ticking() }
     }
 
     pub fn set_time(&self, now_ms: u64) {
@@ -20,6 +21,12 @@ impl ManualClock {
 
 impl Clock for ManualClock {
     fn now_ms(&self) -> u64 {
+        if self.is_ticking {
+            self.now_ms.send_if_modified(|now_ms| {
+                *now_ms += 1;
+                false
+            });
+        }
         *self.now_ms.borrow()
     }
 

@@ -63,6 +63,21 @@ impl RawStream {
         self.socket.send(SocketMessage::text(messages.to_string())).await
     }
 
+    /// Sends one message, as fragments if it is large.
+    pub async fn try_send_message(&mut self, message: Value) -> Result<(), SocketError> {
+        let text = message.to_string();
+        if text.len() < quirelog_stream::MAX_SOCKET_MESSAGE_BYTES / 2 {
+            return self.try_send(json!([message])).await;
+        }
+        let chunks = text.as_bytes().chunks(quirelog_stream::MAX_SOCKET_MESSAGE_BYTES / 2);
+        let last_index = chunks.len() - 1;
+        for (index, chunk) in chunks.enumerate() {
+            let flags = u8::from(index == 0) | u8::from(index == last_index) << 1;
+            self.socket.send(SocketMessage::binary([&[flags], chunk].concat())).await?;
+        }
+        Ok(())
+    }
+
     /// Returns `None` at the end of the stream.
     pub async fn try_receive(&mut self) -> Option<Value> {
         while self.received.is_empty() {

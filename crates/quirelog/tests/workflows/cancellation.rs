@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use quirelog::testing::{TestEngine, TestRequest};
-use quirelog::workflow::{Status, WorkflowInfo, join};
+use quirelog::workflow::{Status, WorkflowInfo, join, race, try_map_concurrent};
 use quirelog::{App, Context};
 use tokio::sync::Notify;
 
@@ -72,6 +72,52 @@ async fn deferred_cancellation_arrives_after_its_scope() {
         },
     )
     .await;
+}
+
+#[tokio::test]
+async fn cancellation_ends_a_batch_whose_deferrals_overlap() {
+    async fn pay_batch(context: Context, (): ()) -> quirelog::Result<()> {
+        let context = &context;
+        let pay_item = |index: u32| async move {
+            post_event(context, "prepare").await?;
+            let payment = async {
+                context.sleep("settle", DAY * (2 + index % 2)).await?;
+                post_event(context, "pay").await
+            };
+            context.defer_cancellation(payment).await
+        };
+        try_map_concurrent(0..6, 2, pay_item).await.map(drop)
+    }
+    check_with_crashes(
+        || App::new().workflow("main", pay_batch),
+        async |engine| {
+            start_main(engine).await?;
+            engine.run_until_idle().await?;
+            engine.cancel_workflow(SESSION, ID).await?;
+            engine.advance_clock(30 * DAY).await?;
+            assert_eq!(get_status(engine).await?, Status::Cancelled);
+            assert_eq!(read_events(engine, SESSION).await?, ["prepare", "prepare", "pay", "pay"]);
+            Ok(())
+        },
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn deferral_completes_a_step_that_began_before_it() -> Result<()> {
+    async fn await_approval(context: Context, (): ()) -> quirelog::Result<u32> {
+        let mut approval = std::pin::pin!(context.wait_for_signal::<u32>("approval"));
+        race(&mut approval, context.sleep("reminder", DAY)).await;
+        context.defer_cancellation(approval).await
+    }
+    let mut engine = TestEngine::start(App::new().workflow("main", await_approval)).await?;
+    start_main(&mut engine).await?;
+    engine.advance_clock(2 * DAY).await?;
+    engine.cancel_workflow(SESSION, ID).await?;
+    engine.run_until_idle().await?;
+    engine.send_signal(SESSION, ID, "approval", &7).await?;
+    assert_eq!(engine.get_output::<u32>(SESSION, ID).await?, 7);
+    Ok(())
 }
 
 #[tokio::test]

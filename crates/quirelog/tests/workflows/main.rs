@@ -19,6 +19,7 @@ mod random_branches;
 mod random_programs;
 mod repeated_runs;
 mod replay_order;
+mod replay_thresholds;
 mod residency;
 mod retention;
 mod retry;

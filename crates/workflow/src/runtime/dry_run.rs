@@ -6,7 +6,7 @@ use std::sync::Arc;
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::Session;
 
-use super::loader::{create_run, create_worker_run, needs_worker, read_page};
+use super::loader::{create_run, create_worker_run, needs_worker, read_page, share_replay_memory};
 use super::worker_waits::describe_missing_worker;
 use super::{Runtime, WorkflowSession};
 use crate::entry::{Entry, EntryKind, StepId};
@@ -17,7 +17,7 @@ use crate::tables::lifecycle::{self, WorkflowRow};
 use crate::tables::progress;
 use crate::version_1::JournalOrder;
 use crate::work::SentCall;
-use crate::workers::{Placement, RunMode, RunRequest};
+use crate::workers::{Placement, PrefetchFallback, RunMode, RunRequest};
 
 pub struct DryRun {
     /// `None` if the code waits for a step after the last replayed entry.
@@ -42,10 +42,10 @@ pub async fn replay_journal(
     end_index: Option<u32>,
     mut excluded_builds: Vec<String>,
 ) -> Result<DryRun> {
-    let mut repeats = SeedingRepeats::default();
+    let (mut repeats, mut fallback) = (SeedingRepeats::default(), PrefetchFallback::default());
     loop {
-        let mut dry_run = replay_in_one_build(runtime, session, row, end_index, &excluded_builds).await?;
-        if repeats.take_repeat(dry_run.run.has_conflicting_draws()) {
+        let mut dry_run = replay_in_one_build(runtime, session, row, end_index, &excluded_builds, &fallback).await?;
+        if repeats.take_repeat(dry_run.run.has_conflicting_draws()) || fallback.take_repeat(&mut *dry_run.run) {
             continue;
         }
         let is_paused = matches!(dry_run.exit, Some(Exit::Paused(_)));
@@ -62,6 +62,7 @@ async fn replay_in_one_build(
     row: &WorkflowRow,
     end_index: Option<u32>,
     excluded_builds: &[String],
+    fallback: &PrefetchFallback,
 ) -> Result<DryRun> {
     let read = session.read_ungated(|step| {
         let db = step.get_engine_connection();
@@ -86,7 +87,9 @@ async fn replay_in_one_build(
     };
     let mut run = run.ok_or_else(|| Error::invalid_request(runtime.describe_missing_code(&source.name)))?;
     let pool = &session.get_admission().work_memory;
-    let _permit = pool.acquire(session.get_key(), size_bytes.min(pool.capacity() / 4)).await;
+    let permit = pool.acquire(session.get_key(), size_bytes.min(pool.capacity() / 4)).await;
+    share_replay_memory(&mut *run, permit.amount());
+    fallback.prepare_run(&mut *run);
     loop {
         let (mut next_index, mut possible_failures) = (0, Vec::new());
         loop {

@@ -57,7 +57,7 @@ struct Executor<'a> {
     inbox: InboxReader,
     /// Whether the tables may hold a signal, reply or cancellation that the executor has not looked at.
     has_unread_events: bool,
-    /// As `has_unread_events`, but without cancellations, which wait until all messages are recorded.
+    /// As `has_unread_events`, but without cancellations.
     has_unread_rows: bool,
     /// The inbox name of the reply to the call that was recorded last. It cannot arrive without a notification.
     last_reply_name: Option<String>,
@@ -89,6 +89,7 @@ enum Action {
     StartAttempts,
     Transact(OperationId),
     LeaveWorker,
+    RestartFunction,
     Wait,
     Exit(Exit),
 }
@@ -109,7 +110,7 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
             key,
             notify,
             run,
-            writer: Writer::new(runtime, session, key, source.journal, entry_count),
+            writer: Writer::new(runtime, session, key, source.journal, entry_count, is_cancel_requested),
             recorder: Recorder::new(runtime, session, key, source.message_seed, source.identity, source.is_restored),
             workflow_id: source.id,
             inbox: InboxReader::default(),
@@ -161,11 +162,13 @@ impl Executor<'_> {
                 Action::Synchronize => self.synchronize(false).await?,
                 Action::ExpireTimer(id) => self.expire_timer(id).await?,
                 Action::StartAttempts => self.start_attempts().await?,
+                Action::Transact(_) if !self.session.is_migrated() => Box::pin(self.migrate_session()).await?,
                 Action::Transact(id) if self.run.as_worker_instance().is_some() => {
                     Box::pin(self.transact_in_worker(id)).await?
                 }
                 Action::Transact(id) => self.transact(id, StepSql::InProcess).await?,
                 Action::LeaveWorker => Box::pin(self.stop_for_replay()).await?,
+                Action::RestartFunction => Box::pin(self.repeat_after_replay()).await?,
                 Action::Wait => self.wait().await?,
                 Action::Exit(exit) => self.exit(&exit).await?,
             };
@@ -211,8 +214,8 @@ impl Executor<'_> {
 
     /// Markers come first, which replay relies on. Events precede timers, so that a signal that arrived in time wins
     /// against its timeout however late the workflow wakes. One that arrived later waits for the timer. Timers
-    /// precede transactions, which could starve them. Events and timers precede messages and attempts, which they may
-    /// drop. See journal/retry-as-crash-recovery.md.
+    /// precede transactions, which could starve them. Cancellations, events and timers precede messages and attempts,
+    /// which they may drop. See journal/retry-as-crash-recovery.md.
     fn choose_action(&mut self) -> Action {
         let operations = self.run.get_operations();
         self.writer.min_time_ms = operations.min_time_ms;
@@ -233,6 +236,9 @@ impl Executor<'_> {
             return Action::Exit(Exit::Paused(Defect(reason)));
         }
         let now_ms = self.runtime.engine.clock.now_ms();
+        if self.writer.is_cancel_pending && !self.withhold_steps() {
+            return Action::RestartFunction;
+        }
         self.collect_new_events();
         let is_draining = self.is_worker_draining();
         let operations = &*self.run.get_operations();
@@ -248,7 +254,9 @@ impl Executor<'_> {
             let is_message = find_due(Queue::Message) == Some(id)
                 && !operations.version_1.is_poll_deferred
                 && !has_defect(quirelog_faults::Defect::MessagePrecedesDueWait);
-            if is_message && self.has_unread_rows && operations.has_queued(Queue::Receive) {
+            let may_be_cancelled =
+                self.writer.is_notified || (self.writer.is_cancel_pending && operations.is_cancellable());
+            if is_message && (may_be_cancelled || (self.has_unread_rows && operations.has_queued(Queue::Receive))) {
                 Action::ReadInbox
             } else if is_message && let Some(action) = find_due_wait() {
                 action
@@ -278,9 +286,24 @@ impl Executor<'_> {
         }
     }
 
+    /// Call it while a cancellation is pending. Returns false if a worker may have begun the function of a withheld step.
+    fn withhold_steps(&mut self) -> bool {
+        let operations = self.run.get_operations();
+        let has_transaction = operations.has_queued(Queue::Transact);
+        // A replay must not separate markers that were reached together.
+        if operations.has_queued(Queue::Version) || !operations.update_withholding() {
+            return true;
+        }
+        self.is_synchronized = false;
+        self.release_late_events();
+        let has_stopped = self.run.as_worker_instance().is_some_and(|instance| instance.stop_automatic_functions());
+        !(has_stopped && has_transaction)
+    }
+
     /// Notes what may have made an event deliverable: a notification, or a new receiver.
     fn collect_new_events(&mut self) {
         let mut has_new_events = take_notification(self.notify);
+        self.writer.is_notified |= has_new_events;
         let operations = self.run.get_operations();
         self.has_unread_events |= std::mem::take(&mut operations.has_ended_deferral);
         for name in operations.new_receiver_names.drain(..) {
@@ -301,10 +324,14 @@ impl Executor<'_> {
         self.mark_events_unread(has_late_events);
     }
 
-    /// Takes the next signal or reply, but no cancellation, because a replay expects every record before one.
+    /// Takes a cancellation, or else the next signal or reply. Only messages may be unrecorded: a replay of journal version 1
+    /// expects every other record before a cancellation.
     async fn read_inbox(&mut self) -> Result<Progress> {
         let now_ms = self.runtime.engine.clock.now_ms();
         let write = self.writer.write(|transaction| {
+            if let Some(entry) = transaction.take_cancellation(self.run.get_operations().is_cancellable())? {
+                return Ok(Some(entry));
+            }
             transaction.mark_running()?;
             self.inbox.take_awaited_row(transaction, &mut *self.run, now_ms)
         });
@@ -446,7 +473,7 @@ impl Executor<'_> {
             || wake_at_ms.is_some_and(|deadline| deadline <= now_ms);
         let (is_cancellable, (waits, last_error)) = (operations.is_cancellable(), operations.describe_waits());
         let has_backoffs = operations.list_queue(Queue::StartAttempt).any(|(due_ms, _)| due_ms > now_ms);
-        let mut ended_backoffs = BTreeSet::new();
+        let (mut ended_backoffs, was_cancel_pending) = (BTreeSet::new(), self.writer.is_cancel_pending);
         let write = self.writer.write(|transaction| {
             if let Some(entry) = transaction.take_cancellation(is_cancellable)? {
                 return Ok(Some(entry));
@@ -483,7 +510,8 @@ impl Executor<'_> {
             self.run.get_operations().end_backoffs(&ended_backoffs);
             self.is_synchronized = false;
         }
-        if starts_attempts {
+        // The attempts may have to be withheld.
+        if starts_attempts && self.writer.is_cancel_pending == was_cancel_pending {
             // The gate proves the epoch too: by the acceptance of the commit, or by a check if nothing was written.
             gate.wait().await?;
             quirelog_faults::reach("workflow.before_attempt");
@@ -547,7 +575,10 @@ impl Executor<'_> {
         let timeout_ms = if is_resident { deadline_ms.unwrap_or(u64::MAX) } else { eviction_ms };
         tokio::select! {
             biased;
-            () = self.notify.notified() => self.mark_events_unread(true),
+            () = self.notify.notified() => {
+                self.writer.is_notified = true;
+                self.mark_events_unread(true);
+            }
             result = self.run.wait_for_attempts() => result?,
             () = self.runtime.engine.clock.sleep_until(timeout_ms) => if !is_resident { return Ok(STOP) },
         }

@@ -18,7 +18,7 @@ use crate::tables::journal::{self, Journal, JournalVersion, StoredEntry};
 use crate::tables::lifecycle::{self, Cancellation, Source};
 use crate::tables::{self, ordering, progress};
 use crate::version_1::JournalOrder;
-use crate::workers::{Assignment, Placement, RunMode, RunRequest};
+use crate::workers::{Assignment, Placement, PrefetchFallback, RunMode, RunRequest};
 use crate::{Wait, WaitKind, WorkerInstance};
 
 const PAGE_ENTRY_COUNT: u32 = 256;
@@ -60,6 +60,7 @@ pub async fn load_workflow(
     let pool = &session.get_admission().work_memory;
     let mut permit = pool.create_permit(session.get_key());
     let (mut awaited_placement, mut repeats) = (None, SeedingRepeats::default());
+    let mut fallback = PrefetchFallback::default();
     loop {
         let Some(mut stored) = read_due_workflow(session, key).await? else { return Ok(None) };
         if stored.source.has_import_mark {
@@ -121,6 +122,11 @@ pub async fn load_workflow(
             let wait = Wait::new(kind, stored.source.name);
             return defer_workflow(session, key, &error.detail, wait).await.map(|()| None);
         }
+        fallback.prepare_run(&mut *run);
+        // Steps may be withheld for the cancellation.
+        if let Some(instance) = run.as_worker_instance().filter(|_| stored.is_cancel_requested) {
+            instance.stop_automatic_functions();
+        }
         if let Some(size_bytes) =
             replay_within_memory(session, &mut *run, &mut stored, input_bytes, &mut permit).await?
         {
@@ -128,9 +134,11 @@ pub async fn load_workflow(
             permit = pool.acquire(session.get_key(), size_bytes).await;
             continue;
         }
-        if repeats.take_repeat(run.has_conflicting_draws()) {
+        if repeats.take_repeat(run.has_conflicting_draws()) || fallback.take_repeat(&mut *run) {
             continue;
         }
+        drop(permit);
+        share_replay_memory(&mut *run, 0);
         let StoredWorkflow { source, entry_count, is_cancel_requested, unsent_retries, .. } = stored;
         return Ok(Some(LoadedWorkflow { run, source, entry_count, is_cancel_requested, unsent_retries }));
     }
@@ -181,6 +189,7 @@ async fn replay_within_memory(
     permit: &mut Permit,
 ) -> Result<Option<usize>> {
     let (entry_count, mut page) = (stored.entry_count, std::mem::take(&mut stored.first_page));
+    share_replay_memory(run, permit.amount());
     loop {
         let (mut next_index, mut entry_bytes) = (0, 0);
         while next_index < entry_count {
@@ -198,8 +207,11 @@ async fn replay_within_memory(
             // A journal that is larger than the pool would have to wait until it is alone.
             let size_bytes = size_bytes.min(permit.pool().capacity() / 4);
             // With a last page that is already in memory, finishing frees the most.
-            if next_index < entry_count && size_bytes > permit.amount() && permit.try_resize(size_bytes).is_err() {
-                return Ok(Some(size_bytes));
+            if next_index < entry_count && size_bytes > permit.amount() {
+                if permit.try_resize(size_bytes).is_err() {
+                    return Ok(Some(size_bytes));
+                }
+                share_replay_memory(run, size_bytes);
             }
             run.replay_page(std::mem::take(&mut page)).await?;
         }
@@ -209,6 +221,13 @@ async fn replay_within_memory(
         if run.finish_replay(stored.has_passed_end).await? == ReplayEnd::Done {
             return Ok(None);
         }
+    }
+}
+
+/// A worker keeps the results in its own process, so the run's messages may use the `size_bytes` of the replay's permit.
+pub fn share_replay_memory(run: &mut dyn Run, size_bytes: usize) {
+    if let Some(instance) = run.as_worker_instance() {
+        instance.set_prepaid_bytes(size_bytes);
     }
 }
 

@@ -43,6 +43,8 @@ pub struct WorkerInstance {
     kept_request_bytes: usize,
     /// Whether the worker runs the transaction functions.
     is_live: bool,
+    /// Whether the worker begins them by itself, oldest first. Otherwise each takes an `Activate` that names its step.
+    has_automatic_functions: bool,
     /// Whether the worker has answered with a command that ends the run.
     is_ended: bool,
     /// Whether the infrastructure has failed, so that another execution follows.
@@ -50,7 +52,12 @@ pub struct WorkerInstance {
     /// Whether another execution follows because a transaction must be repeated.
     pub(crate) is_replaced: bool,
     has_reported_drain: bool,
-    planner: ReplayPlanner,
+    /// `None` if each activation of the replay is sent by itself.
+    planner: Option<ReplayPlanner>,
+    /// Whether the replay is in progress, and has sent the activations of a page together.
+    is_prefetching: bool,
+    /// Whether the answers to a page did not fit in memory.
+    has_prefetch_overflow: bool,
     /// The jobs of the current page of the replay that the core has not asked for, with their answers.
     prefetched_answers: VecDeque<(Job, Vec<Command>)>,
     /// The size of the messages from which those came.
@@ -104,11 +111,14 @@ impl WorkerInstance {
             has_predicted_answer: false,
             kept_request_bytes: 0,
             is_live: false,
+            has_automatic_functions: true,
             is_ended: false,
             has_failed: false,
             is_replaced: false,
             has_reported_drain: false,
-            planner: ReplayPlanner::new(started_at_ms),
+            planner: Some(ReplayPlanner::new(started_at_ms)),
+            is_prefetching: false,
+            has_prefetch_overflow: false,
             prefetched_answers: VecDeque::new(),
             prefetched_bytes: 0,
             checker: CommandChecker::default(),
@@ -151,13 +161,38 @@ impl WorkerInstance {
         self.assignment.worker.sink.expedite_messages();
     }
 
+    /// Returns whether the worker has begun transaction functions by itself until now.
+    pub(crate) fn stop_automatic_functions(&mut self) -> bool {
+        self.is_live = false;
+        std::mem::replace(&mut self.has_automatic_functions, false)
+    }
+
+    /// The caller holds a permit of `size_bytes` for this run's replay, which the run's messages may use.
+    pub(crate) fn set_prepaid_bytes(&self, size_bytes: usize) {
+        self.assignment.mailbox.set_prepaid_bytes(size_bytes);
+    }
+
+    /// Call it after the last page of the replay.
+    pub(crate) fn end_prefetch(&mut self) {
+        self.is_prefetching = false;
+    }
+
+    pub(super) fn disable_prefetch(&mut self) {
+        self.planner = None;
+    }
+
+    pub(super) fn has_prefetch_overflow(&self) -> bool {
+        self.has_prefetch_overflow
+    }
+
     /// Gets the answers to all activations that `page` implies, in one round trip.
     pub(crate) async fn prefetch_answers(&mut self, page: &[StoredEntry]) -> Result<()> {
-        let activations = self.planner.plan_page(page);
+        let activations = self.planner.as_mut().map(|planner| planner.plan_page(page)).unwrap_or_default();
         if activations.is_empty() || self.is_ended {
             return Ok(());
         }
-        let answers = match self.exchange_activations(&activations).await {
+        self.is_prefetching = true;
+        let answers = match self.exchange_activations(&activations, None).await {
             Ok(answers) => answers,
             Err(failure) => vec![convert_to_commands(Err(failure))?],
         };
@@ -176,7 +211,7 @@ impl WorkerInstance {
             return Err(self.handle_interruption(Interruption::TimedOut, Some(Awaited::TransactionRequest(step))));
         }
         if !std::mem::replace(&mut self.is_live, true) {
-            self.exchange_activations(&[]).await?;
+            self.exchange_activations(&[], Some(step).filter(|_| !self.has_automatic_functions)).await?;
         }
         let message = self
             .receive_message(Channel::TransactionRequests, Awaited::TransactionRequest(step), Instant::now())
@@ -200,8 +235,9 @@ impl WorkerInstance {
             Some((job, commands)) if job == activation.job => commands,
             Some(_) => return Err(Failure::Defect("replay mismatch in the stages of a step".into())),
             None => {
-                self.is_live = self.mode != RunMode::Dry;
-                self.exchange_activations(std::slice::from_ref(&activation)).await?.remove(0)
+                let may_precede_entry = activation.is_replay && self.planner.is_none();
+                self.is_live = self.mode != RunMode::Dry && self.has_automatic_functions && !may_precede_entry;
+                self.exchange_activations(std::slice::from_ref(&activation), None).await?.remove(0)
             }
         };
         if self.prefetched_answers.is_empty() {
@@ -221,11 +257,22 @@ impl WorkerInstance {
     }
 
     /// Returns one answer for each of `activations`.
-    async fn exchange_activations(&mut self, activations: &[Activation]) -> Result<Vec<Vec<Command>>, Failure> {
+    async fn exchange_activations(
+        &mut self,
+        activations: &[Activation],
+        transaction_step: Option<&StepId>,
+    ) -> Result<Vec<Vec<Command>>, Failure> {
         let (run, is_live, start_time) = (self.input.take(), self.is_live, Instant::now());
         if !std::mem::take(&mut self.has_predicted_answer) {
             let is_short = self.mode == RunMode::Short && run.is_some();
-            self.send_message(|run_id| ServerMessage::Activate { run_id, run, is_short, activations, is_live });
+            self.send_message(|run_id| ServerMessage::Activate {
+                run_id,
+                run,
+                is_short,
+                activations,
+                is_live,
+                transaction_step,
+            });
         }
         let mut answers = Vec::new();
         loop {
@@ -233,7 +280,7 @@ impl WorkerInstance {
                 self.receive_message(Channel::Answers, Awaited::Answer(activations.last()), start_time).await?;
             answers.append(&mut message.decode::<Commands>()?.answers);
             if answers.len() >= activations.len() {
-                self.prefetched_bytes += if is_live { 0 } else { message.size_bytes };
+                self.prefetched_bytes += if self.is_prefetching { message.size_bytes } else { 0 };
                 break;
             }
             self.prefetched_bytes += message.size_bytes;
@@ -298,7 +345,11 @@ impl WorkerInstance {
 
     fn handle_interruption(&mut self, interruption: Interruption, awaited: Option<Awaited<'_>>) -> Failure {
         let error = match interruption {
-            Interruption::Defect(reason) => return Failure::Defect(reason),
+            Interruption::OverLimit(_) | Interruption::Overloaded(_) if self.is_prefetching => {
+                (self.has_prefetch_overflow, self.is_replaced) = (true, true);
+                return Failure::Defect("the answers to a page of the replay do not fit in memory".into());
+            }
+            Interruption::OverLimit(reason) | Interruption::Defect(reason) => return Failure::Defect(reason),
             Interruption::Overloaded(error) => error,
             Interruption::WorkerLost | Interruption::TimedOut => {
                 self.record_loss(awaited, matches!(interruption, Interruption::TimedOut));

@@ -28,6 +28,8 @@ pub enum Interruption {
     TimedOut,
     /// Another execution may succeed.
     Overloaded(Error),
+    /// The run holds more than one may. It has the reason of the workflow's pause.
+    OverLimit(String),
     /// The reason of the workflow's pause.
     Defect(String),
 }
@@ -56,6 +58,8 @@ struct State {
     queued_bytes: usize,
     /// What the executor holds on behalf of the worker.
     retained_bytes: usize,
+    /// What another permit covers. The pool would refuse a session this much a second time.
+    prepaid_bytes: usize,
     permit: Permit,
 }
 
@@ -71,12 +75,13 @@ impl State {
     fn resize_permit(&mut self) {
         let (size_bytes, limit_bytes) = (self.queued_bytes + self.retained_bytes, self.permit.pool().capacity() / 4);
         let reserved_bytes = size_bytes.saturating_sub(UNRESERVED_BYTES);
+        let permit_bytes = reserved_bytes.saturating_sub(self.prepaid_bytes);
         if reserved_bytes > limit_bytes {
-            self.interruption.get_or_insert(Interruption::Defect(format!(
+            self.interruption.get_or_insert(Interruption::OverLimit(format!(
                 "the steps in progress and the worker's unread messages have {size_bytes} bytes, over the limit of {limit_bytes}"
             )));
-        } else if reserved_bytes != self.permit.amount()
-            && let Err(error) = self.permit.try_resize(reserved_bytes)
+        } else if permit_bytes != self.permit.amount()
+            && let Err(error) = self.permit.try_resize(permit_bytes)
         {
             self.interruption.get_or_insert(Interruption::Overloaded(error.into()));
         }
@@ -85,8 +90,14 @@ impl State {
 
 impl Mailbox {
     pub fn new(permit: Permit) -> Self {
-        let state =
-            State { queues: Default::default(), interruption: None, queued_bytes: 0, retained_bytes: 0, permit };
+        let state = State {
+            queues: Default::default(),
+            interruption: None,
+            queued_bytes: 0,
+            retained_bytes: 0,
+            prepaid_bytes: 0,
+            permit,
+        };
         Self { state: Mutex::new(state), notify: Notify::new() }
     }
 
@@ -127,6 +138,12 @@ impl Mailbox {
             .interruption
             .clone()
             .filter(|interruption| is_growing && !matches!(interruption, Interruption::WorkerLost))
+    }
+
+    pub fn set_prepaid_bytes(&self, size_bytes: usize) {
+        let mut state = self.state.lock();
+        state.prepaid_bytes = size_bytes;
+        state.resize_permit();
     }
 
     /// The messages that arrived before an interruption come before it.

@@ -18,5 +18,6 @@ pub(crate) use instance::{Failure, RunMode};
 pub(crate) use mailbox::Message;
 pub use pool::WorkerPool;
 pub(crate) use pool::{Placement, RunRequest};
+pub(crate) use replay::PrefetchFallback;
 pub(crate) use validation::{check_error, check_value};
 pub(crate) use worker::Assignment;

@@ -7,8 +7,32 @@ use quirelog_workflow_protocol::{Activation, Job, Marker};
 use rustc_hash::FxHashMap;
 
 use crate::entry::{Entry, EntryKind, StepId};
+use crate::run::Run;
 use crate::schedule::ScheduledTimer;
 use crate::tables::journal::StoredEntry;
+
+/// The journal does not bound the answers to a page: they repeat the input of each message, and name each step that was dropped.
+/// If they do not fit in memory, the replay is repeated with one activation at a time, which needs what the first execution did.
+#[derive(Default)]
+pub struct PrefetchFallback {
+    is_active: bool,
+}
+
+impl PrefetchFallback {
+    /// Call it before the replay.
+    pub fn prepare_run(&self, run: &mut dyn Run) {
+        if let Some(instance) = run.as_worker_instance().filter(|_| self.is_active) {
+            instance.disable_prefetch();
+        }
+    }
+
+    /// Returns whether the replay must be repeated in a new run.
+    pub fn take_repeat(&mut self, run: &mut dyn Run) -> bool {
+        let has_overflow = run.as_worker_instance().is_some_and(|instance| instance.has_prefetch_overflow());
+        self.is_active |= has_overflow;
+        has_overflow
+    }
+}
 
 pub struct ReplayPlanner {
     /// The job and the time of the last entry, which wait for the markers that follow that entry.

@@ -114,3 +114,44 @@ async fn listing_joins_the_streams_of_a_worker() {
     drop(draining_worker);
     wait_until(async || list_workers().await == expected_workers[..1]).await;
 }
+
+/// Runs a workflow of two inserts, and registers `sql` as a migration between them.
+async fn migrate_between_steps(sql: &str) -> (Cluster, Api, ScriptedWorker) {
+    let cluster = Cluster::start(1).await;
+    let api = cluster.api(0);
+    let register_migrations = async |scripts: &[&str]| {
+        let migrations =
+            Value::from_iter((1..).zip(scripts).map(|(version, sql)| json!({"version": version, "sql": sql})));
+        api.send("PUT", "/v1/migrations", None, json!({"migrations": migrations}).to_string()).await.expect_ok();
+    };
+    let first_sql = "CREATE TABLE items(value); CREATE TABLE audit(value)";
+    register_migrations(&[first_sql]).await;
+    let mut worker = ScriptedWorker::connect(&api, "w", "1").await;
+    let [first_step, second_step] = ["first", "second"].map(|name| build_step("transact", name));
+    start_workflow(&api, "x").await;
+    let run_id = worker.answer_start(json!([start_transact(&first_step)])).await;
+    worker.commit_insert(&run_id, &first_step, "1");
+    worker.expect("activate").await;
+    register_migrations(&[first_sql, sql]).await;
+    worker.send(json!({"type": "commands", "run_id": run_id, "answers": [[start_transact(&second_step)]]}));
+    worker.commit_insert(&run_id, &second_step, "2");
+    (cluster, api, worker)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn registered_migration_precedes_the_next_transaction_of_a_run() {
+    let sql = "CREATE TRIGGER audit_item AFTER INSERT ON items BEGIN INSERT INTO audit VALUES (new.value); END";
+    let (_cluster, api, mut worker) = migrate_between_steps(sql).await;
+    worker.answer_delivery(&build_step("transact", "second"), "2", build_finish("null")).await;
+    wait_for_end(&api, "x").await;
+    assert_eq!(api.query_value(SESSION, "SELECT count(*) FROM audit").await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_migration_stops_a_run_before_its_next_transaction() {
+    let sql = "CREATE TABLE checked(value CHECK (value > 1)); INSERT INTO checked SELECT value FROM items";
+    let (_cluster, api, mut worker) = migrate_between_steps(sql).await;
+    worker.expect("evict").await;
+    wait_for_wait_kind(&api, "x", "migration").await;
+    assert_eq!(list_journal(&api, "x").await, ["transact"]);
+}

@@ -1,8 +1,10 @@
 //! The worker protocol as docs/worker-protocol.md specifies it, with a worker whose every message the test writes.
 
+mod cancellation;
 mod deploys;
 mod failures;
 mod invalid_messages;
+mod replays;
 mod short_runs;
 mod steps;
 
@@ -43,7 +45,7 @@ impl ScriptedWorker {
                 tokio::select! {
                     _ = pings.tick() => drop(stream.try_send(json!([{"type": "ping"}])).await),
                     Some(body) = bodies.recv() => match body {
-                        Some(body) => _ = stream.try_send(json!([{"type": "worker", "body": body}])).await,
+                        Some(body) => _ = stream.try_send_message(json!({"type": "worker", "body": body})).await,
                         None => _ = bodies.recv().await,
                     },
                     message = stream.try_receive() => match message {

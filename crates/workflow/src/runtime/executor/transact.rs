@@ -8,6 +8,7 @@ use crate::Run;
 use crate::entry::{Defect, MAX_VALUE_BYTES, Outcome};
 use crate::operations::{Exit, OperationId};
 use crate::runtime::worker_transaction::RESTART_COUNTER;
+use crate::runtime::{RETRY_BACKOFF, wait_for_retry};
 use crate::work::Queue;
 
 /// Where a step's SQL comes from.
@@ -120,8 +121,21 @@ impl Executor<'_> {
         }
     }
 
+    /// Applies the migrations that were registered since the workflow was loaded. After a failure, the loader defers the
+    /// workflow. It retries infrastructure errors, which would discard the buffered entries.
+    pub(super) async fn migrate_session(&mut self) -> Result<Progress> {
+        let mut backoff = RETRY_BACKOFF;
+        loop {
+            match self.session.migrate(&self.runtime.registry.migrations).await {
+                Ok(Ok(())) => return Ok(CONTINUE),
+                Ok(Err(_)) => return self.repeat_after_replay().await,
+                Err(error) => wait_for_retry(&mut backoff, self.session, &error).await,
+            }
+        }
+    }
+
     /// Ends this execution, whose variables the rolled-back call may have changed.
-    async fn repeat_after_replay(&mut self) -> Result<Progress> {
+    pub(super) async fn repeat_after_replay(&mut self) -> Result<Progress> {
         self.reruns.record_replay(self.writer.count_entries());
         if let Some(instance) = self.run.as_worker_instance() {
             RESTART_COUNTER.increment(1);
