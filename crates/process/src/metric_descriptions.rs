@@ -77,6 +77,7 @@ pub const METRIC_DESCRIPTIONS: &[(&str, &str)] = &[
     ("quirelog_offloads_total", "Sessions moved out of the hot tier whole"),
     ("quirelog_onloads_total", "Large offloaded sessions whose indexes and warm set returned to the hot tier"),
     ("quirelog_receipt_file_failures_total", "Failed opens and writes of the file of receipts in the cache directory"),
+    ("quirelog_malformed_databases_total", "Sessions that became read-only because an earlier release imported a malformed file"),
     ("quirelog_marker_failures_total", "Failed checks of the marker object in the bucket"),
     ("quirelog_memory_cache_bytes", "Bytes in the memory cache of pages"),
     ("quirelog_merged_reads_total", "Reads that joined an identical read in progress"),

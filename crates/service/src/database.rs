@@ -8,10 +8,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use quirelog_admission::Permit;
 use quirelog_api::session::{CloneOptions, EngineState, ImportOptions, LsnReply};
 use quirelog_engine::error::{Error, Result};
-use quirelog_engine::session::SMALL_IMPORT_BYTES;
+use quirelog_engine::session::{SMALL_IMPORT_BYTES, StructureMark};
 use quirelog_engine::task::run_to_completion;
 use quirelog_engine::{BoundSession, Engine};
-use quirelog_format::{Lsn, Page, PageSource, SessionId};
+use quirelog_format::{Lsn, Page, PageNumber, PageSource, SessionId};
+
 use quirelog_workflow::import_engine_state;
 use tokio::time::timeout;
 
@@ -164,7 +165,12 @@ impl ExportReader {
         while chunk.len() < CHUNK_BYTES {
             let next_page = self.pages.try_next().await.map_err(TemporaryPin::convert_error)?;
             match std::mem::replace(&mut self.next_page, next_page) {
-                Some(page) => chunk.extend_from_slice(&page.to_bytes()),
+                Some(page) => {
+                    chunk.extend_from_slice(&page.to_bytes());
+                    if page.number() == PageNumber(1) {
+                        StructureMark::Unchecked.write(&mut chunk);
+                    }
+                }
                 None if self.next_page.is_none() => break,
                 None => {}
             }

@@ -16,6 +16,7 @@ use crate::foreign_keys::{RESET_VIOLATION_COUNT_SQL, has_orphan_list};
 use crate::memory_budget::{MemoryBudget, get_exceeded_memory_limit};
 use crate::sandbox::count_reserved_objects;
 use crate::schema::SchemaFingerprint;
+use crate::structure::mark_new_database;
 use crate::transaction::{execute_cached, roll_back_if_open, run_restricted};
 use crate::{Error, Limits, PoolOptions, Transaction};
 
@@ -268,6 +269,10 @@ impl PooledConnection {
         }
         if access == Access::Write && zero_written_free_pages(context)? {
             handle.reset_page_cache();
+        }
+        let is_new = access == Access::Write && context.borrow_overlay().base.page_count == 0;
+        if is_new || access == Access::Autocommit {
+            mark_new_database(context)?;
         }
         capture_write_set(context)
     }

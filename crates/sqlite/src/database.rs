@@ -95,7 +95,7 @@ impl Database {
     ) -> Result<Request<'a>, Failure> {
         let base = source.state();
         let state = StateKey { database_id: self.id, page_count: base.page_count, checksum: base.checksum };
-        let schema = self.get_schema(&*source, state)?;
+        let schema = self.get_schema(&*source, state, limits)?;
         Ok(Request { source, limits, access, state, schema })
     }
 
@@ -125,10 +125,15 @@ impl Database {
         }
     }
 
-    fn get_schema(&self, source: &dyn PageSource, state: StateKey) -> Result<SchemaFingerprint, Failure> {
+    fn get_schema(
+        &self,
+        source: &dyn PageSource,
+        state: StateKey,
+        limits: &Limits,
+    ) -> Result<SchemaFingerprint, Failure> {
         if let Some(known) = self.known_schema.lock().as_ref().filter(|known| known.states.contains(&state)) {
             return Ok(known.schema);
         }
-        SchemaFingerprint::read(source)
+        SchemaFingerprint::read(source, limits)
     }
 }

@@ -12,13 +12,13 @@ use crate::foreign_keys::DROP_ORPHAN_LIST_SQL;
 use crate::pool::is_valid_page_size;
 use crate::sandbox::{check_engine_table_dependents, count_reserved_objects, get_lossy_text, quote_identifier};
 use crate::schema::{HEADER_SIZE_BYTES, decode_integer};
-use crate::{ConnectionPool, Error, LimitExceeded, Limits, Transaction};
+use crate::{ConnectionPool, Error, LimitExceeded, Limits, StructureMark, Transaction};
 
 const MAGIC: &[u8] = b"SQLite format 3\0";
 
 impl ConnectionPool {
-    /// Validates the schema of the imported database `source`, and runs `body` on it as a write transaction, without
-    /// triggers or foreign keys. Each check has the execution timeout of `limits`, also if `body` changes its own.
+    /// Validates the structure and the schema of the imported database `source`, and runs `body` on it as a write transaction, without
+    /// triggers or foreign keys. Each check of the schema has the execution timeout of `limits`, also if `body` changes its own.
     pub fn import<T, E>(
         &self,
         source: Arc<dyn PageSource>,
@@ -26,6 +26,14 @@ impl ConnectionPool {
         body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<(T, Option<WriteSet>), Error<E>> {
         let timeout = limits.execution_timeout;
+        let describe_failure = |error| match error {
+            Error::Sqlite(error) => Error::InvalidDatabase(error.to_string()),
+            Error::Timeout(timeout) => {
+                Error::InvalidDatabase(format!("checking it exceeded the execution timeout of {timeout:?}"))
+            }
+            other => other,
+        };
+        self.check_structure(source.clone(), limits).map_err(|failure| describe_failure(failure.widen()))?;
         let result = self.create_database().write(source, limits, |transaction| {
             let has_engine_objects = |transaction: &Transaction<'_>| {
                 count_reserved_objects(transaction.get_engine_connection(), "main")
@@ -36,7 +44,6 @@ impl ConnectionPool {
                 transaction.inspect_schema(timeout, check_user_tables).map_err(Error::Sqlite)
             };
             check_engine_table_dependents(transaction.get_engine_connection()).map_err(Error::Sqlite)?;
-            check_root_pages(transaction.get_engine_connection()).map_err(Error::Sqlite)?;
             let is_export = has_engine_objects(transaction)?;
             if !is_export {
                 check_tables(transaction)?;
@@ -51,13 +58,7 @@ impl ConnectionPool {
             }
             Ok(value)
         });
-        result.map_err(|error| match error.replace_body(|inner| inner) {
-            Error::Sqlite(error) => Error::InvalidDatabase(error.to_string()),
-            Error::Timeout(timeout) => {
-                Error::InvalidDatabase(format!("checking it exceeded the execution timeout of {timeout:?}"))
-            }
-            other => other,
-        })
+        result.map_err(|error| describe_failure(error.replace_body(|inner| inner)))
     }
 }
 
@@ -67,22 +68,6 @@ pub fn set_user_actions_enabled(connection: &Connection, is_enabled: bool) -> ru
     [DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY]
         .into_iter()
         .try_for_each(|option| connection.set_db_config(option, is_enabled).map(drop))
-}
-
-/// Fails if a virtual table has a root page. VACUUM would select its rows, and so run the views that it reads.
-fn check_root_pages(connection: &Connection) -> rusqlite::Result<()> {
-    let mut statement = connection.prepare(
-        "SELECT name FROM sqlite_schema WHERE lower(type) = 'table' AND rootpage != 0 AND sql NOT LIKE 'CREATE TABLE%'",
-    )?;
-    let mut rows = statement.query([])?;
-    while let Some(row) = rows.next()? {
-        let name = get_lossy_text(row, "name")?;
-        connection.pragma(Some("main"), "table_list", &name, |table| match &*table.get::<_, String>("type")? {
-            "virtual" => Err(create_sql_error(ffi::SQLITE_CORRUPT, format!("virtual table {name} has a root page"))),
-            _ => Ok(()),
-        })?;
-    }
-    Ok(())
 }
 
 fn check_user_tables(connection: &Connection) -> rusqlite::Result<()> {
@@ -262,7 +247,9 @@ fn normalize_header(header: &mut [u8; HEADER_SIZE_BYTES]) -> Result<Header, Stri
     if encoding > 3 {
         return Err(format!("text encoding {encoding} is not UTF-8, UTF-16le or UTF-16be"));
     }
-    header[18..20].fill(1);
+    header[19] = 1;
+    // Only a file that passes `ConnectionPool::import` becomes a session.
+    StructureMark::WellFormed.write(header);
     // SQLite trusts the header's page count only if the change counter matches its copy at offset 92.
     let page_count = decode_integer(&header[28..32]);
     Ok(Header { page_size, page_count: (page_count != 0 && header[24..28] == header[92..96]).then_some(page_count) })

@@ -4,68 +4,75 @@
 //! the connection. The hash is cryptographic, so no crafted schema can run one database's triggers on another.
 
 use quirelog_format::{PageNumber, PageSource};
+use roaring::RoaringBitmap;
 use rusqlite::ffi::SQLITE_CORRUPT;
 use sha2::{Digest, Sha256};
 
+use crate::Limits;
 use crate::error::{Failure, create_sql_error};
+use crate::execution_timer::ExecutionTimer;
 
 pub(crate) const HEADER_SIZE_BYTES: usize = 100;
 const INTERIOR_TABLE_PAGE: u8 = 0x05;
 const LEAF_TABLE_PAGE: u8 = 0x0d;
 /// The tables that `ANALYZE` writes, and that a connection reads once, with the schema.
 const STATISTICS_TABLES: [&str; 2] = ["sqlite_stat1", "sqlite_stat4"];
+/// Covers the columns up to `rootpage` in the schema row of a statistics table.
+const RECORD_START_BYTES: usize = 256;
+/// Larger than an ordinary schema.
+const TIMER_INTERVAL_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SchemaFingerprint([u8; 32]);
 
 impl SchemaFingerprint {
-    pub fn read(source: &dyn PageSource) -> Result<Self, Failure> {
-        let (page_count, mut hasher) = (source.state().page_count, Sha256::new());
-        if page_count == 0 {
-            return Ok(Self(hasher.finalize().into()));
+    /// Its memory does not depend on the sizes of the rows, and its time is within `limits`.
+    pub fn read(source: &dyn PageSource, limits: &Limits) -> Result<Self, Failure> {
+        if source.state().page_count == 0 {
+            return Ok(Self(Sha256::new().finalize().into()));
         }
-        // The header is read apart from its tree.
-        let mut reader = Reader { source, page_count, remaining_read_count: page_count + 1, usable_size: 0 };
-        let header = reader.read_page(1)?;
-        // Page size and reserved bytes; then schema cookie, schema format, auto-vacuum and text encoding; then the
+        let header = source.read_page(PageNumber(1)).map_err(Failure::Page)?.to_bytes();
+        let mut hasher = Sha256::new();
+        // Page size, and after the `StructureMark` reserved bytes; then schema cookie, schema format, auto-vacuum and text encoding; then the
         // incremental-vacuum flag, because `PRAGMA auto_vacuum` compiles in the value that the connection last read.
-        for (offset, size) in [(16, 8), (40, 20), (64, 4)] {
+        for (offset, size) in [(16, 2), (19, 5), (40, 20), (64, 4)] {
             hasher.update(get_slice(&header, offset, size)?);
         }
-        reader.usable_size = header.len() - usize::from(header[20]);
+        let mut reader = Reader {
+            source,
+            limits,
+            timer: ExecutionTimer::start(limits),
+            untimed_bytes: 0,
+            visited_pages: RoaringBitmap::new(),
+            usable_size: header.len() - usize::from(header[20]),
+            hasher,
+        };
         let mut statistics_roots = Vec::new();
-        reader.visit_rows(1, |record| {
-            hash_record(&mut hasher, record);
-            statistics_roots.extend(find_statistics_root(record));
-        })?;
+        reader.hash_rows(1, |record_start| statistics_roots.extend(find_statistics_root(record_start)))?;
         for root in statistics_roots {
             // No row is empty, so this separates the tables.
-            hash_record(&mut hasher, &[]);
-            match reader.visit_rows(root, |record| hash_record(&mut hasher, record)) {
-                // SQLite also uses the rows that it could read.
-                Ok(()) | Err(Failure::Sqlite(_)) => {}
+            reader.hasher.update(0_usize.to_le_bytes());
+            match reader.hash_rows(root, |_| {}) {
+                Ok(()) => {}
+                // SQLite uses the rows that it can read, so only an equal database may share its connection.
+                Err(Failure::Sqlite(_)) => reader.hasher.update(format!("{:?}", source.state().checksum)),
                 Err(failure) => return Err(failure),
             }
         }
-        Ok(Self(hasher.finalize().into()))
+        Ok(Self(reader.hasher.finalize().into()))
     }
-}
-
-fn hash_record(hasher: &mut Sha256, record: &[u8]) {
-    hasher.update(record.len().to_le_bytes());
-    hasher.update(record);
 }
 
 pub(crate) fn is_statistics_table(name: &str) -> bool {
     STATISTICS_TABLES.iter().any(|table| table.eq_ignore_ascii_case(name))
 }
 
-/// Returns the root page if `record`, a row of `sqlite_schema`, describes one of `STATISTICS_TABLES`.
+/// Returns the root page if `record`, the start of a row of `sqlite_schema`, describes one of `STATISTICS_TABLES`.
 fn find_statistics_root(record: &[u8]) -> Option<u32> {
-    let (mut value_offset, mut type_offset) = decode_varint(record, 0).ok()?;
+    let (mut value_offset, mut type_offset) = decode_varint(record, 0)?;
     let mut read_column = || {
         let serial_type;
-        (serial_type, type_offset) = decode_varint(record, type_offset).ok()?;
+        (serial_type, type_offset) = decode_varint(record, type_offset)?;
         let size = match serial_type {
             0..=4 => serial_type,
             _ => serial_type.checked_sub(12)? / 2,
@@ -85,16 +92,19 @@ fn find_statistics_root(record: &[u8]) -> Option<u32> {
 
 struct Reader<'a> {
     source: &'a dyn PageSource,
-    page_count: u32,
-    /// Well-formed trees visit each page at most once, so this ends a cycle.
-    remaining_read_count: u32,
+    limits: &'a Limits,
+    timer: ExecutionTimer,
+    untimed_bytes: usize,
+    /// Well-formed trees reference each page once, so this ends a cycle.
+    visited_pages: RoaringBitmap,
     usable_size: usize,
+    hasher: Sha256,
 }
 
 impl Reader<'_> {
-    /// Visits the records of the table at page `root`, in order.
-    fn visit_rows(&mut self, root: u32, mut visit: impl FnMut(&[u8])) -> Result<(), Failure> {
-        let (mut pending_numbers, mut record) = (vec![root], Vec::new());
+    /// Hashes the records of the table at page `root` in order, and visits the start of each.
+    fn hash_rows(&mut self, root: u32, mut visit: impl FnMut(&[u8])) -> Result<(), Failure> {
+        let (mut pending_numbers, mut record_start) = (vec![self.claim_page(root)?], Vec::new());
         while let Some(number) = pending_numbers.pop() {
             let page = self.read_page(number)?;
             let header_offset = if number == 1 { HEADER_SIZE_BYTES } else { 0 };
@@ -108,54 +118,73 @@ impl Reader<'_> {
             let pointers = get_slice(&page, header_offset + if is_leaf { 8 } else { 12 }, 2 * cell_count)?;
             let cell_offsets = pointers.chunks(2).map(|pointer| decode_integer(pointer) as usize);
             if is_leaf {
+                // Cells that overlap could repeat the page's bytes thousands of times.
+                let mut remaining_size = page.len();
                 for offset in cell_offsets {
-                    self.read_record(&page, offset, &mut record)?;
-                    visit(&record);
+                    let local_size = self.hash_record(&page, offset, &mut record_start)?;
+                    remaining_size = remaining_size.checked_sub(local_size).ok_or_else(describe_malformed_schema)?;
+                    visit(&record_start);
                 }
             } else {
-                pending_numbers.push(decode_integer(&header[8..12]));
+                pending_numbers.push(self.claim_page(decode_integer(&header[8..12]))?);
                 for offset in cell_offsets.rev() {
-                    pending_numbers.push(decode_integer(get_slice(&page, offset, 4)?));
+                    pending_numbers.push(self.claim_page(decode_integer(get_slice(&page, offset, 4)?))?);
                 }
             }
         }
         Ok(())
     }
 
-    /// Replaces `record` with the payload of the leaf cell at `offset`.
-    fn read_record(&mut self, page: &[u8], offset: usize, record: &mut Vec<u8>) -> Result<(), Failure> {
-        let (payload_size, rowid_offset) = decode_varint(page, offset)?;
-        let (_, payload_offset) = decode_varint(page, rowid_offset)?;
-        let local_size = get_local_payload_size(payload_size, self.usable_size);
-        record.clear();
-        record.extend_from_slice(get_slice(page, payload_offset, local_size)?);
+    /// Hashes the payload of the leaf cell at `offset`, and replaces `record_start`. Returns the payload's size in `page`.
+    fn hash_record(&mut self, page: &[u8], offset: usize, record_start: &mut Vec<u8>) -> Result<usize, Failure> {
+        let (payload_size, rowid_offset) = decode_varint(page, offset).ok_or_else(describe_malformed_schema)?;
+        let (_, payload_offset) = decode_varint(page, rowid_offset).ok_or_else(describe_malformed_schema)?;
+        let local_size = get_local_payload_size(payload_size, self.usable_size, true);
+        record_start.clear();
+        let mut hash_part = |hasher: &mut Sha256, part: &[u8]| {
+            hasher.update(part);
+            record_start.extend(part.iter().take(RECORD_START_BYTES - record_start.len()));
+        };
+        self.hasher.update(payload_size.to_le_bytes());
+        hash_part(&mut self.hasher, get_slice(page, payload_offset, local_size)?);
 
         let mut remaining_size = payload_size - local_size;
         if remaining_size > 0 {
             let mut next_number = decode_integer(get_slice(page, payload_offset + local_size, 4)?);
             while remaining_size > 0 {
+                self.claim_page(next_number)?;
                 let overflow_page = self.read_page(next_number)?;
                 let size = remaining_size.min(self.usable_size - 4);
-                record.extend_from_slice(get_slice(&overflow_page, 4, size)?);
+                hash_part(&mut self.hasher, get_slice(&overflow_page, 4, size)?);
                 remaining_size -= size;
                 next_number = decode_integer(&overflow_page[..4]);
             }
         }
-        Ok(())
+        Ok(local_size)
+    }
+
+    fn claim_page(&mut self, number: u32) -> Result<u32, Failure> {
+        let is_valid = (1..=self.source.state().page_count).contains(&number) && self.visited_pages.insert(number);
+        if is_valid { Ok(number) } else { Err(describe_malformed_schema()) }
     }
 
     fn read_page(&mut self, number: u32) -> Result<bytes::Bytes, Failure> {
-        if !(1..=self.page_count).contains(&number) || self.remaining_read_count == 0 {
-            return Err(describe_malformed_schema());
+        if self.untimed_bytes >= TIMER_INTERVAL_BYTES {
+            self.untimed_bytes = 0;
+            self.timer.check_limits(self.limits)?;
+            if self.source.is_cancelled() {
+                return Err(Failure::Cancelled);
+            }
         }
-        self.remaining_read_count -= 1;
-        Ok(self.source.read_page(PageNumber(number)).map_err(Failure::Page)?.to_bytes())
+        let page = self.source.read_page(PageNumber(number)).map_err(Failure::Page)?.to_bytes();
+        self.untimed_bytes += page.len();
+        Ok(page)
     }
 }
 
-/// The part of a payload that a table leaf cell holds, as the SQLite file format defines it.
-fn get_local_payload_size(payload_size: usize, usable_size: usize) -> usize {
-    let max_size = usable_size - 35;
+/// The part of a payload that a cell holds, as the SQLite file format defines it.
+pub(crate) fn get_local_payload_size(payload_size: usize, usable_size: usize, has_rowids: bool) -> usize {
+    let max_size = if has_rowids { usable_size - 35 } else { (usable_size - 12) * 64 / 255 - 23 };
     if payload_size <= max_size {
         return payload_size;
     }
@@ -165,16 +194,16 @@ fn get_local_payload_size(payload_size: usize, usable_size: usize) -> usize {
 }
 
 /// Returns the value and the offset after it.
-fn decode_varint(page: &[u8], offset: usize) -> Result<(usize, usize), Failure> {
+pub(crate) fn decode_varint(page: &[u8], offset: usize) -> Option<(usize, usize)> {
     let mut value = 0;
     for index in offset..offset + 8 {
-        let byte = get_slice(page, index, 1)?[0];
+        let byte = *page.get(index)?;
         value = value << 7 | usize::from(byte & 0x7f);
         if byte < 0x80 {
-            return Ok((value, index + 1));
+            return Some((value, index + 1));
         }
     }
-    Ok((value << 8 | usize::from(get_slice(page, offset + 8, 1)?[0]), offset + 9))
+    Some((value << 8 | usize::from(*page.get(offset + 8)?), offset + 9))
 }
 
 /// Decodes a big-endian integer of up to 4 bytes.

@@ -9,7 +9,7 @@ use quirelog_engine::session::{Session, Step};
 use quirelog_format::Lsn;
 use rusqlite::Connection;
 
-use crate::tables::{self, holds, restore};
+use crate::tables::{self, holds, message_digests, restore};
 
 /// Leaves room for any number of later steps below 2^53, the largest integer that every JSON client reads exactly.
 const MAX_RESTORED_LSN: i64 = 1 << 52;
@@ -77,6 +77,7 @@ fn restore_engine_state(session: &Session, step: &mut Step<'_>, accepts_repeats:
              has taken no step since, or if you will check for repeats yourself",
         ));
     } else {
+        message_digests::replace_digests(db)?;
         restore::restore_workflows(session, step)?;
     }
     holds::hold_workflows(step)?;

@@ -16,6 +16,7 @@ use quirelog_format::{Epoch, PageNumber, PageSource, SLOT_COUNT, WorkflowSummary
 use quirelog_pages::View;
 use quirelog_sqlite::{ConnectionPool, Database, Error as SqliteError, Transaction};
 use quirelog_watchdog::{run_blocking, run_watched};
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -24,6 +25,7 @@ use super::interactive::{ChargeableView, create_charge_queue};
 use super::journal_tasks::JournalTaskQueue;
 use super::migration_hang::HungMigrations;
 use super::step_error::{Attempt, BodyError, Rerun, WriteAttempt, classify_result};
+use super::structure_check::MAX_BACKGROUND_CHECK_COUNT;
 use super::warm_up::DecompressionMeter;
 use super::write_lock::ReleasableLock;
 use super::{StartPrefetch, Step};
@@ -60,6 +62,7 @@ pub struct TransactionResources {
     pub(super) retained_view_memory: Pool,
     pub(super) uncharged_views: DelayQueue<ChargeableView>,
     pub(super) hung_migrations: HungMigrations,
+    pub(super) background_checks: Semaphore,
     /// Their map has the registered migrations.
     pub(super) routes: Arc<ArcSwap<Routes>>,
     pub(crate) crash_monitor: OnceLock<Arc<CrashMonitor>>,
@@ -91,6 +94,7 @@ impl TransactionResources {
             uncharged_views: create_charge_queue(),
             routes,
             hung_migrations: HungMigrations::default(),
+            background_checks: Semaphore::new(MAX_BACKGROUND_CHECK_COUNT),
             crash_monitor: OnceLock::new(),
             admission: Admission::new(&AdmissionLimits {
                 request_memory_bytes: limits.request_memory_bytes,

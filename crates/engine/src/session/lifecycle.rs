@@ -128,6 +128,8 @@ impl Session {
 
     pub async fn vacuum(self: &Arc<Self>) -> Result<Lsn> {
         self.require_present().await?;
+        // Its output is well formed, whatever rows a malformed file has put into the engine's tables.
+        self.require_checked_structure().await?;
         // Other steps go on while the pages arrive.
         self.get_view().await?.download_packs().await.map_err(|error| self.convert_error(error))?;
         let lock = self.admit_and_lock().await?;

@@ -17,6 +17,7 @@ mod replacement;
 mod step;
 mod step_error;
 mod step_queue;
+mod structure_check;
 mod warm_up;
 mod write_lock;
 
@@ -39,11 +40,13 @@ use quirelog_admission::{Admission, SessionKey};
 use quirelog_format::{Lsn, PageSource, SessionId, WorkflowSummary, WriteSet, WrittenPages};
 use quirelog_pages::{CommitError, Gate, OwnedSession, View};
 use quirelog_process::{Stage, StageTimer};
+pub use quirelog_sqlite::StructureMark;
 pub use replacement::ReplacedState;
 pub use step::Step;
 use step_error::WriteAttempt;
 pub use step_error::{BodyError, StepError};
 use step_queue::StepQueue;
+use structure_check::{CheckProgress, StructureCheck};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
@@ -77,6 +80,7 @@ pub struct Session {
     throttled_us: AtomicU64,
     closed: CancellationToken,
     migration: MigrationState,
+    structure_check: StructureCheck,
     extension: OnceLock<Box<dyn Any + Send + Sync>>,
 }
 
@@ -100,6 +104,7 @@ impl Session {
             throttled_us: AtomicU64::new(0),
             closed,
             migration: MigrationState::default(),
+            structure_check: StructureCheck::new(session.clone()),
             extension: OnceLock::new(),
         })
     }
@@ -207,6 +212,17 @@ impl Session {
             wait_briefly_for_clock_check(&*self.executor.resources.clock).await;
             let view = self.get_view().await?;
             timer.end_stage(Stage::SessionLock);
+            if !self.structure_check.admits_writes() {
+                let progress = Box::pin(self.advance_structure_check(&view)).await;
+                if let CheckProgress::Restart(rerun) = progress.map_err(|error| self.convert_early_error(error))? {
+                    held_lock = keeps_lock.then_some(lock);
+                    if let Some(rerun) = rerun {
+                        let fetch = Box::pin(execution.prepare_rerun(rerun, view));
+                        fetch.await.map_err(|error| self.convert_early_error(error))?;
+                    }
+                    continue;
+                }
+            }
             let attempt;
             let permit = execution.acquire_thread(&self.get_admission().step_threads).await;
             if permit.is_some() && !execution.history.was_overtaken && !keeps_lock {

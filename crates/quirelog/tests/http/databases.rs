@@ -198,11 +198,11 @@ async fn table_that_was_imported_malformed_is_not_reported_as_damage() {
     // The type of the table's root page.
     file[4096] = 0xff;
 
-    let cluster = Cluster::start(1).await;
+    let cluster = crate::malformed_files::start_cluster_with_unchecked_file(&file).await;
     let api = cluster.api(0);
-    api.send("PUT", "/v1/sessions/a/database", None, file).await.expect_ok();
-    api.query("a", "SELECT value FROM items").await.expect_error(400, "invalid_database");
-    assert_eq!(api.run_maintenance("a", "verify").await["ok"], true);
+    api.send("PUT", "/v1/sessions/a/database", None, file).await.expect_error(400, "invalid_database");
+    api.query("tenant", "SELECT value FROM items").await.expect_error(400, "invalid_database");
+    assert_eq!(api.run_maintenance("tenant", "verify").await["ok"], true);
 }
 
 async fn count_packs(cluster: &Cluster) -> usize {

@@ -29,6 +29,7 @@ mod key_filters;
 mod large_step_bursts;
 mod late_marks;
 mod late_uploads;
+mod malformed_files;
 mod message_delivery;
 mod offload;
 mod openapi;

@@ -165,12 +165,15 @@ async fn error_in_the_sql_of_the_engine_is_not_the_result_of_a_step() {
     let mut file = export_session(&api, "a").await.to_vec();
     // One free page, whose number is past the end of the file.
     file[FREELIST_HEADER_RANGE].copy_from_slice([1_000_u32, 1].map(u32::to_be_bytes).as_flattened());
-    restore_session(&api, "b", file.into()).await;
+    // An import would refuse it.
+    quirelog_engine::session::StructureMark::WellFormed.write(&mut file);
+    let cluster = crate::malformed_files::start_app_with_unchecked_file(App::new().workflow("post", post), &file).await;
+    let api = cluster.api(0);
 
-    api.post("/v1/sessions/b/workflows/w/signals/go", Value::Null).await.expect_ok();
-    let workflow = api.get("/v1/sessions/b/workflows/w?wait_ms=30000").await.expect_ok();
+    api.post("/v1/sessions/tenant/workflows/w/signals/go", Value::Null).await.expect_ok();
+    let workflow = api.get("/v1/sessions/tenant/workflows/w?wait_ms=30000").await.expect_ok();
     assert_eq!(workflow["output"], "x", "{workflow}");
-    assert_eq!(api.query_value("b", "SELECT count(*) FROM items").await, 1);
+    assert_eq!(api.query_value("tenant", "SELECT count(*) FROM items").await, 1);
 }
 
 fn create_messaging_app() -> App {

@@ -123,3 +123,16 @@ void quirelog_skip_change_counter(sqlite3 *database) {
 void quirelog_set_changes(sqlite3 *database, sqlite3_int64 change_count) {
     database->nChange = change_count;
 }
+
+/* Whether the parsed schema has a B-tree at `root_page` with exactly this type, name and table. It must be loaded. */
+int quirelog_has_btree(sqlite3 *database, const char *type, const char *name, const char *table_name, Pgno root_page) {
+    Schema *schema = database->aDb[0].pSchema;
+    if (strcmp(type, "index") == 0) {
+        const Index *index = sqlite3HashFind(&schema->idxHash, name);
+        return index && index->tnum == root_page && strcmp(index->zName, name) == 0
+            && strcmp(index->pTable->zName, table_name) == 0;
+    }
+    const Table *table = sqlite3HashFind(&schema->tblHash, name);
+    return strcmp(type, "table") == 0 && table && IsOrdinaryTable(table) && table->tnum == root_page
+        && strcmp(table->zName, name) == 0 && strcmp(table->zName, table_name) == 0;
+}

@@ -19,6 +19,7 @@ mod random_foreign_keys;
 mod random_sql;
 mod retry_loops;
 mod sandbox;
+mod structure;
 mod suspended;
 mod text_functions;
 mod violation_identity;

@@ -35,6 +35,7 @@ struct StatusChanges {
 }
 
 pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, target: &SessionId) -> Result<()> {
+    Box::pin(session.require_checked_structure()).await?;
     loop {
         let read = session.read(|step| {
             let db = step.get_engine_connection();

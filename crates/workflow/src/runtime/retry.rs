@@ -129,7 +129,7 @@ impl RetryPlan {
 /// Applies a `Message::Retry`. The caller gets a reply in every case. Returns the tasks to wake.
 pub fn retry_callee(step: &Step<'_>, callee_id: &str, caller: &Caller, plans: &CalleePlans) -> Result<Vec<Task>> {
     let row =
-        lifecycle::find_by_id(step.get_engine_connection(), callee_id)?.filter(|row| row.status == Status::Failed);
+        lifecycle::find_callee(step.get_engine_connection(), callee_id)?.filter(|row| row.status == Status::Failed);
     let Some((row, plan)) = row.zip(plans.get(callee_id)) else {
         return lifecycle::resend_reply(step, callee_id, caller, None).map(Vec::from_iter);
     };

@@ -22,7 +22,7 @@ pub fn cancel_callee(
     ended_callees: &mut Vec<(i64, String)>,
 ) -> Result<Vec<Task>> {
     let db = step.get_engine_connection();
-    let Some(row) = lifecycle::find_by_id(db, callee_id)?.filter(|row| !row.status.is_finished()) else {
+    let Some(row) = lifecycle::find_callee(db, callee_id)?.filter(|row| !row.status.is_finished()) else {
         return Ok(Vec::new());
     };
     if may_have_effect(db, &row)? {

@@ -527,9 +527,12 @@ pub fn resend_reply(
     caller: &Caller,
     call_created_at_ms: Option<u64>,
 ) -> Result<Option<Task>> {
-    let sql = "SELECT status, output, error FROM _quirelog_workflows WHERE id = ?1";
-    let row: Option<(Status, Option<String>, Option<String>)> =
-        step.get_engine_connection().prepare_cached(sql)?.query_row([callee_id], |row| row.try_into()).optional()?;
+    let sql = "SELECT status, output, error FROM _quirelog_workflows WHERE key = ?1";
+    let db = step.get_engine_connection();
+    let row: Option<(Status, Option<String>, Option<String>)> = match find_callee(db, callee_id)? {
+        Some(callee) => Some(db.prepare_cached(sql)?.query_row([callee.key], |row| row.try_into())?),
+        None => None,
+    };
     let outcome = match row {
         None => Err(Error::outcome_unknown("its reply was lost, and the called workflow no longer exists")),
         Some((status, ..)) if !status.is_finished() => return Ok(None),
@@ -541,6 +544,11 @@ pub fn resend_reply(
         ))),
     };
     enqueue_reply(step, caller.clone(), callee_id.to_owned(), &outcome, call_created_at_ms).map(Some)
+}
+
+/// Finds only a workflow that a message has started. Its id is a hash, unlike the ids that clients choose and others can guess.
+pub fn find_callee(db: &Connection, callee_id: &str) -> Result<Option<WorkflowRow>> {
+    Ok(find_by_id(db, callee_id)?.filter(|row| matches!(row.start_hash, 0 | MESSAGE_START_HASH)))
 }
 
 /// Deletes the finished workflows `keys`, stopping after about `row_budget` rows.

@@ -1,11 +1,11 @@
 //! Both ends of messaging: the sender's unacknowledged messages, and the receiver's position in each outbox.
 
-use quirelog_engine::error::Result;
+use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_engine::session::Step;
 use quirelog_format::{Epoch, SessionId, get_generation, get_generation_start};
 use rusqlite::{Connection, OptionalExtension};
 
-use super::{Json, Millis, build_corruption_error, calls, execute, query_page, query_value, undone};
+use super::{Json, Millis, build_corruption_error, calls, execute, message_digests, query_page, query_value, undone};
 use crate::message::{EarlierCopies, Message, MessageBatch, OutgoingMessage};
 
 pub const MAX_BATCH_MESSAGE_COUNT: u32 = 128;
@@ -17,6 +17,7 @@ const MIN_SKIP_PER_GENERATION: i64 = 1 << 32;
 /// history. The messages that survived keep theirs, so they are still recognized as duplicates.
 pub fn enqueue_message(step: &Step<'_>, outgoing: &OutgoingMessage) -> Result<()> {
     let db = step.get_engine_connection();
+    message_digests::record_missing_digests(db)?;
     advance_sequence(db, step.epoch())?;
     let mut repeat = outgoing.message.is_repeat().then(|| outgoing.message.clone());
     if let Some((id, earlier_copies)) = repeat.as_mut().and_then(Message::get_earlier_copies_mut) {
@@ -25,6 +26,7 @@ pub fn enqueue_message(step: &Step<'_>, outgoing: &OutgoingMessage) -> Result<()
     let message = repeat.as_ref().unwrap_or(&outgoing.message);
     let sql = "INSERT INTO _quirelog_workflow_outbox SELECT last_sequence, ?1, ?2, ?3 FROM _quirelog_workflow_state";
     execute(db, sql, (outgoing.target.as_str(), Millis(step.now_ms()), Json(message)))?;
+    message_digests::record_digest(db, outgoing.target.as_str(), message)?;
     calls::track_call(step, &outgoing.target, &outgoing.message)
 }
 
@@ -59,11 +61,19 @@ pub fn list_targets(db: &Connection, now_ms: u64, limit: u32) -> Result<Vec<Sess
     targets.iter().map(|target| SessionId::new(target).map_err(build_corruption_error)).collect()
 }
 
+/// Fails with `invalid_database` if the engine did not enqueue the oldest row for `target`.
 pub fn read_batch(db: &Connection, target: &SessionId) -> Result<MessageBatch> {
     let sql =
         "SELECT sequence, message FROM _quirelog_workflow_outbox WHERE target = ?1 ORDER BY sequence LIMIT ?2 + 0";
     let parameters = (target.as_str(), MAX_BATCH_MESSAGE_COUNT);
     let mut messages = query_page(db, sql, parameters, |row| Ok((row.get(0)?, row.get::<_, Json<_>>(1)?.0)))?;
+    match (message_digests::count_genuine_messages(db, target.as_str(), &messages)?, messages.first()) {
+        (0, Some((sequence, _))) => {
+            let detail = format!("the engine did not enqueue outbox row {sequence}, so it is not sent to {target}");
+            return Err(Error::new(ErrorCode::InvalidDatabase, detail));
+        }
+        (message_count, _) => messages.truncate(message_count),
+    }
     let (origin, last_sequence) = find_origin(db, messages.first().map_or(i64::MAX, |(sequence, _)| *sequence))?;
     messages.retain(|(sequence, _)| *sequence <= last_sequence);
     let sql = "SELECT (SELECT substr(origin, 7) FROM _quirelog_workflow_senders WHERE origin GLOB 'first:*')";
@@ -168,6 +178,10 @@ fn find_former_origin(db: &Connection, sequence: i64) -> Result<Option<(String, 
 
 pub fn delete_messages(db: &Connection, target: &SessionId, last_sequence: i64) -> Result<()> {
     let sql = "DELETE FROM _quirelog_workflow_outbox WHERE target = ?1 AND sequence <= ?2";
+    let listing_sql = "SELECT sequence FROM _quirelog_workflow_outbox WHERE target = ?1 AND sequence <= ?2";
+    for sequence in db.prepare_cached(listing_sql)?.query_map((target.as_str(), last_sequence), |row| row.get(0))? {
+        message_digests::delete_digest(db, sequence?)?;
+    }
     execute(db, sql, (target.as_str(), last_sequence)).map(drop)
 }
 

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use quirelog_engine::error::Result;
+use quirelog_engine::error::{ErrorCode, Result};
 use quirelog_format::SessionId;
 use rusqlite::Connection;
 
@@ -55,8 +55,11 @@ pub fn list_next_batches(
         for target in statement.query_map([], |row| row.get::<_, String>(0))? {
             let target = SessionId::new(&target?).map_err(build_corruption_error)?;
             if is_included(&target) {
-                let batch = outbox::read_batch(db, &target)?;
-                batches.push((target, batch));
+                match outbox::read_batch(db, &target) {
+                    // No batch with that row has left the session.
+                    Err(error) if error.code == ErrorCode::InvalidDatabase => {}
+                    batch => batches.push((target, batch?)),
+                }
             }
         }
     }
