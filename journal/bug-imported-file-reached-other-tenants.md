@@ -11,4 +11,4 @@ The tester's import now gets 400 `invalid_database`, "it is malformed: page 16 i
 
 **Test.** sqlite `structure.rs`, with the seeded `random_corruption_is_refused_or_never_reaches_an_engine_table`, and quirelog `http/malformed_files.rs`.
 
-**Cost.** An import reads its file again. Each earlier session is read once, and its check takes one LSN.
+**Cost.** An import reads its file again. Each earlier session is read once, and the check of a large one takes one LSN.

@@ -40,6 +40,8 @@ Nothing tells such a session from one that SQL created, because the alias can al
 | Before the first write, always | The first step of each large ledger would wait for the whole ledger |
 | **On the state before the first write** | Chosen. Up to 8 MiB the write waits. A larger session's steps continue, and only its messages wait |
 
+The mark was first a commit of its own in every session. The tests with old data noticed that a repeated key then changed the LSN, which would also have failed the first `if_lsn`. A small session's next commit now carries it.
+
 What remains: a large malformed session can change its own engine tables until its check ends. If its epoch ends first, the next one checks a later state. And a row that was forged under 0.4.0, in a file that was
 repaired under 0.4.0, looks like any message in flight.
 

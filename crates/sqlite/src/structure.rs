@@ -10,7 +10,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use page_graph::PageGraph;
-use quirelog_format::{Page, PageNumber, PageSource, PageWrite, WriteSet, WrittenPages};
+use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource, PageWrite, WriteSet, WrittenPages};
 use rusqlite::types::ValueRef;
 use rusqlite::{ffi, params_from_iter};
 
@@ -48,18 +48,25 @@ impl StructureMark {
     }
 
     /// The transaction that sets this mark in `source`. It does not open the database, which may be malformed.
-    pub fn create_write_set(self, source: &dyn PageSource) -> Result<WriteSet, Error<Infallible>> {
-        let (state, before) = (source.state(), source.read_page(PageNumber(1)).map_err(Failure::Page)?);
-        let mut bytes = before.to_vec();
+    pub fn create_write_set(self, source: &dyn PageSource) -> Result<WriteSet, PageReadError> {
+        let DatabaseState { page_size, page_count, checksum, .. } = source.state();
+        let pages = WrittenPages::Memory(Vec::new());
+        let mut write_set = WriteSet { page_size, page_count, checksum, pages, upper_pages: Vec::new() };
+        self.amend_write_set(source, &mut write_set).map(|_| write_set)
+    }
+
+    /// Makes `write_set`, a transaction on `source`, set this mark too. Returns false if it has spilled, and is unchanged.
+    pub fn amend_write_set(self, source: &dyn PageSource, write_set: &mut WriteSet) -> Result<bool, PageReadError> {
+        let WrittenPages::Memory(writes) = &mut write_set.pages else { return Ok(false) };
+        if writes.first().is_none_or(|write| write.after.number() != PageNumber(1)) {
+            let page = source.read_page(PageNumber(1))?;
+            writes.insert(0, PageWrite { before: Some(page.clone()), after: page });
+        }
+        let mut bytes = writes[0].after.to_vec();
         self.write(&mut bytes);
-        let after = Page::new(PageNumber(1), bytes.into());
-        Ok(WriteSet {
-            page_size: state.page_size,
-            page_count: state.page_count,
-            checksum: state.checksum ^ before.hash() ^ after.hash(),
-            pages: WrittenPages::Memory(vec![PageWrite { before: Some(before), after }]),
-            upper_pages: Vec::new(),
-        })
+        let unmarked_page = std::mem::replace(&mut writes[0].after, Page::new(PageNumber(1), bytes.into()));
+        write_set.checksum ^= unmarked_page.hash() ^ writes[0].after.hash();
+        Ok(true)
     }
 }
 

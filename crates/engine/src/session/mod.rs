@@ -43,10 +43,10 @@ use quirelog_process::{Stage, StageTimer};
 pub use quirelog_sqlite::StructureMark;
 pub use replacement::ReplacedState;
 pub use step::Step;
-use step_error::WriteAttempt;
 pub use step_error::{BodyError, StepError};
+use step_error::{Rerun, WriteAttempt};
 use step_queue::StepQueue;
-use structure_check::{CheckProgress, StructureCheck};
+use structure_check::StructureCheck;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
@@ -214,12 +214,10 @@ impl Session {
             timer.end_stage(Stage::SessionLock);
             if !self.structure_check.admits_writes() {
                 let progress = Box::pin(self.advance_structure_check(&view)).await;
-                if let CheckProgress::Restart(rerun) = progress.map_err(|error| self.convert_early_error(error))? {
+                if let Some(page) = progress.map_err(|error| self.convert_early_error(error))? {
                     held_lock = keeps_lock.then_some(lock);
-                    if let Some(rerun) = rerun {
-                        let fetch = Box::pin(execution.prepare_rerun(rerun, view));
-                        fetch.await.map_err(|error| self.convert_early_error(error))?;
-                    }
+                    let fetch = Box::pin(execution.prepare_rerun(Rerun::PageMiss(page), view));
+                    fetch.await.map_err(|error| self.convert_early_error(error))?;
                     continue;
                 }
             }
@@ -365,9 +363,10 @@ impl Session {
         &self,
         lock: OwnedMutexGuard<()>,
         view: View,
-        write_set: WriteSet,
+        mut write_set: WriteSet,
         summary: WorkflowSummary,
     ) -> Result<Gate> {
+        self.structure_check.add_missing_mark(&view, &mut write_set);
         self.executor.resources.step_counts[usize::from(self.id().slot().0)].fetch_add(1, Ordering::Relaxed);
         let result = if matches!(write_set.pages, WrittenPages::Memory(_)) {
             self.owned.commit(view, write_set, summary).await

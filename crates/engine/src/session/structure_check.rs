@@ -1,21 +1,20 @@
 //! Checks a database that a release up to 0.4.0 wrote, once, because that release may have imported a malformed file.
 //!
 //! The check reads the state before this epoch's first write, since SQL on a malformed file could forge an engine row and then
-//! repair the file. A commit records the result as the `StructureMark`. A small session's first write waits for it. A large
-//! session's steps continue, and only its messages wait.
+//! repair the file. The result is recorded as the `StructureMark`. A small session's first write waits for it, and carries the
+//! mark. A large session's steps continue, only its messages wait, and the mark is a commit of its own.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use quirelog_format::{PageNumber, PageReadError, PageSource};
+use quirelog_format::{PageNumber, PageReadError, PageSource, WriteSet};
 use quirelog_pages::View;
 use quirelog_sqlite::{Limits, StructureMark};
 use tokio::sync::{Notify, watch};
 
 use super::Session;
 use super::blocking_pages::BlockingPages;
-use super::step_error::Rerun;
 use crate::error::{Error, ErrorCode, Result};
 
 /// The default threshold of promotion. A session up to this size has bulk packs only if it was offloaded, or its shard is full.
@@ -28,26 +27,36 @@ pub(super) struct StructureCheck {
     session: Weak<Session>,
     /// True during a background check, and once the database is known to be well formed.
     admits_writes: AtomicBool,
+    /// A small session is well formed, and no commit has recorded that yet.
+    needs_mark: AtomicBool,
     /// `Unchecked` until this epoch knows the result.
     mark: watch::Sender<StructureMark>,
     waiter_arrival: Notify,
 }
 
-/// What a write does after `Session::advance_structure_check`.
-pub(super) enum CheckProgress {
-    Run,
-    /// The check has committed, or needs a page.
-    Restart(Option<Rerun>),
-}
-
 impl StructureCheck {
     pub fn new(session: Weak<Session>) -> Self {
         let mark = watch::Sender::new(StructureMark::Unchecked);
-        Self { session, admits_writes: AtomicBool::new(false), mark, waiter_arrival: Notify::new() }
+        Self {
+            session,
+            admits_writes: AtomicBool::new(false),
+            needs_mark: AtomicBool::new(false),
+            mark,
+            waiter_arrival: Notify::new(),
+        }
     }
 
     pub fn admits_writes(&self) -> bool {
         self.admits_writes.load(Ordering::Acquire)
+    }
+
+    /// Call it under the write lock, before `write_set` commits on `view`. If it cannot take the mark, a later one does.
+    pub fn add_missing_mark(&self, view: &View, write_set: &mut WriteSet) {
+        if self.needs_mark.load(Ordering::Relaxed)
+            && let Ok(true) = StructureMark::WellFormed.amend_write_set(&*view.to_source(), write_set)
+        {
+            self.needs_mark.store(false, Ordering::Relaxed);
+        }
     }
 
     fn set_result(&self, mark: StructureMark) {
@@ -77,19 +86,20 @@ impl Session {
         }
     }
 
-    /// The caller holds the write lock, and `view` is current.
-    pub(super) async fn advance_structure_check(&self, view: &View) -> Result<CheckProgress> {
+    /// The caller holds the write lock, and `view` is current. Returns a page to fetch before the next call, or `None` if the
+    /// write may run.
+    pub(super) async fn advance_structure_check(&self, view: &View) -> Result<Option<PageNumber>> {
         let check = &self.structure_check;
         if *check.mark.borrow() == StructureMark::Malformed {
             return Err(self.describe_malformed_database());
         }
         // A clone of an unchecked session may still create this one.
         if view.state().page_count == 0 {
-            return Ok(CheckProgress::Run);
+            return Ok(None);
         }
         let mark = match view.to_source().read_page(PageNumber(1)) {
             Ok(page) => StructureMark::read(&page.to_bytes()),
-            Err(PageReadError::Miss(page)) => return Ok(CheckProgress::Restart(Some(Rerun::PageMiss(page)))),
+            Err(PageReadError::Miss(page)) => return Ok(Some(page)),
             Err(error) => return Err(Error::unavailable(error.to_string())),
         };
         let session = check.session.upgrade().ok_or_else(|| Error::ownership_lost("the session's epoch has ended"))?;
@@ -102,8 +112,12 @@ impl Session {
             StructureMark::Unchecked
                 if !self.owned.has_bulk_packs() || view.state().size_bytes() <= MAX_SMALL_DATABASE_BYTES =>
             {
-                self.commit_structure_mark(session.check_structure(view).await?).await?;
-                return Ok(CheckProgress::Restart(None));
+                let mark = session.check_structure(view).await?;
+                check.set_result(mark);
+                if mark == StructureMark::Malformed {
+                    return Err(self.describe_malformed_database());
+                }
+                check.needs_mark.store(true, Ordering::Relaxed);
             }
             StructureMark::Unchecked => {
                 check.admits_writes.store(true, Ordering::Release);
@@ -111,7 +125,7 @@ impl Session {
                 tokio::spawn(async move { session.run_until_closed(session.check_in_background(view)).await });
             }
         }
-        Ok(CheckProgress::Run)
+        Ok(None)
     }
 
     async fn check_in_background(self: &Arc<Self>, view: View) {
@@ -125,11 +139,7 @@ impl Session {
         if mark == StructureMark::Malformed {
             self.structure_check.set_result(mark);
         }
-        let commit = || async {
-            let _lock = self.admit_and_lock().await?;
-            self.commit_structure_mark(mark).await
-        };
-        self.retry_until_success(commit).await;
+        self.retry_until_success(|| self.commit_structure_mark(mark)).await;
     }
 
     async fn retry_until_success<T, F: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> F) -> T {
@@ -160,13 +170,13 @@ impl Session {
         }
     }
 
-    /// The caller holds the write lock.
     async fn commit_structure_mark(&self, mark: StructureMark) -> Result<()> {
+        let _lock = self.admit_and_lock().await?;
         let view = self.get_view().await?;
         let write_set = loop {
             match mark.create_write_set(&*view.to_source()) {
                 Ok(write_set) => break write_set,
-                Err(quirelog_sqlite::Error::Page(PageReadError::Miss(page))) => view.fetch_pages(&[page]).await?,
+                Err(PageReadError::Miss(page)) => view.fetch_pages(&[page]).await?,
                 Err(error) => return Err(Error::unavailable(error.to_string())),
             }
         };
