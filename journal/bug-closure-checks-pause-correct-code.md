@@ -34,17 +34,15 @@ Only a difference leads to the full comparison. To compare only at a function's 
 | 250 | 1.07, 1.17 s | 0.13, 0.15 s |
 | 1,000 | No end within 50 s | 0.92, 1.02 s |
 
+**The remaining services paused, and the checks took quadratic time.** [Production now reads a bounded amount of data](bounded-closure-checks.md), and only tests read instances.
+
 ## Open
 
 | The function captures | Result | Why it stays |
 | --- | --- | --- |
-| An unmarked service that is created after the worker's start or is in a list, or an object with a cache of its own making | Pauses, and names `mark_service` | Nothing tells it from the workflow's data. This now holds for a `run` function too, which ignored instances and so let their changes through |
+| A service that is created after the worker's start, and is itself a container, a record with a public field that changes, or a closure | Pauses, and names `mark_service` | Nothing tells it from the workflow's data at a constant cost |
 | In Rust, nothing wrong, but a tracing subscriber draws a UUID from the operating system in workflow code | Pauses in each replay | The SDK sees the draw, and not who makes it. A dispatcher around the application's could exclude it, but `tracing` then takes its slow path on all threads. That was not tried |
 | In Rust, a `HashMap` whose JSON it stores | `TestEngine` failed 17 of 20 runs, with three keys. A closure that stores a random bit failed 10 of 20 | A replay does differ, and only the author knows that both rows are right |
-| In TypeScript, an arrow function's `this` in an object that the run has created | Pauses, also if it only reads | The inspector omits `this` |
-| In TypeScript, nothing wrong, but its SQL text has the name of an iterator that another closure captures | Pauses | The SDK finds captured variables by the words of the source |
-| Its item, in one of n concurrent attempts | Still quadratic. In Python the old constant applies if each turn changes a captured variable, or the items have slots. TypeScript has no filter | Neither language reports a write to an object |
-| The input that holds the n lines of its loop, in Python | 0.56, 1.9 and 7.6 s of CPU time for each replay, for n = 250, 500 and 1,000 | Each step hashes all that it captures |
 | Any variable, in TypeScript | [Twice the worker's CPU time](closures-and-replay.md#cost) for a one-step workflow | An inspection is three calls: for the function's handle, for its scopes, and to bring them back. Nothing was tried |
 
-**Tests.** `known_issue_subscriber_that_draws_for_each_span_pauses_no_replay` in quirelog `workflows/closures.rs`, and `test_known_issue_loop_that_captures_its_list_takes_linear_time` in `clients/python/tests/workflows/test_closures.py`.
+**Tests.** `known_issue_subscriber_that_draws_for_each_span_pauses_no_replay` in quirelog `workflows/closures.rs`, and `test_known_issue_dictionary_of_a_lazy_service_may_change` in `clients/python/tests/workflows/test_production_closures.py`.

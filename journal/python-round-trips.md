@@ -46,3 +46,5 @@ Pydantic parses a JSON number as a float, and keeps the scale only of a string.
 - A subclass that is sent by name arrives as the class that the callee declares, since the sender does not know that.
 
 **Test.** `clients/python/tests/workflows/test_round_trips.py` sends 200 seeded records, nested from dataclasses, models and Pydantic dataclasses, over seven paths.
+
+**Cost.** The SDK's CPU time for a one-step workflow with a dataclass, alone in a loop, was 18, 27 and 17 us in 0.4.0, and is 25, 36 and 36 us. The runs alternated, at a load average of 42. A whole worker took [about 650 us](closures-and-replay.md#cost).

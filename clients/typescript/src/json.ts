@@ -6,6 +6,7 @@
  */
 
 import { randomUUID } from "node:crypto";
+import { types } from "node:util";
 
 const NUMBER_PREFIX = `${randomUUID()}:`;
 const PREFIXED_NUMBER = new RegExp(`"${NUMBER_PREFIX}([^"]+)"`, "g");
@@ -128,29 +129,45 @@ function restoreNumbers(value: unknown, numbers: unknown[]): unknown {
   return value;
 }
 
+/** Whether `value` is an instance of a class, and `JSON.stringify` would write it as `{}`. */
+function hasOnlyHiddenContents(value: unknown): value is object {
+  if (typeof value !== "object" || value === null || Array.isArray(value) || types.isBoxedPrimitive(value)) {
+    return false;
+  }
+  const prototype = Object.getPrototypeOf(value);
+  return prototype !== null && Object.getPrototypeOf(prototype) !== null && Object.keys(value).length === 0;
+}
+
 /**
  * Writes a `bigint` or an `ExactNumber` with all its digits, and `undefined` as `null`. Throws for the values that
- * `JSON.stringify` would lose: NaN, an infinite number, a `Map` and a `Set`. `encodeMember` may return a member's JSON.
+ * `JSON.stringify` would lose: NaN, an infinite number, an invalid `Date`, and an instance without `toJSON` that has no public
+ * field, such as a `Map` or a promise. `encodeMember` may return a member's JSON.
  */
 export function stringifyJson(
   value: unknown,
   encodeMember?: (name: string, member: unknown) => string | undefined,
 ): string {
   const fragments: string[] = [];
-  const text: string | undefined = JSON.stringify(value, (name, member: unknown) => {
-    const fragment =
-      typeof member === "bigint" || member instanceof ExactNumber ? member.toString() : encodeMember?.(name, member);
-    if (fragment !== undefined) {
-      return NUMBER_PREFIX + (fragments.push(fragment) - 1);
-    }
-    if (typeof member === "number" && !Number.isFinite(member)) {
-      throw new RangeError(`JSON cannot represent ${member}, the value of ${JSON.stringify(name)}`);
-    }
-    if (member instanceof Map || member instanceof Set) {
-      throw new TypeError(`JSON cannot represent a ${member.constructor.name}, the value of ${JSON.stringify(name)}`);
-    }
-    return member;
-  });
+  const text: string | undefined = JSON.stringify(
+    value,
+    function (this: Record<string, unknown>, name, member: unknown) {
+      const fragment =
+        typeof member === "bigint" || member instanceof ExactNumber ? member.toString() : encodeMember?.(name, member);
+      if (fragment !== undefined) {
+        return NUMBER_PREFIX + (fragments.push(fragment) - 1);
+      }
+      if (typeof member === "number" && !Number.isFinite(member)) {
+        throw new RangeError(`JSON cannot represent ${member}, the value of ${JSON.stringify(name)}`);
+      }
+      if (member === null && this[name] instanceof Date) {
+        throw new RangeError(`JSON cannot represent an invalid Date, the value of ${JSON.stringify(name)}`);
+      }
+      if (member instanceof Map || member instanceof Set || hasOnlyHiddenContents(member)) {
+        throw new TypeError(`JSON cannot represent a ${member.constructor.name}, the value of ${JSON.stringify(name)}`);
+      }
+      return member;
+    },
+  );
   return fragments.length === 0
     ? (text ?? "null")
     : text.replace(PREFIXED_NUMBER, (_, index) => fragments[index] as string);

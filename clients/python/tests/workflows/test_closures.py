@@ -25,7 +25,8 @@ from fake_core import FakeCore
 from quirelog import App, Attempt, Context, Transaction, mark_service
 from quirelog.sqlalchemy import open_connection
 from quirelog.testing import TestEngine
-from quirelog.workflow.members import OuterValues, list_members
+from quirelog.workflow.capture_limits import read_value
+from quirelog.workflow.members import OuterValues
 from quirelog.workflow.variable_watch import VariableWatch
 
 WAIT_TIMEOUT_S = 60
@@ -342,12 +343,13 @@ def test_service_of_another_key_pauses_a_replay() -> None:
         assert "other arguments or captured variables" in run_until_pause(engine)
 
 
-def test_object_whose_contents_cannot_be_read_is_refused() -> None:
+def test_object_whose_contents_cannot_be_read_is_refused_in_a_test() -> None:
     async def main(context: Context) -> None:
         checksum = hashlib.sha256()
         await context.run("upload", lambda attempt: checksum.update(b"line"))
 
-    assert "whose contents cannot be checked" in FakeCore(main).get_pause_reason()
+    with start_engine(main) as engine:
+        assert "whose contents cannot be checked" in run_until_pause(engine)
 
 
 def test_values_of_the_standard_library_may_be_captured() -> None:
@@ -432,7 +434,7 @@ def test_sqlalchemy_statement_is_compared_by_its_text_and_parameters(
 @pytest.mark.parametrize("changing_index", [0, 19])
 @pytest.mark.parametrize("create_change", CHANGES.values(), ids=CHANGES.keys())
 def test_change_among_many_attempts_is_noticed_before_the_next_turn(create_change: Any, changing_index: int) -> None:
-    watch, shared_lines = VariableWatch(OuterValues([]), may_be_replayed=True), [0]
+    watch, shared_lines = VariableWatch(OuterValues([]), may_be_replayed=True, is_thorough=True), [0]
     functions = [partial(len, [index, shared_lines]) for index in range(20)]
     functions[changing_index] = create_change()
     steps: list[Any] = [f"step {index}" for index in range(20)]
@@ -455,9 +457,9 @@ def test_turns_among_many_attempts_do_not_read_their_variables_again(monkeypatch
 
     def count_reads(*arguments: Any) -> Any:
         read_counts["members"] += 1
-        return list_members(*arguments)
+        return read_value(*arguments)
 
-    monkeypatch.setattr("quirelog.workflow.variable_watch.list_members", count_reads)
+    monkeypatch.setattr("quirelog.workflow.variable_watch.read_value", count_reads)
 
     async def main(context: Context) -> list[int]:
         invoices = [Invoice([cents]) for cents in range(attempt_count)]
@@ -468,27 +470,6 @@ def test_turns_among_many_attempts_do_not_read_their_variables_again(monkeypatch
         engine.start_workflow("acme", "main", "main")
         assert engine.get_output("acme", "main") == list(range(attempt_count))
     assert read_counts["members"] <= 30 * attempt_count
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bug-closure-checks-pause-correct-code.md")
-def test_known_issue_loop_that_captures_its_list_takes_linear_time() -> None:
-    line_count, read_counts = 30, Counter[str]()
-
-    class Line(dict[str, int]):
-        def items(self) -> Any:
-            read_counts["items"] += 1
-            return super().items()
-
-    async def main(context: Context) -> None:
-        lines = [Line(cents=cents) for cents in range(line_count)]
-        for index in range(line_count):
-            await context.run("charge", lambda attempt, index=index: lines[index]["cents"])
-
-    with start_engine(main) as engine:
-        engine.set_replay_checks(False)
-        engine.start_workflow("acme", "main", "main")
-        engine.get_output("acme", "main")
-    assert read_counts["items"] <= 10 * line_count
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bug-typescript-closures-are-unchecked.md")

@@ -36,6 +36,7 @@ export class TestEngine {
   readonly #allowsPauses: boolean | undefined;
   readonly #reportedPauses = new Set<string>();
   #worker: Worker | undefined;
+  #hasReplayChecks = true;
   #state: EngineState = { now: "", crash_count: 0 };
 
   private constructor(server: ServerProcess, { allowsPauses, usesBigInts, logMessage = () => {} }: TestEngineOptions) {
@@ -115,9 +116,11 @@ export class TestEngine {
 
   /**
    * Chooses whether a workflow is replayed after each of its first 64 journal entries, and then at each doubling. That is the
-   * default. It finds code that gives a step other values in a replay.
+   * default. It finds code that gives a step other values in a replay. It also checks all that a closure captures, including
+   * instances, and not only what a worker checks in production.
    */
   setReplayChecks(isEnabled: boolean): Promise<void> {
+    this.#hasReplayChecks = isEnabled;
     return this.#control("set_replay_checks", { is_enabled: isEnabled });
   }
 
@@ -125,7 +128,7 @@ export class TestEngine {
   async deploy(app: App): Promise<void> {
     await this.#worker?.stop();
     this.#worker = await Worker.start(
-      { ...app.createRelease(), isInTest: true },
+      { ...app.createRelease(), isInTest: true, checksThoroughly: () => this.#hasReplayChecks },
       this.#server.url,
       this.#workerOptions,
     );

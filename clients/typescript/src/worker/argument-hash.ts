@@ -1,7 +1,51 @@
-/** The hash of a step's arguments. Journals store it, so it must never change. */
+/**
+ * The hash of a step's arguments: `names * 2^32 + values`. A replay compares only hashes with equal `names`, which cover the
+ * names of fields and captured variables, since a deployment may change those. Journals store it, so other `values` for the same
+ * data need other `names`.
+ */
+
+import { ExactNumber } from "../json.js";
 
 const FNV_OFFSET = 0x811c9dc5;
 const FNV_PRIME = 0x01000193;
+/** The bit of `names` which says that different values can have this hash. With it, the whole hash stays below 2^53. */
+const IS_INCOMPLETE = 2 ** 20;
+/** Any other key, such as a number or a UUID, is a value. */
+const FIELD_NAME_PATTERN = /^[\p{ID_Start}_$#][\p{ID_Continue}$]*$/u;
+
+/** Returns the whole hash. Each element of `nameLists` is a result of `formatNames`. */
+export function joinHash(nameLists: ReadonlySet<string>, valuesHash: number, isComplete = true): number {
+  const namesHash = nameLists.size === 0 ? 0 : 1 + (hashArguments([...nameLists].sort()) % (IS_INCOMPLETE - 1));
+  return (namesHash + (isComplete ? 0 : IS_INCOMPLETE)) * 2 ** 32 + valuesHash;
+}
+
+/** Returns an empty string if no key of an object is a name. */
+export function formatNames(keys: readonly string[]): string {
+  return keys
+    .filter((key) => FIELD_NAME_PATTERN.test(key))
+    .sort()
+    .join();
+}
+
+/** Returns the whole hash of a message's target and payload. */
+export function hashPayload(value: unknown): number {
+  const nameLists = new Set<string>();
+  addNameLists(value, nameLists);
+  nameLists.delete("");
+  return joinHash(nameLists, hashArguments(value));
+}
+
+function addNameLists(value: unknown, nameLists: Set<string>): void {
+  if (typeof value !== "object" || value === null) {
+    return;
+  }
+  if (!Array.isArray(value) && !(value instanceof ExactNumber)) {
+    nameLists.add(formatNames(Object.entries(value).flatMap(([key, member]) => (member === undefined ? [] : [key]))));
+  }
+  for (const member of Object.values(value)) {
+    addNameLists(member, nameLists);
+  }
+}
 
 /**
  * Hashes a payload or SQL parameters. The order of an object's fields makes no difference, nor does a field that is

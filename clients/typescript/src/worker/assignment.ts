@@ -12,6 +12,8 @@ import { waitForImmediate, waitForMicrotasks } from "./turns.js";
 const MAX_MESSAGE_BYTES = (16 << 20) - 1024;
 /** The answers to one `activate` continue in another message after this many characters. */
 const ANSWERS_LENGTH = 1 << 20;
+/** After the turns of one `activate` have run this long, the event loop gets a pass, which sends the streams' pings. */
+const MAX_BLOCKING_MS = 50;
 
 /** What an assignment needs of its stream. */
 export interface AssignmentHost {
@@ -79,11 +81,19 @@ export class Assignment {
       // `waitForMicrotasks` must be called from a microtask.
       await undefined;
     }
+    let passTimeMs = activations.length > 1 ? performance.now() : 0;
     for (let index = 0; index < activations.length; index++) {
       let commands: Command[] = [];
       if (!run.isEnded) {
         run.beginTurn(activations[index] as Activation);
-        await (index === activations.length - 1 ? waitForImmediate() : waitForMicrotasks());
+        if (index === activations.length - 1) {
+          await waitForImmediate();
+        } else if (performance.now() - passTimeMs < MAX_BLOCKING_MS) {
+          await waitForMicrotasks();
+        } else {
+          await waitForImmediate();
+          passTimeMs = performance.now();
+        }
         commands = run.endTurn();
         exit = run.isEnded ? commands.at(-1) : undefined;
       }

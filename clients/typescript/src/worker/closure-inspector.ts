@@ -17,7 +17,7 @@ interface Scope {
 }
 
 interface SourceSummary {
-  /** Every word that can be a variable, also in strings and comments. */
+  /** Every word that can be a variable. */
   words: Set<string>;
   /** Those that an assignment can have as its target. */
   assignedWords: Set<string>;
@@ -29,8 +29,13 @@ interface Properties extends Runtime.GetPropertiesReturnType {
 
 const OBJECT_GROUP = "quirelog";
 const WORD_PATTERN = /(?<!\p{ID_Continue}|\$|[^.]\.)[\p{ID_Start}_$][\p{ID_Continue}$]*/gu;
-/** What can follow a target: an assignment operator, `++`, `--`, the `of` or `in` of a loop, or a comment. */
-const ASSIGNMENT_PATTERN = /[\s)]*(?:(?:[-+*/%&|^?]{0,2}|<<|>>>?)=(?![=>])|\+\+|--|\/[/*]|(?:of|in)\b)/y;
+/** A string, a comment, the key of an object literal, the start of a template, or a brace. */
+const TOKEN_PATTERN =
+  /"(?:[^"\\\n]|\\.)*"|'(?:[^'\\\n]|\\.)*'|\/\/.*|\/\*[\s\S]*?\*\/|(?<=[{,]\s*)[\p{ID_Continue}$]+(?=\s*:)|\\.|[`{}]/gu;
+/** The text of a template up to its end or its next expression. */
+const TEMPLATE_TEXT_PATTERN = /(?:[^`\\$]|\\[\s\S]|\$(?!\{))*(?:`|\$\{)/y;
+/** What can follow a target: an assignment operator, `++`, `--`, or the `of` or `in` of a loop. */
+const ASSIGNMENT_PATTERN = /[\s)]*(?:(?:[-+*/%&|^?]{0,2}|<<|>>>?)=(?![=>])|\+\+|--|(?:of|in)\b)/y;
 /** A prefix operator, or a destructuring pattern outside a declaration, can have any word as its target. */
 const INDIRECT_ASSIGNMENT_PATTERN = /(?:\+\+|--)[\s(]*[\p{ID_Start}_$/]|[\]}]\s*(?:=(?![=>])|(?:of|in)\b)/u;
 const DECLARED_PATTERN = /\b(?:const|let|var)\s*(?:\{[^{}=]*\}|\[[^[\]=]*\])/g;
@@ -132,9 +137,44 @@ function readScopes(call: object): Scope[] {
   return Array.from((scopes ?? []) as Scope[]).filter(({ description }) => !/^(Global|Script)$/.test(description));
 }
 
-function summarizeSource(source: string): SourceSummary {
-  let summary = summariesBySource.get(source);
+/** Removes the text of the strings, comments and keys in `source`. It takes a quote in a regular expression for a string's. */
+function removeText(source: string): string {
+  let code = "";
+  let index = 0;
+  // For each open brace, whether it began an expression of a template.
+  const openBraces: boolean[] = [];
+  for (;;) {
+    TOKEN_PATTERN.lastIndex = index;
+    const match = TOKEN_PATTERN.exec(source);
+    if (match === null) {
+      return code + source.slice(index);
+    }
+    const [token] = match;
+    code += source.slice(index, match.index);
+    index = match.index + token.length;
+    if (token === "`" || (token === "}" && openBraces.pop())) {
+      TEMPLATE_TEXT_PATTERN.lastIndex = index;
+      const text = TEMPLATE_TEXT_PATTERN.exec(source)?.[0] ?? "";
+      index += text.length;
+      if (text.endsWith("{")) {
+        openBraces.push(true);
+      }
+      code += ";0;";
+    } else if (token === "{" || token === "}") {
+      if (token === "{") {
+        openBraces.push(false);
+      }
+      code += token;
+    } else {
+      code += token.startsWith("/") ? " " : "0";
+    }
+  }
+}
+
+function summarizeSource(wholeSource: string): SourceSummary {
+  let summary = summariesBySource.get(wholeSource);
   if (summary === undefined) {
+    const source = removeText(wholeSource);
     summary = { words: new Set(), assignedWords: new Set() };
     const hasIndirectAssignment = INDIRECT_ASSIGNMENT_PATTERN.test(source.replace(DECLARED_PATTERN, "let _"));
     for (const { 0: word, index } of source.matchAll(WORD_PATTERN)) {
@@ -144,7 +184,7 @@ function summarizeSource(source: string): SourceSummary {
         summary.assignedWords.add(word);
       }
     }
-    summariesBySource.set(source, summary);
+    summariesBySource.set(wholeSource, summary);
   }
   return summary;
 }
@@ -304,7 +344,7 @@ export class ClosureReader {
     // An inner scope's variable replaces an outer one's.
     const entries = this.#listRunScopes(call, source).flatMap(({ object }) => Object.entries(object));
     const bindings = [...new Map(entries.filter(([name]) => words.has(name)))];
-    if (bindings.length === 0) {
+    if (bindings.length === 0 && !this.hasHiddenThis(call)) {
       this.#outerValues.add(call);
     }
     bindings.sort(([name], [otherName]) => (name < otherName ? -1 : 1));

@@ -3,7 +3,7 @@
 import { parseJson } from "../json.js";
 import type { StatementRunner } from "../statement-runner.js";
 import { type EncodedStatement, normalizeStatement, type Result, type Statement, type ValueCodec } from "../values.js";
-import { hashArguments } from "./argument-hash.js";
+import { hashArguments, hashPayload } from "./argument-hash.js";
 import { ArgumentSnapshot } from "./argument-snapshot.js";
 import type { Attempt, AttemptBody } from "./attempt.js";
 import { isObject } from "./closure-inspector.js";
@@ -452,7 +452,7 @@ export class Context {
       return Promise.reject(new NotRunError(excess));
     }
     const request = createRequest({ session_id: sessionId, input, create_session: this.#createsSessions });
-    const argumentHash = hashArguments([sessionId, "workflow_id" in request ? request.workflow_id : null, value]);
+    const argumentHash = hashPayload([sessionId, "workflow_id" in request ? request.workflow_id : null, value]);
     return this.#takeStep(methodName, kind, name, request, decode, argumentHash);
   }
 

@@ -33,6 +33,7 @@ export async function callWorkflow(
   runInput: RunInput,
   run: WorkflowRun,
   codec: ValueCodec,
+  checksThoroughly = false,
 ): Promise<ExitCommand> {
   let input: unknown;
   try {
@@ -40,7 +41,7 @@ export async function callWorkflow(
   } catch (error) {
     return { type: "pause", reason: truncateMessage(`invalid workflow input: ${describeError(error)}`) };
   }
-  run.variables = run.isShort ? undefined : new VariableWatch(call);
+  run.variables = run.isShort ? undefined : new VariableWatch(call, checksThoroughly);
   run.isSharedValue = (value) => isSharedValue(call, value);
   const output = await call(new Context(runInput.session_id, runInput.workflow_id, run, codec), input as never);
   let json: string;

@@ -1,12 +1,16 @@
 /**
  * Checks the workflow's variables that the functions of its steps can reach. A replay calls none of those functions, so they
  * must not change a variable, and must have been given the values that the replay has. See journal/closures-and-replay.md.
+ *
+ * In production it reads only data, and a bounded part of what a bounded number of functions capture. Any other object may be a
+ * client or a cache. A thorough watch, for tests, reads everything. See journal/bounded-closure-checks.md.
  */
 
 import { EventEmitter } from "node:events";
 import { types } from "node:util";
 
-import { hashArguments, hashMembers } from "./argument-hash.js";
+import { ExactNumber } from "../json.js";
+import { formatNames, hashArguments, hashMembers, joinHash } from "./argument-hash.js";
 import {
   type Binding,
   type Captures,
@@ -21,8 +25,13 @@ import { formatStep, type StepId } from "./protocol.js";
 /** The property of the SDK's own classes whose instances are not variables. */
 export const IS_OPAQUE = Symbol("isOpaque");
 
-/** With it, the whole hash stays below 2^53. */
-const MAX_NAMES_HASH = 2 ** 21 - 1;
+/** About the number of captured values that are read for one function. It is shared equally among an object's members. */
+const FUNCTION_BUDGET = 512;
+const MIN_ELEMENT_LIMIT = 16;
+const MAX_FIELD_COUNT = 128;
+const MAX_TEXT_LENGTH = 4096;
+/** An attempt that begins beside this many watched functions is not watched. Each turn reads those that are. */
+const MAX_WATCHED_FUNCTION_COUNT = 4;
 
 const SERVICE_ADVICE = "if it is a client or another service, pass it or its class to markService";
 
@@ -35,14 +44,34 @@ export interface StepFunction {
 
 /** The members that an object had, and who reaches it. */
 interface Baseline {
-  members: Binding[];
+  budget: number;
+  /** Undefined for a function that assigns no variable. */
+  members: Binding[] | undefined;
   variableName: string;
   id: StepId;
 }
 
+interface Reading {
+  members: Binding[];
+  isComplete: boolean;
+}
+
+interface Digest {
+  budget: number;
+  hash: number;
+  /** Those of each object and function in the value. */
+  nameLists: Set<string>;
+  skippedCount: number;
+}
+
+const SKIPPED_READING: Reading = { members: [], isComplete: false };
+
 class RefusedValueError extends Error {}
 
 const privateFieldsByPrototype = new WeakMap<object, boolean>();
+
+/** The objects that have had more than `MAX_FIELD_COUNT` fields. Even counting those takes linear time. */
+const largeObjects = new WeakSet<object>();
 
 const services = new WeakSet<object>();
 
@@ -71,55 +100,77 @@ export function isSharedValue(workflow: object, value: object): boolean {
 
 /** The objects that the functions of steps can reach. */
 class ObjectGraph {
-  readonly #baselines = new Map<object, Baseline | undefined>();
-  readonly #hashes = new Map<object, number>();
+  readonly #baselines = new Map<object, Baseline>();
+  readonly #digests = new Map<object, Digest>();
 
   constructor(
     private readonly reader: ClosureReader,
     private readonly getCaptures: (call: object) => Captures,
+    private readonly isThorough: boolean,
   ) {}
 
-  readonly hashValue = (value: unknown): unknown => {
+  /** Returns what stands for `value` in the hash of `parent`, to which it adds its names. */
+  hashValue(value: unknown, budget: number, parent: Pick<Digest, "nameLists" | "skippedCount">): unknown {
     if (!isObject(value)) {
+      if (typeof value === "string" && value.length > MAX_TEXT_LENGTH && Number.isFinite(budget)) {
+        parent.skippedCount++;
+        return `${value.length} ${value.slice(0, MAX_TEXT_LENGTH)}`;
+      }
       return typeof value === "symbol" ? null : value;
     }
-    let hash = this.#hashes.get(value);
-    if (hash === undefined) {
-      // A cycle ends here.
-      this.#hashes.set(value, 0);
-      hash = hashMembers(this.listMembers(value), this.hashValue);
-      this.#hashes.set(value, hash);
+    let digest = this.#digests.get(value);
+    if (digest?.budget !== budget) {
+      const { members, isComplete } = this.readValue(value, budget);
+      const nameLists = new Set([formatNames(members.map(([name]) => name))]);
+      // A cycle ends here, or with the budget.
+      const newDigest = { budget, hash: 0, nameLists, skippedCount: isComplete ? 0 : 1 };
+      this.#digests.set(value, newDigest);
+      const memberBudget = shareBudget(budget, members);
+      newDigest.hash = hashMembers(members, (member) => this.hashValue(member, memberBudget, newDigest));
+      digest = newDigest;
     }
-    return hash;
-  };
+    for (const names of digest.nameLists) {
+      parent.nameLists.add(names);
+    }
+    parent.skippedCount += digest.skippedCount;
+    return digest.hash;
+  }
 
-  addBaseline(value: unknown, id: StepId, variableName?: string): void {
-    if (!isObject(value) || this.#baselines.has(value)) {
+  addBaseline(value: unknown, budget: number, id: StepId, variableName?: string): void {
+    if (!isObject(value) || (this.#baselines.get(value)?.budget ?? Number.NEGATIVE_INFINITY) >= budget) {
       return;
     }
-    const members = this.listMembers(value);
+    const { members, isComplete } = this.readValue(value, budget);
     const isFunction = typeof value === "function";
-    const isConstant = isFunction && (members.length === 0 || !this.getCaptures(value).mayAssign);
-    this.#baselines.set(value, isConstant ? undefined : { members, variableName: variableName ?? "", id });
+    const isIgnored = isFunction
+      ? members.length === 0 || !this.getCaptures(value).mayAssign
+      : !isComplete && members.length === 0;
+    this.#baselines.set(value, {
+      budget,
+      members: isIgnored ? undefined : members,
+      variableName: variableName ?? "",
+      id,
+    });
+    const memberBudget = shareBudget(budget, members);
     for (const [name, member] of members) {
-      this.addBaseline(member, id, isFunction ? name : variableName);
+      this.addBaseline(member, memberBudget, id, isFunction ? name : variableName);
     }
   }
 
   describeChange(): string | undefined {
-    for (const [value, baseline] of this.#baselines) {
-      if (baseline === undefined) {
+    for (const [value, { budget, members: oldMembers, variableName, id }] of this.#baselines) {
+      if (oldMembers === undefined) {
         continue;
       }
       const isFunction = typeof value === "function";
-      const members = isFunction ? this.reader.readCaptures(value).bindings : this.listMembers(value);
-      const changedMember = baseline.members.find(
+      const members = isFunction ? this.reader.readCaptures(value).bindings : this.readValue(value, budget).members;
+      const changedMember = oldMembers.find(
         ([name, member], index) => name !== members[index]?.[0] || !Object.is(member, members[index][1]),
       );
-      if (changedMember !== undefined || members.length !== baseline.members.length) {
+      if (changedMember !== undefined || members.length !== oldMembers.length) {
         return (
-          `a step's function changed ${isFunction ? changedMember?.[0] : baseline.variableName}, a variable of the workflow ` +
-          `that ${formatStep(baseline.id)} uses; a replay would lack that change, so return the value from the function, ` +
+          `a step's function changed ${isFunction ? changedMember?.[0] : variableName}, a variable of the workflow ` +
+          `that ${formatStep(id)} uses; a replay would lack that change, so return the value from the function, ` +
           `or, ${SERVICE_ADVICE}`
         );
       }
@@ -127,7 +178,38 @@ class ObjectGraph {
     return undefined;
   }
 
-  listMembers(value: object): Binding[] {
+  /** `budget` is infinite for a step's arguments, and in a thorough watch. */
+  readValue(value: object, budget: number): Reading {
+    const isKnown = this.reader.isOuterValue(value) || isService(value) || IS_OPAQUE in value;
+    if (this.isThorough || isKnown || this.reader.findKey(value) !== undefined) {
+      return { members: this.#listMembers(value), isComplete: true };
+    }
+    if (budget <= 0) {
+      return SKIPPED_READING;
+    }
+    if (typeof value === "function") {
+      return { members: this.#listMembers(value), isComplete: !this.reader.hasHiddenThis(value) };
+    }
+    const firstElements = listFirstElements(value, Math.max(Math.floor(budget / 4), MIN_ELEMENT_LIMIT));
+    if (firstElements !== undefined) {
+      return { members: firstElements.map((element) => ["", element]), isComplete: false };
+    }
+    if (isPlainObject(value)) {
+      const fields = largeObjects.has(value) && Number.isFinite(budget) ? undefined : listFields(value);
+      if (Number.isFinite(budget) && (fields === undefined || fields.length > MAX_FIELD_COUNT)) {
+        largeObjects.add(value);
+        return SKIPPED_READING;
+      }
+      // An object with a method is an instance that a factory has created.
+      return fields?.every(([, field]) => typeof field !== "function")
+        ? { members: fields, isComplete: true }
+        : SKIPPED_READING;
+    }
+    const isData = value instanceof ExactNumber || isIterator(value) || listElements(value) !== undefined;
+    return isData ? { members: this.#listMembers(value), isComplete: true } : SKIPPED_READING;
+  }
+
+  #listMembers(value: object): Binding[] {
     if (this.reader.isOuterValue(value) || isService(value)) {
       return [];
     }
@@ -149,15 +231,14 @@ class ObjectGraph {
       const hasFields = types.isMap(value) || types.isSet(value) || (Array.isArray(value) && !Array.isArray(prototype));
       return hasFields ? [...members, ...listFields(value)] : members;
     }
-    const tag = (value as { [Symbol.toStringTag]?: string })[Symbol.toStringTag];
-    if (/(Iterator|Iterator Helper|Generator)$/.test(tag ?? "")) {
+    const tag = getTag(value);
+    if (isIterator(value)) {
       throw new RefusedValueError(`an instance of ${tag}, which each use changes; convert it to an array`);
     }
     if (types.isWeakMap(value) || types.isWeakSet(value) || tag === "WeakRef") {
       throw new RefusedValueError(`an instance of ${tag}, whose contents cannot be checked; ${SERVICE_ADVICE}`);
     }
-    // A test runner's sandbox has another `Object.prototype` than Node's own modules.
-    if (Object.getPrototypeOf(prototype) === null) {
+    if (isPlainObject(value)) {
       return listFields(value);
     }
     if (IS_OPAQUE in value || value instanceof EventEmitter || types.isPromise(value)) {
@@ -169,6 +250,45 @@ class ObjectGraph {
     }
     return hasPrivateFields(prototype) ? [...fields, ...readPrivateFields(value)] : fields;
   }
+}
+
+function shareBudget(budget: number, members: readonly Binding[]): number {
+  const objectCount = members.reduce((count, [, member]) => count + Number(isObject(member)), 0);
+  return Math.floor((budget - members.length) / Math.max(objectCount, 1));
+}
+
+function isPlainObject(value: object): boolean {
+  const prototype = Object.getPrototypeOf(value);
+  // A test runner's sandbox has another `Object.prototype` than Node's own modules.
+  return prototype === null || Object.getPrototypeOf(prototype) === null;
+}
+
+function getTag(value: object): string {
+  return (value as { [Symbol.toStringTag]?: string })[Symbol.toStringTag] ?? "";
+}
+
+function isIterator(value: object): boolean {
+  return /(Iterator|Iterator Helper|Generator)$/.test(getTag(value));
+}
+
+/** Returns the size and the first elements of a collection that exceeds `elementLimit`. */
+function listFirstElements(value: object, elementLimit: number): unknown[] | undefined {
+  if (ArrayBuffer.isView(value) || types.isAnyArrayBuffer(value)) {
+    const isLarge = Number.isFinite(elementLimit) && value.byteLength > MAX_TEXT_LENGTH;
+    const [buffer, offset] = ArrayBuffer.isView(value) ? [value.buffer, value.byteOffset] : [value, 0];
+    return isLarge ? [value.byteLength, Buffer.from(buffer, offset, MAX_TEXT_LENGTH).toString("latin1")] : undefined;
+  }
+  const size = Array.isArray(value) ? value.length : types.isMap(value) || types.isSet(value) ? value.size : 0;
+  if (size <= elementLimit) {
+    return undefined;
+  }
+  const elements: unknown[] = [size];
+  for (const element of value as Iterable<unknown>) {
+    if (elements.push(...(types.isMap(value) ? (element as unknown[]) : [element])) > elementLimit) {
+      break;
+    }
+  }
+  return elements;
 }
 
 /** It calls no getter. */
@@ -195,7 +315,7 @@ function listElements(value: object): Iterable<unknown> | undefined {
     return [value.toString()];
   }
   // Their contents are under symbols. To name those classes would load Node's HTTP client.
-  if (/^(Headers|FormData)$/.test((value as { [Symbol.toStringTag]?: string })[Symbol.toStringTag] ?? "")) {
+  if (/^(Headers|FormData)$/.test(getTag(value))) {
     return [...(value as Iterable<unknown[]>)].flat();
   }
   if (types.isRegExp(value)) {
@@ -235,7 +355,14 @@ export class VariableWatch {
   #earlierCaptures: WeakMap<object, Captures> | undefined;
   #usesEarlierCaptures = false;
 
-  constructor(workflow: object) {
+  /** For the variables that a function captures. */
+  readonly #budget: number;
+
+  constructor(
+    workflow: object,
+    private readonly isThorough: boolean,
+  ) {
+    this.#budget = isThorough ? Number.POSITIVE_INFINITY : FUNCTION_BUDGET;
     this.#reader = ClosureReader.getReader(workflow);
   }
 
@@ -258,22 +385,34 @@ export class VariableWatch {
   /** Returns the `argument_hash` of a step that has begun in the turn that is ending. */
   hashVariables({ id, call, parameters }: StepFunction): number | undefined {
     return this.#readGraph(id, (graph) => {
-      if (!isService(call) && this.#reader.hasHiddenThis(call)) {
+      if (this.isThorough && !isService(call) && this.#reader.hasHiddenThis(call)) {
         throw new RefusedValueError(
           "this, which cannot be checked in an arrow function; assign it to a variable first, or pass a bound method",
         );
       }
-      const names = graph.listMembers(call).map(([name]) => name);
-      if (names.length === 0 && parameters.length === 0) {
+      const { members, isComplete } = graph.readValue(call, this.#budget);
+      if (members.length === 0 && isComplete && parameters.length === 0) {
         return undefined;
       }
-      const namesHash = names.length === 0 ? 0 : 1 + (hashArguments(names) % MAX_NAMES_HASH);
-      return namesHash * 2 ** 32 + hashArguments([call, ...parameters].map((value) => graph.hashValue(value)));
+      const digest = { nameLists: new Set<string>(), skippedCount: 0 };
+      const values = [
+        graph.hashValue(call, this.#budget, digest),
+        ...parameters.map((parameter) => graph.hashValue(parameter, Number.POSITIVE_INFINITY, digest)),
+      ];
+      digest.nameLists.delete("");
+      if (members.length > 0 || digest.skippedCount > 0) {
+        digest.nameLists.add(`${this.#budget} ${digest.skippedCount}`);
+      }
+      return joinHash(digest.nameLists, hashArguments(values), digest.skippedCount === 0);
     });
   }
 
   /** Returns a function to call when this call has ended. */
   beginCall(stepFunction: StepFunction): () => void {
+    const isWatchFull = !this.isThorough && this.#runningFunctions.size >= MAX_WATCHED_FUNCTION_COUNT;
+    if (isWatchFull && stepFunction.id.kind === "run") {
+      return () => {};
+    }
     const call = { ...stepFunction };
     this.#runningFunctions.add(call);
     this.#addBaseline(call);
@@ -329,15 +468,15 @@ export class VariableWatch {
 
   #addBaseline({ id, call, parameters }: StepFunction): void {
     this.#readGraph(id, (graph) => {
-      graph.addBaseline(call, id);
+      graph.addBaseline(call, this.#budget, id);
       for (const parameter of parameters) {
-        graph.addBaseline(parameter, id, "an argument");
+        graph.addBaseline(parameter, Number.POSITIVE_INFINITY, id, "an argument");
       }
     });
   }
 
   #readGraph<T>(id: StepId, read: (graph: ObjectGraph) => T): T | undefined {
-    this.#graph ??= new ObjectGraph(this.#reader, this.#getCaptures);
+    this.#graph ??= new ObjectGraph(this.#reader, this.#getCaptures, this.isThorough);
     try {
       return read(this.#graph);
     } catch (error) {

@@ -14,6 +14,8 @@ export interface WorkerResources {
   readonly attempts: AttemptTable;
   readonly isolationLock: IsolationLock;
   readonly definitions: ReadonlyMap<string, Definition>;
+  /** Whether new runs check all that their closures capture, which is slow and pauses for an unmarked service. */
+  checksThoroughly(): boolean;
   logMessage(message: string): void;
 }
 
@@ -104,7 +106,12 @@ export class WorkerStream implements WorkerHandler, AssignmentHost {
     if (definition === undefined) {
       throw new Error(`the server assigned the workflow "${input.workflow_name}", which this worker does not have`);
     }
-    const assignment = new Assignment(runId, (run) => callWorkflow(definition, input, run, this.codec), this, isShort);
+    const assignment = new Assignment(
+      runId,
+      (run) => callWorkflow(definition, input, run, this.codec, this.resources.checksThoroughly()),
+      this,
+      isShort,
+    );
     this.#assignments.set(runId, { assignment, sessionId: input.session_id, workflowId: input.workflow_id });
   }
 }

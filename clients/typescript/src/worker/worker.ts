@@ -43,6 +43,7 @@ export interface Release {
   migrations: readonly { version: number; sql: string }[];
   /** The worker then reconnects at once, and a lost stream makes it forget its attempts, as its own crash would. */
   isInTest?: boolean;
+  checksThoroughly?: () => boolean;
 }
 
 export class Worker {
@@ -69,6 +70,7 @@ export class Worker {
       attempts: new AttemptTable(),
       isolationLock: new IsolationLock(),
       definitions: release.definitions,
+      checksThoroughly: release.checksThoroughly ?? (() => false),
       logMessage,
     };
     this.#isInTest = release.isInTest ?? false;

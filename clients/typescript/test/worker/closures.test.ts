@@ -5,6 +5,7 @@ import { EventEmitter, once } from "node:events";
 import { test } from "node:test";
 
 import { type Context, markService, type StatementRunner } from "../../src/index.js";
+import { Cart, CHANGES } from "./changes.js";
 import { createApp, runWorkflow, startEngine } from "./engine.js";
 import { assertPause, RunDriver } from "./run-driver.js";
 
@@ -14,75 +15,6 @@ const SELECT_SQL = "SELECT cents FROM account WHERE id > 1 ORDER BY id";
 function insertCents(db: StatementRunner, cents: number): void {
   db.deferStatement(INSERT_SQL, [cents]);
 }
-
-class Cart {
-  readonly #lines = [5, 7];
-
-  takeLine(): number {
-    return this.#lines.pop() ?? 0;
-  }
-}
-
-/** Each returns a function that changes a variable of its own. */
-const CHANGES: Record<string, () => () => unknown> = {
-  "an array": () => {
-    const changed = [5, 7];
-    return () => changed.pop();
-  },
-  "a nested field": () => {
-    const changed = { lines: [{ id: 0 }] };
-    return () => changed.lines.map((line) => Object.assign(line, { id: 1 })).length;
-  },
-  "a map": () => {
-    const changed = new Map([["cents", 1]]);
-    return () => changed.set("cents", 2).size;
-  },
-  bytes: () => {
-    const changed = new Uint8Array(2);
-    return () => changed.fill(1).length;
-  },
-  "a binding": () => {
-    let changed = 0;
-    return () => (changed += 1);
-  },
-  "a binding by a prefix operator": () => {
-    let changed = 0;
-    return () => ++changed;
-  },
-  "a binding by destructuring": () => {
-    let changed = 0;
-    return () => {
-      ({ cents: changed } = { cents: 1 });
-      return changed;
-    };
-  },
-  "an instance": () => {
-    const changed = new Cart();
-    return () => changed.takeLine();
-  },
-  "a URL": () => {
-    const changed = new URL("https://example.com");
-    return () => changed.searchParams.set("cents", "5");
-  },
-  headers: () => {
-    const changed = new Headers();
-    return () => changed.set("cents", "5");
-  },
-  "a form": () => {
-    const changed = new FormData();
-    return () => changed.set("cents", "5");
-  },
-  "a field of a collection's subclass": () => {
-    const changed = new (class extends Map {
-      total = 0;
-    })();
-    return () => ++changed.total;
-  },
-  "a spread array": () => {
-    const changed = [[1]];
-    return () => [...changed].map((row) => row.pop());
-  },
-};
 
 for (const [name, createChange] of Object.entries(CHANGES)) {
   test(`a transaction that changes ${name} pauses before it commits`, async (test) => {

@@ -2,9 +2,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { runInNewContext } from "node:vm";
 
-import { ExactNumber } from "../../src/index.js";
+import { ExactNumber, parseJson, stringifyJson } from "../../src/index.js";
 import { hashArguments } from "../../src/worker/argument-hash.js";
 import { decodeResult, describeEncodingError, encodePayload, encodeResult } from "../../src/worker/payloads.js";
+import { Random } from "./random.js";
 
 test("a step's result comes back with its types", () => {
   const values = [
@@ -84,4 +85,44 @@ test("the hash of arguments is stable, and ignores only their spelling", () => {
     ["ab", ""],
   ];
   assert.equal(new Set(values.map(hashArguments)).size, values.length);
+});
+
+class Money {
+  readonly #cents = 5;
+
+  get cents(): number {
+    return this.#cents;
+  }
+}
+
+const PAYLOAD_LEAVES = [null, true, 'a"{"$', 0.1, -7, 2n ** 70n, new ExactNumber("0.12345678901234567890123")];
+const RESULT_LEAVES = [5n, new Date(5), Buffer.from([0, 255])];
+const LOSSY_LEAVES = [Number.NaN, new Money(), new Map([[1, 2]]), new Date(Number.NaN), Promise.resolve(5)];
+
+/** Nests `leaf` among other values. */
+function generateValue(random: Random, leaf: unknown, depth: number): unknown {
+  if (depth === 0) {
+    return leaf;
+  }
+  const members = Array.from({ length: 1 + random.drawInteger(3) }, (): unknown => random.choose(PAYLOAD_LEAVES));
+  members[random.drawInteger(members.length)] = generateValue(random, leaf, depth - 1);
+  const keys = random.choose([undefined, ["a", "b", "c"], ["$date", "$entries", "7"]]);
+  return keys ? Object.fromEntries(members.map((member, index) => [keys[index], member])) : members;
+}
+
+test("a random value comes back equal from a worker or a client, or is refused", () => {
+  for (let seed = 0; seed < 500; seed++) {
+    const random = new Random(seed);
+    const generate = (leaves: unknown[]) => generateValue(random, random.choose(leaves), random.drawInteger(5));
+    const [payload, result, lossyValue] = [PAYLOAD_LEAVES, RESULT_LEAVES, LOSSY_LEAVES].map(generate);
+    for (const encode of [encodePayload, stringifyJson]) {
+      assert.deepEqual(parseJson(encode(payload)), payload, `seed ${seed}`);
+    }
+    for (const value of [payload, result]) {
+      assert.deepEqual(decodeResult(encodeResult(value)), value, `seed ${seed}`);
+    }
+    for (const encode of [encodePayload, encodeResult, stringifyJson]) {
+      assert.throws(() => encode(lossyValue), `seed ${seed}`);
+    }
+  }
 });

@@ -15,11 +15,11 @@ export class RunDriver {
   attempts = new AttemptTable();
   #receiveMessage = (message: string): void => assert.fail(`unexpected message ${message}`);
 
-  constructor(call: WorkflowFunction<never, unknown>, input = "null") {
+  constructor(call: WorkflowFunction<never, unknown>, input = "null", checksThoroughly = true) {
     installGuards();
     const runInput = { session_id: "ledger", workflow_id: "main", workflow_name: "main", input };
     this.run = new WorkflowRun(
-      (run) => callWorkflow({ call, schema: undefined }, runInput, run, new ValueCodec()),
+      (run) => callWorkflow({ call, schema: undefined }, runInput, run, new ValueCodec(), checksThoroughly),
       (reason) => this.#receiveMessage(`pause ${reason}`),
     );
   }

@@ -33,13 +33,14 @@ class TestEngine:
         """
         self._allows_pauses = allows_pauses
         self._reported_pauses: set[str] = set()
+        self._has_replay_checks = True
         with ExitStack() as resources:
             self._server = ServerProcess(binary)
             resources.callback(self._server.close)
             self.url = self._server.url
             """The base URL of the HTTP API, for the application's own clients."""
             self.client = resources.enter_context(Client(self.url))
-            self._worker = WorkerThread(app, self.url)
+            self._worker = WorkerThread(app, self.url, self._has_replay_checks)
             resources.callback(lambda: self._worker.kill())
             self._server.send_request("wait_for_worker")
             self._resources = resources.pop_all()
@@ -100,14 +101,17 @@ class TestEngine:
     def set_replay_checks(self, is_enabled: bool) -> None:
         """Chooses whether a workflow is replayed after each of its first 64 journal entries, and then at each doubling.
 
-        That is the default. It finds code that gives a step other values in a replay.
+        That is the default. It finds code that gives a step other values in a replay. It also checks all that a closure
+        captures, including instances, and not only what a worker checks in production.
         """
+        self._has_replay_checks = is_enabled
+        self._worker.set_thorough_checks(is_enabled)
         self._server.send_request("set_replay_checks", is_enabled=is_enabled)
 
     def deploy(self, app: App) -> None:
         """Kills the worker, and starts one that runs `app`."""
         self._worker.kill()
-        self._worker = WorkerThread(app, self.url)
+        self._worker = WorkerThread(app, self.url, self._has_replay_checks)
         self._server.send_request("wait_for_worker")
 
     def execute(self, session_id: str, *statements: Statement) -> None:

@@ -1,5 +1,7 @@
 """A worker's stream to one serving process, and the runs that it holds."""
 
+import time
+from collections.abc import Iterator
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
@@ -11,6 +13,8 @@ from .run import Run
 
 if TYPE_CHECKING:
     from .worker import Worker
+
+REPLAY_PING_INTERVAL_S = 0.1
 
 
 class Connection:
@@ -47,6 +51,15 @@ class Connection:
         if self._stream:
             self._stream.send_ping()
 
+    def ping_between(self, activations: list[dict[str, Any]]) -> Iterator[dict[str, Any]]:
+        """The activations of a replay run without a pass of the event loop, which would send the streams' pings."""
+        ping_time = time.monotonic()
+        for activation in activations:
+            if time.monotonic() - ping_time >= REPLAY_PING_INTERVAL_S:
+                ping_time = time.monotonic()
+                self._worker.send_pings()
+            yield activation
+
     def send_message(self, message: dict[str, Any], statements: list[EncodedStatement] | None = None) -> None:
         """Raises `ValueError` for a message that exceeds the stream's limit."""
         if self._stream:
@@ -67,6 +80,7 @@ class Connection:
                 fields.input,
                 message.is_short,
                 self._worker.decimal_context,
+                self._worker.checks_thoroughly,
             )
             run = self.runs[run_id] = Run(self, run_id, instance)
         match message.type:

@@ -33,7 +33,9 @@ class Run:
         self, activations: list[dict[str, Any]], is_live: bool, transaction_step: dict[str, Any] | None = None
     ) -> None:
         instance = self._instance
-        self._send_answers(instance.activate(activations))
+        self._send_answers(
+            instance.activate(self._connection.ping_between(activations) if len(activations) > 1 else activations)
+        )
         if instance.has_exited or self._is_evicted:
             self.evict()
             return

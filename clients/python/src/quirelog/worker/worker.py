@@ -56,6 +56,8 @@ class Worker:
         self.definitions = dict(app.definitions)
         WorkflowDefinition.record_outer_values(self.definitions.values())
         self.decimal_context = copy_custom_context()
+        self.checks_thoroughly = False
+        """Whether new runs check all that their closures capture, which is slow and pauses for an unmarked service."""
         self.hello: dict[str, Any] = {
             "type": "hello",
             "worker_id": f"{socket.gethostname()}-{os.getpid()}-{secrets.token_hex(4)}",
@@ -100,7 +102,7 @@ class Worker:
 
         for signal_number in STOP_SIGNALS:
             loop.add_signal_handler(signal_number, handle_signal)
-        with run_watchdog(self._send_pings):
+        with run_watchdog(self.send_pings):
             await self.run()
 
     async def run(self) -> None:
@@ -119,7 +121,7 @@ class Worker:
             self.threads.close()
             await self.client.close()
 
-    def _send_pings(self) -> None:
+    def send_pings(self) -> None:
         for connection in self._connections:
             connection.send_ping()
 

@@ -1,6 +1,7 @@
 """One run of a workflow: turns activations into turns of its event loop, and returns what its code did as commands."""
 
 import decimal
+from collections.abc import Iterable
 from contextvars import Context as Variables
 from typing import Any
 
@@ -26,6 +27,7 @@ class WorkflowInstance:
         input_json: str,
         is_short: bool = False,
         decimal_context: decimal.Context | None = None,
+        checks_thoroughly: bool = False,
     ) -> None:
         """`decimal_context` is that of the worker, unless it is the default."""
         self.is_short = is_short
@@ -33,12 +35,14 @@ class WorkflowInstance:
         self._definition = definition
         self._input_json = input_json
         self._decimal_context = decimal_context
-        self._steps = StepTable(VariableWatch(definition.outer_values, may_be_replayed=not is_short))
+        self._steps = StepTable(
+            VariableWatch(definition.outer_values, may_be_replayed=not is_short, is_thorough=checks_thoroughly)
+        )
         self._context = Context(session_id, workflow_id, self._steps, definition)
         self.has_exited = False
         """Whether an answer has ended the run."""
 
-    def activate(self, activations: list[dict[str, Any]]) -> list[list[Command]]:
+    def activate(self, activations: Iterable[dict[str, Any]]) -> list[list[Command]]:
         """Runs the code after each activation until all of it waits, and returns the commands of each."""
         return self._steps.loop.run_function(list, map(self._answer_activation, activations))
 

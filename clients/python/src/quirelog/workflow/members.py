@@ -43,7 +43,7 @@ SERVICE_ADVICE = "if it is a client or another service, pass its class to `quire
 SCALAR_TYPES = frozenset([type(None), bool, int, float, str, bytes])
 _ATOMIC_TYPES = (str, int, float, complex, bytes, Decimal, Fraction, date, time, timedelta, UUID, Enum, PurePath, range)
 
-_SEQUENCE_TYPES = (list, tuple, set, frozenset, deque, KeysView, ValuesView)
+SEQUENCE_TYPES = (list, tuple, set, frozenset, deque, KeysView, ValuesView)
 _CACHE_WRAPPER_TYPE = type(lru_cache(len))
 
 # Their objects are channels to the outside world or to the event loop. Those that hold data are in `_READERS_BY_TYPE`.
@@ -173,6 +173,17 @@ def mark_service(service_type: ServiceType) -> ServiceType:
     return service_type
 
 
+def is_service_type(value_type: type) -> bool:
+    return not _service_types.isdisjoint(value_type.__mro__)
+
+
+def has_own_reader(value_type: type) -> bool:
+    """Whether its members are known, and not just taken to be its attributes or its pickled form."""
+    reader = _select_reader(value_type)
+    is_generic = reader in (_read_model, _read_native_object) or getattr(reader, "func", None) is _read_record
+    return not is_generic
+
+
 def list_members(value: Any, outer_values: OuterValues | None) -> Members:
     if outer_values is None:
         return _select_reader(type(value))(value)  # type: ignore[arg-type]
@@ -198,13 +209,13 @@ def is_record(value: Any, outer_values: OuterValues) -> bool:
 
 @lru_cache(maxsize=4096)
 def _is_instance_type(value_type: type) -> bool:
-    return value_type.__module__ != "builtins" and not issubclass(value_type, (*_ATOMIC_TYPES, dict, *_SEQUENCE_TYPES))
+    return value_type.__module__ != "builtins" and not issubclass(value_type, (*_ATOMIC_TYPES, dict, *SEQUENCE_TYPES))
 
 
 @lru_cache(maxsize=4096)
 def _select_reader(value_type: type) -> Callable[[Any], Members]:
     package = str(value_type.__module__).partition(".")[0]
-    if not _service_types.isdisjoint(value_type.__mro__):
+    if is_service_type(value_type):
         return lambda value: []
     for base in value_type.__mro__:
         if base in _READERS_BY_TYPE:
@@ -215,7 +226,7 @@ def _select_reader(value_type: type) -> Callable[[Any], Members]:
         return _add_attributes(value_type, lambda value: list(value.items()))
     if issubclass(value_type, ItemsView):
         return list
-    if issubclass(value_type, _SEQUENCE_TYPES):
+    if issubclass(value_type, SEQUENCE_TYPES):
         return _add_attributes(value_type, lambda value: [(None, element) for element in list(value)])
     if dataclasses.is_dataclass(value_type):
         return partial(_read_record, [field.name for field in dataclasses.fields(value_type)])
@@ -262,9 +273,9 @@ def _read_native_object(value: object) -> Members:
 
 
 def _read_sql_expression(expression: Any) -> Members:
-    """Its attributes are mostly caches, which its execution fills."""
+    """Its attributes are mostly caches, which its execution fills. Its text counts as a name, since a release may change it."""
     compiled = expression.compile()
-    return [(None, str(compiled)), *(compiled.params or {}).items()]
+    return [(str(compiled), None), *(compiled.params or {}).items()]
 
 
 def _read_record(field_names: Collection[str], value: object) -> Members:
@@ -320,6 +331,6 @@ _READERS_BY_TYPE: dict[type, Callable[[Any], Members]] = {
     re.Match: lambda match: [(None, match[0]), *enumerate(match.groups())],
     asyncio.Event: lambda event: [(None, event.is_set())],
     threading.Event: lambda event: [(None, event.is_set())],
-    asyncio.Queue: lambda queue: [(None, element) for element in queue._queue],
+    asyncio.Queue: lambda queue: [(None, queue._queue)],
     asyncio.Future: _read_future,
 }

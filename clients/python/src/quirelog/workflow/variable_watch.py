@@ -2,7 +2,8 @@
 
 A replay calls none of those functions, so they must not change a variable, and must have been given the values that the
 replay has. Workflow code runs only in turns, so whatever changes between two turns is changed by the function of a step.
-See journal/closures-and-replay.md.
+In production it reads a bounded part of a bounded number of functions. A thorough watch, for tests, reads everything.
+See journal/closures-and-replay.md and journal/bounded-closure-checks.md.
 """
 
 from collections.abc import Iterable, Iterator
@@ -12,9 +13,10 @@ from types import FunctionType
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from .argument_hash import ValueHasher
+from .capture_limits import FUNCTION_BUDGET, read_value
 from .change_filter import ChangeFilter
 from .errors import Defect
-from .members import SCALAR_TYPES, SERVICE_ADVICE, Members, OuterValues, RefusedValueError, is_record, list_members
+from .members import SCALAR_TYPES, SERVICE_ADVICE, Members, OuterValues, RefusedValueError, is_atomic_type, is_record
 
 if TYPE_CHECKING:
     from .steps import Command, Step
@@ -22,10 +24,13 @@ if TYPE_CHECKING:
 
 # From this many functions in progress on, a `ChangeFilter` costs less than it saves.
 _MIN_FILTERED_FUNCTION_COUNT = 8
+# In production, an attempt that begins beside this many watched functions is not watched. Each turn reads those that are.
+_MAX_WATCHED_FUNCTION_COUNT = 4
 
 
 class _Baseline(NamedTuple):
     value: object
+    budget: int | None
     members: Members
     variable_name: str
     step: "Step"
@@ -45,16 +50,17 @@ def _is_cached_property(attribute: object) -> bool:
 
 
 def _is_same_member(member: tuple[Any, Any], other: tuple[Any, Any]) -> bool:
-    """The contents of a `bytearray`, a native object or a SQL expression are a new object at each reading."""
+    """The contents of a `bytearray`, a native object or a SQL expression, and a length, are a new object at each reading."""
     value, other_value = member[1], other[1]
     is_same_value = value is other_value or (
-        type(value) in (bytes, str) and type(other_value) is type(value) and value == other_value
+        type(value) in (bytes, str, int) and type(other_value) is type(value) and value == other_value
     )
     return is_same_value and (member[0] is other[0] or member[0] == other[0])
 
 
 class VariableWatch:
-    def __init__(self, outer_values: OuterValues, may_be_replayed: bool) -> None:
+    def __init__(self, outer_values: OuterValues, may_be_replayed: bool, is_thorough: bool = False) -> None:
+        self._budget = None if is_thorough else FUNCTION_BUDGET
         self._may_be_replayed = may_be_replayed
         self.mistake: str | None = None
         """The reason to pause."""
@@ -85,13 +91,15 @@ class VariableWatch:
             self._renew_baselines()
         if not self._unhashed_starts:
             return
+        hasher = ValueHasher(self._outer_values)
         for step, function, command in self._unhashed_starts:
             with self._catch_errors(step):
-                hasher = ValueHasher(self._outer_values)
-                command["argument_hash"] = hasher.hash_function(function, command.get("argument_hash"))
+                command["argument_hash"] = hasher.hash_function(function, command.get("argument_hash"), self._budget)
         self._unhashed_starts.clear()
 
     def begin_call(self, step: "Step", function: object) -> None:
+        if self._budget and len(self._running_functions) >= _MAX_WATCHED_FUNCTION_COUNT and step.key[0] == "run":
+            return
         if self._may_be_replayed and function not in self._outer_values:
             self._running_functions[step] = function
             self._add_value(step, function)
@@ -136,21 +144,29 @@ class VariableWatch:
         return self._filter is None or self._filter.has_changed() or bool(self._find_change(self._unfiltered_baselines))
 
     def _add_value(self, step: "Step", root: object, root_name: str = "an attribute") -> None:
-        pending_values = [(root, root_name)]
+        pending_values = [(root, root_name, self._budget)]
         with self._catch_errors(step):
             while pending_values:
-                value, variable_name = pending_values.pop()
-                if type(value) in SCALAR_TYPES or id(value) in self._baselines:
+                value, variable_name, budget = pending_values.pop()
+                if is_atomic_type(type(value)) or value is None:  # type: ignore[arg-type]
                     continue
-                members = list_members(value, self._outer_values)
-                cache_names = _list_cached_properties(type(value))  # type: ignore[arg-type]
+                if (known := self._baselines.get(id(value))) and (known.budget or 0) >= (budget or 0):
+                    continue
+                members, member_budget, _ = read_value(value, self._outer_values, budget)
+                cache_names = _list_cached_properties(type(value)) if budget is None else frozenset()  # type: ignore[arg-type]
                 if cache_names:
                     is_inspected = is_record(value, self._outer_values)
                     cache_names = cache_names - vars(value).keys() if is_inspected else frozenset()
-                baseline = self._baselines[id(value)] = _Baseline(value, members, variable_name, step, cache_names)
+                baseline = self._baselines[id(value)] = _Baseline(
+                    value, budget, members, variable_name, step, cache_names
+                )
                 self._add_to_filter(baseline)
                 has_variables = type(value) is FunctionType or value is root
-                pending_values += [(member, name if has_variables else variable_name) for name, member in members]
+                pending_values += [
+                    (member, name if has_variables else variable_name, member_budget)
+                    for name, member in members
+                    if type(member) not in SCALAR_TYPES
+                ]
 
     def _check_variables(self) -> None:
         if self._may_have_changed():
@@ -165,7 +181,7 @@ class VariableWatch:
     def _find_change(self, baselines: Iterable[_Baseline]) -> _Baseline | None:
         for baseline in baselines:
             try:
-                members = list_members(baseline.value, self._outer_values)
+                members = read_value(baseline.value, self._outer_values, baseline.budget).members
             except Exception:  # noqa: BLE001 - it could be read before the change
                 return baseline
             if len(members) != len(baseline.members) or not all(map(_is_same_member, baseline.members, members)):

@@ -1,0 +1,235 @@
+"""The checks of closures in production: they pause no correct program, take linear time, and still find changed data."""
+
+import asyncio
+import hashlib
+import random
+import threading
+import time
+import uuid
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field, make_dataclass
+from functools import cache, cached_property
+from typing import Any
+
+import pydantic
+import pytest
+from fake_core import FakeCore
+from test_closures import CHANGES, Invoice, insert_line, read_lines, run_until_pause, start_engine
+
+from quirelog import App, Context
+from quirelog.aio import AsyncClient
+from quirelog.testing import TestEngine
+from quirelog.workflow import capture_limits
+
+# A client or a cache that is created in a run looks the same, so only a test engine's replay checks report these.
+INSTANCE_CHANGES = ["instance", "attribute that is no field", "native object", "generator of random numbers"]
+
+
+def start_production_engine(function: Callable[..., Any]) -> TestEngine:
+    engine = start_engine(function)
+    engine.set_replay_checks(False)
+    engine.set_eviction(True)
+    return engine
+
+
+@pytest.mark.parametrize("kind", ["transact", "run"])
+@pytest.mark.parametrize("name", [name for name in CHANGES if name not in INSTANCE_CHANGES])
+def test_changed_data_pauses(name: str, kind: str) -> None:
+    async def main(context: Context) -> None:
+        change = CHANGES[name]()
+        await getattr(context, kind)("post", lambda _: change())
+
+    with start_production_engine(main) as engine:
+        assert f'a variable of the workflow that {kind} "post" uses' in run_until_pause(engine)
+
+
+class Client:
+    def __init__(self) -> None:
+        self.token, self.lock, self.checksum = uuid.uuid4(), threading.Lock(), hashlib.sha256()
+
+    def record_call(self) -> None:
+        self.token = uuid.uuid4()
+        self.checksum.update(b"call")
+
+
+@dataclass
+class Repository:
+    client: Client = field(default_factory=Client)
+    _rates: dict[str, float] = field(default_factory=dict)
+    call_count: int = field(default=0, compare=False)
+
+    def record_call(self) -> None:
+        self._rates["NOK"] = random.random()
+        self.call_count += 1
+        self.client.record_call()
+
+
+class Settings(pydantic.BaseModel):
+    _token: str = ""
+
+    @cached_property
+    def client(self) -> Client:
+        return Client()
+
+    def record_call(self) -> None:
+        self._token = str(uuid.uuid4())
+        self.client.record_call()
+
+
+CLIENTS = [Client()]
+get_client = cache(lambda region: Client())
+SERVICE_GETTERS = [Client, Repository, Settings, lambda: CLIENTS[0], lambda: get_client("eu")]
+MISTAKES = ["append", "field", "assignment", "random value", "random field"]
+
+
+def create_program(seed: int, line_type: Any, mistake: str | None) -> Callable[..., Any]:
+    """Its steps capture services and its data, in a random mix of transactions, attempts and concurrent attempts."""
+
+    async def main(context: Context) -> int:
+        generator = random.Random(seed)
+        lines = [line_type(cents) for cents in range(1, 1 + generator.choice([3, 40, 3_000]))]
+        tags, results, last_cents = {f"tag {index}" for index in range(generator.choice([2, 500]))}, [0] * 5_000, 0
+        reference = uuid.uuid4() if mistake == "random value" else None
+        invoice = Invoice([random.getrandbits(60) if mistake == "random field" else 0])
+
+        def create_function(index: int, service: Any) -> Callable[[object], int]:
+            def post_line(_: object) -> int:
+                nonlocal last_cents
+                service.record_call()
+                if mistake == "append":
+                    results.append(index)
+                elif mistake == "field":
+                    lines[index].cents += 1
+                elif mistake == "assignment":
+                    last_cents += 1
+                return int(lines[index].cents + 0 * len([tags, reference, invoice]))
+
+            return post_line
+
+        total = 0
+        for index in range(3):
+            shape, service = generator.choice(["transact", "run", "gather"]), generator.choice(SERVICE_GETTERS)()
+            if shape == "gather":
+                steps = [context.run("post", create_function(index, service)) for _ in range(8)]
+                total += (await asyncio.gather(*steps))[0]
+            else:
+                total += await getattr(context, shape)("post", create_function(index, service))
+            results.append(total)
+        await context.wait_for_signal("approval")
+        return total
+
+    return main
+
+
+LINE_TYPE = make_dataclass("Line", [("cents", int)])
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_random_correct_program_completes_across_a_new_field(seed: int) -> None:
+    app = App(build_id="2")
+    app.add_migration(1, "CREATE TABLE line (value)")
+    new_line_type = make_dataclass("Line", [("cents", int), ("currency", str, "EUR")])
+    app.workflow(create_program(seed, new_line_type, None), name="main")
+    with start_production_engine(create_program(seed, LINE_TYPE, None)) as engine:
+        engine.start_workflow("acme", "main", "main")
+        assert engine.get_workflow("acme", "main").error is None
+        engine.deploy(app)
+        engine.send_signal("acme", "main", "approval")
+        assert engine.get_output("acme", "main") == 6
+
+
+@pytest.mark.parametrize("seed", range(15))
+def test_random_program_with_a_mistake_pauses(seed: int) -> None:
+    mistake = MISTAKES[seed % len(MISTAKES)]
+    with start_production_engine(create_program(seed, LINE_TYPE, mistake)) as engine:
+        assert ("captured variables" if "random" in mistake else "a step's function changed") in run_until_pause(engine)
+
+
+@pytest.mark.parametrize("is_concurrent", [False, True])
+def test_loop_that_captures_its_list_reads_a_linear_number_of_values(
+    is_concurrent: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    read_counts = Counter[int]()
+
+    def count_reads(members: list[Any], *arguments: Any, **keywords: Any) -> Any:
+        read_counts[line_count] += 1 + len(members)
+        return reading_type(members, *arguments, **keywords)
+
+    reading_type = capture_limits.Reading
+    monkeypatch.setattr(capture_limits, "Reading", count_reads)
+
+    async def main(context: Context, count: int) -> None:
+        lines, amounts = [{"cents": cents} for cents in range(count)], []
+
+        async def charge_line(index: int) -> None:
+            amounts.append(await context.run("charge", lambda attempt: lines[index]["cents"] + 0 * len(amounts)))
+
+        if is_concurrent:
+            await asyncio.gather(*map(charge_line, range(count)))
+        for index in range(0 if is_concurrent else count):
+            await charge_line(index)
+
+    with start_engine(main) as engine:
+        engine.set_replay_checks(False)
+        for line_count in (100, 600):
+            engine.start_workflow("acme", str(line_count), "main", line_count)
+            engine.get_output("acme", str(line_count))
+            assert 0 < read_counts[line_count] <= 2 * capture_limits.FUNCTION_BUDGET * line_count
+
+
+def test_hash_says_whether_a_captured_value_was_skipped() -> None:
+    def is_incomplete(value: object) -> bool:
+        async def main(context: Context, _: None) -> None:
+            copy = value()
+            await context.run("charge", lambda attempt: str([copy, context]))
+
+        return bool(FakeCore(main).commands[0]["argument_hash"] >> 52)
+
+    values = [Invoice, lambda: [5] * 50, Client, lambda: [5] * 5_000, lambda: "5" * 5_000]
+    assert [is_incomplete(value) for value in values] == [False, False, True, True, True]
+
+
+def test_long_replay_keeps_the_streams_of_a_worker_without_a_watchdog(
+    servers: list[dict[str, Any]], caplog: pytest.LogCaptureFixture
+) -> None:
+    app, replayed_step_count = App(build_id="1"), 0
+
+    @app.workflow
+    async def accrue_interest(context: Context) -> None:
+        nonlocal replayed_step_count
+        for _ in range(100):
+            # One message has all of these activations, which together exceed the stream's timeout.
+            end_time = time.monotonic() + 0.05 * context.is_replaying
+            while time.monotonic() < end_time:
+                pass
+            replayed_step_count += context.is_replaying
+            await context.transact("post", ["SELECT 1"])
+        await context.wait_for_signal("approval")
+
+    async def run_twice() -> str:
+        async with AsyncClient(servers[0]["url"]) as client:
+            session = client.get_session("replay")
+            async with app.start_worker(servers[0]["url"]):
+                await session.start_workflow("main", "accrue_interest")
+                while (await session.get_workflow("main")).status != "waiting":
+                    await asyncio.sleep(0.05)
+            async with app.start_worker(servers[0]["url"]):
+                await session.signal_workflow("main", "approval")
+                return (await session.get_workflow("main", wait_s=120)).status
+
+    assert asyncio.run(run_twice()) == "completed"
+    assert replayed_step_count >= 100
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bounded-closure-checks.md")
+def test_known_issue_dictionary_of_a_lazy_service_may_change() -> None:
+    get_rates = cache(lambda currency: {})
+
+    async def main(context: Context) -> None:
+        rates = get_rates("NOK")
+        await context.transact("post", lambda db: insert_line(db, rates.setdefault("EUR", 5)))
+
+    with start_production_engine(main) as engine:
+        engine.start_workflow("acme", "main", "main")
+        assert read_lines(engine) == [5]
