@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use croner::Cron;
 use croner::parser::{CronParser, FixedTimeRule};
-use jiff::Timestamp;
+use croner::{Cron, JobType};
 use jiff::tz::TimeZone;
+use jiff::{SignedDuration, Timestamp};
 use quirelog_workflow_protocol::Timer;
 use serde::{Deserialize, Serialize};
 
@@ -68,7 +68,21 @@ impl Schedule {
                 self.cron.as_str()
             ))
         })?;
-        Ok(occurrence.timestamp())
+        let transitions = self.time_zone.following(after).map(|transition| transition.timestamp());
+        let mut earlier_transitions = transitions.take_while(|&time| time < occurrence.timestamp());
+        Ok(earlier_transitions.find(|&time| self.is_time_skipped_at(time)).unwrap_or(occurrence.timestamp()))
+    }
+
+    /// Whether the change of the offset at `transition` skips a fixed time. croner omits one if the gap ends on another day.
+    fn is_time_skipped_at(&self, transition: Timestamp) -> bool {
+        let last_second = transition - SignedDuration::from_secs(1);
+        let former_offset = self.time_zone.to_offset(last_second);
+        let gap_s = self.time_zone.to_offset(transition).seconds() - former_offset.seconds();
+        let is_in_gap = |time: Timestamp| time.as_second() - transition.as_second() < i64::from(gap_s);
+        gap_s > 0
+            && self.cron.determine_job_type() == JobType::FixedTime
+            && (self.cron.find_next_occurrence(&last_second.to_zoned_datetime(TimeZone::fixed(former_offset)), false))
+                .is_ok_and(|time| is_in_gap(time.timestamp()))
     }
 
     /// Fails if there is no occurrence after `after`.

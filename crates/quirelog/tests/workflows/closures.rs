@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use quirelog::testing::TestEngine;
-use quirelog::workflow::{RetryPolicy, Status};
+use quirelog::workflow::{RetryPolicy, Status, race};
 use quirelog::{App, Context};
 
 use crate::fixtures::*;
@@ -46,6 +46,39 @@ async fn closure_is_called_again_on_new_variables_after_a_page_miss() -> Result<
     assert_eq!(read_events(&mut engine, SESSION).await?, ["a", "b"]);
     assert!(CALL_COUNT.load(Ordering::Relaxed) > 1, "the closure missed no page");
     assert_eq!(engine.get_journal(SESSION, ID).await?.len(), 2);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn page_miss_does_not_repeat_a_held_attempt() -> Result<()> {
+    static ATTEMPT_COUNT: AtomicU32 = AtomicU32::new(0);
+    static HAS_BEGUN: tokio::sync::Notify = tokio::sync::Notify::const_new();
+    static MAY_END: AtomicBool = AtomicBool::new(false);
+    let pay_twice = async |context: Context, (): ()| {
+        let mut slow_payment = std::pin::pin!(context.run("slow", async |_| {
+            ATTEMPT_COUNT.fetch_add(1, Ordering::Relaxed);
+            HAS_BEGUN.notify_one();
+            while !MAY_END.load(Ordering::Relaxed) {
+                tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+            }
+            Ok(())
+        }));
+        let fast_payment = context.run("fast", async |_| {
+            HAS_BEGUN.notified().await;
+            Ok(())
+        });
+        race(&mut slow_payment, fast_payment).await;
+        let scan = context.transact("scan", |db| {
+            MAY_END.store(true, Ordering::Relaxed);
+            Ok(db.query_row(SUM_SQL, [1, 12_000], |row| row.get::<_, i64>(0))?)
+        });
+        scan.await?;
+        slow_payment.await
+    };
+    let mut engine = start_cold_engine(App::new().workflow("main", pay_twice)).await?;
+    start_main(&mut engine).await?;
+    engine.get_output::<()>(SESSION, ID).await?;
+    assert_eq!(ATTEMPT_COUNT.load(Ordering::Relaxed), 1);
     Ok(())
 }
 

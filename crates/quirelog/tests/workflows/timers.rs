@@ -155,6 +155,21 @@ fn schedule_occurs_once_on_days_when_the_offset_changes() {
 }
 
 #[test]
+fn time_that_is_skipped_before_midnight_occurs_on_the_next_day() {
+    for (expression, expected) in [
+        ("30 23 * * 6", ["03-29T01:00", "04-05T00:30"]),
+        ("0,30 23 28 * *", ["03-29T01:00", "04-29T00:00"]),
+        ("30 22 * * 6", ["03-29T00:30", "04-04T23:30"]),
+        ("*/30 23 * * 6", ["04-05T00:00", "04-05T00:30"]),
+    ] {
+        let schedule = Schedule::new(expression, "America/Nuuk").unwrap();
+        let first = schedule.find_next_occurrence("2026-03-25T00:00:00Z".parse().unwrap()).unwrap();
+        let occurrences = [first, schedule.find_next_occurrence(first).unwrap()];
+        assert_eq!(occurrences.map(|time| time.strftime("%m-%dT%H:%M").to_string()), expected, "{expression}");
+    }
+}
+
+#[test]
 fn listed_times_occur_once_and_intervals_follow_real_time_when_the_offset_changes() {
     for (expression, after, expected) in [
         ("0 2,14 * * *", "2027-03-27T14:00:00Z", ["03-28T01:00", "03-28T12:00"]),

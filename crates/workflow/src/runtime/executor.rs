@@ -619,7 +619,8 @@ impl Executor<'_> {
             }
             Ok(())
         });
-        if write.await.0?.is_some() {
+        let (result, gate) = write.await;
+        if result?.is_some() {
             let (session, id) = (self.session.id(), &self.workflow_id);
             match exit {
                 Exit::Returned(outcome) => events::report_finish(session, id, outcome.as_ref().err()),
@@ -628,6 +629,12 @@ impl Executor<'_> {
             }
         }
         self.session.workflows().notify_watchers(self.key);
+        // A build has connected since the decision to pause, and the scan that it caused may have preceded the write.
+        let instance = self.run.as_worker_instance().filter(|_| worker_release.is_some());
+        if instance.is_some_and(|instance| instance.has_other_build(self.excluded_builds)) {
+            Box::pin(gate.wait()).await?;
+            self.runtime.workers.advance_code_generation();
+        }
         Ok(STOP)
     }
 }

@@ -21,7 +21,7 @@ use super::dry_run::replay_journal;
 use super::worker_waits::wake_runnable_workflows;
 use super::{Runtime, Task, wake_task};
 use crate::Status;
-use crate::entry::is_code_mismatch;
+use crate::entry::{Defect, is_code_mismatch};
 use crate::operations::Exit;
 use crate::tables;
 use crate::tables::lifecycle::{self, PausedWorkflow};
@@ -165,6 +165,12 @@ async fn resume_if_matching(
         // The replay keeps ending workers, or no worker can replay this journal.
         Err(error) if error.code == ErrorCode::InvalidRequest => return Ok(()),
         Err(error) => return Err(error),
+        // The reason of a bug stays, since another build's mismatch does not show that it is fixed.
+        Ok(Ok(Some(Exit::Paused(Defect(new_reason)))))
+            if new_reason != reason && is_code_mismatch(reason) && is_code_mismatch(&new_reason) =>
+        {
+            return replace_reason(session, key, reason, &new_reason).await;
+        }
         Ok(Err(_) | Ok(Some(Exit::Paused(_)))) => return Ok(()),
         Ok(Ok(_)) => {}
     }
@@ -181,4 +187,19 @@ async fn resume_if_matching(
         wake_task(runtime, session, Task::Execute(key));
     }
     Ok(())
+}
+
+/// It has no effect if the workflow is no longer paused for `reason`.
+async fn replace_reason(session: &Session, key: i64, reason: &str, new_reason: &str) -> Result<()> {
+    let write = session.write(|step| {
+        step.remove_size_limit();
+        let db = step.get_engine_connection();
+        let paused =
+            lifecycle::find_next_paused(db, key - 1)?.filter(|paused| paused.key == key && paused.reason == reason);
+        if let Some((paused, row)) = paused.zip(lifecycle::find_by_key(db, key)?) {
+            row.mark_paused(db, new_reason, paused.release.as_ref())?;
+        }
+        tables::update_summary(step)
+    });
+    write.await?.into_ungated()
 }

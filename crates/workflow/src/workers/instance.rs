@@ -133,6 +133,10 @@ impl WorkerInstance {
     /// Adds this run's build to `excluded_builds`, and returns whether a worker of another build can run the workflow.
     pub(crate) fn exclude_build(&self, excluded_builds: &mut Vec<String>) -> bool {
         excluded_builds.push(self.get_build_id().to_owned());
+        self.has_other_build(excluded_builds)
+    }
+
+    pub(crate) fn has_other_build(&self, excluded_builds: &[String]) -> bool {
         self.runtime.workers.has_worker(self.session.id().as_str(), &self.workflow_name, excluded_builds)
     }
 

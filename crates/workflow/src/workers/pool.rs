@@ -61,7 +61,7 @@ impl WorkerPool {
         drop(workers);
         metrics::gauge!("quirelog_workers").increment(1);
         if has_new_code {
-            self.code_generation.send_modify(|generation| *generation += 1);
+            self.advance_code_generation();
         }
         self.arrival.notify_waiters();
         self.suspects.remove_expired();
@@ -82,6 +82,11 @@ impl WorkerPool {
         let list_own =
             |info: &WorkerInfo| Vec::from_iter(info.workflows.iter().map(|name| (name.clone(), info.prefix.clone())));
         workers.iter().flat_map(|worker| list_own(&worker.info)).collect()
+    }
+
+    /// Makes the paused workflows be checked again, as the arrival of new code does.
+    pub(crate) fn advance_code_generation(&self) {
+        self.code_generation.send_modify(|generation| *generation += 1);
     }
 
     pub fn watch_code_generation(&self) -> watch::Receiver<u64> {

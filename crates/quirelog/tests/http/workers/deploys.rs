@@ -1,15 +1,10 @@
 //! Workers of several builds and applications.
 
 use super::*;
+use crate::interactive::Transaction;
 
-/// Leaves the workflow `x` evicted, with one entry of a `transact` step, in a wait for the signal `go`.
 async fn start_sleeping_workflow(api: &Api, worker: &mut ScriptedWorker) {
-    let step = build_step("transact", "post");
-    start_workflow(api, "x").await;
-    let run_id = worker.answer_start(json!([start_transact(&step)])).await;
-    worker.commit_insert(&run_id, &step, "1");
-    worker.answer_delivery(&step, "1", json!([start_signal_wait(&build_step("signal", "go"))])).await;
-    worker.expect("evict").await;
+    start_named_sleeping_workflow(api, worker, "x").await;
 }
 
 async fn replay_in_matching_build(worker: &mut ScriptedWorker) {
@@ -64,6 +59,94 @@ async fn mismatch_pauses_with_both_steps_until_a_build_matches() {
     replay_in_matching_build(&mut fixed_worker).await;
     fixed_worker.expect("evict").await;
     finish_workflow(&api, &mut fixed_worker).await;
+}
+
+/// Leaves the workflow `id` evicted, with one entry of a `transact` step, in a wait for the signal `go`.
+async fn start_named_sleeping_workflow(api: &Api, worker: &mut ScriptedWorker, id: &str) {
+    let step = build_step("transact", "post");
+    start_workflow(api, id).await;
+    let run_id = worker.answer_start(json!([start_transact(&step)])).await;
+    worker.commit_insert(&run_id, &step, "1");
+    worker.answer_delivery(&step, "1", json!([start_signal_wait(&build_step("signal", "go"))])).await;
+    worker.expect("evict").await;
+}
+
+/// Answers as a build whose first step is the transaction `first_name`, until `condition` holds.
+async fn serve_build_until(worker: &mut ScriptedWorker, first_name: &str, condition: impl AsyncFnMut() -> bool) {
+    let serve = async {
+        loop {
+            let message = worker.receive().await;
+            if message["type"] == "activate" {
+                let answers = list_jobs(&message).into_iter().map(|job| match job["step"]["kind"].as_str() {
+                    None => json!([start_transact(&build_step("transact", first_name))]),
+                    Some("transact") => json!([start_signal_wait(&build_step("signal", "go"))]),
+                    Some(_) => build_finish("2"),
+                });
+                worker.send(
+                    json!({"type": "commands", "run_id": message["run_id"], "answers": Value::from_iter(answers)}),
+                );
+            }
+        }
+    };
+    tokio::select! {
+        () = serve => {}
+        () = wait_until(condition) => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn error_of_a_paused_workflow_names_the_mismatch_of_the_latest_build() {
+    let (_cluster, api) = start_cluster(1).await;
+    let mut worker = ScriptedWorker::connect(&api, "old", "1").await;
+    start_sleeping_workflow(&api, &mut worker).await;
+    worker.send(json!({"type": "drain"}));
+    worker.expect("drained").await;
+    send_signal(&api, "x", "go", json!(2)).await;
+    for name in ["renamed", "misspelled"] {
+        let mut worker = ScriptedWorker::connect(&api, name, name).await;
+        let has_error = async || {
+            let workflow = api.get(&format_path("x")).await.expect_ok();
+            workflow["status"] == "paused" && workflow["error"].as_str().unwrap().contains(name)
+        };
+        serve_build_until(&mut worker, name, has_error).await;
+        worker.send(json!({"type": "drain"}));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn build_that_connects_while_a_pause_waits_for_the_lock_resumes_the_workflow() {
+    let (_cluster, api) = start_cluster(1).await;
+    let mut worker = ScriptedWorker::connect(&api, "old", "1").await;
+    for id in ["x", "y"] {
+        start_named_sleeping_workflow(&api, &mut worker, id).await;
+    }
+    worker.send(json!({"type": "drain"}));
+    worker.expect("drained").await;
+    let has_status = async |id, status| api.get(&format_path(id)).await.json()["status"] == status;
+
+    // The paused `y` makes the scan for the next build check the session.
+    let mut changed_worker = ScriptedWorker::connect(&api, "changed", "2").await;
+    send_signal(&api, "y", "go", json!(2)).await;
+    serve_build_until(&mut changed_worker, "renamed", async || has_status("y", "paused").await).await;
+    send_signal(&api, "x", "go", json!(2)).await;
+    let run_id = loop {
+        let message = changed_worker.receive().await;
+        if message["run"]["workflow_id"] == "x" {
+            break message["run_id"].clone();
+        } else if message["type"] == "activate" {
+            changed_worker.send(json!({"type": "pause", "run_id": message["run_id"], "reason": "a bug"}));
+        }
+    };
+    let mut lock_holder = Transaction::new(&api, SESSION, Some(100));
+    lock_holder.execute(&[INSERT]).await;
+    let answers = json!([[start_transact(&build_step("transact", "renamed"))]]);
+    changed_worker.send(json!({"type": "commands", "run_id": run_id, "answers": answers}));
+    let mut fixed_worker = ScriptedWorker::connect(&api, "fixed", "3").await;
+    let is_completed = async || has_status("x", "completed").await && has_status("y", "completed").await;
+    tokio::select! {
+        () = serve_build_until(&mut changed_worker, "renamed", async || false) => {}
+        () = serve_build_until(&mut fixed_worker, "post", is_completed) => {}
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

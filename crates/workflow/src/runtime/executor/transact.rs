@@ -9,7 +9,6 @@ use crate::entry::{Defect, MAX_VALUE_BYTES, Outcome};
 use crate::operations::{Exit, OperationId};
 use crate::runtime::worker_transaction::RESTART_COUNTER;
 use crate::runtime::{RETRY_BACKOFF, wait_for_retry};
-use crate::work::Queue;
 
 /// Where a step's SQL comes from.
 pub(super) enum StepSql<'a> {
@@ -64,8 +63,8 @@ impl Executor<'_> {
             StepSql::Interactive { transaction, ending, outcome } => (Some((transaction, ending)), Some(outcome)),
         };
         let (run, is_near_size_limit) = (&mut *self.run, self.reruns.is_near_size_limit);
-        // A replay would drop the attempts in progress.
-        let has_attempts = run.get_operations().has_queued(Queue::Attempt);
+        // A replay would drop the attempts in progress, including the suspended ones.
+        let has_attempts = run.get_operations().has_attempt();
         let history = if has_attempts { self.reruns.history.request_blocking() } else { self.reruns.history };
         let mut is_called = false;
         let size_limit_bytes = self.runtime.engine.config.limits.sqlite.max_database_size_bytes;
