@@ -17,7 +17,7 @@ use crate::control::ClusterMap;
 use crate::shard::Command;
 
 /// The newest version of this release.
-pub const PROTOCOL_VERSION: u32 = 5;
+pub const PROTOCOL_VERSION: u32 = 6;
 /// No process runs beside one of a lower version, and no group serves at one. Stored data is upgraded to this one.
 pub const MIN_PROTOCOL_VERSION: u32 = 5;
 /// The first version with negotiation. It is that of every handshake frame, and of a cluster that has stored none.

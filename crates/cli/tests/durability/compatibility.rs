@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use quirelog_client::{PastPoint, Session, Statement};
-use quirelog_protocol::version::PROTOCOL_VERSION;
+use quirelog_protocol::version::MIN_PROTOCOL_VERSION;
 use quirelog_testkit::{TestCluster, read_metric, wait_until};
 use serde_json::json;
 
@@ -66,7 +66,7 @@ async fn data_of_format_version_4_opens_and_takes_steps() {
 async fn data_of_format_version_5_opens_and_keeps_its_backup() {
     let mut cluster = load_fixture("v5", &STORED_NODES).await;
     resume_cluster(&mut cluster).await;
-    assert_eq!(cluster.client.get_cluster().await.unwrap()["cluster_version"], PROTOCOL_VERSION);
+    assert_eq!(cluster.client.get_cluster().await.unwrap()["cluster_version"], MIN_PROTOCOL_VERSION);
     assert_ledger_opens_in_both_tiers(&cluster).await;
     let mut ledger = continue_stored_ledger(&cluster).await;
     assert_stored_history_is_readable(&cluster).await;

@@ -467,7 +467,7 @@ async fn nodes_that_a_forced_recovery_declared_lost_acknowledge_no_change_of_the
         let changes = [
             (Method::PUT, "backup", json!({"retention_ms": 86_400_000})),
             (Method::PUT, "hot_budget", json!({"hot_budget_bytes": 1 << 30})),
-            (Method::PUT, "version", json!({"cluster_version": 5})),
+            (Method::PUT, "version", json!({"cluster_version": 6})),
             (Method::POST, "release_workflows", json!({})),
         ];
         let wait_for_change = async |(method, route, body): (Method, &str, Value)| {

@@ -1,6 +1,6 @@
 //! Serving processes that keep running through a forced recovery from disks with an earlier cluster version or location.
 
-use quirelog_protocol::version::PROTOCOL_VERSION;
+use quirelog_protocol::version::MIN_PROTOCOL_VERSION;
 use quirelog_testkit::TestCluster;
 
 use crate::compatibility::load_fixture;
@@ -42,7 +42,7 @@ async fn running_process_follows_a_recovery_from_the_disks_of_an_earlier_release
     let output = recover_store(&cluster, &["--accept-data-loss", "--upgrade"]);
     assert!(output.status.success(), "{output:?}");
     resume_cluster(&mut cluster).await;
-    assert_eq!(connect_store(&cluster).await.watch_map().borrow().cluster_version, PROTOCOL_VERSION);
+    assert_eq!(connect_store(&cluster).await.watch_map().borrow().cluster_version, MIN_PROTOCOL_VERSION);
     assert_bulk_writes_succeed(&cluster, "recovered").await;
 }
 

@@ -70,17 +70,17 @@ async fn cluster_is_upgraded_rolled_back_and_upgraded_again_under_load() {
     let mut loads: Vec<_> = ledgers.iter_mut().map(Ledger::start_load).collect();
 
     roll_nodes(&mut cluster, &mut loads, &NODE_NAMES[..4], Signal::TERM, 1).await;
-    wait_for_refusal(&client, 6, "store-2 supports at most version 5; server-2 supports at most version 5").await;
+    wait_for_refusal(&client, 7, "store-2 supports at most version 6; server-2 supports at most version 6").await;
     roll_nodes(&mut cluster, &mut loads, &NODE_NAMES[4..], Signal::KILL, 1).await;
-    wait_until_logged(&cluster, "server-0", "requires cluster version 6").await;
+    wait_until_logged(&cluster, "server-0", "requires cluster version 7").await;
     roll_nodes(&mut cluster, &mut loads, &NODE_NAMES, Signal::TERM, 0).await;
     roll_nodes(&mut cluster, &mut loads, &NODE_NAMES, Signal::TERM, 1).await;
     assert!(!NODE_NAMES.iter().any(|name| is_logged(&cluster, name, COMMAND_APPLIED)));
 
     cluster.kill_node("store-2").unwrap();
-    wait_for_refusal(&client, 7, "store-2 has not reported its version").await;
+    wait_for_refusal(&client, 8, "store-2 has not reported its version").await;
     cluster.start_node("store-2").unwrap();
-    raise_cluster_version(&client, 6).await;
+    raise_cluster_version(&client, 7).await;
     wait_until_logged(&cluster, "server-0", COMMAND_APPLIED).await;
     roll_nodes(&mut cluster, &mut loads, &["store-1", "server-1"], Signal::KILL, 2).await;
 
@@ -89,8 +89,8 @@ async fn cluster_is_upgraded_rolled_back_and_upgraded_again_under_load() {
     cluster.kill_all_nodes().unwrap();
     cluster.start_stopped_nodes().unwrap();
     cluster.wait_until_ready().await.unwrap();
-    assert_eq!(client.get_cluster().await.unwrap()["cluster_version"], 6);
-    wait_for_refusal(&client, 5, "cannot lower the cluster version from 6 to 5").await;
+    assert_eq!(client.get_cluster().await.unwrap()["cluster_version"], 7);
+    wait_for_refusal(&client, 6, "cannot lower the cluster version from 7 to 6").await;
     join_all(ledgers.iter().map(Ledger::assert_consistent)).await;
 }
 
@@ -103,12 +103,12 @@ async fn node_that_is_too_new_or_too_old_is_refused_and_loses_nothing() {
     for name in ["store-0", "server-0"] {
         restart_as_release(&mut cluster, name, Signal::KILL, 2).await;
     }
-    wait_until_logged(&cluster, "store-0", "this release is too new: it supports protocol versions 6-7").await;
-    wait_until_logged(&cluster, "server-0", "the remote node is too old: it supports protocol versions 5-5").await;
-    wait_until_logged(&cluster, "store-2", "the remote node is too new: it supports protocol versions 6-7").await;
+    wait_until_logged(&cluster, "store-0", "this release is too new: it supports protocol versions 7-8").await;
+    wait_until_logged(&cluster, "server-0", "the remote node is too old: it supports protocol versions 5-6").await;
+    wait_until_logged(&cluster, "store-2", "the remote node is too new: it supports protocol versions 7-8").await;
     restart_as_release(&mut cluster, "server-0", Signal::KILL, 1).await;
     roll_nodes(&mut cluster, &mut loads, &NODE_NAMES, Signal::KILL, 1).await;
-    raise_cluster_version(&cluster.client, 6).await;
+    raise_cluster_version(&cluster.client, 7).await;
 
     for (name, has_empty_disk) in [("server-0", false), ("store-0", false), ("store-0", true)] {
         let node = cluster.find_node(name).unwrap().clone();
@@ -120,8 +120,8 @@ async fn node_that_is_too_new_or_too_old_is_refused_and_loses_nothing() {
         restart_as_release(&mut cluster, name, Signal::KILL, 0).await;
         // An empty store node may receive a shard's entry of the next release before it learns the cluster version.
         let is_refused = || {
-            is_logged(&cluster, name, "this release is too old: it supports protocol versions 5-5")
-                || (has_empty_disk && is_logged(&cluster, name, "a command requires protocol version 6"))
+            is_logged(&cluster, name, "this release is too old: it supports protocol versions 5-6")
+                || (has_empty_disk && is_logged(&cluster, name, "a command requires protocol version 7"))
         };
         wait_until(&format!("{name} is refused as too old"), async || is_refused().then_some(())).await;
         roll_nodes(&mut cluster, &mut loads, &[name], Signal::KILL, 1).await;

@@ -77,7 +77,7 @@ const CLUSTER_ROUTES: &[Route] = &[
     ("POST", "/v1/sessions/acme%2Fbooks/restore", r#"{"lsn": 1}"#, Scope::Admin, 400),
     ("GET", "/v1/sessions/acme%2Fbooks/held_work", "", Scope::Read, 200),
     ("POST", "/v1/sessions/acme%2Fbooks/release_workflows", "", Scope::Write, 200),
-    ("PUT", "/v1/cluster/version", r#"{"cluster_version": 5}"#, Scope::Admin, 200),
+    ("PUT", "/v1/cluster/version", r#"{"cluster_version": 6}"#, Scope::Admin, 200),
     ("PUT", "/v1/migrations", r#"{"migrations": []}"#, Scope::Write, 200),
     ("POST", "/v1/cluster/sequence", "", Scope::Admin, 200),
     ("PUT", "/v1/cluster/replica_count", r#"{"replica_count": 3}"#, Scope::Admin, 200),
