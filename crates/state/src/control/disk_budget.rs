@@ -1,10 +1,10 @@
 //! Derives the hot budget from the store nodes' disks, unless an operator has set one.
 //!
-//! Shards have equal shares, so the node with the least room for each of its replicas decides. The budget rises only to
-//! where the nodes could take half as many replicas again, and falls only once the current ones no longer fit. So a
-//! repair lowers it only if it gives a node more than that.
+//! Shards have equal shares. The budget rises only to where every node could take half as many replicas again. It falls
+//! only if most replicas of a shard no longer fit, or if a change of the nodes gives one more replicas than fit. So other
+//! files on a minority of a shard's disks never lower it: the other replicas commit without those.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quirelog_protocol::control::{ClusterMap, INITIAL_HOT_BUDGET_BYTES, NodeId};
 use quirelog_protocol::disk_usage::DiskUsage;
@@ -15,26 +15,61 @@ use super::placement::{estimate_max_hot_bytes, list_healthy_nodes};
 const MIN_BUDGET_BYTES: u64 = 1 << 30;
 /// The budget rises only by more than this fraction, because each change is a new version of the map.
 const MIN_INCREASE_DIVISOR: u64 = 16;
+/// Below this cluster version, any one disk lowers the budget. Replicas of two releases must derive equal maps.
+const QUORUM_LIMIT_VERSION: u32 = 6;
 
-pub fn derive_hot_budget(map: &mut ClusterMap, lost_stores: &BTreeSet<NodeId>, usage: &DiskUsage) {
-    let count_replicas = |node| map.shard_replicas.iter().filter(|replicas| replicas.contains(&node)).count() as u64;
+/// The command after which the budget is derived.
+#[derive(Clone, Copy)]
+pub enum BudgetCause<'a> {
+    /// It has made the budget automatic.
+    Activation,
+    DiskReport,
+    /// Any other, with the map that it was applied to.
+    Change(&'a ClusterMap),
+}
+
+fn count_replicas(map: &ClusterMap, node: NodeId) -> u64 {
+    map.shard_replicas.iter().filter(|replicas| replicas.contains(&node)).count() as u64
+}
+
+/// For each node with replicas and a report, the budget that fills its disk with `replica_percent` of those replicas.
+/// A lost node counts too, because it must hold the replicas that it keeps when it returns.
+fn compute_node_budgets(map: &ClusterMap, usage: &DiskUsage, replica_percent: u64) -> BTreeMap<NodeId, u64> {
+    let compute_budget_bytes = |&node: &NodeId| {
+        let replica_count = count_replicas(map, node);
+        let capacity_bytes = *usage.capacity_bytes.get(&node).filter(|_| replica_count > 0)?;
+        let share_bytes = estimate_max_hot_bytes(capacity_bytes, (replica_count * replica_percent).div_ceil(100));
+        Some((node, share_bytes.saturating_mul(map.settings.shard_count.into()).max(MIN_BUDGET_BYTES)))
+    };
+    map.stores.keys().filter_map(compute_budget_bytes).collect()
+}
+
+/// The highest budget that need not fall.
+fn compute_limit_bytes(map: &ClusterMap, cause: BudgetCause, usage: &DiskUsage) -> u64 {
+    let node_limits = compute_node_budgets(map, usage, 100);
+    let quorum_limits = map.shard_replicas.iter().filter_map(|replicas| {
+        let mut limits = Vec::from_iter(replicas.iter().filter_map(|node| node_limits.get(node).copied()));
+        limits.sort_unstable();
+        limits.get(replicas.len().saturating_sub(1) / 2).copied()
+    });
+    let is_limiting = |node: NodeId| match cause {
+        _ if map.cluster_version < QUORUM_LIMIT_VERSION => true,
+        BudgetCause::Activation => true,
+        BudgetCause::DiskReport => false,
+        BudgetCause::Change(previous_map) => count_replicas(map, node) > count_replicas(previous_map, node),
+    };
+    let single_limits = node_limits.iter().filter(|(node, _)| is_limiting(**node)).map(|(_, &limit)| limit);
+    quorum_limits.chain(single_limits).min().unwrap_or(u64::MAX)
+}
+
+pub fn derive_hot_budget(map: &mut ClusterMap, cause: BudgetCause, lost_stores: &BTreeSet<NodeId>, usage: &DiskUsage) {
     // A budget that the first reports allow would not fall to the target of a smaller disk that reports later.
-    let is_report_pending = |node| count_replicas(node) > 0 && !usage.capacity_bytes.contains_key(&node);
+    let is_report_pending = |node| count_replicas(map, node) > 0 && !usage.capacity_bytes.contains_key(&node);
     if list_healthy_nodes(map, lost_stores).into_iter().any(is_report_pending) {
         return;
     }
-    // The budget that fills the fullest node, with `replica_percent` of its current replicas. A lost node counts too,
-    // because it must hold the replicas that it keeps when it returns.
-    let compute_budget_bytes = |replica_percent: u64| {
-        let compute_share_bytes = |node: NodeId| {
-            let replica_count = count_replicas(node);
-            let capacity_bytes = *usage.capacity_bytes.get(&node).filter(|_| replica_count > 0)?;
-            Some(estimate_max_hot_bytes(capacity_bytes, (replica_count * replica_percent).div_ceil(100)))
-        };
-        let share_bytes = map.stores.keys().copied().filter_map(compute_share_bytes).min()?;
-        Some(share_bytes.saturating_mul(map.settings.shard_count.into()).max(MIN_BUDGET_BYTES))
-    };
-    let Some((target_bytes, limit_bytes)) = compute_budget_bytes(150).zip(compute_budget_bytes(100)) else { return };
+    let Some(target_bytes) = compute_node_budgets(map, usage, 150).into_values().min() else { return };
+    let limit_bytes = compute_limit_bytes(map, cause, usage);
     let budget_bytes = &mut map.settings.hot_budget_bytes;
     if *budget_bytes == INITIAL_HOT_BUDGET_BYTES || target_bytes > *budget_bytes + *budget_bytes / MIN_INCREASE_DIVISOR
     {

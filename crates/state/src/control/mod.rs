@@ -34,7 +34,7 @@ use quirelog_protocol::version::{BASE_VERSION, VersionRange};
 use serde::{Deserialize, Serialize};
 
 use self::crash_table::CrashTable;
-use self::disk_budget::derive_hot_budget;
+use self::disk_budget::{BudgetCause, derive_hot_budget};
 pub use self::placement::check_replica_count;
 use self::placement::{list_healthy_nodes, place_replicas};
 use self::sequenced::{LastChanges, Refusals};
@@ -279,9 +279,16 @@ impl ControlMachine {
         );
         let is_identity_command = matches!(command, ControlCommand::RecordIdentity(_));
         let is_location_command = matches!(command, ControlCommand::RecordLocation { .. });
+        let is_disk_report = matches!(command, ControlCommand::RecordDiskUsage(_));
+        let was_budget_automatic = self.is_budget_automatic;
         self.change_map(&mut map, command)?;
         if self.is_budget_automatic {
-            derive_hot_budget(&mut map, &self.lost_stores, &self.disk_usage);
+            let cause = match (was_budget_automatic, is_disk_report) {
+                (false, _) => BudgetCause::Activation,
+                (true, true) => BudgetCause::DiskReport,
+                (true, false) => BudgetCause::Change(&self.map),
+            };
+            derive_hot_budget(&mut map, cause, &self.lost_stores, &self.disk_usage);
         }
         self.is_dirty = true;
         if is_identity_command {

@@ -169,7 +169,7 @@ fn automatic_budget_grows_with_new_nodes_and_falls_only_when_a_disk_could_fill()
     let mut storage = MemoryStorage::default();
     storage.write_changes(machine.flush());
     let mut machine = ControlMachine::load(&storage).unwrap().unwrap();
-    record_usage(&mut machine, &[100], []);
+    record_usage(&mut machine, &[100; 6], []);
     assert_eq!(get_budget_gib(&machine), 90);
     machine.apply(ControlCommand::SetHotBudget { hot_budget_bytes: 500 * GIB }).unwrap();
     record_usage(&mut machine, &[300; 6], []);
@@ -197,5 +197,53 @@ fn automatic_budget_does_not_outgrow_the_disk_of_a_lost_node_that_keeps_its_repl
     for is_lost in [true, false] {
         set_lost(&mut machine, &[3], is_lost);
         assert_eq!((list_counts(&machine), get_budget_gib(&machine)), (vec![24; 3], 97));
+    }
+}
+
+#[test]
+fn automatic_budget_falls_for_most_disks_of_a_shard_and_not_for_one() {
+    let mut machine = create_machine_with_automatic_budget();
+    record_usage(&mut machine, &[300; 3], [1; SHARD_COUNT]);
+    for capacity_gib in [200, 100, 50, 0] {
+        record_usage(&mut machine, &[capacity_gib], []);
+        assert_eq!(get_budget_gib(&machine), 97, "with one disk of {capacity_gib} GiB");
+    }
+    set_lost(&mut machine, &[1], true);
+    assert_eq!(get_budget_gib(&machine), 97);
+    record_usage(&mut machine, &[0, 100], []);
+    assert_eq!(get_budget_gib(&machine), 44);
+}
+
+#[test]
+fn change_from_a_fixed_budget_to_the_automatic_one_fits_every_disk() {
+    let mut machine = create_machine(3, 3);
+    machine.apply(ControlCommand::SetHotBudget { hot_budget_bytes: 500 * GIB }).unwrap();
+    record_usage(&mut machine, &[3000, 3000, 100], []);
+    machine.apply(ControlCommand::SetHotBudget { hot_budget_bytes: AUTOMATIC_HOT_BUDGET }).unwrap();
+    assert_eq!(get_budget_gib(&machine), 44);
+}
+
+proptest! {
+    #[test]
+    fn other_files_on_one_disk_never_lower_the_automatic_budget(
+        node_count in 3..10_u64,
+        node_index in 0..3_usize,
+        hot_gib in prop::collection::vec(0..3_u64, SHARD_COUNT),
+        capacities_gib in prop::collection::btree_set(0..300_u64, 1..6),
+    ) {
+        let mut machine = create_machine(node_count, 3);
+        machine.apply(ControlCommand::SetHotBudget { hot_budget_bytes: AUTOMATIC_HOT_BUDGET }).unwrap();
+        let mut reported_gib = vec![300; node_count as usize];
+        record_usage(&mut machine, &reported_gib, hot_gib);
+        for capacity_gib in capacities_gib.into_iter().rev() {
+            let (old_budget_gib, old_map) = (get_budget_gib(&machine), machine.get_map().clone());
+            reported_gib[node_index] = capacity_gib;
+            record_usage(&mut machine, &reported_gib, []);
+            if machine.get_map().shard_replicas == old_map.shard_replicas {
+                prop_assert_eq!(get_budget_gib(&machine), old_budget_gib);
+            }
+            // The nodes that take over its replicas hold at most one copy of each shard.
+            prop_assert!(get_budget_gib(&machine) >= 97);
+        }
     }
 }
