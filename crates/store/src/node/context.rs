@@ -125,11 +125,12 @@ impl Context {
         self.send_to_node(to, PeerMessage::Group(group, message));
     }
 
-    /// Sends `message` once the log write numbered `sequence` is durable.
+    /// Sends `message` once the log write numbered `sequence` is durable. A stalled log would hold messages without a bound,
+    /// so `message` is then lost.
     pub fn send_after(&mut self, sequence: u64, to: NodeId, group: GroupId, message: GroupMessage) {
         if sequence <= self.persisted_sequence {
             self.send(to, group, message);
-        } else {
+        } else if !self.is_log_stalled() {
             self.held_messages.entry(sequence).or_default().push((to, PeerMessage::Group(group, message)));
         }
     }

@@ -95,6 +95,10 @@ impl Replica {
         let needs_fsync = matches!((&request.subject, &votes), (VoteSubject::Commits { .. }, Votes::Cast { .. }))
             && !has_defect(Defect::VoteBeforeFsync);
         let sequence = if needs_fsync { self.buffer.get_write_sequence() } else { 0 };
+        // A stalled log would hold responses without a bound.
+        if sequence > context.persisted_sequence && context.is_log_stalled() {
+            return (request.responder)(ResponseBody::Votes(Votes::Abstained));
+        }
         context.respond_after(sequence, request.responder, ResponseBody::Votes(votes));
     }
 

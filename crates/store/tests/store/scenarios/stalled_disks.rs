@@ -1,9 +1,12 @@
 //! A disk that stops completing writes, on one node of three.
 
 use quirelog_protocol::control::{ControlCommand, NodeId};
+use quirelog_protocol::envelope::ResponseBody;
+use quirelog_protocol::shard::Votes;
 use quirelog_store::storage::GroupId;
 
 use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD};
+use super::direct_load::{create_vote_request, open_ledger};
 
 #[test]
 fn leadership_leaves_a_stalled_flush_and_returns_after_it_ends() {
@@ -49,4 +52,42 @@ fn follower_with_a_stalled_log_queues_a_bounded_number_of_entries() {
 
     cluster.stalled_logs.clear();
     cluster.assert_replica_complete(follower);
+}
+
+/// Returns the bytes that the nodes send in the tick at which a log resumes, after a stall during which a member joined.
+fn measure_released_bytes(stall_ticks: u64) -> usize {
+    let mut cluster = Cluster::create(4);
+    let [_, stalled, _] = cluster.get_roles();
+    cluster.stalled_logs.insert(stalled);
+    cluster.change_cluster(ControlCommand::DrainStore(NodeId(stalled)));
+    cluster.run_ticks(stall_ticks);
+    cluster.stalled_logs.clear();
+    let frame_bytes = cluster.frame_bytes;
+    cluster.run_ticks(1);
+    let released_bytes = cluster.frame_bytes - frame_bytes;
+    cluster.wait_until_settled();
+    cluster.assert_nothing_lost();
+    released_bytes
+}
+
+#[test]
+fn node_with_a_stalled_log_holds_a_bounded_number_of_messages() {
+    let [short_bytes, long_bytes] = [5, 50].map(|factor| measure_released_bytes(factor * LONG_WAIT_TICKS));
+    assert!(long_bytes < 2 * short_bytes, "{short_bytes} bytes after a short stall, and {long_bytes} after a long one");
+}
+
+#[test]
+fn replica_with_a_stalled_log_abstains_instead_of_holding_votes() {
+    let mut cluster = Cluster::create(3);
+    let [_, stalled, _] = cluster.get_roles();
+    let ledger = open_ledger(&mut cluster);
+    cluster.run_ticks(LONG_WAIT_TICKS);
+    cluster.stalled_logs.insert(stalled);
+    let held_response = cluster.send_request(stalled, create_vote_request(&ledger));
+    cluster.run_ticks(2 * LONG_WAIT_TICKS);
+    assert!(held_response.poll_response().is_none());
+    let response = cluster.send_request(stalled, create_vote_request(&ledger));
+    cluster.run_ticks(LONG_WAIT_TICKS);
+    let response = response.poll_response();
+    assert!(matches!(response, Some(ResponseBody::Votes(Votes::Abstained))), "{response:?}");
 }
