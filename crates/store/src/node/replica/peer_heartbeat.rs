@@ -156,6 +156,20 @@ impl Replica {
         is_restrictable.then(|| voters.iter().copied().filter(|&voter| voter != self.get_node()).collect())
     }
 
+    /// Whether a restriction would exclude two of `voters` that have stopped as planned, one of them within the delay.
+    /// It would then make the other four of five nodes wait for the partner that stops last, which a kill does not.
+    fn is_group_stopping(&self, context: &Context, voters: &[NodeId]) -> bool {
+        let has_announced_stop =
+            |voter: &NodeId| self.presence.received.get(voter).is_some_and(|(presence, _)| presence.is_stopping);
+        let is_recent =
+            |voter: &NodeId| self.count_silent_ticks(context, *voter) <= context.config.restriction_delay_ticks;
+        let is_excluded = |voter: &NodeId| {
+            !self.is_member_live(context, *voter) && self.list_registrations().all(|(partner, _)| partner != *voter)
+        };
+        let excluded = Vec::from_iter(voters.iter().copied().filter(is_excluded));
+        excluded.len() >= 2 && excluded.iter().all(has_announced_stop) && excluded.iter().any(is_recent)
+    }
+
     /// The voters to restrict this replica to, if it is a bare majority with them and the others have been silent for long enough.
     /// One partner that stays is enough for a stopping replica, since that registers it jointly with one that has stopped.
     fn find_partners(&self, context: &Context) -> Option<Partners> {
@@ -166,6 +180,9 @@ impl Replica {
             |voter| self.count_silent_ticks(context, voter) > timeout_ticks.max(config.get_liveness_ticks());
         // A registration lets the partners alone confirm this replica's history.
         let voters = self.list_other_voters().filter(|_| self.is_history_confirmed())?;
+        if self.is_group_stopping(context, &voters) {
+            return None;
+        }
         let mut nodes: BTreeSet<_> = voters.iter().copied().filter(|&voter| !is_silent(voter)).collect();
         if is_stopping && 2 * nodes.len() < voters.len() {
             nodes.extend(self.list_registrations().map(|(voter, _)| voter));

@@ -294,6 +294,64 @@ fn planned_reboot_resumes_beside_the_registration_of_a_stopped_voter() {
     cluster.assert_nothing_lost();
 }
 
+/// Stops `nodes` one after another, and starts all but `absent` again. Only a reboot removes the witness.
+fn restart_without_one_node(cluster: &mut Cluster, nodes: [u64; 5], absent: u64, is_reboot: bool) {
+    for node in nodes {
+        cluster.send_input(node, Input::PrepareStop);
+        cluster.wait_until(|cluster| cluster.get_node_status(node).unwrap().is_prepared_to_stop);
+        if is_reboot {
+            cluster.cut_power(node)
+        } else {
+            cluster.kill_node(node)
+        }
+        cluster.run_ticks(500 / TICK_MS);
+    }
+    nodes.into_iter().filter(|&node| node != absent).for_each(|node| cluster.start_node(node));
+}
+
+#[test]
+fn any_four_nodes_resume_after_a_planned_stop_of_all_five() {
+    for (first_role, absent_index) in (0..5).flat_map(|role| (0..5).map(move |index| (role, index))) {
+        for is_reboot in [false, true] {
+            let mut cluster = Cluster::create_with_five_replicas(5, None);
+            let mut nodes = cluster.get_five_roles();
+            let mut ledger = open_ledger(&mut cluster);
+            assert!(commit_directly(&mut cluster, &mut ledger, &nodes[2..]));
+            nodes.rotate_left(first_role);
+            restart_without_one_node(&mut cluster, nodes, nodes[absent_index], is_reboot);
+            assert_takeover_in_time(&mut cluster, &ledger);
+        }
+    }
+}
+
+#[test]
+fn planned_reboots_resume_once_two_stopped_voters_have_been_silent_for_the_delay() {
+    let mut cluster = Cluster::create_with_five_replicas(5, Some(DELAY_TICKS));
+    let nodes = cluster.get_five_roles();
+    nodes[3..].iter().for_each(|&node| cluster.shut_down_node(node));
+    cluster.run_ticks(DELAY_TICKS);
+    cluster.shut_down_node(nodes[2]);
+    cluster.start_node(nodes[2]);
+    cluster.assert_nothing_lost();
+    wait_until_restricted(&mut cluster, &nodes[..3]);
+    shut_down_two_nodes(&mut cluster, [nodes[1], nodes[2]], 50);
+    nodes[1..3].iter().for_each(|&node| cluster.start_node(node));
+    cluster.assert_nothing_lost();
+}
+
+/// The absent node holds the joint registration of its two partners, and may only be cut off.
+#[test]
+#[should_panic(expected = "timed out")]
+fn known_issue_four_nodes_resume_without_one_of_three_that_were_restricted() {
+    let mut cluster = Cluster::create_with_five_replicas(5, Some(DELAY_TICKS));
+    let nodes = cluster.get_five_roles();
+    nodes[3..].iter().for_each(|&node| cluster.kill_node(node));
+    wait_until_restricted(&mut cluster, &nodes[..3]);
+    nodes[..3].iter().for_each(|&node| cluster.kill_node(node));
+    nodes[1..].iter().for_each(|&node| cluster.start_node(node));
+    cluster.assert_nothing_lost();
+}
+
 /// Four live voters are no bare majority, so none of them is restricted.
 #[test]
 #[should_panic(expected = "timed out")]
