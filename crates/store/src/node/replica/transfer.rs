@@ -25,13 +25,15 @@ enum TransferReason {
     StalledDisk,
     SlowDisk,
     SlowOrLossyNetwork,
+    /// The map no longer has this node's address, so a serving process that starts cannot reach it.
+    RemovedFromCluster,
     RemovedFromPlacement,
     PreferredLeader,
 }
 
 impl TransferReason {
     fn is_urgent(self) -> bool {
-        matches!(self, Self::UnreachableVoter | Self::StalledDisk)
+        matches!(self, Self::UnreachableVoter | Self::StalledDisk | Self::RemovedFromCluster)
     }
 }
 
@@ -110,6 +112,8 @@ impl Replica {
             Some(TransferReason::UnreachableVoter)
         } else if self.is_flush_stalled(context) {
             Some(TransferReason::StalledDisk)
+        } else if context.map.as_ref().is_some_and(|map| !map.stores.contains_key(&node)) {
+            Some(TransferReason::RemovedFromCluster)
         } else if monitor.is_slow(node, context.tick) {
             let is_stalled = monitor.count_behind_ticks(node, context.tick) >= context.config.election_ticks;
             Some(if is_stalled { TransferReason::StalledDisk } else { TransferReason::SlowDisk })

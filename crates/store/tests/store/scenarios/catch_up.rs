@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quirelog_protocol::control::NodeId;
+use quirelog_protocol::control::{ControlCommand, NodeId};
 use quirelog_store::node::Input;
 
 use super::cluster::{Cluster, SHARD};
@@ -142,4 +142,17 @@ fn state_that_a_snapshot_replaces_is_released_by_a_job() {
     assert!(replaced_map.strong_count() > 0);
     cluster.stalled_jobs.clear();
     cluster.wait_until(|_| replaced_map.strong_count() == 0);
+}
+
+#[test]
+fn removed_leader_hands_over_during_a_snapshot() {
+    let (mut cluster, [leader, successor, receiver]) = start_snapshot();
+    cluster.change_cluster(ControlCommand::RemoveStore(NodeId(leader)));
+    let chunk_count = cluster.snapshot_chunk_count;
+    while cluster.find_leader(SHARD) != Some(successor) {
+        assert!(cluster.snapshot_chunk_count < chunk_count + 10, "node {leader} goes on sending its snapshot");
+        run_one_job(&mut cluster, receiver);
+    }
+    cluster.stalled_jobs.clear();
+    cluster.assert_nothing_lost();
 }
