@@ -3,6 +3,9 @@
 //! A replica that has to be verified takes a new [`Incarnation`], ordered like a Paxos ballot. Each voter stores it
 //! before it reports, and from then on ignores lower ones. Verification needs a report from every quorum that the
 //! replica could form, so by then the previous process is fenced.
+//!
+//! A group never forgets an incarnation, so a node that leaves it and joins again on an empty disk takes a higher one.
+//! A node outside the group may know anything, so its [`Standing`] limits what the members take from it.
 
 use std::collections::BTreeMap;
 
@@ -41,6 +44,11 @@ impl Incarnation {
         Self { verified_number: self.number, ..self }
     }
 
+    /// Orders as `self` does, but is no evidence of a loss.
+    fn to_unverified(self) -> Self {
+        Self { verified_number: 0, ..self }
+    }
+
     pub fn to_successor(self, nonce: u32) -> Self {
         Self { number: self.number + 1, nonce, ..self }
     }
@@ -65,6 +73,31 @@ impl Incarnation {
     }
 }
 
+/// A sender's part in the newest membership that the recipient of its message knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Voter,
+    /// It may be a former member that has yet to catch up.
+    Learner,
+    Outsider,
+}
+
+impl Standing {
+    /// The part of what such a sender knows of another node that counts. Only a voter has evidence of a loss.
+    pub fn limit_evidence(self, incarnation: Incarnation) -> Incarnation {
+        match self {
+            Self::Voter => incarnation,
+            Self::Learner => incarnation.to_unverified(),
+            Self::Outsider => Incarnation::default(),
+        }
+    }
+
+    /// The same for the recipient's own incarnation. The sender ignores lower ones, so their order always counts.
+    pub fn limit_evidence_on_recipient(self, incarnation: Incarnation) -> Incarnation {
+        self.limit_evidence(incarnation).merge(incarnation.to_unverified())
+    }
+}
+
 /// The highest incarnation of each node that a replica knows, with its own.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Incarnations(BTreeMap<NodeId, Incarnation>);
@@ -84,8 +117,22 @@ impl Incarnations {
         }
     }
 
-    /// Every log write repeats the table, so a replica forgets a node that has left its group.
-    pub fn remove(&mut self, node: NodeId) {
-        self.0.remove(&node);
+    pub fn list_entries(&self) -> impl Iterator<Item = (NodeId, Incarnation)> + '_ {
+        self.0.iter().map(|(&node, &incarnation)| (node, incarnation))
+    }
+
+    /// For the table in a report from `sender` to `recipient`.
+    pub fn limit_evidence(&mut self, standing: Standing, sender: NodeId, recipient: NodeId) {
+        for (&node, incarnation) in self.0.iter_mut().filter(|(node, _)| **node != sender) {
+            *incarnation = if node == recipient {
+                standing.limit_evidence_on_recipient(*incarnation)
+            } else {
+                standing.limit_evidence(*incarnation)
+            };
+        }
+    }
+
+    pub fn forget_other_nodes(&mut self, own_node: NodeId) {
+        self.0.retain(|&node, _| node == own_node);
     }
 }

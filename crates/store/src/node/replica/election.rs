@@ -176,6 +176,9 @@ impl Replica {
         self.last_contact_ticks.retain(|_, tick| context.tick - *tick <= context.config.election_ticks);
         // A restricted replica may be ignoring the leader.
         if !self.has_data() && self.last_contact_ticks.is_empty() && self.get_restriction_status().is_none() {
+            if self.get_vote_floor().is_none() {
+                self.forget_other_nodes(context);
+            }
             return;
         }
         let memberships = self.reports.values().map(|report| &report.membership).chain([self.get_newest_membership()]);
@@ -189,25 +192,27 @@ impl Replica {
         self.update_vote_floor(context);
     }
 
+    /// Whether the committed `membership` shows that this replica's data is no longer needed.
+    pub(super) fn is_removed_by(&self, context: &Context, membership: &Membership) -> bool {
+        let (node, placement) = (self.get_node(), context.get_placement(self.group));
+        self.has_data()
+            && membership.index >= self.get_newest_membership().index
+            && !membership.contains(node)
+            && !placement.is_empty()
+            && !placement.contains(&node)
+    }
+
     pub(super) fn handle_report(&mut self, context: &mut Context, from: NodeId, report: ReplicaReport) {
         let node = self.get_node();
-        let placement = context.get_placement(self.group);
-        let is_removed = report.membership.index >= self.get_newest_membership().index
-            && !report.membership.contains(node)
-            && !placement.is_empty()
-            && !placement.contains(&node);
-        if is_removed && self.has_data() {
-            self.remove_data(context, report.membership);
-            return;
-        }
         // Such a reporter has not fenced this node's previous process.
         if self.get_incarnation(node).is_after(report.incarnations.get(node)) {
             return;
         }
-        let known_members = self.get_newest_membership().list_nodes();
-        let members: BTreeSet<_> = known_members.chain(report.membership.list_nodes()).collect();
-        for member in members.into_iter().filter(|&member| member != node) {
-            self.learn_incarnation(context, member, report.incarnations.get(member));
+        let is_from_member = self.get_newest_membership().contains(from) || report.membership.contains(from);
+        for (other, incarnation) in report.incarnations.list_entries() {
+            if other != node && (other != from || is_from_member) {
+                self.learn_incarnation(context, other, incarnation);
+            }
         }
         self.reports.insert(from, report);
         self.update_vote_floor(context);

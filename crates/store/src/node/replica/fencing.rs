@@ -7,7 +7,7 @@ use raft::StateRole;
 use super::Replica;
 use super::peer_heartbeat::PeerHeartbeatState;
 use crate::node::context::Context;
-use crate::node::incarnation::Incarnation;
+use crate::node::incarnation::{Incarnation, Standing};
 use crate::node::message::{GroupMessage, MemberMessage};
 use crate::node::record::Loss;
 
@@ -53,18 +53,43 @@ impl Replica {
         }
     }
 
+    /// A report shows its sender's membership, which may be newer than any that this replica knows.
+    pub(super) fn get_standing(&self, from: NodeId, message: &MemberMessage) -> Standing {
+        let membership = match (self.get_reported_membership(), message) {
+            (known, MemberMessage::Report { report, .. }) if report.membership.index > known.index => {
+                &report.membership
+            }
+            (known, _) => known,
+        };
+        // Raft counts the voters of the applied membership, which is older while the log is replayed.
+        let is_counted = !matches!(message, MemberMessage::Report { .. })
+            && self.raft.raft.state != StateRole::Follower
+            && self.raft.store().membership.voters.contains(&from);
+        if membership.voters.contains(&from) || is_counted {
+            Standing::Voter
+        } else if membership.learners.contains(&from) {
+            Standing::Learner
+        } else {
+            Standing::Outsider
+        }
+    }
+
     /// Returns whether `message`, from the incarnation `sender` of `from` to `recipient` of this node, may be handled.
     pub(super) fn admit_message(
         &mut self,
         context: &mut Context,
         from: NodeId,
-        sender: Incarnation,
-        recipient: Incarnation,
+        standing: Standing,
+        [sender, recipient]: [Incarnation; 2],
         message: &MemberMessage,
     ) -> bool {
-        let known = self.get_incarnation(from);
+        let (known, recipient) = (self.get_incarnation(from), standing.limit_evidence_on_recipient(recipient));
         if !has_defect(Defect::NoIncarnationCheck) {
             if recipient.supersedes(self.get_incarnation(self.get_node())) {
+                if standing == Standing::Outsider && self.get_vote_floor().is_some() {
+                    self.request_proof_of_membership(context, from, message);
+                    return false;
+                }
                 self.renew_incarnation(context, recipient);
             }
             // A process that was started by mistake does not displace one that works.
@@ -89,10 +114,24 @@ impl Replica {
             || !self.get_incarnation(self.get_node()).is_after(recipient)
     }
 
-    /// Call it before handling the message that names them.
-    pub(super) fn learn_other_incarnations(&mut self, context: &mut Context, others: Vec<(NodeId, Incarnation)>) {
+    /// `from` may have joined the group after a successor replaced this process, which its report would show.
+    fn request_proof_of_membership(&self, context: &mut Context, from: NodeId, message: &MemberMessage) {
+        if !matches!(message, MemberMessage::Report { .. } | MemberMessage::ReportRequest { .. }) {
+            self.send_to_member(context, 0, from, MemberMessage::ReportRequest { generation: self.generation });
+        }
+    }
+
+    /// Call it before handling the message that names them. `standing` is its sender's.
+    pub(super) fn learn_other_incarnations(
+        &mut self,
+        context: &mut Context,
+        standing: Standing,
+        others: Vec<(NodeId, Incarnation)>,
+    ) {
         if !has_defect(Defect::CountEarlierIncarnation) {
-            others.into_iter().for_each(|(node, incarnation)| self.learn_incarnation(context, node, incarnation));
+            for (node, incarnation) in others {
+                self.learn_incarnation(context, node, standing.limit_evidence(incarnation));
+            }
         }
     }
 
@@ -113,6 +152,15 @@ impl Replica {
         if is_new {
             self.void_acknowledgements(node);
         }
+    }
+
+    /// For an unverified replica without data. Its node may be outside the group, and have heard a process that the members
+    /// refuse. Such a replica stores nothing, so a restart would forget the same.
+    pub(super) fn forget_other_nodes(&mut self, context: &Context) {
+        self.raft.mut_store().record.incarnations.forget_other_nodes(context.config.node);
+        self.reports.clear();
+        self.last_message_ticks.clear();
+        self.presence = PeerHeartbeatState::new(context);
     }
 
     /// `node` may have forgotten its vote and its entries, and been verified without this replica.

@@ -104,6 +104,9 @@ impl Replica {
             (record.term, record.vote) = (applied.term, context.config.node.0);
         }
         if record.vote_floor.is_none() {
+            if record.is_discarded {
+                record.incarnations.forget_other_nodes(context.config.node);
+            }
             record.begin_incarnation(context);
             record.is_history_unconfirmed = true;
         }

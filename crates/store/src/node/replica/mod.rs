@@ -232,9 +232,19 @@ impl Replica {
 
     fn deliver_message(&mut self, context: &mut Context, from: NodeId, message: GroupMessage) {
         match message {
-            GroupMessage::Member { sender, recipient, others, message } => {
-                if self.admit_message(context, from, sender, recipient, &message) {
-                    self.learn_other_incarnations(context, others);
+            // A former member may take every current one for a fenced process.
+            GroupMessage::Member { message: MemberMessage::Report { generation, report }, .. }
+                if generation == self.generation && self.is_removed_by(context, &report.membership) =>
+            {
+                self.remove_data(context, report.membership);
+            }
+            GroupMessage::Member { sender, recipient, others, mut message } => {
+                let standing = self.get_standing(from, &message);
+                if self.admit_message(context, from, standing, [sender, recipient], &message) {
+                    if let MemberMessage::Report { report, .. } = &mut message {
+                        report.incarnations.limit_evidence(standing, from, self.get_node());
+                    }
+                    self.learn_other_incarnations(context, standing, others);
                     self.handle_member_message(context, from, message);
                 } else if let MemberMessage::ReportRequest { generation } = message {
                     // The answer names the incarnation that the sender has to exceed.

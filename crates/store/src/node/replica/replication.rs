@@ -3,7 +3,7 @@
 use protobuf::Message as _;
 use quirelog_faults::{Defect, has_defect};
 use quirelog_protocol::control::NodeId;
-use raft::eraftpb::{ConfChange, ConfChangeType, EntryType, Message, MessageType};
+use raft::eraftpb::{ConfChange, EntryType, Message, MessageType};
 use raft::{GetEntriesContext, ProgressState, StateRole};
 
 use super::Replica;
@@ -186,9 +186,6 @@ impl Replica {
             let change = ConfChange::parse_from_bytes(&entry.data)
                 .map_err(|error| DiskError::Corrupt(format!("membership change at index {}: {error}", entry.index)))?;
             let state = self.raft.apply_conf_change(&change).expect("a leader never removes the last voter");
-            if change.change_type == ConfChangeType::RemoveNode && change.node_id != self.get_node().0 {
-                self.raft.mut_store().record.incarnations.remove(NodeId(change.node_id));
-            }
             let membership = Membership::new(entry.index, &state);
             tracing::debug!(group = %self.group, ?membership, "membership changed");
             let log = self.raft.mut_store();

@@ -23,6 +23,7 @@ mod record_references;
 mod replication;
 mod restarts_beside_absent_voter;
 mod restored_cluster;
+mod returning_nodes;
 mod stalled_disks;
 mod torn_writes;
 mod unequal_replicas;
