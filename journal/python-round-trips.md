@@ -44,6 +44,8 @@ Pydantic parses a JSON number as a float, and keeps the scale only of a string.
 - Every field is encoded, so `model_fields_set` is not preserved. Omitting unset fields is the bug that turned 100 NOK into 100 EUR.
 - A number with more digits than a float still reaches a model's `Any` field as a string, which keeps its digits. A Python sender's check refuses it.
 - A subclass that is sent by name arrives as the class that the callee declares, since the sender does not know that.
+- TypeScript's worker refuses every value that is not plain JSON. It does not check that a `schema` with a transformation accepts its own output unchanged.
+- By reading, Rust has the same fault for `#[serde(skip)]`, and for a field with a default whose names for writing and reading differ. Its values need not implement `PartialEq`, and a message's not even `Deserialize`. Nothing was tried.
 
 **Test.** `clients/python/tests/workflows/test_round_trips.py` sends 200 seeded records, nested from dataclasses, models and Pydantic dataclasses, over seven paths.
 

@@ -17,7 +17,7 @@ class Comparison:
     """Besides equal values of one class, it accepts a list for a tuple, a float or `Decimal` for an int, and these."""
 
     accepts_base_types: bool = False
-    """A `str` or `int` for an equal instance of a subclass, such as a `StrEnum`."""
+    """A `str`, `int` or `tuple` for an equal instance of a subclass, such as a `StrEnum`, and a named tuple for a tuple."""
     accepts_typed_reader: bool = False
     """Any value for plain JSON that the sender wrote itself, outside a record."""
     is_json_form: Callable[[Any, Any], bool] | None = None
@@ -69,7 +69,9 @@ class Comparison:
             or (value_type in (list, tuple) and decoded_type in (list, tuple))
             or (isinstance(value, dict) and decoded_type is dict)
             or (value_type is int and decoded_type in (float, Decimal))
-            or (self.accepts_base_types and decoded_type in (str, int) and issubclass(value_type, decoded_type))
+            or (self.accepts_base_types and decoded_type in (str, int, tuple) and issubclass(value_type, decoded_type))
+            or (self.accepts_base_types and value_type is tuple and issubclass(decoded_type, tuple))
+            or (value_type in (set, frozenset) and decoded_type in (set, frozenset))
             or _get_generic_model(value_type) is _get_generic_model(decoded_type)
         )
 

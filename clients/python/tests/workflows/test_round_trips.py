@@ -4,6 +4,7 @@ import dataclasses
 import enum
 import json
 import random
+from collections.abc import Set as AbstractSet
 from dataclasses import dataclass, field
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
@@ -179,6 +180,11 @@ def test_message_that_was_sent_already_is_replayed_without_a_check() -> None:
     assert FakeCore(main, is_replay=True).commands[-1]["type"] == "start"
 
 
+class Range(NamedTuple):
+    label: str
+    limit: Decimal
+
+
 class Page(pydantic.BaseModel, Generic[T]):
     items: list[T]
 
@@ -190,7 +196,15 @@ class Invoice(pydantic.BaseModel, use_enum_values=True):
 
 @pytest.mark.parametrize("path", PATHS)
 @pytest.mark.parametrize(
-    ("value_type", "value"), [(Page[Decimal], Page(items=[Decimal("1.10")])), (str, Status.OPEN), (Invoice, Invoice())]
+    ("value_type", "value"),
+    [
+        (Page[Decimal], Page(items=[Decimal("1.10")])),
+        (str, Status.OPEN),
+        (Invoice, Invoice()),
+        (tuple[str, Decimal], Range("a", Decimal(1))),
+        (Range, ("a", Decimal(1))),
+        (AbstractSet[int], frozenset([1])),
+    ],
 )
 def test_value_that_matches_its_annotation_is_stored(path: str, value_type: Any, value: Any) -> None:
     assert store_value(path, value_type, value) is not None
@@ -238,11 +252,6 @@ class Fee(pydantic.BaseModel):
 class Rate(pydantic.BaseModel, strict=True):
     kind: Literal["rate"]
     value: float
-
-
-class Range(NamedTuple):
-    label: str
-    limit: Decimal
 
 
 class Statement(pydantic.BaseModel):
