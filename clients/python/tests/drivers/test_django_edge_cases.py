@@ -135,7 +135,7 @@ def test_migration_to_a_decimal_column_rounds_or_fails(ledger: None) -> None:
     field = DecimalField(max_digits=19, decimal_places=2, default=Decimal("1.005"))
     for name in ("2.005", "12345678901234567.89"):
         Account.objects.create(name=name)
-    with pytest.raises(OperationalError, match="15 digits"):
+    with pytest.raises(DataError, match="15 digits"):
         alter_field(Account, "name", field)
     Account.objects.filter(name="12345678901234567.89").update(name="3")
     alter_field(Account, "name", field)

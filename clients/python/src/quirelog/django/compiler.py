@@ -1,14 +1,17 @@
 """Django's SQL compilers, which it loads by name. They store a value only in the form that its column declares."""
 
+from contextlib import suppress
 from decimal import ROUND_HALF_UP, Context, Decimal
 from typing import Any
 
+from django.core.exceptions import FullResultSet
 from django.db import DataError
-from django.db.models import ExpressionWrapper
-from django.db.models.sql import compiler
+from django.db.models import Q, QuerySet, Subquery
+from django.db.models.expressions import ColPairs, RawSQL
+from django.db.models.sql import Query, compiler
 
-from .expressions import CONVERSIONS_BY_TYPES, StoredDecimal, compile_expression
-from .type_names import get_type_name
+from .expressions import StoredValue, compile_as_type, compile_expression
+from .value_types import DATE_TYPES, JSON, TIMESTAMP, ValueType, get_field_type, infer_value_type
 
 # Its precision exceeds that of every finite float.
 _ROUNDING_CONTEXT = Context(prec=400, rounding=ROUND_HALF_UP)
@@ -16,12 +19,10 @@ _ROUNDING_CONTEXT = Context(prec=400, rounding=ROUND_HALF_UP)
 
 def convert_for_column(field: Any, value: Any) -> Any:
     """SQLite would store extra decimal places or a time of day, which queries would use and Django would hide."""
-    type_name = field.get_internal_type()
     if hasattr(value, "resolve_expression"):
-        if type_name == "DecimalField":
-            return StoredDecimal(value, field)
-        return ExpressionWrapper(value, field) if (get_type_name(value), type_name) in CONVERSIONS_BY_TYPES else value
-    if type_name == "DecimalField" and (decimal := field.to_python(value)) is not None:
+        needs_check = get_field_type(field) not in (None, JSON) and not isinstance(value, StoredValue | ColPairs)
+        return StoredValue(value, field) if needs_check else value
+    if field.get_internal_type() == "DecimalField" and (decimal := field.to_python(value)) is not None:
         rounded = decimal.quantize(Decimal(1).scaleb(-field.decimal_places), context=_ROUNDING_CONTEXT)
         if len(rounded.as_tuple().digits) > field.max_digits:
             raise DataError(f"decimal {rounded} exceeds max_digits={field.max_digits} of {field}")
@@ -29,9 +30,46 @@ def convert_for_column(field: Any, value: Any) -> Any:
     return value
 
 
+def _has_subquery(node: Any) -> bool:
+    if isinstance(node, Query | QuerySet | Subquery | RawSQL):
+        return True
+    if isinstance(node, Q):
+        return any(_has_subquery(child[1] if isinstance(child, tuple) else child) for child in node.children)
+    return hasattr(node, "get_source_expressions") and any(map(_has_subquery, node.get_source_expressions()))
+
+
 class SQLCompiler(compiler.SQLCompiler):
+    timestamp_indexes: frozenset[int] = frozenset()
+    """The columns in which the parts of a union, an intersection or a difference have both dates and timestamps."""
+
     def compile(self, node: Any) -> Any:
         return compile_expression(node, self) or super().compile(node)
+
+    def get_select(self, with_col_aliases: bool = False) -> Any:
+        columns, *details = super().get_select(with_col_aliases)
+        for index in self.timestamp_indexes:
+            node, _, alias = columns[index]
+            columns[index] = node, compile_as_type(self, node, TIMESTAMP), alias
+        return columns, *details
+
+    def get_combinator_sql(self, combinator: str, all: bool) -> Any:
+        columns = zip(*self._list_part_types(self.query), strict=False)
+        self.timestamp_indexes |= {index for index, types in enumerate(columns) if {*DATE_TYPES} <= {*types}}
+        return super().get_combinator_sql(combinator, all)
+
+    def _get_combinator_part_sql(self, compiler: Any) -> Any:
+        compiler.timestamp_indexes = self.timestamp_indexes
+        return super()._get_combinator_part_sql(compiler)
+
+    def _list_part_types(self, query: Any) -> list[list[ValueType | None]]:
+        """Returns the types of the columns of each SELECT in `query`."""
+        if query.combinator:
+            return [types for part in query.combined_queries for types in self._list_part_types(part)]
+        query = query.clone()
+        if query.selected is None and self.query.selected is not None:
+            query.set_values(self.query.selected)
+        columns, *_ = query.get_compiler(connection=self.connection).get_select()
+        return [[infer_value_type(node) for node, _, _ in columns]]
 
 
 class SQLInsertCompiler(compiler.SQLInsertCompiler, SQLCompiler):
@@ -45,7 +83,15 @@ class SQLUpdateCompiler(compiler.SQLUpdateCompiler, SQLCompiler):
         self.query.values = [
             (field, model, convert_for_column(field, value)) for field, model, value in self.query.values
         ]
-        return super().as_sql()
+        sql, parameters = super().as_sql()
+        if any(_has_subquery(value) for _, _, value in self.query.values):
+            # Without FROM, SQLite writes each row before it computes the next, whose subquery then reads the new value.
+            condition = ""
+            with suppress(FullResultSet):
+                condition = f" WHERE {self.compile(self.query.where)[0]}"
+            assert sql.endswith(condition), sql
+            sql = f"{sql.removesuffix(condition)} FROM (SELECT 1){condition}"
+        return sql, parameters
 
 
 class SQLDeleteCompiler(compiler.SQLDeleteCompiler, SQLCompiler):

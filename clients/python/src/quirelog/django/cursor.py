@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from datetime import date, datetime
 from decimal import Decimal
 from itertools import islice
@@ -12,10 +13,13 @@ from django.utils.dateparse import parse_date, parse_datetime, parse_time
 from .. import dbapi
 
 MAX_DIGIT_COUNT = 15
+DATA_ERROR_PREFIX = "invalid data: "
+"""Starts the message with which an expression fails its statement."""
 
 Parameters = Sequence[Any] | Mapping[str, Any]
 
 _PLACEHOLDER_PATTERN = re.compile(r"%(%|s|\((\w+)\)s)")
+_DATA_ERROR_PATTERN = re.compile(f"bad JSON path: '{DATA_ERROR_PREFIX}(.*)'", re.DOTALL)
 _PARSERS_BY_COLUMN_TYPE: dict[str, Callable[[Any], Any]] = {
     "bool": lambda value: value == 1,
     "date": parse_date,
@@ -54,6 +58,16 @@ def convert_placeholders(sql: str) -> str:
     return _PLACEHOLDER_PATTERN.sub(lambda match: {"%": "%", "s": "?"}.get(match[1]) or f":{match[2]}", sql)
 
 
+def _parse_value(parse: Callable[[Any], Any], value: Any) -> Any:
+    """Django's parsers return None for text in another format, and the next `save` would store that."""
+    if value is None:
+        return None
+    with suppress(TypeError, ValueError):
+        if (parsed := parse(value)) is not None:
+            return parsed
+    raise dbapi.DataError(f"the stored value {value!r} does not have the date or time format of its column")
+
+
 class CursorAdapter:
     def __init__(self, cursor: dbapi.Cursor) -> None:
         self._cursor = cursor
@@ -61,10 +75,15 @@ class CursorAdapter:
 
     def execute(self, sql: str, parameters: Parameters | None = None) -> Self:
         self._rows = iter(())
-        if parameters is None:
-            self._cursor.execute(sql)
-        else:
-            self._cursor.execute(convert_placeholders(sql), adapt_parameters(parameters))
+        try:
+            if parameters is None:
+                self._cursor.execute(sql)
+            else:
+                self._cursor.execute(convert_placeholders(sql), adapt_parameters(parameters))
+        except dbapi.OperationalError as error:
+            if match := _DATA_ERROR_PATTERN.search(str(error)):
+                raise dbapi.DataError(match[1].replace("''", "'")) from error.__cause__
+            raise
         if self._cursor.description:
             self._rows = self._parse_rows(self._cursor.description)
         return self
@@ -94,6 +113,6 @@ class CursorAdapter:
         if not any(parsers):
             return iter(self._cursor)
         return (
-            tuple([parse(value) if parse and value is not None else value for parse, value in zip(parsers, row)])
+            tuple([value if parse is None else _parse_value(parse, value) for parse, value in zip(parsers, row)])
             for row in self._cursor
         )

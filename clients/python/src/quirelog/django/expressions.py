@@ -1,250 +1,387 @@
-"""The expressions whose SQL differs from that of Django's SQLite backend. See journal/python-drivers.md.
+"""The SQL of expressions. Each yields the type that `value_types` infers, or fails. See journal/django-value-types.md."""
 
-Each function returns None for an expression that needs no change.
-"""
-
-import sys
 from copy import copy
 from functools import singledispatch
 from typing import Any
 
 from django.db import NotSupportedError
 from django.db.models import (
+    Aggregate,
     Avg,
     Case,
-    DateField,
-    DateTimeField,
+    Expression,
     ExpressionWrapper,
+    Func,
     Lookup,
-    Max,
-    Min,
     Subquery,
     Sum,
     Value,
-    When,
     Window,
 )
-from django.db.models.expressions import CombinedExpression, DurationExpression, ExpressionList, TemporalSubtraction
-from django.db.models.functions import (
-    Cast,
-    Coalesce,
-    FirstValue,
-    Greatest,
-    Lag,
-    LastValue,
-    Lead,
-    Least,
-    Mod,
-    Now,
-    NthValue,
-    NullIf,
-    Random,
-    Round,
-)
+from django.db.models.expressions import Col, CombinedExpression, DatabaseDefault, ExpressionList, SQLiteNumericMixin
+from django.db.models.functions import Abs, Cast, Ceil, ConcatPair, Floor, Mod, Now, Random, Round
+from django.db.models.sql.where import WhereNode
 
+from .conversions import (
+    CHECK_OVERFLOW,
+    IDENTITY,
+    ROUND_APPROXIMATE_DECIMAL,
+    ROUND_FLOAT,
+    build_decimal_limit_check,
+    build_failure,
+    get_conversion,
+)
 from .operations import Fragment, fill_template
-from .type_names import DATE_TYPES, FRACTIONAL_TYPES, INTEGER_TYPE_SUFFIXES, get_type_name
+from .value_types import (
+    BOOLEAN,
+    DATE,
+    DATE_TYPES,
+    DECIMAL,
+    DURATION,
+    FLOAT,
+    INTEGER,
+    NUMBER_TYPES,
+    SELECTING_CLASSES,
+    TEXT,
+    TIME,
+    TIMESTAMP,
+    Conversion,
+    ValueType,
+    apply_declared_type,
+    get_declared_type,
+    get_field_type,
+    infer_arithmetic_type,
+    infer_common_type,
+    infer_operand_types,
+    infer_result_type,
+    infer_value_type,
+    is_plain_subquery,
+    is_text_literal,
+    list_value_operands,
+    replace_value_operands,
+)
 
 MAX_OPERATOR_COUNT = 16
 MICROSECONDS_PER_DAY = 86_400_000_000
 
-_DECIMAL_OPERATORS = frozenset(["+", "-", "*", "/", "%%"])
-CONVERSIONS_BY_TYPES: dict[tuple[str | None, str | None], str] = {
-    ("DateTimeField", "DateField"): "substr({0}, 1, 10)",
-    ("DateTimeField", "TimeField"): "substr({0}, 12)",
-    ("DateField", "DateTimeField"): "({0} || ' 00:00:00')",
-}
+_DECIMAL_OPERATORS = ("+", "-", "*", "/", "%%")
+_COMPARISON_NAMES = ("exact", "gt", "gte", "lt", "lte", "in", "range")
+_ORDERED_TYPES = {*NUMBER_TYPES, *DATE_TYPES, TIME, DURATION}
+_MATH_MODULE = Abs.__module__
 
 
-def _join_fragments(template: str, *fragments: Fragment) -> Fragment:
-    return template.format(*[sql for sql, _ in fragments]), [value for _, values in fragments for value in values]
+class FinalExpression(ExpressionWrapper):
+    """An expression whose `as_sql` is used unchanged."""
+
+    as_sqlite = None
+
+    def __repr__(self) -> str:
+        return repr(self.expression)
+
+
+class StoredValue(FinalExpression):
+    """The value of `expression` in the form of the column `output_field`."""
+
+    def as_sql(self, compiler: Any, connection: Any) -> Fragment:
+        field, node = self.output_field, self.expression
+        column_type = get_field_type(field)
+        if column_type is DECIMAL:
+            return fill_template(build_decimal_limit_check(field), compiler.compile(Cast(node, field)))
+        if infer_value_type(node) is not column_type or _is_copied_value(node):
+            return compile_as_type(compiler, node, column_type)
+        # A function can return another type than it declares, and an integer can overflow.
+        check, fragment = get_conversion(None, column_type), compiler.compile(node)
+        return fragment if check == IDENTITY else _convert_rows(check, fill_template("(SELECT {0})", fragment))
+
+
+class _WindowFunction(FinalExpression):
+    """Nothing may come between a function and its OVER, so the `Window` converts the result."""
+
+    def as_sql(self, compiler: Any, connection: Any) -> Fragment:
+        return _compile_operation(self.expression, compiler)
+
+
+def compile_expression(node: Any, compiler: Any) -> Fragment | None:
+    """Returns None for a node that needs no change."""
+    if isinstance(node, Col | Value | FinalExpression) or not isinstance(node, Expression | Subquery):
+        return None
+    result_type = infer_result_type(node)
+    value_type = apply_declared_type(node, result_type)
+    if result_type is DURATION and value_type in NUMBER_TYPES and _has_undeclared_duration(node):
+        return compile_as_type(compiler, _replace_durations(node), value_type)
+    fragment = _compile_operation(node, compiler)
+    if is_plain_subquery(node):
+        return _convert_rows(_get_result_conversion(node, result_type), fragment)
+    return fill_template(_get_result_conversion(node, result_type), fragment)
+
+
+def compile_as_type(compiler: Any, node: Any, target_type: ValueType | None) -> Fragment:
+    source_type = infer_value_type(node)
+    if source_type is DURATION and target_type in NUMBER_TYPES and get_declared_type(node) is not DURATION:
+        return compile_as_type(compiler, _replace_durations(node), target_type)
+    if target_type is INTEGER and _is_decimal_arithmetic(node):
+        return fill_template("CAST({0} AS INTEGER)", _apply_decimal_operator(compiler, node, "round", Value(0)))
+    if (source_type, target_type) == (FLOAT, INTEGER) and not _reads_float(node):
+        template = ROUND_APPROXIMATE_DECIMAL
+    else:
+        template = get_conversion(source_type, target_type, node.output_field if isinstance(node, Col | Cast) else None)
+    fragment = compiler.compile(node)
+    return _convert_rows(template, fragment) if is_plain_subquery(node) else fill_template(template, fragment)
+
+
+def _get_result_conversion(node: Any, result_type: ValueType | None) -> str:
+    value_type = apply_declared_type(node, result_type)
+    if isinstance(node, Avg) and result_type is DURATION:
+        return ROUND_FLOAT if value_type not in (DECIMAL, FLOAT) else IDENTITY
+    if value_type is not DECIMAL or not _has_numeric_cast(node):
+        return IDENTITY if result_type is None else get_conversion(result_type, value_type)
+    if result_type in NUMBER_TYPES or type(node).__module__ == _MATH_MODULE:
+        # As in Django's SQLite backend, so that the expression matches an existing index.
+        return "(CAST({0} AS NUMERIC))"
+    return get_conversion(result_type, value_type)
+
+
+def _has_numeric_cast(node: Any) -> bool:
+    return getattr(type(node), "as_sqlite", None) is SQLiteNumericMixin.as_sqlite
+
+
+def _convert_rows(template: str, query: Fragment) -> Fragment:
+    """Evaluates `query` once, however often `template` has its value, and keeps all rows for `IN`."""
+    if template == IDENTITY:
+        return query
+    return fill_template(
+        f"(WITH unconverted(value) AS {{0}} SELECT {template.format('value')} FROM unconverted)", query
+    )
+
+
+def _is_copied_value(node: Any) -> bool:
+    if isinstance(node, (*SELECTING_CLASSES, DatabaseDefault)):
+        return all(map(_is_copied_value, list_value_operands(node)))
+    return isinstance(node, Col | Value)
+
+
+def _reads_float(node: Any) -> bool:
+    """PostgreSQL takes a float literal as a decimal, and rounds only the halves of other floats to even."""
+    if operands := list_value_operands(node):
+        return any(map(_reads_float, operands))
+    return not isinstance(node, Value) and infer_value_type(node) is FLOAT
+
+
+def _has_undeclared_duration(node: Any) -> bool:
+    return any(get_declared_type(operand) is not DURATION for operand in list_value_operands(node))
+
+
+def _replace_durations(node: Any) -> Any:
+    """Returns `node` on numbers of microseconds. As a duration, `F("term") / 3.6e9` would be rounded to 2 for 1.5."""
+
+    def replace_operand(operand: Any) -> Any:
+        if infer_value_type(operand) is not DURATION:
+            return operand
+        return Conversion(operand, DECIMAL) if get_declared_type(operand) is DURATION else _replace_durations(operand)
+
+    if isinstance(node, Window):
+        window = node.copy()
+        window.source_expression = _replace_durations(node.source_expression)
+        return window
+    if isinstance(node, CombinedExpression) and DURATION not in infer_operand_types(node.lhs, node.rhs):
+        return Conversion(ExpressionWrapper(node, Conversion(node, DURATION).output_field), DECIMAL)
+    if isinstance(node, CombinedExpression):
+        return CombinedExpression(replace_operand(node.lhs), node.connector, replace_operand(node.rhs))
+    if not isinstance(node, Case | Func | ExpressionWrapper):
+        raise NotSupportedError(f"set the output_field of {node!r}, whose duration is used as a number")
+    return replace_value_operands(node, replace_operand)
+
+
+def _convert_operands(node: Any, value_type: ValueType | None) -> Any:
+    return replace_value_operands(node, lambda operand: Conversion(operand, value_type)) if value_type else node
+
+
+def _compile_with_django(node: Any, compiler: Any, **options: Any) -> Fragment:
+    """Omits Django's cast of a decimal result, which takes the numeric prefix of any text."""
+    if isinstance(node, Aggregate) and node.filter is not None:
+        # An aggregate calls the `as_sql` of its filter directly, and a `WhereNode` uses the compiler.
+        node = node.copy()
+        node.filter = WhereNode([node.filter])
+    compile_node = node.as_sql if _has_numeric_cast(node) else getattr(node, "as_sqlite", node.as_sql)
+    fragment: Fragment = compile_node(compiler, compiler.connection, **options)
+    return fragment
+
+
+@singledispatch
+def _compile_operation(node: Any, compiler: Any) -> Fragment:
+    """The SQL yields the type of `infer_result_type`."""
+    if isinstance(node, (*SELECTING_CLASSES, Abs, Ceil, Floor)):
+        node = _convert_operands(node, infer_result_type(node))
+    elif type(node).__module__ == _MATH_MODULE:
+        node = node.copy()
+        node.set_source_expressions([Conversion(operand, FLOAT) for operand in node.get_source_expressions()])
+    return _compile_with_django(node, compiler)
+
+
+@_compile_operation.register(Conversion)
+def _compile_conversion(node: Any, compiler: Any) -> Fragment:
+    return compile_as_type(compiler, node.expression, node.value_type)
+
+
+@_compile_operation.register(Mod)
+def _compile_remainder(node: Any, compiler: Any) -> Fragment:
+    left, right = node.source_expressions
+    return _compile_operation(CombinedExpression(left, "%%", right), compiler)
+
+
+@_compile_operation.register(CombinedExpression)
+def _compile_arithmetic(node: Any, compiler: Any) -> Fragment:
+    left_type, right_type = infer_operand_types(node.lhs, node.rhs)
+    operator, result_type = node.connector, infer_arithmetic_type(left_type, node.connector, right_type)
+    if result_type is DECIMAL and operator in _DECIMAL_OPERATORS:
+        return _apply_decimal_operator(compiler, node.lhs, operator, node.rhs)
+    left, right = compile_as_type(compiler, node.lhs, left_type), compile_as_type(compiler, node.rhs, right_type)
+    if operator in ("/", "%%"):
+        right = _check_divisor(node.rhs, right, left)
+    if result_type in (*DATE_TYPES, TIME):
+        is_offset_first = left_type in (DURATION, INTEGER)
+        return _add_offset(result_type, operator, *((right, left) if is_offset_first else (left, right)))
+    if left_type in (*DATE_TYPES, TIME):
+        field_name = "TimeField" if left_type is TIME else "DateTimeField"
+        difference: Fragment = compiler.connection.ops.subtract_temporals(field_name, left, right)
+        return difference
+    is_integral = {left_type, right_type} <= {BOOLEAN, INTEGER, DURATION}
+    # A decimal column, or `Coalesce` of a float and 0, can yield one of SQLite's integers.
+    if result_type is DURATION and (operator == "/" or not is_integral):
+        return fill_template(ROUND_FLOAT, fill_template(f"(CAST({{0}} AS REAL) {operator} {{1}})", left, right))
+    templates = {"#": "(({0} | {1}) - ({0} & {1}))", "^": "POWER({0},{1})"}
+    if not is_integral:
+        templates |= {"/": "(CAST({0} AS REAL) / {1})", "%%": "MOD({0}, {1})"}
+    result = fill_template(templates.get(operator, f"({{0}} {operator} {{1}})"), left, right)
+    return fill_template(CHECK_OVERFLOW, result) if is_integral and operator == "*" else result
+
+
+def _check_divisor(node: Any, divisor: Fragment, dividend: Fragment) -> Fragment:
+    """SQLite's quotient would be NULL, which an update would store."""
+    if isinstance(node, Value) and node.value and not is_text_literal(node):
+        return divisor
+    template = f"CASE WHEN ({{0}}) = 0 AND ({{1}}) IS NOT NULL THEN {build_failure('division by zero')} ELSE {{0}} END"
+    return fill_template(template, divisor, dividend)
+
+
+def _add_offset(result_type: ValueType, operator: str, base: Fragment, offset: Fragment) -> Fragment:
+    templates = {
+        TIMESTAMP: f"quirelog_add_microseconds({{0}}, {operator}({{1}}))",
+        DATE: f"substr(quirelog_add_microseconds({{0}}, {operator}({{1}}) * {MICROSECONDS_PER_DAY}), 1, 10)",
+        TIME: f"substr(quirelog_add_microseconds('2000-01-01 ' || {{0}}, {operator}({{1}}) %% {MICROSECONDS_PER_DAY}), 12)",
+    }
+    return fill_template(templates[result_type], base, offset)
 
 
 def _is_decimal_arithmetic(node: Any) -> bool:
-    if not isinstance(node, CombinedExpression) or isinstance(node, DurationExpression):
-        return False
-    type_names = {get_type_name(node.lhs), get_type_name(node.rhs)}
-    return node.connector in _DECIMAL_OPERATORS and "DecimalField" in type_names and "FloatField" not in type_names
+    is_operator = isinstance(node, CombinedExpression) and node.connector in _DECIMAL_OPERATORS
+    return is_operator and infer_result_type(node) is DECIMAL
 
 
 def _apply_decimal_operator(compiler: Any, left: Any, operator: str, right: Any) -> Fragment:
     """Takes the operators of `left` into the same call, where intermediate results may have any number of digits."""
-    operators, operands = [operator], [right]
-    while len(operators) < MAX_OPERATOR_COUNT and _is_decimal_arithmetic(left):
-        operators.insert(0, left.connector)
-        operands.insert(0, left.rhs)
-        left = left.lhs
-    steps = "".join(f", '{name}', CAST({{}} AS NUMERIC)" for name in operators)
-    # The outer CAST gives the result an affinity, so that it compares as a number with a parameter's text.
-    template = f"CAST(quirelog_decimal(CAST({{}} AS NUMERIC){steps}) AS NUMERIC)"
-    return _join_fragments(template, *map(compiler.compile, [left, *operands]))
+    steps = [(operator, right)]
+    while len(steps) < MAX_OPERATOR_COUNT:
+        if type(left) is ExpressionWrapper and infer_value_type(left) in NUMBER_TYPES:
+            is_duration = infer_result_type(left) is DURATION
+            left = (_replace_durations(left) if is_duration else left).expression
+        elif _is_decimal_arithmetic(left):
+            steps.insert(0, (left.connector, left.rhs))
+            left = left.lhs
+        elif infer_value_type(left) is DURATION and get_declared_type(left) is not DURATION and len(steps) == 1:
+            left = _replace_durations(left)
+        else:
+            break
+    operands = [compile_as_type(compiler, left, DECIMAL)]
+    arguments = operands[0]
+    for name, node in steps:
+        operands.append(operand := compile_as_type(compiler, node, DECIMAL))
+        if name in ("/", "%%"):
+            # The dividend is NULL if any of its operands is.
+            dividend = fill_template(" + ".join(f"({{{index}}})" for index in range(len(operands) - 1)), *operands[:-1])
+            operand = _check_divisor(node, operand, dividend)
+        arguments = fill_template(f"{{0}}, '{name}', {{1}}", arguments, operand)
+    # The CAST gives the result an affinity, so that it compares as a number with a parameter's text.
+    return fill_template("CAST(quirelog_decimal({0}) AS NUMERIC)", arguments)
 
 
-@singledispatch
-def compile_expression(node: Any, compiler: Any) -> Fragment | None:
-    return None
-
-
-@compile_expression.register(CombinedExpression)
-def _compile_arithmetic(node: Any, compiler: Any) -> Fragment | None:
-    type_names = {get_type_name(node.lhs), get_type_name(node.rhs)}
-    if isinstance(node, TemporalSubtraction):
-        return None
-    if node.connector == "#":
-        return _compile_xor(compiler.compile(node.lhs), compiler.compile(node.rhs))
-    if node.connector == "-" and type_names <= DATE_TYPES:
-        operands = compiler.compile(node.lhs), compiler.compile(node.rhs)
-        difference: Fragment = compiler.connection.ops.subtract_temporals("DateTimeField", *operands)
-        return difference
-    if _is_decimal_arithmetic(node):
-        return _apply_decimal_operator(compiler, node.lhs, node.connector, node.rhs)
-    return None
-
-
-def _compile_xor(left: Fragment, right: Fragment) -> Fragment:
-    return _join_fragments("(({} | {}) - ({} & {}))", left, right, left, right)
-
-
-@compile_expression.register(DurationExpression)
-def _compile_duration_arithmetic(node: Any, compiler: Any) -> Fragment:
-    """Exactly one operand is a duration, which is a number of microseconds."""
-    is_duration_first = get_type_name(node.lhs) == "DurationField"
-    duration, other = (node.lhs, node.rhs) if is_duration_first else (node.rhs, node.lhs)
-    operator, other_type = node.connector, get_type_name(other) or "an unknown type"
-    operands = compiler.compile(other), compiler.compile(duration)
-    if operator == "+" or (operator == "-" and not is_duration_first):
-        if other_type in DATE_TYPES:
-            timestamp = _join_fragments(f"quirelog_add_microseconds({{}}, {operator}({{}}))", *operands)
-            return fill_template(CONVERSIONS_BY_TYPES.get(("DateTimeField", get_type_name(node)), "{0}"), timestamp)
-        if other_type == "TimeField":
-            offset = f"{operator}({{}}) %% {MICROSECONDS_PER_DAY}"
-            return _join_fragments(f"substr(quirelog_add_microseconds('2000-01-01 ' || {{}}, {offset}), 12)", *operands)
-    is_number = other_type.endswith(INTEGER_TYPE_SUFFIXES + FRACTIONAL_TYPES)
-    if is_number and operator == "*" and not other_type.endswith(FRACTIONAL_TYPES):
-        return _join_fragments("({} * {})", *operands)
-    if is_number and (operator == "*" or (operator == "/" and is_duration_first)):
-        return _join_fragments(f"CAST(round({{}} {operator} CAST({{}} AS REAL)) AS INTEGER)", *reversed(operands))
-    raise NotSupportedError(f"operator {operator} cannot combine a duration with {other_type} in this order")
-
-
-@compile_expression.register(Sum)
-@compile_expression.register(Avg)
-def _compile_aggregate(node: Any, compiler: Any) -> Fragment | None:
-    if get_type_name(node.get_source_expressions()[0]) != "DecimalField":
-        return None
+@_compile_operation.register(Sum | Avg)
+def _compile_aggregate(node: Any, compiler: Any) -> Fragment:
+    result_type = infer_result_type(node)
+    if result_type is not DECIMAL:
+        return _compile_with_django(node, compiler)
     function = "quirelog_decimal_sum" if isinstance(node, Sum) else "quirelog_decimal_avg"
-    fragment: Fragment = node.as_sqlite(compiler, compiler.connection, function=function)
-    return fragment
+    return _compile_with_django(_convert_operands(node, DECIMAL), compiler, function=function)
 
 
-@compile_expression.register(Round)
-@compile_expression.register(Mod)
-def _compile_decimal_function(node: Any, compiler: Any) -> Fragment | None:
-    if get_type_name(node) != "DecimalField":
-        return None
-    left, right = node.get_source_expressions()
-    return _apply_decimal_operator(compiler, left, "round" if isinstance(node, Round) else "%%", right)
+@_compile_operation.register(Round)
+def _compile_round(node: Any, compiler: Any) -> Fragment:
+    number, precision = node.source_expressions
+    if infer_result_type(node) is FLOAT:
+        return _compile_with_django(node, compiler)
+    return _apply_decimal_operator(compiler, number, "round", precision)
 
 
-@compile_expression.register(Cast)
-def _compile_cast(node: Any, compiler: Any) -> Fragment | None:
-    """SQLite's own casts ignore decimal places, and round times to milliseconds."""
+@_compile_operation.register(Cast)
+def _compile_cast(node: Any, compiler: Any) -> Fragment:
     (source,) = node.get_source_expressions()
-    source_type, target_type = get_type_name(source), get_type_name(node)
-    if target_type == "DecimalField" and node.output_field.decimal_places is not None:
+    target_type = get_declared_type(node)
+    if target_type is DECIMAL and node.output_field.decimal_places is not None:
         return _apply_decimal_operator(compiler, source, "round", Value(node.output_field.decimal_places))
-    if template := CONVERSIONS_BY_TYPES.get((source_type, target_type)):
-        return fill_template(template, compiler.compile(source))
-    if source_type == target_type and target_type in {*DATE_TYPES, "TimeField"}:
-        return fill_template("{0}", compiler.compile(source))
-    if target_type == "DateTimeField":
-        return fill_template("quirelog_add_microseconds({0}, 0)", compiler.compile(source))
-    if target_type == "TimeField":
-        return fill_template("substr(quirelog_add_microseconds('2000-01-01 ' || {0}, 0), 12)", compiler.compile(source))
-    return None
+    if target_type is None:
+        return _compile_with_django(node, compiler)
+    fragment = compile_as_type(compiler, source, target_type)
+    if target_type in (*DATE_TYPES, TIME):
+        return fragment
+    return fill_template(f"CAST({{0}} AS {node.output_field.cast_db_type(compiler.connection)})", fragment)
 
 
-class StoredDecimal(Cast):
-    """It also fails beyond the field's `max_digits`, since Django could not read such a row."""
+@_compile_operation.register(ConcatPair)
+def _compile_concatenation(node: Any, compiler: Any) -> Fragment:
+    pair = node.copy()
+    pair.set_source_expressions([Conversion(operand, TEXT) for operand in node.get_source_expressions()])
+    return _compile_with_django(pair, compiler)
 
 
-def format_decimal_limit(field: Any) -> str:
-    """Returns SQL for the least magnitude that `field` cannot hold."""
-    return f"1e{min(field.max_digits - field.decimal_places, sys.float_info.max_10_exp)}"
-
-
-@compile_expression.register(StoredDecimal)
-def _compile_stored_decimal(node: Any, compiler: Any) -> Fragment:
-    rounded = compiler.compile(Cast(*node.get_source_expressions(), node.output_field))
-    return fill_template(f"quirelog_decimal({{0}}, 'below', {format_decimal_limit(node.output_field)})", rounded)
-
-
-@compile_expression.register(Random)
+@_compile_operation.register(Random)
 def _compile_random(node: Any, compiler: Any) -> Fragment:
     return f"((random() & {2**53 - 1}) / {2**53}.0)", []
 
 
-@compile_expression.register(ExpressionWrapper)
-def _compile_wrapper(node: Any, compiler: Any) -> Fragment | None:
-    template = CONVERSIONS_BY_TYPES.get((get_type_name(node.expression), get_type_name(node)))
-    return fill_template(template, compiler.compile(node.expression)) if template else None
-
-
-@compile_expression.register(Now)
+@_compile_operation.register(Now)
 def _compile_now(node: Any, compiler: Any) -> Fragment:
     """Timestamps compare as text, and a parameter has six decimal places or none."""
     return "replace(strftime('%%Y-%%m-%%d %%H:%%M:%%f000', 'now'), '.000000', '')", []
 
 
-@compile_expression.register(Case | Coalesce | Greatest | Least | Max | Min | NullIf)
-@compile_expression.register(FirstValue | Lag | LastValue | Lead | NthValue)
-def _compile_operand_selection(node: Any, compiler: Any) -> Fragment | None:
-    """The value is that of an operand, so each date or timestamp among those must have the node's type."""
-    if (type_name := get_type_name(node)) not in DATE_TYPES:
-        return None
-    converted = _convert_operands(node, DateField() if type_name == "DateField" else DateTimeField())
-    fragment: Fragment = getattr(converted, "as_sqlite", converted.as_sql)(compiler, compiler.connection)
-    return fragment
+@_compile_operation.register(Window)
+def _compile_window(node: Any, compiler: Any) -> Fragment:
+    window, function = node.copy(), node.source_expression
+    result_type = infer_result_type(function)
+    if result_type is DURATION and infer_value_type(function) in NUMBER_TYPES:
+        function = _replace_durations(function)
+        result_type = infer_result_type(function)
+    window.source_expression = _WindowFunction(function, None)
+    return fill_template(_get_result_conversion(function, result_type), window.as_sql(compiler, compiler.connection))
 
 
-def _convert_operands(node: Any, field: Any) -> Any:
-    def convert_operand(operand: Any) -> Any:
-        if isinstance(operand, When):
-            return _convert_operands(operand, field)
-        needs_conversion = {get_type_name(operand), field.get_internal_type()} == DATE_TYPES
-        return ExpressionWrapper(operand, field) if needs_conversion else operand
-
-    converted = node.copy()
-    converted.set_source_expressions(list(map(convert_operand, node.get_source_expressions())))
-    return converted
-
-
-@compile_expression.register(Window)
-def _compile_window(node: Any, compiler: Any) -> Fragment | None:
-    template = CONVERSIONS_BY_TYPES.get((get_type_name(node.source_expression), get_type_name(node)))
-    return fill_template(template, node.as_sql(compiler, compiler.connection)) if template else None
-
-
-@compile_expression.register(Subquery)
-def _compile_subquery(node: Any, compiler: Any) -> Fragment | None:
-    """It converts each row, since the operand of `IN` has several."""
-    if not (template := CONVERSIONS_BY_TYPES.get((get_type_name(node.query), get_type_name(node)))):
-        return None
-    query = f"(WITH unconverted(value) AS {{0}} SELECT {template.format('value')} FROM unconverted)"
-    return fill_template(query, node.as_sql(compiler, compiler.connection))
-
-
-@compile_expression.register(Lookup)
-def _compile_lookup(node: Any, compiler: Any) -> Fragment | None:
-    """As text, a date is less than its own midnight. So a date that is compared with a timestamp becomes one."""
-    if not hasattr(node.rhs, "resolve_expression"):
-        return None
+@_compile_operation.register(Lookup)
+def _compile_lookup(node: Any, compiler: Any) -> Fragment:
+    """Gives the operands one type. As text, a date is less than its own midnight, and greater than every number."""
+    if node.lookup_name not in _COMPARISON_NAMES or not hasattr(node.rhs, "resolve_expression"):
+        return _compile_with_django(node, compiler)
     is_list = isinstance(node.rhs, ExpressionList)
     operands = [node.lhs, *(node.rhs.get_source_expressions() if is_list else [node.rhs])]
-    if set(map(get_type_name, operands)) != DATE_TYPES or (node.lookup_name == "in" and not is_list):
-        return None
-    left, *right = [ExpressionWrapper(operand, DateTimeField()) for operand in operands]
-    lookup = copy(node)
-    lookup.lhs, lookup.rhs = left, ExpressionList(*right) if is_list else right[0]
-    fragment: Fragment = compiler.compile(lookup)
-    return fragment
+    ordered_types = _ORDERED_TYPES.intersection(map(infer_value_type, operands))
+    if ordered_types <= {*NUMBER_TYPES, DURATION}:
+        common_type = DECIMAL if DURATION in ordered_types and len(ordered_types) > 1 else None
+    elif (common_type := infer_common_type(operands)) is None and len(ordered_types) > 1:
+        raise NotSupportedError(f"cannot compare values of the types {' and '.join(sorted(ordered_types))}")
+    if common_type is not None:
+        node = copy(node)
+        left, *right = [
+            operand if infer_value_type(operand) is common_type else Conversion(operand, common_type)
+            for operand in operands
+        ]
+        node.lhs, node.rhs = left, ExpressionList(*right) if is_list else right[0]
+    return _compile_with_django(node, compiler)

@@ -1,5 +1,6 @@
 """SQL for dates and times. Django's SQLite backend computes these in Python functions, which a server cannot call."""
 
+import re
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -50,11 +51,13 @@ _TIMESTAMP_FIELDS = {
 # A time has no space, so this is the time of day of both a time and a timestamp.
 _TIME_OF_DAY = "substr({0}, instr({0}, ' ') + 1)"
 _MICROSECONDS = "(unixepoch(substr({0}, 1, LENGTH)) * 1000000 + substr(substr({0}, LENGTH + 2) || '000000', 1, 6))"
+_FIELD_PATTERN = re.compile(r"\{(\d+)\}")
 
 
-def fill_template(template: str, fragment: Fragment) -> Fragment:
-    sql, parameters = fragment
-    return template.format(sql), list(parameters) * template.count("{0}")
+def fill_template(template: str, *fragments: Fragment) -> Fragment:
+    """Replaces each `{0}`, `{1}` and so on with that fragment."""
+    parameters = [value for index in _FIELD_PATTERN.findall(template) for value in fragments[int(index)][1]]
+    return template.format(*[sql for sql, _ in fragments]), parameters
 
 
 def _get_template(templates: Mapping[str, str], lookup_type: str) -> str:
@@ -100,6 +103,11 @@ class DatabaseOperations(operations.DatabaseOperations):
         template = _MICROSECONDS.replace("LENGTH", "8" if internal_type == "TimeField" else "19")
         left, right = fill_template(template, lhs), fill_template(template, rhs)
         return f"({left[0]} - {right[0]})", [*left[1], *right[1]]
+
+    def convert_datefield_value(self, value: Any, expression: Any, connection: Any) -> Any:
+        """As in PostgreSQL, a union of dates and timestamps has timestamps. The base class would return None."""
+        day = super().convert_datefield_value(value, expression, connection)
+        return day or self.convert_datetimefield_value(value, expression, connection)
 
     def last_executed_query(self, cursor: Any, sql: str, params: Any) -> str:
         """The base class quotes the values with a query, which would be a round trip in each transaction."""

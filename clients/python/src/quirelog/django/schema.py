@@ -1,26 +1,45 @@
 """Django's schema editor for SQLite, with what its table rebuilds need here."""
 
 from contextlib import ExitStack
+from copy import copy
+from decimal import Decimal
 from types import TracebackType
 from typing import Any
 
 from django.db import transaction
 from django.db.backends.sqlite3 import schema
+from django.db.models import Value
 
-from .expressions import CONVERSIONS_BY_TYPES, format_decimal_limit
+from .compiler import convert_for_column
+from .conversions import build_decimal_limit_check, get_conversion
+from .expressions import FinalExpression, compile_as_type
+from .operations import Fragment, fill_template
+from .value_types import DECIMAL, NULL, get_field_type, infer_value_type
 
 
-def _find_conversion(old_field: Any, new_field: Any) -> str | None:
-    """Returns the template that gives an old value or a default the form that the new column declares."""
-    types = old_field.get_internal_type(), new_field.get_internal_type()
-    if types[1] == "DecimalField":
-        return (
-            f"quirelog_decimal({{0}}, 'round', {new_field.decimal_places}, 'below', {format_decimal_limit(new_field)})"
-        )
-    return CONVERSIONS_BY_TYPES.get(types)
+class _SchemaValue(FinalExpression):
+    """As `StoredValue`, for a default or a generated column, which cannot call the server's decimal functions."""
+
+    def as_sql(self, compiler: Any, connection: Any) -> Fragment:
+        field, node = self.output_field, self.expression
+        fragment = compile_as_type(compiler, node, get_field_type(field))
+        if get_field_type(field) is DECIMAL and field.decimal_places is not None:
+            return fill_template(f"round({{0}}, {field.decimal_places})", fragment)
+        return fragment
+
+
+def _build_converted_column(old_field: Any, new_field: Any, column: str) -> str:
+    """Returns the SQL that gives the values of `column` the form of `new_field`."""
+    new_type = get_field_type(new_field)
+    sql = get_conversion(get_field_type(old_field), new_type, old_field).format(column)
+    is_limited = new_type is DECIMAL and not new_field.is_relation
+    return build_decimal_limit_check(new_field).format(sql) if is_limited else sql
 
 
 class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
+    _copy_source: tuple[str, str] | None = None
+    """During a rebuild: the old table's name, and the query of its converted rows."""
+
     def __exit__(
         self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
@@ -37,13 +56,47 @@ class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
             for sql in self.deferred_sql:
                 self.execute(sql, None)
 
-    def _remake_table(self, model: Any, *arguments: Any, **options: Any) -> None:
+    def effective_default(self, field: Any) -> Any:
+        default = super().effective_default(field)
+        return convert_for_column(field, default) if isinstance(default, Decimal) else default
+
+    def db_default_sql(self, field: Any) -> Any:
+        default, converted = field._db_default_expression, copy(field)
+        if isinstance(default, Value) and get_field_type(field) is DECIMAL:
+            converted._db_default_expression = Value(convert_for_column(field, default.value), field)
+        elif not isinstance(default, Value) or infer_value_type(default) not in (get_field_type(field), NULL):
+            converted._db_default_expression = _SchemaValue(default, field)
+        return super().db_default_sql(converted)
+
+    def _column_generated_sql(self, field: Any) -> Any:
+        converted = copy(field)
+        converted.expression = _SchemaValue(field.expression, field.output_field)
+        return super()._column_generated_sql(converted)
+
+    def execute(self, sql: Any, params: Any = ()) -> None:
+        """The copy of a rebuild converts the values, before the new column's affinity and constraints see them."""
+        if self._copy_source and isinstance(sql, str) and sql.startswith("INSERT INTO "):
+            (table, query), self._copy_source = self._copy_source, None
+            assert sql.endswith(f" FROM {table}"), sql
+            sql = f"{sql.removesuffix(table)}({query})"
+        super().execute(sql, params)
+
+    def _remake_table(
+        self, model: Any, create_field: Any = None, delete_field: Any = None, alter_fields: Any = None
+    ) -> None:
+        columns = {field.column: self.quote_name(field.column) for field in model._meta.local_concrete_fields}
+        for old_field, new_field in alter_fields or []:
+            if not new_field.generated:
+                columns[old_field.column] = _build_converted_column(
+                    old_field, new_field, self.quote_name(old_field.column)
+                )
+        table = self.quote_name(model._meta.db_table)
+        selected = [f"{sql} AS {self.quote_name(name)}" for name, sql in columns.items()]
+        if any(sql != self.quote_name(name) for name, sql in columns.items()):
+            self._copy_source = table, f"SELECT {', '.join(selected)} FROM {table}"
         # Also in a migration that is not atomic, since no step may end between a parent's DROP and its RENAME.
-        with transaction.atomic(self.connection.alias, savepoint=False):
-            super()._remake_table(model, *arguments, **options)
-            added_field = options.get("create_field")
-            field_pairs = [(added_field, added_field)] if added_field else options.get("alter_fields") or []
-            for old_field, new_field in field_pairs:
-                if template := _find_conversion(old_field, new_field):
-                    table, column = self.quote_name(model._meta.db_table), self.quote_name(new_field.column)
-                    self.execute(f"UPDATE {table} SET {column} = {template.format(column)}", None)
+        try:
+            with transaction.atomic(self.connection.alias, savepoint=False):
+                super()._remake_table(model, create_field, delete_field, alter_fields)
+        finally:
+            self._copy_source = None

@@ -20,3 +20,24 @@ class Entry(models.Model):
     details = models.JSONField(null=True)
     scan = models.BinaryField(null=True)
     is_final = models.BooleanField(default=False)
+
+
+class Document(models.Model):
+    due_on = models.DateField(null=True)
+
+
+class Invoice(Document):
+    """It inherits a column, and has one of each type."""
+
+    cents = models.BigIntegerField(null=True)
+    quantity = models.IntegerField(null=True)
+    amount = models.DecimalField(max_digits=15, decimal_places=2, null=True)
+    rate = models.DecimalField(max_digits=6, decimal_places=4, null=True)
+    weight = models.FloatField(null=True)
+    term = models.DurationField(null=True)
+    issued_on = models.DateField(null=True)
+    paid_on = models.DateField(null=True)
+    posted_at = models.DateTimeField(null=True)
+    opens_at = models.TimeField(null=True)
+    is_paid = models.BooleanField(null=True)
+    note = models.TextField(null=True)

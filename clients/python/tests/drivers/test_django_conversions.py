@@ -1,0 +1,141 @@
+"""Conversions that the comparison with PostgreSQL does not generate, or that PostgreSQL lacks."""
+
+from datetime import UTC, date, datetime, timedelta
+from decimal import Decimal
+from typing import Any
+
+import pytest
+from books.models import Document, Invoice
+from django.db import DataError, NotSupportedError, connection, models
+from django.db.models import Avg, ExpressionWrapper, F, Func, Max, OuterRef, Q, Subquery, Sum, Value, Window
+from django.db.models.expressions import RawSQL
+from django.db.models.functions import Abs, Cast, Coalesce, Concat, Now, Replace, Round
+
+MICROSECONDS_PER_HOUR = 3_600_000_000
+HOURS = F("term") / MICROSECONDS_PER_HOUR
+ISSUE_DATE = date(2027, 1, 1)
+POSTING_TIME = datetime(2027, 1, 5, 9, tzinfo=UTC)
+
+
+@pytest.fixture
+def invoice(ledger: None) -> Invoice:
+    with connection.schema_editor() as editor:
+        editor.create_model(Document)
+        editor.create_model(Invoice)
+    dates = {"due_on": ISSUE_DATE, "issued_on": ISSUE_DATE, "posted_at": POSTING_TIME, "term": timedelta(minutes=90)}
+    return Invoice.objects.create(cents=1050, quantity=30, rate=Decimal("80.50"), note="1,234.50", **dates)
+
+
+def add_field(name: str, field: Any) -> Any:
+    """Returns the stored value of the new column."""
+    field.set_attributes_from_name(name)
+    field.model = Invoice
+    if field.generated:
+        field._query = models.sql.Query(Invoice, alias_cols=False)
+    with connection.schema_editor() as editor:
+        editor.add_field(Invoice, field)
+    return connection.cursor().execute(f"SELECT quote({name}) FROM books_invoice").fetchone()[0]
+
+
+def test_updates_store_the_type_of_their_column(invoice: Invoice) -> None:
+    for column, expression, expected in [
+        ("amount", HOURS * F("rate"), Decimal("120.75")),
+        ("amount", ExpressionWrapper(F("term") * F("rate") / MICROSECONDS_PER_HOUR, models.DecimalField()), 120.75),
+        ("amount", F("term") / timedelta(hours=1) * F("rate"), Decimal("120.75")),
+        ("amount", Round(Coalesce(HOURS, 0, output_field=models.DecimalField()), 1), Decimal("1.5")),
+        ("amount", F("rate") + "0.25", Decimal("80.75")),
+        ("amount", Replace("note", Value(",")), Decimal("1234.50")),
+        ("weight", F("term") / 3.6e9, 1.5),
+        ("quantity", HOURS * 100, 150),
+        ("quantity", F("cents") * Decimal("1.19"), 1250),
+        ("quantity", F("cents") * 1.19, 1250),
+        ("due_on", F("due_on") + timedelta(30), date(2027, 1, 31)),
+        ("paid_on", F("issued_on") + Value(2) * timedelta(days=7), date(2027, 1, 15)),
+        ("note", Concat(Value("rate "), "rate"), "rate 80.5000"),
+    ]:
+        Invoice.objects.update(**{column: expression})
+        assert Invoice.objects.values_list(column, flat=True).get(**{column: expected}) == expected, expression
+
+
+def test_durations_become_numbers_without_rounding(invoice: Invoice) -> None:
+    hours = Sum(HOURS, output_field=models.FloatField())
+    totals = Invoice.objects.aggregate(hours=hours, end=Max("posted_at") + Avg("term"))
+    assert totals == {"hours": 1.5, "end": POSTING_TIME + invoice.term}
+    for expression in (
+        Window(hours),
+        Cast(HOURS, models.FloatField()),
+        Round(HOURS, 1, output_field=hours.output_field),
+    ):
+        assert Invoice.objects.annotate(hours=expression).get().hours == 1.5
+    assert Invoice.objects.filter(rate__gt=HOURS * 53, rate__lt=HOURS * 54).exists()
+
+
+def test_invalid_values_are_not_stored(invoice: Invoice) -> None:
+    for column, expression, message in [
+        ("amount", F("note"), "must be a number of at most 15 digits, not '1,234.50'"),
+        ("amount", Func("note", function="trim", output_field=models.DecimalField()), "must be a number"),
+        ("amount", Value("12345678901234.56"), "at most 15 digits"),
+        ("amount", F("rate") / (F("quantity") - 30), "division by zero"),
+        ("cents", F("cents") % 0, "division by zero"),
+        ("cents", F("cents") * 2**62 / 2**62, "exceeds 64 bits"),
+        ("cents", F("cents") + (2**63 - 1), "must be an integer"),
+        ("cents", RawSQL("cents / 4.0", []), "must be an integer of 64 bits, not 262.5"),
+        ("issued_on", RawSQL("issued_on + 30", [], models.DateField()), "must be a date, not 2057"),
+    ]:
+        with pytest.raises(DataError, match=message):
+            Invoice.objects.update(**{column: expression})
+    assert Invoice.objects.filter(amount=None, cents=1050, issued_on=ISSUE_DATE).exists()
+
+
+def test_expressions_without_a_type_are_refused(invoice: Invoice) -> None:
+    for column, expression in [
+        ("issued_on", F("issued_on") + F("rate")),
+        ("issued_on", F("issued_on") + F("posted_at")),
+        ("issued_on", F("cents")),
+        ("cents", F("issued_on")),
+        ("cents", F("cents") + F("note")),
+        ("cents", F("cents") + RawSQL("1", [])),
+        ("term", F("term") * F("term")),
+    ]:
+        with pytest.raises(NotSupportedError, match="is not defined for|cannot be converted"):
+            Invoice.objects.update(**{column: expression})
+    with pytest.raises(NotSupportedError, match="cannot compare values of the types date and integer"):
+        Invoice.objects.exclude(Q(issued_on__gt=F("cents"))).delete()
+
+
+def test_subquery_of_an_update_reads_the_old_rows(invoice: Invoice) -> None:
+    for cents in (1, 2):
+        Invoice.objects.create(cents=cents)
+    previous_cents = Invoice.objects.filter(pk=OuterRef("pk") - 1).values("cents")
+    assert Invoice.objects.filter(cents__lt=10).update(cents=Subquery(previous_cents)) == 2
+    assert list(Invoice.objects.order_by("pk").values_list("cents", flat=True)) == [1050, 1050, 1]
+
+
+@pytest.mark.parametrize(
+    ("field", "expected"),
+    [
+        (models.DateField(db_default=Value(POSTING_TIME, models.DateTimeField())), "'2027-01-05'"),
+        (models.DecimalField(max_digits=5, decimal_places=2, db_default=Decimal("1.005")), "1.01"),
+        (models.IntegerField(db_default=Value(7) * 0.5), "4"),
+        (
+            models.GeneratedField(
+                expression=Abs("rate"),
+                output_field=models.DecimalField(max_digits=5, decimal_places=0),
+                db_persist=True,
+            ),
+            "81",
+        ),
+    ],
+)
+def test_added_column_has_the_type_of_its_field(invoice: Invoice, field: Any, expected: str) -> None:
+    assert add_field("added", field) == expected
+
+
+def test_current_time_as_the_default_of_a_date_is_a_date(invoice: Invoice) -> None:
+    assert date.fromisoformat(add_field("added", models.DateField(db_default=Now())).strip("'"))
+
+
+def test_unreadable_date_is_not_read_as_none(invoice: Invoice) -> None:
+    connection.cursor().execute("UPDATE books_document SET due_on = '2027-01-31 00:00:00'")
+    with pytest.raises(DataError, match="'2027-01-31 00:00:00' does not have the date or time format"):
+        Invoice.objects.get()

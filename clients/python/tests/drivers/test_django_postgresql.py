@@ -1,0 +1,274 @@
+"""Seeded random expressions, filters, updates and migrations give PostgreSQL's result, or a clear error.
+
+QUIRELOG_TEST_SEED selects other cases.
+"""
+
+import os
+import re
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from datetime import UTC, datetime, timedelta
+from decimal import Decimal
+from functools import partial
+from itertools import product
+from typing import Any
+from uuid import UUID
+
+import pytest
+from books.models import Document, Invoice
+from django.db import DatabaseError, ProgrammingError, connections, migrations, models, transaction
+from django.db.migrations.state import ProjectState
+from django.db.models import Avg, Max, Min, Sum, Window
+from django.db.models.functions import Cast, Lag
+from postgresql_server import find_program_directory, run_postgresql
+from random_expressions import COLUMNS_BY_TYPE, FIELDS_BY_TYPE, ExpressionGenerator, declare_type
+
+from quirelog.django import use_session
+
+SEED = int(os.environ.get("QUIRELOG_TEST_SEED", "1"))
+ROW_COUNT = 16
+# PostgreSQL skips some operands that do not affect the result, and so their errors.
+_REFUSAL_PATTERN = "15 digits|division by zero"
+ALIASES = ["postgresql", "default"]
+TEXTS = [
+    *("12", " -7 ", "+3", "007", "1.005", "-.5", "1e3", "1234567890123.45", "12345678901234.56", "9007199254740993"),
+    *("9223372036854775808", "1,234.50", "$12.50", "12 EUR", "0x1p", "1e999", "", " ", "soon", "true", "No", "1"),
+    *("2028-02-29", "2027-02-29", "2028-02-29 23:59:59.999999", "2028-02-29T09:30", "2028-13-01", "0000-01-01"),
+    *(
+        "2028-02-29 and later",
+        "09:30",
+        "23:59:59.5",
+        "25:00",
+        "9:30",
+        "2028-02-29 9:30:01",
+        "A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11",
+    ),
+]
+COLUMN_FIELDS = {
+    **FIELDS_BY_TYPE,
+    "coarse decimal": models.DecimalField(max_digits=3, decimal_places=1),
+    "boolean": models.BooleanField(),
+    "uuid": models.UUIDField(),
+    "text": models.TextField(),
+}
+
+
+@pytest.fixture(scope="module")
+def databases(django_url: str) -> Iterator[None]:
+    if (program_directory := find_program_directory()) is None:
+        pytest.skip("install PostgreSQL's server, as .ci/run does")
+    with run_postgresql(program_directory) as settings, use_session("postgresql"):
+        connections.settings["postgresql"] = {**connections.settings["sqlite"], **settings}
+        try:
+            generator = ExpressionGenerator(SEED)
+            rows = [generator.generate_row() for _ in range(ROW_COUNT)]
+            for alias in ALIASES:
+                with connections[alias].schema_editor() as editor:
+                    editor.create_model(Document)
+                    editor.create_model(Invoice)
+                for row in rows:
+                    Invoice.objects.using(alias).create(**row)
+            yield
+        finally:
+            connections["postgresql"].close()
+            del connections["postgresql"], connections.settings["postgresql"]
+
+
+def are_equal(actual: Any, expected: Any, is_exact: bool) -> bool:
+    if isinstance(expected, list | tuple) and isinstance(actual, list | tuple):
+        return len(actual) == len(expected) and all(map(partial(are_equal, is_exact=is_exact), actual, expected))
+    if type(actual) is not type(expected):
+        return False
+    # In PostgreSQL, a date plus a duration has no time zone.
+    if isinstance(expected, datetime) and expected.tzinfo is None:
+        expected = expected.replace(tzinfo=UTC)
+    if not is_exact and isinstance(expected, float | Decimal):
+        return float(actual) == pytest.approx(float(expected), rel=1e-13)
+    # PostgreSQL divides the days and the microseconds of a duration separately.
+    if not is_exact and isinstance(expected, timedelta):
+        return abs(actual - expected) <= timedelta(microseconds=1)
+    return bool(actual == expected)
+
+
+class Comparison:
+    def __init__(self) -> None:
+        self.counts: Counter[str] = Counter()
+        self.mismatches: list[str] = []
+
+    def run_case(
+        self, case: Any, run: Callable[[str], Any], *, is_exact: bool = True, may_refuse: bool = False
+    ) -> None:
+        """Unless `may_refuse`, `_REFUSAL_PATTERN` has the only reasons to refuse what PostgreSQL computes."""
+        outcomes = []
+        for alias in ALIASES:
+            try:
+                outcomes.append(run(alias))
+            except DatabaseError as error:
+                outcomes.append(error)
+        expected, actual = outcomes
+        if isinstance(actual, DatabaseError):
+            is_expected = isinstance(expected, DatabaseError) or may_refuse or re.search(_REFUSAL_PATTERN, str(actual))
+            outcome = "refused" if is_expected and "syntax error" not in str(actual) else "different"
+        elif isinstance(expected, ProgrammingError) or "integer out of range" in str(expected):
+            # The backend defines more conversions, and all its integers have 64 bits.
+            outcome = "undefined"
+        else:
+            outcome = "equal" if are_equal(actual, expected, is_exact) else "different"
+        self.counts[outcome] += 1
+        if outcome == "different":
+            self.mismatches.append(f"{case}\n  actual   {actual!r}\n  expected {expected!r}")
+
+
+@contextmanager
+def compare_databases(min_equal_fraction: float) -> Iterator[Comparison]:
+    yield (comparison := Comparison())
+    print(comparison.counts)
+    assert not comparison.mismatches, "\n".join(sorted(comparison.mismatches, key=len)[:5])
+    assert comparison.counts["equal"] >= min_equal_fraction * comparison.counts.total()
+
+
+def select_values(expression: Any, alias: str) -> list[Any]:
+    return list(Invoice.objects.using(alias).annotate(value=expression).order_by("pk").values_list("value", flat=True))
+
+
+def update_column(column: str, expression: Any, alias: str) -> Any:
+    """Also counts the rows that equal what was read, which fails if the column holds more than Django shows."""
+    invoices = Invoice.objects.using(alias)
+    with transaction.atomic(alias):
+        invoices.update(**{column: expression})
+        values = list(invoices.order_by("pk").values_list(column, flat=True))
+        match_count = invoices.filter(**{f"{column}__in": values}).count()
+        transaction.set_rollback(True, alias)
+    return values, match_count
+
+
+def test_expressions_match(databases: None) -> None:
+    generator = ExpressionGenerator(SEED)
+    with compare_databases(0.85) as comparison:
+        for index in range(1000):
+            expression = generator.generate_typed(generator.choose_type(), 1 + index % 3)
+            comparison.run_case(expression, partial(select_values, expression))
+        for _ in range(200):
+            expression = declare_type(*generator.generate_quotient())
+            comparison.run_case(expression, partial(select_values, expression), is_exact=False)
+
+
+def test_aggregates_and_windows_match(databases: None) -> None:
+    def aggregate_values(expression: Any, alias: str) -> Any:
+        return Invoice.objects.using(alias).aggregate(value=expression)["value"]
+
+    generator = ExpressionGenerator(SEED)
+    with compare_databases(0.85) as comparison:
+        for _ in range(200):
+            type_name = generator.choose_type()
+            is_summable = type_name in ("integer", "decimal", "float", "duration")
+            function = generator.random.choice([Max, Min, Sum, Avg] if is_summable else [Max, Min])
+            operand = generator.generate_typed(type_name, 2)
+            window = Window(generator.random.choice([function, Lag])(operand), order_by="pk")
+            comparison.run_case(window, partial(select_values, window), is_exact=function is not Avg)
+            aggregate = function(operand, filter=generator.generate_condition(1))
+            comparison.run_case(aggregate, partial(aggregate_values, aggregate), is_exact=function is not Avg)
+
+
+def test_filters_match(databases: None) -> None:
+    def list_matches(condition: Any, alias: str) -> Any:
+        keys = Invoice.objects.using(alias).order_by("pk").values_list("pk", flat=True)
+        return list(keys.filter(condition)), list(keys.exclude(condition))
+
+    generator = ExpressionGenerator(SEED)
+    with compare_databases(0.85) as comparison:
+        for index in range(600):
+            condition = generator.generate_condition(index % 3)
+            comparison.run_case(condition, partial(list_matches, condition))
+
+
+def test_set_operations_match(databases: None) -> None:
+    def combine_values(name: str, operands: list[Any], alias: str) -> Any:
+        first, second = [Invoice.objects.using(alias).annotate(value=operand).values("value") for operand in operands]
+        values = [row["value"] for row in getattr(first, name)(second)]
+        return len(values), sorted(value for value in values if value is not None)
+
+    generator = ExpressionGenerator(SEED)
+    with compare_databases(0.85) as comparison:
+        for name, types in product(
+            ["union", "intersection", "difference"] * 8, product(["date", "timestamp"], repeat=2)
+        ):
+            operands = [generator.generate_typed(type_name, generator.random.randrange(2)) for type_name in types]
+            comparison.run_case((name, operands), partial(combine_values, name, operands))
+
+
+def test_updates_match(databases: None) -> None:
+    generator = ExpressionGenerator(SEED)
+    with compare_databases(0.7) as comparison:
+        for index in range(600):
+            type_name = generator.choose_type()
+            expression = generator.generate_expression(type_name, index % 4)
+            column = generator.random.choice(COLUMNS_BY_TYPE[generator.choose_related_type(type_name)])
+            comparison.run_case((column, expression), partial(update_column, column, expression))
+
+
+def test_text_is_parsed_or_refused(databases: None) -> None:
+    def parse_text(text: str, field: Any, alias: str) -> Any:
+        invoice = Invoice.objects.using(alias).filter(pk=1)
+        invoice.update(note=text)
+        return invoice.values_list(Cast("note", field), flat=True).get()
+
+    # The backend reads only ISO 8601, and no duration.
+    fields = [field for name, field in COLUMN_FIELDS.items() if name not in ("duration", "coarse decimal")]
+    with compare_databases(0.2) as comparison:
+        for text, field in product(TEXTS, fields):
+            may_refuse = isinstance(field, models.DateField | models.TimeField)
+            comparison.run_case((text, field), partial(parse_text, text, field), may_refuse=may_refuse)
+
+
+def migrate_column(old_field: Any, new_field: Any, values: list[Any], alias: str) -> Any:
+    def apply_operation(state: ProjectState, operation: Any) -> ProjectState:
+        migration = migrations.Migration("change", "scratch")
+        migration.operations = [operation]
+        with connections[alias].schema_editor() as editor:
+            return migration.apply(state, editor)
+
+    fields = [("id", models.BigAutoField(primary_key=True)), ("value", old_field)]
+    state = apply_operation(ProjectState(), migrations.CreateModel("Row", fields))
+    try:
+        for value in values:
+            state.apps.get_model("scratch", "Row").objects.using(alias).create(value=value)
+        state = apply_operation(state, migrations.AlterField("Row", "value", new_field))
+        rows = state.apps.get_model("scratch", "Row").objects.using(alias)
+        migrated_values = list(rows.order_by("id").values_list("value", flat=True))
+        return migrated_values, rows.filter(value__in=migrated_values).count()
+    finally:
+        connections[alias].cursor().execute("DROP TABLE scratch_row")
+
+
+def test_migrations_match(databases: None) -> None:
+    def generate_value(type_name: str) -> Any:
+        values = {
+            "coarse decimal": [Decimal("-2.5"), 7],
+            "boolean": [True, False],
+            "uuid": [UUID(int=7)],
+            "text": TEXTS,
+        }
+        return (
+            generator.random.choice(values[type_name]) if type_name in values else generator.generate_value(type_name)
+        )
+
+    def copy_field(type_name: str, **options: Any) -> Any:
+        field = COLUMN_FIELDS[type_name]
+        return type(field)(**field.deconstruct()[3], **options)
+
+    generator = ExpressionGenerator(SEED)
+    type_pairs = [*product(COLUMN_FIELDS, repeat=2), *product(["text"] * 3, COLUMN_FIELDS)]
+    with compare_databases(0.2) as comparison:
+        for old_type, new_type in type_pairs:
+            # Only some types have the same text in both databases.
+            if new_type == "text" and old_type in ("float", "duration", "timestamp", "time", "uuid"):
+                continue
+            values = [None, *(generate_value(old_type) for _ in range(1 if old_type == "text" else 6))]
+            default = generator.random.choice([None, generate_value(new_type)])
+            options = {"null": True} if default is None else {"default": default}
+            run = partial(migrate_column, copy_field(old_type, null=True), copy_field(new_type, **options), values)
+            is_temporal = new_type in ("date", "timestamp", "time", "duration")
+            may_refuse = is_temporal and old_type in ("text", "time", "duration") and old_type != new_type
+            comparison.run_case((old_type, new_type, values, default), run, may_refuse=may_refuse)
