@@ -30,15 +30,16 @@ LOCK_TIMEOUT_S = 0.75
 ERROR_TYPES = (dbapi.OperationalError, sa.exc.OperationalError, OperationalError)
 
 Servers = list[dict[str, Any]]
-Withdraw = Callable[[str, int], int]
-"""Takes a name and an amount, and returns the balance that it read. Its receipt is an account with that name."""
+Withdraw = Callable[[str, int, Callable[[], None]], int]
+"""Takes a name, an amount and a hook, and returns the balance that it read. Its receipt is an account of that name."""
 
 
 @contextmanager
 def open_dbapi(url: str, session_id: str) -> Iterator[Withdraw]:
-    def withdraw(name: str, amount: int) -> int:
+    def withdraw(name: str, amount: int, after_read: Callable[[], None]) -> int:
         with database:
             (balance,) = database.execute("SELECT balance FROM books_account WHERE id = 1").fetchone()
+            after_read()
             if balance >= amount:
                 database.execute("UPDATE books_account SET balance = ? WHERE id = 1", [balance - amount])
                 database.execute("INSERT INTO books_account (name, balance) VALUES (?, ?)", [name, amount])
@@ -61,9 +62,10 @@ class MappedAccount(Model):
 
 @contextmanager
 def open_sqlalchemy(url: str, session_id: str) -> Iterator[Withdraw]:
-    def withdraw(name: str, amount: int) -> int:
+    def withdraw(name: str, amount: int, after_read: Callable[[], None]) -> int:
         with Session(engine) as session, session.begin():
             account = session.get_one(MappedAccount, 1)
+            after_read()
             if (balance := account.balance) >= amount:
                 account.balance -= amount
                 session.add(MappedAccount(name=name, balance=amount))
@@ -77,8 +79,9 @@ def open_sqlalchemy(url: str, session_id: str) -> Iterator[Withdraw]:
 @contextmanager
 def open_django(_: str, session_id: str) -> Iterator[Withdraw]:
     @transaction.atomic
-    def withdraw(name: str, amount: int) -> int:
+    def withdraw(name: str, amount: int, after_read: Callable[[], None]) -> int:
         account = Account.objects.select_for_update().get(id=1)
+        after_read()
         if (balance := account.balance) >= amount:
             account.balance -= amount
             account.save()
@@ -114,7 +117,7 @@ def test_balance_is_exact(servers: Servers, ledger: None, open_driver: Any, has_
                 while name not in replies:
                     start_time = time.monotonic()
                     try:
-                        replies[name] = amount, withdraw(name, amount)
+                        replies[name] = amount, withdraw(name, amount, lambda: None)
                     except ERROR_TYPES as error:
                         # The driver resolves an unknown outcome, so a repeat never finds its own receipt.
                         assert "transaction_lost" in str(error) or "transaction_conflict" in str(error)
@@ -123,6 +126,10 @@ def test_balance_is_exact(servers: Servers, ledger: None, open_driver: Any, has_
                     progress.notify()
 
     with ThreadPoolExecutor(CLIENT_COUNT) as threads, Client([server["url"] for server in servers]) as client:
+        if has_faults:
+            # The later kills may fall between transactions.
+            with open_driver(servers[0]["url"], session_id) as withdraw, pytest.raises(ERROR_TYPES, match="_lost"):
+                withdraw("lost", 1, lambda: kill_owner(client, session_id, servers))
         results = threads.map(run_client, range(CLIENT_COUNT))
         for commit_count in KILL_AFTER_COMMIT_COUNTS if has_faults else []:
             with progress:
@@ -138,8 +145,6 @@ def test_balance_is_exact(servers: Servers, ledger: None, open_driver: Any, has_
         balances.append(balances[-1] - amount)
     assert final_balance == balances[-1] >= 0
     assert replies and all(amount > balance and balance in balances for amount, balance in replies.values())
-    if has_faults:
-        assert failures
-    else:
+    if not has_faults:
         # Only a client that the machine has starved loses the lock.
         assert not [failure for failure in failures if failure[1] < LOCK_TIMEOUT_S]
