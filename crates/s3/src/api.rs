@@ -8,8 +8,10 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use md5::{Digest, Md5};
 use parking_lot::Mutex;
 use s3s::dto::{self, ETag, StreamingBlob};
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
@@ -93,12 +95,25 @@ impl Api {
     }
 
     /// Holds no blocking thread between chunks, or a few hundred slow uploads would stop every read.
-    async fn receive_body(&self, key: &str, body: Option<StreamingBlob>) -> S3Result<PendingFile> {
+    async fn receive_body(
+        &self,
+        key: &str,
+        body: Option<StreamingBlob>,
+        content_md5: Option<String>,
+    ) -> S3Result<PendingFile> {
         let mut writer = self.run_detached(0.0, Storage::create_file).await?;
+        let mut hasher = content_md5.is_some().then(Md5::new);
         let mut chunks = stream::iter(body).flatten().map_err(io::Error::other);
         while let Some(chunk) = chunks.try_next().await.map_err(convert_io_error)? {
             self.faults.wait_for_transfer(chunk.len()).await;
-            writer = self.run_detached(0.0, move |_| writer.append_bytes(&chunk).map(|()| writer)).await?;
+            let append_chunk = move |_: &Storage| {
+                hasher.iter_mut().for_each(|hasher| hasher.update(&chunk));
+                writer.append_bytes(&chunk).map(|()| (writer, hasher))
+            };
+            (writer, hasher) = self.run_detached(0.0, append_chunk).await?;
+        }
+        if hasher.map(|hasher| BASE64_STANDARD.encode(hasher.finalize())) != content_md5 {
+            return Err(s3_error!(BadDigest, "the body does not match Content-MD5"));
         }
         let file = writer.finish();
         self.storage.counters.record_put(key, file.object.size_bytes);
@@ -235,7 +250,7 @@ impl S3 for Api {
         if input.if_match.is_some() || input.if_none_match.is_some() {
             return Err(s3_error!(NotImplemented, "conditional writes are not supported"));
         }
-        let file = self.receive_body(&input.key, input.body).await?;
+        let file = self.receive_body(&input.key, input.body, input.content_md5).await?;
         let object = self.publish_object(input.bucket, input.key, file).await?;
         respond(dto::PutObjectOutput { e_tag: Some(format_etag(&object)), ..Default::default() })
     }
@@ -305,7 +320,7 @@ impl S3 for Api {
         request: S3Request<dto::UploadPartInput>,
     ) -> S3Result<S3Response<dto::UploadPartOutput>> {
         let input = request.input;
-        let file = self.receive_body(&input.key, input.body).await?;
+        let file = self.receive_body(&input.key, input.body, input.content_md5).await?;
         let e_tag = Some(format_etag(&file.object));
         let mut uploads = self.uploads.lock();
         let upload = uploads.get_mut(&input.upload_id).ok_or_else(|| s3_error!(NoSuchUpload))?;

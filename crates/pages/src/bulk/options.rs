@@ -70,6 +70,8 @@ impl BulkOptions {
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ConnectTimeout), "1h")
+            // With AWS_UNSIGNED_PAYLOAD, S3 would verify no hash of an upload.
+            .with_unsigned_payload(false)
             .with_disable_bulk_delete(true);
         if let Some(endpoint) = &self.bulk_endpoint {
             // `S3Endpoint` takes precedence over every endpoint variable.

@@ -1,13 +1,16 @@
-//! The HTTP client below `object_store`. It follows no redirect, records the progress of transfers, and fails a request
-//! whose response did not come from S3.
+//! The HTTP client below `object_store`. It follows no redirect, gives unsigned uploads a checksum, records the progress of
+//! transfers, and fails a request whose response did not come from S3.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::{StreamExt, TryStreamExt, stream};
-use http::header::CONTENT_LENGTH;
+use http::header::{AUTHORIZATION, CONTENT_LENGTH};
+use http::{HeaderValue, Method};
 use http_body_util::BodyExt;
+use md5::{Digest, Md5};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse, HttpResponseBody,
     HttpService,
@@ -84,6 +87,10 @@ impl HttpService for Transport {
         let (progress, expected_response) = (Progress::get_current(), ExpectedResponse::from_request(&request));
         let (parts, body) = request.into_parts();
         let mut headers = parts.headers;
+        // A signature covers the hash of the payload, which S3 then verifies.
+        if parts.method == Method::PUT && body.content_length() > 0 && !headers.contains_key(AUTHORIZATION) {
+            headers.insert("content-md5", compute_content_md5(body.clone()).await?);
+        }
         let body = match body.content_length() {
             0 => reqwest::Body::from(""),
             size_bytes => {
@@ -102,6 +109,18 @@ impl HttpService for Transport {
         };
         expected_response.check_response(response.map(observe_body)).await
     }
+}
+
+/// It yields after each chunk, because an upload of 32 MiB would hold a thread that runs steps for 50 ms.
+async fn compute_content_md5(body: HttpRequestBody) -> Result<HeaderValue, HttpError> {
+    let (mut frames, mut hasher) = (body.into_data_stream(), Md5::new());
+    while let Some(frame) = frames.try_next().await? {
+        for chunk in frame.chunks(UPLOAD_CHUNK_BYTES) {
+            hasher.update(chunk);
+            tokio::task::yield_now().await;
+        }
+    }
+    Ok(HeaderValue::try_from(BASE64_STANDARD.encode(hasher.finalize())).expect("base64 is a valid header value"))
 }
 
 fn split_upload(body: HttpRequestBody, progress: Progress) -> reqwest::Body {

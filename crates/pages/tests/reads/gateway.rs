@@ -1,6 +1,7 @@
 //! The real S3 client against the S3 emulator, behind a gateway that answers some requests itself.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use axum::body::{Body, Bytes};
 use axum::http::request::Parts;
@@ -29,6 +30,16 @@ fn get_pack_path(pack: u64) -> Path {
     ObjectKey { cluster: CLUSTER, uid: UID, pack: PackId(pack) }.to_string().into()
 }
 
+fn build_options(endpoint: String) -> BulkOptions {
+    BulkOptions {
+        bulk_bucket: None,
+        bulk_endpoint: Some(endpoint),
+        bulk_region: None,
+        bulk_prefix: Some("team a".into()),
+        bulk_anonymous: true,
+    }
+}
+
 impl GatewayFixture {
     async fn start() -> Self {
         let directory = tempfile::tempdir().unwrap();
@@ -42,13 +53,7 @@ impl GatewayFixture {
         let server = server.await.unwrap();
         let gateway = BucketGateway::start(&format!("http://{}", server.local_address().unwrap())).await.unwrap();
         tokio::spawn(server.serve());
-        let options = BulkOptions {
-            bulk_bucket: None,
-            bulk_endpoint: Some(gateway.url.clone()),
-            bulk_region: None,
-            bulk_prefix: Some("team a".into()),
-            bulk_anonymous: true,
-        };
+        let options = build_options(gateway.url.clone());
         let (shard, objects) = (Arc::new(MockShard::default()), options.build_store().unwrap());
         let config = ReadConfig { bulk: BulkConfig { max_attempts: 3, ..BulkConfig::default() }, ..build_config() };
         let store = PackStore::new(shard.clone(), objects.clone(), CLUSTER, config).unwrap();
@@ -253,4 +258,23 @@ async fn sweep_aborts_the_multipart_uploads_of_dead_packs() {
     fixture.gateway.set_interceptor(|_| None);
     assert_eq!(fixture.packs.store.sweep_objects(UID.shard()).await, Ok(0));
     assert_eq!([is_open(&uploads[0]).await, is_open(&uploads[1]).await], [false, true]);
+}
+
+#[tokio::test]
+async fn unsigned_upload_that_is_damaged_in_transit_is_refused_and_repeated() {
+    let fixture = GatewayFixture::start().await;
+    let (upstream_url, path) = (fixture.gateway.url.clone(), get_pack_path(1));
+    let damages_next_body = Arc::new(AtomicBool::new(true));
+    let forward_request = async move |request: Parts, body: Bytes| {
+        let mut body = body.to_vec();
+        body[0] ^= u8::from(damages_next_body.swap(false, Ordering::Relaxed));
+        let request = reqwest::Client::new().put(format!("{upstream_url}{}", request.uri)).headers(request.headers);
+        axum::http::Response::from(request.body(body).send().await.unwrap()).map(Body::new)
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let objects = build_options(format!("http://{}", listener.local_addr().unwrap())).build_store().unwrap();
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(forward_request)).into_future());
+    let runner = RequestRunner::without_metrics(objects.clone(), BulkConfig::default());
+    runner.run_operation("put", Priority::Maintenance, 5, || objects.put(&path, "bytes".into())).await.unwrap();
+    assert_eq!(fixture.objects.get(&path).await.unwrap().bytes().await.unwrap(), "bytes");
 }
