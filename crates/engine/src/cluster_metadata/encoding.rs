@@ -19,11 +19,15 @@ pub(super) fn encode_object(contents: &impl Serialize) -> String {
     format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes()))
 }
 
+/// Returns the line of JSON, if it matches its hash.
+pub(super) fn verify_object(bytes: &[u8]) -> Option<&str> {
+    let (json, hash) = str::from_utf8(bytes).ok()?.trim_end().split_once('\n')?;
+    (u64::from_str_radix(hash, 16) == Ok(xxh3_64(json.as_bytes()))).then_some(json)
+}
+
 pub(super) fn decode_object<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
-    let lines = str::from_utf8(bytes).ok().and_then(|text| text.trim_end().split_once('\n'));
-    let (json, _) = lines
-        .filter(|(json, hash)| u64::from_str_radix(hash, 16) == Ok(xxh3_64(json.as_bytes())))
-        .ok_or("it fails its checksum; if that lasts, delete it, and it is written again")?;
+    let json =
+        verify_object(bytes).ok_or("it fails its checksum; if that lasts, delete it, and it is written again")?;
     let Versioned { version, contents } = serde_json::from_str(json).map_err(|error| error.to_string())?;
     if version != FORMAT_VERSION {
         return Err(format!("it has version {version}, expected {FORMAT_VERSION}"));

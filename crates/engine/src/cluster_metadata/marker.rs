@@ -14,9 +14,9 @@ use quirelog_format::ClusterIdentity;
 use quirelog_protocol::shard::Receipt;
 use serde::{Deserialize, Serialize};
 
-use super::encoding::encode_object;
+use super::encoding::{encode_object, verify_object};
 use super::requests::{send_hedged, send_request};
-use super::{BucketError, ClusterMetadata};
+use super::{BucketError, ClusterMetadata, decode_stored_object};
 
 /// One lost reply must not keep the marker unread for the time after which a forced recovery concludes that the old processes
 /// have read it.
@@ -85,17 +85,32 @@ impl ClusterMetadata {
     }
 
     pub async fn read_marker(&self) -> Result<Option<Marker>, BucketError> {
-        let read_object = async |path| self.read_object::<Marker>(&path, HEDGE_INTERVAL).await;
+        let marker_path = self.get_marker_path();
         // The index rarely changes, so both objects are requested at once.
         let expected_index = self.marker_update_index.load(Ordering::Relaxed);
         let (marker, mut update) =
-            futures::join!(read_object(self.get_marker_path()), read_object(self.get_update_path(expected_index)));
+            futures::join!(self.read_object::<Marker>(&marker_path, HEDGE_INTERVAL), self.read_update(expected_index));
         let Some(marker) = marker? else { return Ok(None) };
         if marker.get_update_index() != expected_index {
             self.marker_update_index.store(marker.get_update_index(), Ordering::Relaxed);
-            update = read_object(self.get_update_path(marker.get_update_index())).await;
+            update = self.read_update(marker.get_update_index()).await;
         }
         Ok(Some(update?.iter().fold(marker, Marker::merge_update)))
+    }
+
+    /// An update whose stored bytes are damaged has lost its receipts, so it counts as absent, and the next write replaces it.
+    /// Two reads must return the same bytes, or one faulty transfer would hide the receipts of an intact update.
+    async fn read_update(&self, index: u64) -> Result<Option<Marker>, BucketError> {
+        let path = self.get_update_path(index);
+        let mut bytes = self.read_hedged(&path, HEDGE_INTERVAL).await?;
+        if let Some(damaged_bytes) = bytes.take_if(|bytes| verify_object(bytes).is_none()) {
+            bytes = self.read_hedged(&path, HEDGE_INTERVAL).await?;
+            if bytes == Some(damaged_bytes) {
+                tracing::warn!(%path, "ignoring an update of the marker that fails its checksum");
+                return Ok(None);
+            }
+        }
+        bytes.map(|bytes| decode_stored_object(&path, &bytes)).transpose()
     }
 
     pub async fn create_marker(&self, marker: &Marker) -> Result<(), BucketError> {
@@ -170,6 +185,24 @@ mod tests {
         }
         assert_eq!(versions_by_path[&metadata.get_marker_path()].len(), 5);
         assert!(versions_by_path.values().all(|versions| versions.len() < UPDATES_PER_KEY as usize));
+    }
+
+    #[tokio::test]
+    async fn damaged_update_counts_as_absent_and_is_replaced_but_one_of_another_version_is_an_error() {
+        let (metadata, initial) = create_metadata().await;
+        write_receipt(&metadata, &initial, 0, 5).await;
+        let path = metadata.get_update_path(0);
+        let mut bytes = metadata.read_bytes(&path).await.unwrap().unwrap().to_vec();
+        bytes[20] ^= 1;
+        metadata.store.put(&path, bytes.into()).await.unwrap();
+        assert_eq!(metadata.read_marker().await, Ok(Some(initial.clone())));
+        let updated = write_receipt(&metadata, &initial, 0, 6).await;
+        assert_eq!(metadata.read_marker().await, Ok(Some(updated)));
+
+        let json = r#"{"version":2}"#;
+        let text = format!("{json}\n{:016x}\n", xxhash_rust::xxh3::xxh3_64(json.as_bytes()));
+        metadata.write_text(&path, text).await.unwrap();
+        assert!(metadata.read_marker().await.is_err());
     }
 
     #[tokio::test]

@@ -44,6 +44,10 @@ pub struct ClusterMetadata {
     marker_update_index: AtomicU64,
 }
 
+fn decode_stored_object<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<T, BucketError> {
+    decode_object(bytes).map_err(|error| BucketError::Unavailable(format!("cannot decode {path}: {error}")))
+}
+
 impl ClusterMetadata {
     pub fn new(store: Arc<dyn BulkStore>, cluster: ClusterId) -> Self {
         Self { store, cluster, marker_update_index: AtomicU64::new(0) }
@@ -58,9 +62,11 @@ impl ClusterMetadata {
         path: &Path,
         hedge_interval: Duration,
     ) -> Result<Option<T>, BucketError> {
-        let bytes = send_request(path, send_hedged(hedge_interval, || self.fetch_bytes(path))).await?;
-        let describe_error = |error| BucketError::Unavailable(format!("cannot decode {path}: {error}"));
-        bytes.map(|bytes| decode_object(&bytes).map_err(describe_error)).transpose()
+        self.read_hedged(path, hedge_interval).await?.map(|bytes| decode_stored_object(path, &bytes)).transpose()
+    }
+
+    async fn read_hedged(&self, path: &Path, hedge_interval: Duration) -> Result<Option<Bytes>, BucketError> {
+        send_request(path, send_hedged(hedge_interval, || self.fetch_bytes(path))).await
     }
 
     async fn fetch_bytes(&self, path: &Path) -> object_store::Result<Option<Bytes>> {
