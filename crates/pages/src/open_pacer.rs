@@ -7,13 +7,17 @@
 //!
 //! That feedback arrives only with the first replies, so a window also limits the bytes in flight. It keeps the replies
 //! from queueing ahead of commits in the network. journal/failover-timeline.md has the measurements.
+//!
+//! Each `OpenClass` has its own queue, and the queues take turns, so a backlog of one class starves no other.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use quirelog_format::{Manifest, Tier};
 use quirelog_protocol::shard::{SessionImage, get_record_charge};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// Opens that may start at once.
@@ -37,14 +41,38 @@ const SAMPLE_WEIGHT: f64 = 0.25;
 /// A timer of an idle runtime fires up to this much late.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// A shorter wait is not worth a query for the session's priority.
-const PRIORITY_QUERY_DELAY: Duration = Duration::from_millis(10);
+/// A shorter wait is not worth a query for the session's class.
+const CLASS_QUERY_DELAY: Duration = Duration::from_millis(10);
+/// By `OpenClass`: its opens in each round of turns. The first step of a session with bulk packs waits for several reads of
+/// bulk storage, and a failover has few of them.
+const CLASS_WEIGHTS: [usize; 3] = [1, 8, 1];
+
+/// Where the pages of a session are.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum OpenClass {
+    /// Also a session that is new, or whose class is not yet known.
+    Hot,
+    Bulk,
+    Offloaded,
+}
+
+impl OpenClass {
+    pub fn from_manifest(manifest: &Manifest) -> Self {
+        let has_tier = |tier| manifest.packs.iter().any(|info| info.tier == tier);
+        match (has_tier(Tier::Cold), has_tier(Tier::Bulk)) {
+            (true, _) => Self::Offloaded,
+            (false, true) => Self::Bulk,
+            (false, false) => Self::Hot,
+        }
+    }
+}
 
 pub(crate) struct OpenPacer {
     max_opens_per_s: f64,
-    /// Both queues are fair, so their opens start in the order of their arrival.
-    queue: tokio::sync::Mutex<()>,
-    priority_queue: tokio::sync::Mutex<()>,
+    /// By `OpenClass`: admits as many opens to `turn` as the class's weight, in the order of their arrival.
+    class_queues: [Semaphore; 3],
+    /// Held by the open that takes the next token. It is fair.
+    turn: tokio::sync::Mutex<()>,
     waiter_count: AtomicU32,
     bucket: Mutex<TokenBucket>,
 }
@@ -65,7 +93,7 @@ struct Waiter<'a>(&'a OpenPacer);
 
 impl OpenPacer {
     pub fn new(max_opens_per_s: Option<u32>, worker_count: usize) -> Self {
-        let (queue, priority_queue, waiter_count) = Default::default();
+        let (class_queues, (turn, waiter_count)) = (CLASS_WEIGHTS.map(Semaphore::new), Default::default());
         let bucket = Mutex::new(TokenBucket {
             token_count: BURST_COUNT,
             refilled_at: Instant::now(),
@@ -76,30 +104,24 @@ impl OpenPacer {
         });
         let max_opens_per_s =
             max_opens_per_s.map_or(DEFAULT_OPENS_PER_WORKER_S * worker_count as f64, |rate| rate.max(1).into());
-        Self { max_opens_per_s, queue, priority_queue, waiter_count, bucket }
+        Self { max_opens_per_s, class_queues, turn, waiter_count, bucket }
     }
 
-    /// `has_priority` is polled only if the open has to wait.
-    pub async fn wait_for_turn(&self, has_priority: impl Future<Output = bool>) {
+    /// `fetch_class` is polled only if the open has to wait.
+    pub async fn wait_for_turn(&self, fetch_class: impl Future<Output = OpenClass>) {
         self.waiter_count.fetch_add(1, Ordering::Relaxed);
         let _waiter = Waiter(self);
-        let wait_in_order = async {
-            let _queue_guard = self.queue.lock().await;
-            self.take_token(|| self.priority_queue.try_lock().is_ok()).await;
+        let fetch_other_class = async {
+            sleep(CLASS_QUERY_DELAY).await;
+            Some(fetch_class.await).filter(|class| *class != OpenClass::Hot)
         };
-        let wait_with_priority = async {
-            sleep(PRIORITY_QUERY_DELAY).await;
-            if !has_priority.await {
-                return std::future::pending().await;
-            }
-            let _queue_guard = self.priority_queue.lock().await;
-            self.take_token(|| true).await;
-        };
-        tokio::select! {
+        // An open of another class leaves the queue of `Hot`.
+        let class = tokio::select! {
             biased;
-            () = wait_in_order => {}
-            () = wait_with_priority => {}
-        }
+            () = self.take_token(OpenClass::Hot) => return,
+            Some(class) = fetch_other_class => class,
+        };
+        self.take_token(class).await;
     }
 
     pub fn has_waiters(&self) -> bool {
@@ -119,8 +141,10 @@ impl OpenPacer {
         bucket.window.pop_front();
     }
 
-    async fn take_token(&self, may_start: impl Fn() -> bool) {
-        while !(may_start() && self.bucket.lock().try_take_token(Instant::now(), self.max_opens_per_s)) {
+    async fn take_token(&self, class: OpenClass) {
+        let _class_permit = self.class_queues[class as usize].acquire().await;
+        let _turn_guard = self.turn.lock().await;
+        while !self.bucket.lock().try_take_token(Instant::now(), self.max_opens_per_s) {
             let deadline = Instant::now() + POLL_INTERVAL;
             sleep_until(deadline).await;
             self.bucket.lock().record_lateness(deadline.elapsed());
@@ -158,12 +182,13 @@ impl Drop for Waiter<'_> {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
+    use futures::future::join_all;
 
     use super::*;
 
     /// Starts as many opens as need no wait.
     fn start_opens(pacer: &OpenPacer) -> usize {
-        std::iter::from_fn(|| pacer.wait_for_turn(async { false }).now_or_never()).count()
+        std::iter::from_fn(|| pacer.wait_for_turn(async { OpenClass::Hot }).now_or_never()).count()
     }
 
     #[tokio::test(start_paused = true)]
@@ -176,5 +201,26 @@ mod tests {
         assert_eq!(start_opens(&pacer), 4);
         (0..4).for_each(|_| pacer.refund_open(None));
         assert_eq!(start_opens(&pacer), 13);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn backlog_of_other_classes_delays_an_open_by_one_round_of_turns() {
+        let classes = [OpenClass::Hot, OpenClass::Bulk, OpenClass::Offloaded];
+        for class in classes {
+            let (pacer, open_count) = (OpenPacer::new(Some(50), 2), AtomicU32::new(0));
+            let open_session = async |class| {
+                pacer.wait_for_turn(async { class }).await;
+                open_count.fetch_add(1, Ordering::Relaxed)
+            };
+            let other_classes = classes.iter().filter(|other| **other != class).cycle();
+            let backlog = join_all(other_classes.take(2_000).map(|other| open_session(*other)));
+            let count_earlier_opens = async {
+                sleep(Duration::from_secs(1)).await;
+                let initial_count = open_count.load(Ordering::Relaxed);
+                open_session(class).await - initial_count
+            };
+            let (_, earlier_count) = tokio::join!(backlog, count_earlier_opens);
+            assert!(earlier_count <= 12, "{earlier_count} opens preceded one of class {}", class as usize);
+        }
     }
 }

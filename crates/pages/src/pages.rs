@@ -15,7 +15,7 @@ use crate::error::expect_reply;
 use crate::maintenance::JobLimits;
 use crate::memory::MemoryBudget;
 use crate::memory_pool::MemoryPools;
-use crate::open_pacer::OpenPacer;
+use crate::open_pacer::{OpenClass, OpenPacer};
 use crate::pack_references::Releaser;
 use crate::pin::{PinLease, SharedViews};
 use crate::read::PackStore;
@@ -82,12 +82,13 @@ impl Pages {
         let Services { store, settings, server, config, credit, open_pacer, .. } = &*self.0;
         let shard = session.slot().shard(settings.shard_count);
         let preload_bytes = config.preload_bytes;
-        // The first step of such a session may also wait for bulk storage, so it is opened before the others.
-        let has_bulk_packs = async {
-            let reply = store.query(shard, Query::GetSession(session.clone())).await;
-            matches!(reply, Ok(Reply::Status(status)) if status.bulk_bytes > 0)
+        let fetch_class = async {
+            match store.query(shard, Query::GetSession(session.clone())).await {
+                Ok(Reply::Status(status)) => OpenClass::from_manifest(&status.manifest),
+                _ => OpenClass::Hot,
+            }
         };
-        open_pacer.wait_for_turn(has_bulk_packs).await;
+        open_pacer.wait_for_turn(fetch_class).await;
         let request = OpenRequest { session, server: *server, assignment_version, create, preload_bytes };
         let reply = store.submit(shard, Command::Open(request));
         credit.prefetch(shard);
