@@ -5,7 +5,7 @@
 //! Within a priority, sessions take turns.
 //!
 //! Many processes with empty caches can send more demand reads than bulk storage delivers, and its throughput then
-//! falls. So their limit shrinks while they are slow, and the excess waits here instead of in the network.
+//! falls. So `DemandLimit` keeps the excess waiting here instead of in the network.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -18,13 +18,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use super::BulkConfig;
-
-/// Well above the p99 of a healthy S3.
-const SLOW_READ_LATENCY: Duration = Duration::from_millis(500);
-/// Each slow read takes one request from the limit, and this many others return it.
-const READS_PER_RETURNED_REQUEST: u64 = 8;
-/// The limit never falls below this fraction of the configured one.
-const MIN_LIMIT_DIVISOR: u64 = 8;
+use super::demand_limit::{DemandLimit, MAX_SAMPLED_READ_BYTES};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Priority {
@@ -96,12 +90,10 @@ impl FairQueue {
     }
 }
 
-#[derive(Default)]
 struct State {
     usage: [Usage; 4],
     queues: [FairQueue; 4],
-    /// The number of reads that must be fast before the limit on demand reads is the configured one again.
-    owed_read_count: u64,
+    demand_limit: DemandLimit,
 }
 
 pub(super) struct Admission {
@@ -115,6 +107,8 @@ pub(super) struct Permit {
     admission: Arc<Admission>,
     priority: Priority,
     size_bytes: u64,
+    /// The requests of this priority that were in flight at the grant, including this one.
+    in_flight_count: u64,
 }
 
 impl Admission {
@@ -127,7 +121,9 @@ impl Admission {
             true => metrics::gauge!("quirelog_bulk_requests_in_flight", "priority" => priority.as_str()),
             false => Gauge::noop(),
         });
-        Arc::new(Self { limits, state: Mutex::default(), in_flight_gauges })
+        let demand_limit = DemandLimit::new(limits[Priority::Demand as usize].request_count);
+        let state = State { usage: Default::default(), queues: Default::default(), demand_limit };
+        Arc::new(Self { limits, state: Mutex::new(state), in_flight_gauges })
     }
 
     /// Waits for the request's turn. Dropping the future leaves the queue.
@@ -140,15 +136,9 @@ impl Admission {
         receiver.await.expect("a waiter is dropped only after its receiver")
     }
 
-    /// Takes the time of one attempt of a demand read, without its wait for a permit.
-    pub fn record_demand_latency(&self, latency: Duration) {
-        let max_count = self.limits[Priority::Demand as usize].request_count;
-        let max_owed_count = (max_count - max_count.div_ceil(MIN_LIMIT_DIVISOR)) * READS_PER_RETURNED_REQUEST;
-        let owed_count = &mut self.state.lock().owed_read_count;
-        *owed_count = match latency >= SLOW_READ_LATENCY {
-            true => max_owed_count.min(*owed_count + READS_PER_RETURNED_REQUEST),
-            false => owed_count.saturating_sub(1),
-        };
+    /// The time within which nearly all recent demand reads of a few blocks have finished, once they were sent.
+    pub fn estimate_max_latency(&self) -> Duration {
+        self.state.lock().demand_limit.estimate_max_latency()
     }
 
     fn grant_permits(self: &Arc<Self>) {
@@ -186,7 +176,8 @@ impl Admission {
             if let (Some(Waiter { size_bytes, sender }), false) = (state.queues[index].pop(), is_cancelled) {
                 state.usage[index].request_count += 1;
                 state.usage[index].size_bytes += size_bytes;
-                grants.push((sender, Permit { admission: self.clone(), priority, size_bytes }));
+                let in_flight_count = state.usage[index].request_count;
+                grants.push((sender, Permit { admission: self.clone(), priority, size_bytes, in_flight_count }));
             }
         }
     }
@@ -199,10 +190,25 @@ impl Admission {
         };
         let mut limit = self.limits[priority as usize];
         if priority == Priority::Demand {
-            limit.request_count -= state.owed_read_count / READS_PER_RETURNED_REQUEST;
+            limit.request_count = state.demand_limit.get_request_count();
         }
         fits(&[priority], limit)
             && (priority == Priority::Maintenance || fits(&Priority::SHARED, self.limits[Priority::Demand as usize]))
+    }
+}
+
+impl Permit {
+    /// `latency` is that of a successful attempt, without its wait for this permit.
+    pub fn record_delivery(&self, latency: Duration) {
+        if self.priority == Priority::Demand && self.size_bytes <= MAX_SAMPLED_READ_BYTES {
+            self.admission.state.lock().demand_limit.record_delivery(latency, self.in_flight_count);
+        }
+    }
+
+    pub fn record_timeout(&self) {
+        if self.priority == Priority::Demand {
+            self.admission.state.lock().demand_limit.record_timeout();
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 mod admission;
 mod config;
 mod credentials;
+mod demand_limit;
 mod download;
 mod error;
 mod gate;
@@ -21,6 +22,7 @@ mod upload;
 
 pub use admission::Priority;
 pub use config::BulkConfig;
+pub(crate) use demand_limit::MAX_SAMPLED_READ_BYTES;
 pub use error::PackError;
 pub use gate::BulkGate;
 pub use location::BulkLocation;

@@ -3,6 +3,9 @@
 //! Every operation is idempotent, because a key only ever receives the same bytes. A permit is held during an
 //! attempt, not during the delay before the next one.
 //!
+//! A read that has waited for a permit is refused unless it has the time to finish. Otherwise a long queue would start every
+//! read just before its deadline, and none would be delivered.
+//!
 //! The timeout of an attempt doubles until a slow link fits into it. A long attempt is sent only after bulk storage has
 //! answered a probe, because one that is sent during an outage would delay its operation long after the outage.
 
@@ -19,7 +22,7 @@ use quirelog_format::{FormatError, PackId, SessionUid, Tier};
 use quirelog_random::Backoff;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::admission::Admission;
+use super::admission::{Admission, Permit};
 use super::hedge::HedgeDelay;
 use super::progress::run_until_idle;
 use super::rate_limit::RateLimit;
@@ -109,7 +112,7 @@ impl RequestRunner {
             Priority::Maintenance => self.config.maintenance_timeout,
         };
         let started_at = Instant::now();
-        let result = timeout(limit, self.retry_request(request, send)).await.unwrap_or_else(|_| {
+        let result = timeout(limit, self.retry_request(request, started_at + limit, send)).await.unwrap_or_else(|_| {
             Err(PackError::BulkUnavailable(format!("{} did not finish within {limit:?}", request.operation)))
         });
         if !self.records_metrics {
@@ -124,7 +127,12 @@ impl RequestRunner {
         result
     }
 
-    async fn retry_request<T, F>(&self, request: Request, send: impl Fn() -> F) -> Result<T, PackError>
+    async fn retry_request<T, F>(
+        &self,
+        request: Request,
+        deadline: Instant,
+        send: impl Fn() -> F,
+    ) -> Result<T, PackError>
     where
         F: Future<Output = Result<T, AttemptError>>,
     {
@@ -133,21 +141,22 @@ impl RequestRunner {
         let transfer_time =
             Duration::from_secs_f64(request.size_bytes.min(MAX_BUFFERED_BYTES) as f64 / MIN_BYTES_PER_SECOND);
         let mut attempt_timeout = self.config.attempt_timeout + transfer_time;
+        if request.priority == Priority::Demand {
+            // Half of the time remains for a second attempt if the response is lost.
+            attempt_timeout = attempt_timeout.max(self.estimate_max_latency().min(self.config.demand_timeout / 2));
+        }
         let mut backoff = Backoff::new(self.config.first_retry_delay, self.config.max_retry_delay);
         let (mut attempt_count, mut corrupt_count, mut slow_down_count) = (0, 0, 0);
         let started_at = Instant::now();
         loop {
             self.config.gate.check()?;
-            let permit = self.admission.acquire(request.uid, request.priority, request.size_bytes).await;
-            self.rate_limit.wait_for_turn().await;
+            let permit = self.wait_for_permit(request, deadline - transfer_time).await?;
             let sent_at = Instant::now();
             let result = run_until_idle(attempt_timeout, self.send_hedged(request, &send)).await;
-            if request.priority == Priority::Demand {
-                self.admission.record_demand_latency(sent_at.elapsed());
-            }
             let error = match result {
                 Some(Ok(value)) => {
                     self.rate_limit.record_success();
+                    permit.record_delivery(sent_at.elapsed());
                     drop(permit);
                     if request.priority == Priority::Maintenance {
                         self.step_waits.record_success(request.uid);
@@ -156,7 +165,10 @@ impl RequestRunner {
                     return Ok(value);
                 }
                 Some(Err(error)) => error,
-                None => AttemptError::Timeout(attempt_timeout),
+                None => {
+                    permit.record_timeout();
+                    AttemptError::Timeout(attempt_timeout)
+                }
             };
             drop(permit);
             attempt_count += 1;
@@ -200,6 +212,32 @@ impl RequestRunner {
             }
             sleep(backoff.draw_delay()).await;
         }
+    }
+
+    /// The time within which nearly all recent demand reads of a few blocks have finished, once they were sent.
+    pub(crate) fn estimate_max_latency(&self) -> Duration {
+        self.admission.estimate_max_latency()
+    }
+
+    /// Refuses a read that had to wait, if its response would probably begin after `response_deadline`. One that need not
+    /// wait is always sent, so an outdated estimate is corrected.
+    async fn wait_for_permit(&self, request: Request, response_deadline: Instant) -> Result<Permit, PackError> {
+        let mut acquisition = pin!(async {
+            let permit = self.admission.acquire(request.uid, request.priority, request.size_bytes).await;
+            self.rate_limit.wait_for_turn().await;
+            permit
+        });
+        if let Some(permit) = tokio::task::unconstrained(&mut acquisition).now_or_never() {
+            return Ok(permit);
+        }
+        let (permit, latency) = (acquisition.await, self.estimate_max_latency());
+        if request.priority != Priority::Maintenance && Instant::now() + latency > response_deadline {
+            return Err(PackError::BulkUnavailable(format!(
+                "{} was not sent, because it waited for other requests too long to finish at a latency of {latency:.1?}",
+                request.operation
+            )));
+        }
+        Ok(permit)
     }
 
     /// Whether steps have waited for `request`, which started at `started_at`, for as long as they would for a read, and no

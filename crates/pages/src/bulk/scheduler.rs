@@ -4,6 +4,7 @@ use std::any::Any;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -48,6 +49,10 @@ impl BulkScheduler {
     /// Until the result is dropped, refusals without progress end the maintenance requests of `uid` after `demand_timeout`.
     pub fn register_step_wait(&self, uid: SessionUid) -> StepWaitGuard {
         self.runner.step_waits.register_wait(uid)
+    }
+
+    pub fn estimate_max_latency(&self) -> Duration {
+        self.runner.estimate_max_latency()
     }
 
     /// Reads `range` with one ranged GET, repeated if `verify` rejects the bytes.

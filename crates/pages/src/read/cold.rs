@@ -1,17 +1,31 @@
 //! Reads the packs of an offloaded session, of which the hot tier holds nothing.
 //!
-//! A wake costs one round trip to bulk storage: it reads the session's newest objects whole, and the indexes of the others,
-//! all in parallel.
+//! On an idle link a wake costs one round trip to bulk storage: it reads the session's newest objects whole, and the indexes
+//! of the others, all in parallel. A step depends on no whole read of more than a few blocks. If `WholeReads` has no room for
+//! one, or it is late, the wake reads the index, and the step its own blocks. A late read continues, and what it delivers is
+//! cached.
 
-use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
-use futures::future::try_join_all;
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
 use quirelog_format::{Block, FormatError, Manifest, PackId, PackIndex, PackInfo, SessionUid, Tier};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use super::pack::Pack;
+use super::read_ahead_budget::ReadAheadBudget;
+use super::whole_reads::WholeReadPermit;
 use super::{PackError, PackStore, ReadConfig};
-use crate::bulk::Priority;
+use crate::bulk::{MAX_SAMPLED_READ_BYTES, Priority};
+
+/// A whole read is late after this time, or after that of a small read if that is longer.
+const MIN_WHOLE_READ_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The offset and the bytes of a range of an object.
+type Part = (u64, Bytes);
 
 /// The cold packs that a wake reads whole: the newest ones that together fit `max_bytes`.
 pub(super) fn select_whole_packs(manifest: &Manifest, mut max_bytes: u64) -> impl Iterator<Item = PackId> {
@@ -28,6 +42,18 @@ fn decode_pack(info: &PackInfo, bytes: &Bytes) -> Result<(Arc<PackIndex>, Vec<Bl
     Ok((Arc::new(index), blocks))
 }
 
+/// Returns the bytes of block `block_index`, unless `parts` lack some. Only a block that spans two parts is copied.
+fn extract_block_bytes(index: &PackIndex, block_index: u32, parts: &[Part]) -> Option<Bytes> {
+    let range = index.get_byte_range(block_index..block_index + 1);
+    let slice_part = |(offset, bytes): &Part| {
+        let (start, end) = (range.start.max(*offset), range.end.min(offset + bytes.len() as u64));
+        (start < end).then(|| bytes.slice((start - offset) as usize..(end - offset) as usize))
+    };
+    let slices: Vec<_> = parts.iter().filter_map(slice_part).collect();
+    let bytes = if let [bytes] = &slices[..] { bytes.clone() } else { slices.concat().into() };
+    (bytes.len() as u64 == range.end - range.start).then_some(bytes)
+}
+
 impl ReadConfig {
     /// Whether one request fetches all cold packs of `manifest`, or about that many bytes.
     pub(crate) fn is_woken_at_once(&self, manifest: &Manifest) -> bool {
@@ -37,28 +63,98 @@ impl ReadConfig {
 }
 
 impl Pack {
-    pub async fn load_cold_index(&self) -> Result<Arc<PackIndex>, PackError> {
+    pub async fn load_cold_index(self: &Arc<Self>) -> Result<Arc<PackIndex>, PackError> {
         let (shared, info) = (&self.store.0, &self.info);
         // If the index of a larger pack is cached, a timer is waking the session, or it was open a moment ago. Neither is
         // worth the bandwidth.
         let is_small = self.is_read_whole && info.size_bytes <= shared.config.cold_request_bytes;
-        if let Some(index) = shared.cold_indexes.get_index(info).filter(|_| !is_small || self.is_on_disk()) {
-            return Ok(Arc::new(index));
-        }
-        if self.is_read_whole
-            && let Some((index, blocks)) = self.read_whole_object(Priority::Demand).await?
-        {
-            self.local_copy.iter().for_each(|local_copy| local_copy.insert_blocks(&index, 0, &blocks, 0));
-            let (store, key) = (self.store.clone(), self.get_cache_key());
-            let insert_blocks = move || store.0.memory.insert_blocks(key, 0, &blocks);
-            if is_small {
-                insert_blocks()
-            } else {
-                self.store.start_computation(insert_blocks).await
-            }
+        let cached_index = match shared.cold_indexes.get_index(info) {
+            Some(index) if !is_small || self.is_on_disk() => return Ok(Arc::new(index)),
+            index => index,
+        };
+        let load_index_alone = async {
+            Ok(Arc::new(match cached_index {
+                Some(index) => index,
+                None => self.read_cold_index(Priority::Demand).await?,
+            }))
+        };
+        // Such a pack takes no longer than its index.
+        if is_small && info.size_bytes <= MAX_SAMPLED_READ_BYTES {
+            let Some((index, blocks)) = self.read_whole_object(Priority::Demand).await? else {
+                return load_index_alone.await;
+            };
+            self.cache_blocks(&index, 0, &blocks);
             return Ok(index);
         }
-        self.read_cold_index(Priority::Demand).await.map(Arc::new)
+        let Some(mut whole_read) = self.start_whole_read() else { return load_index_alone.await };
+        let whole_read_timeout = MIN_WHOLE_READ_TIMEOUT.max(shared.bulk.estimate_max_latency());
+        let index = match timeout(whole_read_timeout, &mut whole_read).await {
+            Ok(Ok(index)) => index,
+            Ok(Err(_)) => return load_index_alone.await,
+            Err(_) => tokio::select! {
+                biased;
+                Ok(index) = whole_read => index,
+                result = load_index_alone => {
+                    return result.inspect(|_| shared.whole_reads.record_late_read(info.size_bytes));
+                }
+            },
+        };
+        shared.whole_reads.record_timely_read(info.size_bytes);
+        Ok(index)
+    }
+
+    /// The result gets the index once the blocks are cached, and is closed if the read delivers no index. A pack has at most
+    /// one whole read, which outlives its waiters, for up to `BulkConfig::demand_timeout`.
+    fn start_whole_read(self: &Arc<Self>) -> Option<oneshot::Receiver<Arc<PackIndex>>> {
+        if !self.is_read_whole || self.has_started_whole_read.swap(true, Ordering::Relaxed) {
+            return None;
+        }
+        let budget = ReadAheadBudget::for_session(&self.store, self.uid);
+        let permit = self.store.0.whole_reads.try_acquire(self.info.size_bytes, &budget)?;
+        let (store, key, size_bytes) = (self.store.clone(), self.get_object_key(), self.info.size_bytes);
+        let (pack, (sender, receiver)) = (Arc::downgrade(self), oneshot::channel());
+        tokio::spawn(async move {
+            let part_count = size_bytes.div_ceil(store.0.config.cold_request_bytes.max(1));
+            let read_part = |part_index| {
+                let range = size_bytes * part_index / part_count..size_bytes * (part_index + 1) / part_count;
+                let offset = range.start;
+                store.0.bulk.read_range(key, range, Priority::Demand, move |bytes| Ok((offset, bytes)))
+            };
+            // The reads of the index and of single blocks report the cause of a failure.
+            let parts = join_all((0..part_count).map(read_part)).await.into_iter().flatten().collect();
+            let cache_parts = move || Self::cache_parts(&pack, parts, permit);
+            let index = if part_count == 1 { cache_parts() } else { store.start_computation(cache_parts).await };
+            index.map(|index| sender.send(index))
+        });
+        Some(receiver)
+    }
+
+    /// Caches every intact block of `parts`, if they or another read have the index.
+    fn cache_parts(pack: &Weak<Self>, parts: Vec<Part>, _permit: WholeReadPermit) -> Option<Arc<PackIndex>> {
+        let pack = pack.upgrade()?;
+        let decode_last_part = || {
+            let (_, bytes) = parts.last()?;
+            let bytes = bytes.get(bytes.len().checked_sub(pack.info.index_size_bytes as usize)?..)?;
+            let index = PackIndex::decode(&pack.info, bytes).ok()?;
+            pack.store.0.cold_indexes.insert_index(&pack.info, bytes);
+            Some(Arc::new(index))
+        };
+        let index = pack.get_loaded_index().cloned().or_else(decode_last_part)?;
+        let mut block_index = 0;
+        while block_index < index.block_count() {
+            let verify_block = |other| index.verify_block(other, extract_block_bytes(&index, other, &parts)?).ok();
+            let blocks: Vec<_> = (block_index..index.block_count()).map_while(verify_block).collect();
+            if !blocks.is_empty() {
+                pack.cache_blocks(&index, block_index, &blocks);
+            }
+            block_index += blocks.len() as u32 + 1;
+        }
+        Some(index)
+    }
+
+    fn cache_blocks(&self, index: &Arc<PackIndex>, first_block_index: u32, blocks: &[Block]) {
+        self.local_copy.iter().for_each(|local_copy| local_copy.insert_blocks(index, first_block_index, blocks, 0));
+        self.store.0.memory.insert_blocks(self.get_cache_key(), first_block_index, blocks);
     }
 
     fn is_on_disk(&self) -> bool {
@@ -71,33 +167,15 @@ impl Pack {
         Ok(index)
     }
 
-    /// Returns `None` if the bytes fail a check. The reads of single blocks then find out which pages are damaged.
+    /// Takes one request. Returns `None` if the bytes fail a check. The reads of single blocks then find out which pages are
+    /// damaged.
     async fn read_whole_object(&self, priority: Priority) -> Result<Option<(Arc<PackIndex>, Vec<Block>)>, PackError> {
-        let (shared, size_bytes) = (&self.store.0, self.info.size_bytes);
-        let part_count = size_bytes.div_ceil(shared.config.cold_request_bytes.max(1));
-        let read_part = |part_index| {
-            let range = size_bytes * part_index / part_count..size_bytes * (part_index + 1) / part_count;
-            shared.bulk.read_range(self.get_object_key(), range, priority, Ok)
-        };
-        let parts = match try_join_all((0..part_count).map(read_part)).await {
+        let (shared, info) = (&self.store.0, &self.info);
+        let bytes = match shared.bulk.read_range(self.get_object_key(), 0..info.size_bytes, priority, Ok).await {
             Err(PackError::Corrupt(_)) => return Ok(None),
-            parts => parts?,
+            bytes => bytes?,
         };
-        let (store, info) = (self.store.clone(), self.info.clone());
-        let decode = move |bytes: Bytes| {
-            decode_pack(&info, &bytes).ok().inspect(|_| store.0.cold_indexes.insert_index(&info, &bytes))
-        };
-        Ok(match &parts[..] {
-            [bytes] => decode(bytes.clone()),
-            _ => {
-                let join_parts = move || {
-                    let mut bytes = BytesMut::with_capacity(size_bytes as usize);
-                    parts.into_iter().for_each(|part| bytes.extend_from_slice(&part));
-                    decode(bytes.freeze())
-                };
-                self.store.start_computation(join_parts).await
-            }
-        })
+        Ok(decode_pack(info, &bytes).ok().inspect(|_| shared.cold_indexes.insert_index(info, &bytes)))
     }
 
     async fn prefetch_cold_pack(&self) -> Result<(), PackError> {

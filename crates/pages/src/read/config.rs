@@ -18,8 +18,8 @@ pub struct ReadConfig {
     pub hot_read_bytes: u32,
     /// A cold pack up to this size is fetched whole, with one request.
     pub cold_request_bytes: u64,
-    /// The first read of an offloaded session fetches its newest packs whole, up to this size in all. Of the others it
-    /// fetches only the indexes. journal/idle-tiering.md has the measurements.
+    /// The first read of an offloaded session fetches its newest packs whole, up to this size in all, while the link and
+    /// the memory for read-ahead have room. Of the others it fetches only the indexes. journal/idle-tiering.md has the measurements.
     pub wake_read_bytes: u64,
     /// Limit on one request of a scan, a merge or the filler. Also the uncompressed size of a unit of read-ahead.
     pub scan_request_bytes: u32,

@@ -2,18 +2,20 @@
 
 use std::cell::Cell;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::WeakShared;
+use parking_lot::Mutex;
 use quirelog_format::{Block, FormatError, ObjectKey, PackIndex, PackInfo, Page, PageNumber, SessionUid, Tier};
-use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use super::{PackError, PackStore, RecentBlocks};
 use crate::bulk::Priority;
 use crate::cache::{CachedPack, PackKey};
-use crate::task::spawn_cancellable;
+use crate::task::{TaskHandle, spawn_cancellable};
 
 thread_local! {
     static DECOMPRESSED_BULK_PAGE_COUNT: Cell<u64> = const { Cell::new(0) };
@@ -32,18 +34,32 @@ pub(super) struct Pack {
     /// Demand reads that went to the pack's tier.
     pub miss_count: AtomicU64,
     pub uid: SessionUid,
-    /// Whether the load of a cold pack's index fetches its blocks too.
+    /// Whether the load of a cold pack's index may fetch its blocks too.
     pub is_read_whole: bool,
-    index: OnceCell<Arc<PackIndex>>,
+    pub has_started_whole_read: AtomicBool,
+    index: OnceLock<Arc<PackIndex>>,
+    /// The load that is in progress.
+    index_load: Mutex<Option<WeakShared<TaskHandle<Arc<PackIndex>>>>>,
     /// Set once an edit has removed the pack, after which its cache entries are useless to new readers.
     is_removed: AtomicBool,
 }
 
 impl Pack {
     pub fn new(store: &PackStore, uid: SessionUid, info: PackInfo, is_read_whole: bool) -> Self {
-        let (miss_count, index, is_removed) = Default::default();
+        let (miss_count, has_started_whole_read, index, index_load, is_removed) = Default::default();
         let local_copy = store.0.disk.as_ref().map(|disk| disk.open_pack(uid, &info));
-        Self { store: store.clone(), info, local_copy, miss_count, uid, is_read_whole, index, is_removed }
+        Self {
+            store: store.clone(),
+            info,
+            local_copy,
+            miss_count,
+            uid,
+            is_read_whole,
+            has_started_whole_read,
+            index,
+            index_load,
+            is_removed,
+        }
     }
 
     pub fn get_cache_key(&self) -> PackKey {
@@ -84,32 +100,41 @@ impl Pack {
         Ok(index)
     }
 
-    /// Concurrent callers wait for one load, so it runs in a task of its own. A caller that is no longer polled would
-    /// otherwise block the others.
+    /// Concurrent callers share one load and its failure. It runs in a task of its own, because a caller that is no longer
+    /// polled would otherwise block the others.
     pub async fn load_index(self: &Arc<Self>) -> Result<Arc<PackIndex>, PackError> {
         if let Some(index) = self.index.get() {
             return Ok(index.clone());
         }
-        let pack = self.clone();
-        spawn_cancellable(async move { pack.initialize_index().await.cloned() }).await
+        let load = {
+            let mut index_load = self.index_load.lock();
+            index_load.as_ref().and_then(WeakShared::upgrade).unwrap_or_else(|| {
+                let load = spawn_cancellable(self.clone().initialize_index()).shared();
+                *index_load = load.downgrade();
+                load
+            })
+        };
+        load.await
     }
 
-    async fn initialize_index(&self) -> Result<&Arc<PackIndex>, PackError> {
+    async fn initialize_index(self: Arc<Self>) -> Result<Arc<PackIndex>, PackError> {
         let PackInfo { id, tier, size_bytes, .. } = self.info;
-        let load = || async {
-            if tier == Tier::Cold {
-                self.load_cold_index().await
-            } else if tier == Tier::Hot && size_bytes <= u64::from(self.store.0.config.hot_read_bytes) {
-                self.store.read_hot_range(id, 0..size_bytes, |blob| self.decode_hot_blob(blob)).await
-            } else {
-                match self.read_index(Tier::Hot, Priority::Demand).await {
-                    Err(PackError::Corrupt(_)) if tier == Tier::Bulk => self.read_index(tier, Priority::Demand).await,
-                    result => result,
-                }
-                .map(Arc::new)
+        let result = if let Some(index) = self.index.get() {
+            Ok(index.clone())
+        } else if tier == Tier::Cold {
+            self.load_cold_index().await
+        } else if tier == Tier::Hot && size_bytes <= u64::from(self.store.0.config.hot_read_bytes) {
+            self.store.read_hot_range(id, 0..size_bytes, |blob| self.decode_hot_blob(blob)).await
+        } else {
+            match self.read_index(Tier::Hot, Priority::Demand).await {
+                Err(PackError::Corrupt(_)) if tier == Tier::Bulk => self.read_index(tier, Priority::Demand).await,
+                result => result,
             }
+            .map(Arc::new)
         };
-        self.index.get_or_try_init(load).await
+        let result = result.map(|index| self.index.get_or_init(|| index).clone());
+        *self.index_load.lock() = None;
+        result
     }
 
     /// Reads every durable copy of the index, ignoring the one in memory.

@@ -15,6 +15,7 @@ use quirelog_protocol::{Store, StoreError};
 
 use super::fill::Filler;
 use super::merged_reads::MergedReads;
+use super::whole_reads::WholeReads;
 use super::{PackError, ReadConfig};
 use crate::Damage;
 use crate::archived::ArchivedBlobs;
@@ -39,6 +40,7 @@ pub(crate) struct Shared {
     pub cold_indexes: ColdIndexCache,
     pub(super) disk: Option<Arc<DiskCache>>,
     pub(super) read_ahead_memory: Pool,
+    pub(super) whole_reads: WholeReads,
     pub(super) filler: Option<Arc<Filler>>,
     _fill_task: Option<TaskHandle<()>>,
 }
@@ -64,6 +66,7 @@ impl PackStore {
             cold_indexes: ColdIndexCache::new(config.memory_cache_bytes),
             disk,
             read_ahead_memory: create_read_ahead_pool(&config),
+            whole_reads: WholeReads::new(config.bulk.max_bytes),
             filler,
             _fill_task: fill_task,
             config,

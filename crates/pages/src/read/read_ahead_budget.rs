@@ -4,6 +4,7 @@
 //! without a permit continues with small buffers.
 
 use quirelog_admission::{Permit, Pool, SessionKey};
+use quirelog_format::SessionUid;
 
 use super::{PackSet, PackStore, ReadConfig};
 
@@ -23,7 +24,11 @@ pub(super) struct ReadAheadBudget {
 
 impl ReadAheadBudget {
     pub fn new(set: &PackSet) -> Self {
-        Self { pool: set.0.store.0.read_ahead_memory.clone(), session: set.0.uid.into() }
+        Self::for_session(&set.0.store, set.0.uid)
+    }
+
+    pub fn for_session(store: &PackStore, uid: SessionUid) -> Self {
+        Self { pool: store.0.read_ahead_memory.clone(), session: uid.into() }
     }
 
     pub fn get_free_bytes(&self) -> u64 {

@@ -10,3 +10,4 @@ mod pack_set;
 mod reused_ids;
 mod s3_refusals;
 mod scheduler;
+mod slow_bucket;

@@ -17,6 +17,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep, sleep_until};
 
+const LINK_TURN_BYTES: u64 = 16 << 10;
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
     None,
@@ -36,6 +38,8 @@ pub struct MockState {
     /// Standard deviation of the latency's logarithm.
     pub latency_sigma: f64,
     pub bytes_per_s: Option<f64>,
+    /// Whether concurrent transfers take turns on the link, as connections do. Otherwise each waits for all earlier ones.
+    pub shares_link: bool,
     /// The operation and key of every request, in order of arrival.
     pub requests: Vec<(&'static str, Path)>,
     pub transferred_bytes: u64,
@@ -103,7 +107,10 @@ impl MockBulk {
         if fault == Fault::Error {
             return Err(Error::Generic { store: "mock", source: "503 SlowDown".into() });
         }
-        sleep_until(self.reserve_link(size_bytes)).await;
+        let turn_bytes = if self.state.lock().shares_link { LINK_TURN_BYTES } else { size_bytes.max(1) };
+        for offset in (0..size_bytes.max(1)).step_by(turn_bytes as usize) {
+            sleep_until(self.reserve_link(turn_bytes.min(size_bytes - offset))).await;
+        }
         let result = apply.await;
         {
             let mut state = self.state.lock();
