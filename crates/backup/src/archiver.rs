@@ -4,20 +4,21 @@
 //! takes only an acknowledgement that starts where its queue does. So any number of archivers may run, pause and crash.
 
 use std::future::ready;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use quirelog_format::{PinId, SessionUid, ShardId, Tier};
+use quirelog_format::{PinId, SessionUid, ShardId};
 use quirelog_protocol::shard::{
     ArchiveCommand, ArchiveEvent, ArchiveQuery, ArchiveStatus, Catalog, Query, Rejection, Reply,
 };
 use quirelog_protocol::{Store, StoreError};
-use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::sync::{SemaphorePermit, watch};
+use tokio::time::{Instant, sleep};
 
 use crate::catalog::encode_catalog;
 use crate::cutoff::OldestDeletes;
@@ -25,14 +26,20 @@ use crate::idle_images::ImageRequest;
 use crate::latest_uploads::{CATALOG_RECORD_NAME, SEGMENT_RECORD_NAME};
 use crate::layout::{BaseKey, SegmentKey};
 use crate::orphans::delete_orphan_packs;
+use crate::pinned_images::{PinnedImage, PreviousImages};
 use crate::purge::Targets;
 use crate::purge_records::PurgeRecord;
-use crate::segment::{Entry, Image, SegmentBuilder, take_event};
+use crate::segment::{Entry, SegmentBuilder, take_event};
 use crate::{Error, Result, RotatingRecord, ShardArchive, fetch_status, get_cutoff_ms, submit_command};
 
 /// A segment ends with the event or image that passes this size.
 const SEGMENT_TARGET_BYTES: u64 = 32 << 20;
-const PRELOAD_BYTES: u32 = 1 << 20;
+/// A segment grows beyond this size only with one of the process's permits, which bound the memory of all its archivers.
+const LARGE_SEGMENT_BYTES: u64 = 4 << 20;
+const INCREMENTAL_IMAGE_CLUSTER_VERSION: u32 = 6;
+/// An incremental image at the end of the queue waits this long for another event. Each cut is one.
+const NEXT_EVENT_TIMEOUT: Duration = Duration::from_secs(5);
+const NEXT_EVENT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Images are loaded with a concurrency in this range, such that those of the recent mean size take `IMAGE_WINDOW_BYTES`. Each
 /// offload queues a tiny image, and the round trips to the shard would otherwise limit their rate.
 const IMAGE_CONCURRENCIES: (u64, u64) = (4, 32);
@@ -58,9 +65,23 @@ pub struct Archiver {
     polled_at: Mutex<Instant>,
     /// A moving average.
     mean_image_bytes: AtomicU64,
+    previous_images: Mutex<PreviousImages>,
+    cluster_version: AtomicU32,
     upload_count: watch::Sender<usize>,
     segment_record: RotatingRecord,
     catalog_record: RotatingRecord,
+}
+
+/// A segment while its events are read.
+#[derive(Default)]
+struct SegmentDraft<'a> {
+    builder: SegmentBuilder,
+    /// Its `end_position` is that of the segment.
+    previous_images: PreviousImages,
+    /// Set while the last event is an incremental image, with which no segment may end.
+    last_incremental_image: Option<PinnedImage>,
+    image_requests: Vec<ImageRequest>,
+    memory_permit: Option<SemaphorePermit<'a>>,
 }
 
 /// What one process has found done. It only spares requests.
@@ -100,8 +121,15 @@ impl Archiver {
             interval,
             polled_at: Mutex::new(Instant::now()),
             mean_image_bytes: AtomicU64::new(IMAGE_WINDOW_BYTES),
+            previous_images: Mutex::default(),
+            cluster_version: AtomicU32::new(0),
             upload_count: watch::Sender::new(0),
         }
+    }
+
+    /// Allows the formats that only the releases which support `cluster_version` read.
+    pub fn set_cluster_version(&self, cluster_version: u32) {
+        self.cluster_version.store(cluster_version, Ordering::Relaxed);
     }
 
     /// The number of segments that this archiver has uploaded.
@@ -119,11 +147,21 @@ impl Archiver {
             return Ok(self.interval);
         }
         let build = async {
-            let mut image_requests = Vec::new();
-            let segment = self.build_segment(&status, &mut image_requests).await?;
-            Ok((segment, self.upload_idle_images(image_requests).await?))
+            let mut damaged_pins = Vec::new();
+            loop {
+                let SegmentDraft { builder, previous_images, image_requests, memory_permit, .. } =
+                    self.build_segment(&status, &damaged_pins).await?;
+                let (marks, key) = (builder.list_marks(), SegmentKey { start, end: previous_images.end_position });
+                match self.encode_segment(builder, key).await? {
+                    Ok(upload) => {
+                        let image_objects = self.upload_idle_images(image_requests).await?;
+                        break Ok((upload, marks, previous_images, image_objects, memory_permit));
+                    }
+                    Err(pin) => damaged_pins.push(pin),
+                }
+            }
         };
-        let ((builder, end), image_objects) = match build.await {
+        let (upload, marks, previous_images, image_objects, memory_permit) = match build.await {
             // The shard ignores this if it has moved on.
             Err(Error::Store(StoreError::Rejected(Rejection::NotFound | Rejection::PinExpired))) => {
                 self.submit(ArchiveCommand::Abandon { start_position: start }).await?;
@@ -131,12 +169,11 @@ impl Archiver {
             }
             result => result?,
         };
-        let (marks, payload) = (builder.list_marks(), builder.finish(start));
-        let size_bytes = payload.content_length() as u64;
+        let (end, size_bytes) = (previous_images.end_position, upload.size_bytes);
         quirelog_faults::reach("archive.built");
-        let ShardArchive { bucket, layout, .. } = &self.archive;
-        let path = layout.get_segment_path(SegmentKey { start, end });
-        let upload_time = bucket.put_object(&path, payload).await?;
+        let path = self.archive.layout.get_segment_path(SegmentKey { start, end });
+        let upload_time = upload.finish().await?;
+        drop(memory_permit);
         self.segment_record.write_line(path.filename().unwrap_or_default(), status.announced.time_ms).await?;
         quirelog_faults::reach("archive.uploaded");
         metrics::counter!("quirelog_backup_bytes_total").increment(size_bytes);
@@ -145,6 +182,7 @@ impl Archiver {
             self.submit(ArchiveCommand::ConfirmImages(image_objects)).await?;
         }
         self.submit(ArchiveCommand::Acknowledge { start_position: start, end_position: end, marks }).await?;
+        *self.previous_images.lock().unwrap_or_else(PoisonError::into_inner) = previous_images;
         // If the segment expired during its upload, the cleanup may have listed the bucket before it arrived.
         let ArchiveStatus { expired_position, retention_ms, .. } = fetch_status(&*self.store, self.shard).await?;
         if end <= expired_position {
@@ -186,62 +224,116 @@ impl Archiver {
         self.interval
     }
 
-    /// Reads about the events that `status` lists, and returns the position after the last one. A base starts a segment.
-    async fn build_segment(
-        &self,
-        status: &ArchiveStatus,
-        image_requests: &mut Vec<ImageRequest>,
-    ) -> Result<(SegmentBuilder, u64)> {
-        let (start, limit) = (status.start_position, status.end_position);
-        let (mut builder, mut position) = (SegmentBuilder::default(), start);
-        while position < limit {
-            let Reply::Blob(mut bytes) = self.query(Query::Archive(ArchiveQuery::ReadEvents { position })).await?
-            else {
-                return Err(Error::from_unexpected_reply("ReadEvents"));
-            };
-            let mut events = Vec::new();
-            while !bytes.is_empty() {
-                events.push(take_event(&mut bytes).map_err(|problem| Error::Corrupt(format!("the queue {problem}")))?);
-            }
-            let pins: Vec<_> = events.iter().filter_map(|(event, _)| get_image_pin(event)).collect();
-            let mut images =
-                stream::iter(pins).map(|pin| self.load_image(pin)).buffered(self.choose_image_concurrency());
-            for (event, encoded) in events {
-                let size_bytes = encoded.len() as u64;
-                match event {
-                    _ if event.is_base() && position > start => return Ok((builder, position)),
-                    ArchiveEvent::Base(catalog) => self.upload_catalog(catalog, position, status).await?,
-                    ArchiveEvent::ReleasedBase(catalog) => {
-                        self.upload_catalog(catalog.into(), position, status).await?
-                    }
-                    ArchiveEvent::IdleImage { uid, pin, pack } => image_requests.push((uid, pin, pack)),
-                    ArchiveEvent::Record(record) => builder.add_record(&record, encoded),
-                    ArchiveEvent::Create { session, uid } => builder.add_entry(Entry::Create { session, uid }),
-                    ArchiveEvent::Image { session, uid, pin } => match images.try_next().await?.flatten() {
-                        Some(image) => {
-                            let previous_bytes = builder.size_bytes;
-                            builder.add_image(session, uid, Some(&image));
-                            self.record_image_size(builder.size_bytes.saturating_sub(previous_bytes));
-                        }
-                        // A rebuild reads only uploaded segments.
-                        None if builder.has_session(uid) => return Ok((builder, position)),
-                        None => self.rebuild_image(&mut builder, start, session, uid, pin).await?,
-                    },
-                    ArchiveEvent::Delete { session, uid, tombstone } => {
-                        builder.add_entry(Entry::Delete { session, uid, tombstone });
-                    }
-                    ArchiveEvent::Cut(mark) => builder.add_entry(Entry::Cut(mark)),
-                    ArchiveEvent::UnconfirmedCut(mark) => builder.add_entry(Entry::UnconfirmedCut(mark)),
-                    ArchiveEvent::CutConfirmation(cut) => builder.add_entry(Entry::CutConfirmation(cut)),
-                    ArchiveEvent::DeletedKeys { .. } => builder.add_deleted_keys(encoded),
+    /// Reads about the events that `status` lists. The images of `damaged_pins` have a blob that no replica can read.
+    async fn build_segment(&self, status: &ArchiveStatus, damaged_pins: &[PinId]) -> Result<SegmentDraft<'_>> {
+        let mut previous_images = self.previous_images.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        if std::mem::replace(&mut previous_images.end_position, status.start_position) != status.start_position {
+            previous_images.start_period();
+        }
+        let mut draft = SegmentDraft { previous_images, ..SegmentDraft::default() };
+        let mut empty_since = None;
+        while draft.previous_images.end_position < status.end_position || draft.last_incremental_image.is_some() {
+            let events = self.read_events(draft.previous_images.end_position).await?;
+            if events.is_empty() {
+                if empty_since.get_or_insert_with(Instant::now).elapsed() >= NEXT_EVENT_TIMEOUT {
+                    break;
                 }
-                position += size_bytes;
-                if builder.size_bytes >= SEGMENT_TARGET_BYTES {
-                    return Ok((builder, position));
-                }
+                sleep(NEXT_EVENT_POLL_INTERVAL).await;
+            } else if self.add_events(&mut draft, events, status, damaged_pins).await?.is_break() {
+                break;
             }
         }
-        Ok((builder, position))
+        if let Some(pinned) = draft.last_incremental_image.take() {
+            draft.previous_images.add_image(&pinned, false);
+            draft.builder.complete_last_image(&pinned);
+            self.reserve_segment_memory(&mut draft).await;
+        }
+        Ok(draft)
+    }
+
+    /// Returns the next events from `position`, each with its encoding.
+    async fn read_events(&self, position: u64) -> Result<Vec<(ArchiveEvent, Bytes)>> {
+        let Reply::Blob(mut bytes) = self.query(Query::Archive(ArchiveQuery::ReadEvents { position })).await? else {
+            return Err(Error::from_unexpected_reply("ReadEvents"));
+        };
+        let mut events = Vec::new();
+        while !bytes.is_empty() {
+            events.push(take_event(&mut bytes).map_err(|problem| Error::Corrupt(format!("the queue {problem}")))?);
+        }
+        Ok(events)
+    }
+
+    /// Breaks where the segment must end. A base starts a segment.
+    async fn add_events<'a>(
+        &'a self,
+        draft: &mut SegmentDraft<'a>,
+        events: Vec<(ArchiveEvent, Bytes)>,
+        status: &ArchiveStatus,
+        damaged_pins: &[PinId],
+    ) -> Result<ControlFlow<()>> {
+        let pins: Vec<_> = events.iter().filter_map(|(event, _)| get_image_pin(event)).collect();
+        let load_image =
+            |pin| async move { if damaged_pins.contains(&pin) { Ok(None) } else { self.load_pinned_image(pin).await } };
+        let mut images = stream::iter(pins).map(load_image).buffered(self.choose_image_concurrency());
+        let may_be_incremental = self.cluster_version.load(Ordering::Relaxed) >= INCREMENTAL_IMAGE_CLUSTER_VERSION;
+        for (event, encoded) in events {
+            let SegmentDraft { builder, previous_images, .. } = draft;
+            let (start, position, size_bytes) = (status.start_position, previous_images.end_position, encoded.len());
+            let (mut incremental_image, mut is_complete_large_image) = (None, false);
+            if event.is_base() {
+                if position > start {
+                    return Ok(ControlFlow::Break(()));
+                }
+                previous_images.start_period();
+            }
+            match event {
+                ArchiveEvent::Base(catalog) => self.upload_catalog(catalog, position, status).await?,
+                ArchiveEvent::ReleasedBase(catalog) => self.upload_catalog(catalog.into(), position, status).await?,
+                ArchiveEvent::IdleImage { uid, pin, pack } => draft.image_requests.push((uid, pin, pack)),
+                ArchiveEvent::Record(record) => builder.add_record(&record, encoded),
+                ArchiveEvent::Create { session, uid } => builder.add_entry(Entry::Create { session, uid }),
+                ArchiveEvent::Image { session, uid, pin } => match images.try_next().await?.flatten() {
+                    Some(pinned) => {
+                        let previous_bytes = builder.size_bytes;
+                        let new_blob_keys = previous_images.add_image(&pinned, may_be_incremental);
+                        let is_incremental = new_blob_keys.is_some();
+                        builder.add_pinned_image(&pinned, new_blob_keys);
+                        self.record_image_size(builder.size_bytes - previous_bytes);
+                        is_complete_large_image = !is_incremental && pinned.is_large();
+                        incremental_image = is_incremental.then_some(pinned);
+                    }
+                    // A rebuild reads only uploaded segments.
+                    None if builder.has_session(uid) => return Ok(ControlFlow::Break(())),
+                    None => {
+                        previous_images.remove_session(uid);
+                        self.rebuild_image(builder, start, session, uid, pin).await?
+                    }
+                },
+                ArchiveEvent::Delete { session, uid, tombstone } => {
+                    previous_images.remove_session(uid);
+                    builder.add_entry(Entry::Delete { session, uid, tombstone });
+                }
+                ArchiveEvent::Cut(mark) => builder.add_entry(Entry::Cut(mark)),
+                ArchiveEvent::UnconfirmedCut(mark) => builder.add_entry(Entry::UnconfirmedCut(mark)),
+                ArchiveEvent::CutConfirmation(cut) => builder.add_entry(Entry::CutConfirmation(cut)),
+                ArchiveEvent::DeletedKeys { .. } => builder.add_deleted_keys(encoded),
+            }
+            previous_images.end_position += size_bytes as u64;
+            let is_full = builder.size_bytes >= SEGMENT_TARGET_BYTES && incremental_image.is_none();
+            draft.last_incremental_image = incremental_image;
+            self.reserve_segment_memory(draft).await;
+            if is_full || is_complete_large_image {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    /// A holder of a permit waits only for the shard and the bucket, which have timeouts.
+    async fn reserve_segment_memory<'a>(&'a self, draft: &mut SegmentDraft<'a>) {
+        if draft.builder.size_bytes > LARGE_SEGMENT_BYTES && draft.memory_permit.is_none() {
+            draft.memory_permit = self.archive.bucket.large_segment_permits.acquire().await.ok();
+        }
     }
 
     fn choose_image_concurrency(&self) -> usize {
@@ -264,44 +356,6 @@ impl Archiver {
             self.archive.write_expiry_record(position).await
         } else {
             self.archive.write_gap_record(position).await
-        }
-    }
-
-    /// Returns `None` for a session that no replica can read, which must not stop the backup of the others.
-    pub(crate) async fn load_image(&self, pin: PinId) -> Result<Option<Image>> {
-        let load = async {
-            let Reply::Image(image) = self.query(Query::LoadPin { pin, preload_bytes: PRELOAD_BYTES }).await? else {
-                return Err(Error::from_unexpected_reply("LoadPin"));
-            };
-            let mut blobs = Vec::new();
-            for info in &image.manifest.packs {
-                let preloaded = image.blobs.iter().find(|(pack, _)| *pack == info.id).map(|(_, blob)| blob.clone());
-                let blob = match preloaded {
-                    Some(blob) => blob,
-                    None if info.tier == Tier::Cold => Bytes::new(),
-                    None => {
-                        self.read_blob(Query::ReadBlob {
-                            pack: info.id,
-                            offset: 0,
-                            size_bytes: info.hot_size_bytes() as u32,
-                        })
-                        .await?
-                    }
-                };
-                blobs.push((info.id, blob));
-            }
-            Ok(Image { manifest: image.manifest, tail: image.tail, summary: image.summary, blobs })
-        };
-        match load.await {
-            Err(Error::Store(StoreError::Rejected(Rejection::ValueLost))) => Ok(None),
-            result => result.map(Some),
-        }
-    }
-
-    async fn read_blob(&self, query: Query) -> Result<Bytes> {
-        match self.query(query).await? {
-            Reply::Blob(blob) => Ok(blob),
-            _ => Err(Error::from_unexpected_reply("ReadBlob")),
         }
     }
 
@@ -396,6 +450,9 @@ impl Archiver {
         }
         if std::mem::replace(&mut state.are_lost_packs_swept, true) {
             return Ok(());
+        }
+        if let Err(error) = self.abort_obsolete_uploads(status.start_position).await {
+            tracing::warn!(shard = %self.shard, %error, "cannot abort the obsolete multipart uploads of segments");
         }
         if retention.expired_uids != state.swept_uids {
             let ShardArchive { bucket, layout, .. } = &self.archive;

@@ -26,12 +26,16 @@ const MAX_SCAN_BYTES: u64 = 1 << 20;
 /// The most keys that S3 returns for one request.
 const LIST_PAGE_SIZE: usize = 1000;
 
+/// Each takes up to about 64 MiB. After an outage, every shard has one to upload.
+const MAX_LARGE_SEGMENT_COUNT: usize = 4;
+
 /// Clones share their limits.
 #[derive(Clone)]
 pub struct Bucket {
     pub store: Arc<dyn BulkStore>,
     runner: Arc<RequestRunner>,
     read_permits: Arc<Semaphore>,
+    pub(crate) large_segment_permits: Arc<Semaphore>,
 }
 
 impl Bucket {
@@ -45,7 +49,9 @@ impl Bucket {
     pub fn with_config(store: Arc<dyn BulkStore>, config: BulkConfig) -> Self {
         let config = BulkConfig { max_requests: MAX_REQUEST_COUNT, max_bytes: u64::MAX / 2, ..config };
         let runner = Arc::new(RequestRunner::without_metrics(store.clone(), config));
-        Self { store, runner, read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)) }
+        let [read_permits, large_segment_permits] =
+            [MAX_CONCURRENT_READS, MAX_LARGE_SEGMENT_COUNT].map(|count| Arc::new(Semaphore::new(count)));
+        Self { store, runner, read_permits, large_segment_permits }
     }
 
     /// Returns the clusters that have a backup here.
@@ -133,7 +139,7 @@ impl Bucket {
         }
     }
 
-    async fn send_request<T, F: Future<Output = object_store::Result<T>>>(
+    pub(crate) async fn send_request<T, F: Future<Output = object_store::Result<T>>>(
         &self,
         operation: &'static str,
         path: &Path,

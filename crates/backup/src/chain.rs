@@ -4,6 +4,8 @@
 //! hide a state, but never change one.
 
 use std::collections::BTreeMap;
+use std::iter::once;
+use std::mem::take;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -15,6 +17,7 @@ use quirelog_protocol::shard::{ArchiveEvent, CatalogSession, CutMark, DeleteReco
 
 use crate::confirmations::Confirmations;
 use crate::layout::{BaseKey, Layout, SegmentKey, parse_base_key, parse_segment_key};
+use crate::pinned_images::get_blob_key;
 use crate::segment::{Entry, Extent, Image, decode_checked, get_checked_size, take_event};
 use crate::{Bucket, Error, Result};
 
@@ -64,7 +67,8 @@ impl Period {
 #[derive(Clone, Debug)]
 enum Origin {
     Creation,
-    Extent((SegmentKey, Extent)),
+    /// A complete image and the incremental ones after it, of which the last is the origin.
+    Extents(Vec<(SegmentKey, Extent)>),
     Object(ImageObject),
 }
 
@@ -80,11 +84,17 @@ pub(crate) struct Chain {
 }
 
 impl Chain {
-    /// The chain that `entry` starts, if any.
-    pub fn start(segment: SegmentKey, entry: &Entry) -> Option<Self> {
+    /// The chain that `entry` starts, if any. `previous` is the session's chain up to `entry`.
+    pub fn start(segment: SegmentKey, entry: &Entry, previous: Option<&Self>) -> Option<Self> {
         let (session, uid, lsn, origin) = match entry {
             Entry::Create { session, uid } => (session, uid, Lsn(0), Origin::Creation),
-            Entry::Image { session, uid, lsn, extent } => (session, uid, *lsn, Origin::Extent((segment, (*extent)?))),
+            Entry::Image { session, uid, lsn, extent } => {
+                (session, uid, *lsn, Origin::Extents(vec![(segment, (*extent)?)]))
+            }
+            Entry::IncrementalImage { session, uid, lsn, extent } => {
+                let earlier_extents = previous.map_or(&[][..], Self::get_image_extents);
+                (session, uid, *lsn, Origin::Extents([earlier_extents, &[(segment, *extent)]].concat()))
+            }
             _ => return None,
         };
         Some(Self { session: session.clone(), uid: *uid, first_lsn: lsn, last_lsn: lsn, origin, records: Vec::new() })
@@ -106,9 +116,34 @@ impl Chain {
         object_bytes + self.iterate_extents().map(|(_, extent)| extent.size_bytes).sum::<u64>()
     }
 
+    fn get_image_extents(&self) -> &[(SegmentKey, Extent)] {
+        if let Origin::Extents(extents) = &self.origin { extents } else { &[] }
+    }
+
     fn iterate_extents(&self) -> impl Iterator<Item = &(SegmentKey, Extent)> {
-        let image = if let Origin::Extent(location) = &self.origin { Some(location) } else { None };
-        image.into_iter().chain(&self.records)
+        self.get_image_extents().iter().chain(&self.records)
+    }
+
+    /// Decodes the last image, and takes the blobs that it leaves out from the earlier ones.
+    fn decode_image(&self, extents: &Extents) -> Result<Image, String> {
+        let mut images = self.get_image_extents().iter().rev().map(|(segment, extent)| {
+            decode_message::<Image>(&extents[&(*segment, extent.offset)]).map_err(|error| error.to_string())
+        });
+        let mut image = images.next().ok_or("has no image")??;
+        if images.len() == 0 && image.blobs.len() == image.manifest.packs.len() {
+            return Ok(image);
+        }
+        let mut blobs: BTreeMap<_, _> = image.manifest.packs.iter().map(|info| (get_blob_key(info), None)).collect();
+        for source_blobs in once(Ok(take(&mut image.blobs))).chain(images.map(|image| image.map(|image| image.blobs))) {
+            for (pack, blob) in source_blobs? {
+                blobs.entry((pack, blob.len() as u64)).and_modify(|known| *known = Some(blob));
+            }
+        }
+        for info in &image.manifest.packs {
+            let blob = blobs.remove(&get_blob_key(info)).flatten();
+            image.blobs.push((info.id, blob.ok_or_else(|| format!("has no image with the blob of pack {}", info.id))?));
+        }
+        Ok(image)
     }
 
     /// Checks that each record continues the state before it, and that the result is at `last_lsn`.
@@ -242,8 +277,7 @@ impl ShardArchive {
         let describe_problem = |problem| Error::Corrupt(format!("session {:?} {problem}", chain.session.as_str()));
         let image = match &chain.origin {
             Origin::Creation => Image::default(),
-            Origin::Extent((segment, extent)) => decode_message(&extents[&(*segment, extent.offset)])
-                .map_err(|error| describe_problem(error.to_string()))?,
+            Origin::Extents(_) => chain.decode_image(extents).map_err(describe_problem)?,
             Origin::Object(object) => match self.read_image_object(chain.uid, *object).await {
                 Err(error @ (Error::Missing(_) | Error::Corrupt(_))) => return Ok(Err(error)),
                 result => result?,

@@ -89,8 +89,9 @@ impl Follower {
                 state.chain.add_records(*segment, extent, last_lsn);
             }
             (Entry::Delete { .. }, _) => self.deleted.extend(self.current.take()),
-            (Entry::Create { .. } | Entry::Image { .. }, _) => {
-                self.current = Chain::start(*segment, entry).map(|chain| PastState { chain, base_position });
+            (Entry::Create { .. } | Entry::Image { .. } | Entry::IncrementalImage { .. }, current) => {
+                let chain = Chain::start(*segment, entry, current.as_ref().map(|state| &state.chain));
+                *current = chain.map(|chain| PastState { chain, base_position });
             }
             _ => {}
         }

@@ -27,10 +27,13 @@ impl ShardArchive {
 }
 
 impl Archiver {
-    /// Leaves out a session that is damaged on every store node, which the next base then rebuilds.
+    /// Leaves out a session that is damaged on every store node, which the next base then rebuilds, and one with a
+    /// large image, which a segment of that base takes in bounded memory.
     pub(crate) async fn upload_idle_images(&self, requests: Vec<ImageRequest>) -> Result<Vec<ImageObject>> {
         let upload_image = |(uid, pin, pack): ImageRequest| async move {
-            let Some(image) = self.load_image(pin).await? else { return Ok(None) };
+            let pinned = self.load_pinned_image(pin).await?.filter(|pinned| !pinned.is_large());
+            let Some(pinned) = pinned else { return Ok(None) };
+            let Some(image) = self.complete_image(pinned).await? else { return Ok(None) };
             let bytes = encode_checked(&image, pack.0);
             let size_bytes = bytes.len() as u32;
             self.archive.bucket.put_object(&self.archive.get_image_path(uid, pack), bytes.into()).await?;

@@ -134,13 +134,14 @@ impl IntervalFold {
             }
             (Entry::Delete { .. }, Some(range)) => range.ends_with_delete = true,
             (Entry::Image { session, extent: None, .. }, _) => self.add_damaged_session(session),
-            _ => {
-                let Some(range) = Chain::start(segment, entry).map(StateRange::start_at_end) else { return };
+            (_, last_range) => {
+                let chain = Chain::start(segment, entry, last_range.map(|range| &range.chain));
+                let Some(range) = chain.map(StateRange::start_at_end) else { return };
                 let ranges = self.ranges_by_uid.entry(uid).or_default();
                 if ranges.is_empty() {
                     // The image is a new session's first state, so the range before it is the empty database.
                     let creation = Entry::Create { session: range.get_session().clone(), uid };
-                    ranges.extend(Chain::start(segment, &creation).map(StateRange::start_at_end));
+                    ranges.extend(Chain::start(segment, &creation, None).map(StateRange::start_at_end));
                 }
                 // An image of the only state of the last range replaces that range.
                 ranges.pop_if(|last| last.first_lsn == range.first_lsn);

@@ -45,7 +45,9 @@ pub struct LateChanges {
 impl Timeline {
     pub(crate) fn add_entry(&mut self, entry: &Entry) {
         let (uid, kind) = match *entry {
-            Entry::Records { uid, last_lsn: lsn, .. } | Entry::Image { uid, lsn, .. } => (uid, ChangeKind::Steps(lsn)),
+            Entry::Records { uid, last_lsn: lsn, .. }
+            | Entry::Image { uid, lsn, .. }
+            | Entry::IncrementalImage { uid, lsn, .. } => (uid, ChangeKind::Steps(lsn)),
             Entry::Delete { uid, .. } => (uid, ChangeKind::Delete),
             Entry::Cut(mark) => return self.cut_times_ms.push(mark.cut.time_ms),
             _ => return,

@@ -303,7 +303,9 @@ impl SessionHistory<'_> {
                 let Some(uid) = kind.get_uid() else { continue };
                 follower.apply_entry(self.bases[index].position, entry);
                 let entry_lsn = match *kind {
-                    Entry::Records { last_lsn, .. } | Entry::Image { lsn: last_lsn, .. } => last_lsn,
+                    Entry::Records { last_lsn, .. }
+                    | Entry::Image { lsn: last_lsn, .. }
+                    | Entry::IncrementalImage { lsn: last_lsn, .. } => last_lsn,
                     _ => Lsn(0),
                 };
                 let create = || Incarnation { first_lsn: Some(entry_lsn), ..Incarnation::default() };

@@ -89,7 +89,9 @@ impl ChangeCounter {
             self.sessions_by_uid.entry(*uid).or_insert((session.clone(), Lsn(0)));
         }
         let is_change = match *entry {
-            Entry::Records { uid, last_lsn: lsn, .. } | Entry::Image { uid, lsn, .. } => self.advance_session(uid, lsn),
+            Entry::Records { uid, last_lsn: lsn, .. }
+            | Entry::Image { uid, lsn, .. }
+            | Entry::IncrementalImage { uid, lsn, .. } => self.advance_session(uid, lsn),
             Entry::Delete { uid, .. } => self.delete_session(uid),
             Entry::Cut(mark) => {
                 (self.last_mark, self.unmarked_segment) = ((segment, mark.cut.time_ms), None);

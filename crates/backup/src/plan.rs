@@ -308,8 +308,8 @@ impl ShardFold {
         }
         self.pending_uids.remove(&uid);
         self.omitted_sessions.remove(&uid);
-        self.chains.remove(&uid);
-        self.chains.extend(Chain::start(segment, entry).map(|chain| (uid, chain)));
+        let previous = self.chains.remove(&uid);
+        self.chains.extend(Chain::start(segment, entry, previous.as_ref()).map(|chain| (uid, chain)));
         match entry {
             Entry::Image { session, extent: None, .. } => drop(self.omitted_sessions.insert(uid, session.clone())),
             Entry::Delete { session, tombstone: Some(sequence), .. } => {

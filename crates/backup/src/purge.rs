@@ -203,11 +203,8 @@ impl Archiver {
         while let Some((key, result, object)) = indexes.next().await {
             let Some(entries) = skip_damage(result, key.start, &mut erased_position)? else { continue };
             for entry in &entries {
-                if let Entry::Create { session, uid }
-                | Entry::Image { session, uid, .. }
-                | Entry::Delete { session, uid, .. } = entry
-                {
-                    targets.add_incarnation(session, *uid);
+                if let (Some(session), Some(uid)) = (entry.get_session(), entry.get_uid()) {
+                    targets.add_incarnation(session, uid);
                 }
             }
             if entries.iter().any(|entry| targets.find_purge(key, entry).is_some()) {

@@ -7,6 +7,7 @@ use quirelog_format::{DatabaseState, PackIndex, PackInfo, PinId, SessionId, Sess
 use quirelog_protocol::StoreError;
 use quirelog_protocol::shard::{ArchiveCommand, Query, Rejection, Reply, get_position_generation};
 
+use crate::pinned_images::get_blob_key;
 use crate::restore::get_pack_path;
 use crate::segment::{Image, SegmentBuilder};
 use crate::{Archiver, Error, Result, fetch_status};
@@ -78,14 +79,9 @@ impl Archiver {
 
     /// Returns `None` if every copy is lost.
     async fn read_durable_blob(&self, uid: SessionUid, info: &PackInfo) -> Result<Option<Bytes>> {
-        match self.query(Query::ReadBlob { pack: info.id, offset: 0, size_bytes: info.hot_size_bytes() as u32 }).await {
-            Ok(Reply::Blob(blob)) => Ok(Some(blob)),
-            Ok(_) => Err(Error::from_unexpected_reply("ReadBlob")),
-            Err(Error::Store(StoreError::Rejected(Rejection::ValueLost))) => match info.tier {
-                Tier::Bulk | Tier::Cold => self.read_bulk_index(uid, info).await,
-                Tier::Hot => Ok(None),
-            },
-            Err(error) => Err(error),
+        match self.read_blob(get_blob_key(info)).await? {
+            None if info.tier.has_object() => self.read_bulk_index(uid, info).await,
+            blob => Ok(blob),
         }
     }
 

@@ -7,13 +7,16 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use object_store::PutPayload;
-use quirelog_format::{CommitRecord, DatabaseState, Lsn, Manifest, PackId, SessionId, SessionUid, WorkflowSummary};
+use quirelog_format::{
+    CommitRecord, DatabaseState, Lsn, Manifest, PackId, PinId, SessionId, SessionUid, WorkflowSummary,
+};
 use quirelog_protocol::codec::{decode_message, encode_message};
 use quirelog_protocol::shard::{ArchiveEvent, Cut, CutMark, SessionImage, ShardSequence};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::pinned_images::{BlobKey, PinnedImage};
 
 const FORMAT_VERSION: u8 = 1;
 /// The size of the value (u32), its version (u8), and a hash of all before it (u64).
@@ -61,6 +64,14 @@ pub enum Entry {
     },
     UnconfirmedCut(CutMark),
     CutConfirmation(Cut),
+    /// From cluster version 6. The extent holds an `Image` without the blobs that the session's previous image has, which
+    /// is in the same period.
+    IncrementalImage {
+        session: SessionId,
+        uid: SessionUid,
+        lsn: Lsn,
+        extent: Extent,
+    },
 }
 
 /// All that the hot tier holds of one state of a session.
@@ -120,6 +131,7 @@ impl Entry {
             Self::Records { uid, .. }
             | Self::Create { uid, .. }
             | Self::Image { uid, .. }
+            | Self::IncrementalImage { uid, .. }
             | Self::Delete { uid, .. } => Some(uid),
             Self::Cut(_) | Self::DeletedKeys { .. } | Self::UnconfirmedCut(_) | Self::CutConfirmation(_) => None,
         }
@@ -127,17 +139,32 @@ impl Entry {
 
     pub fn get_session(&self) -> Option<&SessionId> {
         match self {
-            Self::Create { session, .. } | Self::Image { session, .. } | Self::Delete { session, .. } => Some(session),
+            Self::Create { session, .. }
+            | Self::Image { session, .. }
+            | Self::IncrementalImage { session, .. }
+            | Self::Delete { session, .. } => Some(session),
             _ => None,
         }
     }
 
     pub fn get_extent(&self) -> Option<Extent> {
         match *self {
-            Self::Records { extent, .. } | Self::DeletedKeys { extent } => Some(extent),
+            Self::Records { extent, .. } | Self::IncrementalImage { extent, .. } | Self::DeletedKeys { extent } => {
+                Some(extent)
+            }
             Self::Image { extent, .. } => extent,
             Self::Create { .. } | Self::Delete { .. } => None,
             Self::Cut(_) | Self::UnconfirmedCut(_) | Self::CutConfirmation(_) => None,
+        }
+    }
+
+    pub fn set_extent(&mut self, range: Range<u64>, hash: u64) {
+        if let Self::Records { extent, .. }
+        | Self::Image { extent: Some(extent), .. }
+        | Self::IncrementalImage { extent, .. }
+        | Self::DeletedKeys { extent } = self
+        {
+            *extent = Extent { offset: range.start, size_bytes: range.end - range.start, hash };
         }
     }
 
@@ -196,11 +223,29 @@ pub fn take_event(bytes: &mut Bytes) -> Result<(ArchiveEvent, Bytes), String> {
     Ok((event, bytes.split_to(bytes.len() - remainder.len())))
 }
 
+pub enum ExtentPart {
+    Bytes(Bytes),
+    /// A blob that is still on the shard, where `pin` keeps it.
+    Blob {
+        pin: PinId,
+        key: BlobKey,
+    },
+}
+
+impl ExtentPart {
+    fn get_size_bytes(&self) -> u64 {
+        match self {
+            Self::Bytes(bytes) => bytes.len() as u64,
+            Self::Blob { key: (_, size_bytes), .. } => *size_bytes,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct SegmentBuilder {
     entries: Vec<Entry>,
     /// The parts of each extent, by session and entry index.
-    extents: BTreeMap<(SessionUid, usize), Vec<Bytes>>,
+    extents: BTreeMap<(SessionUid, usize), Vec<ExtentPart>>,
     /// The index of each session's `Records` entry that may still grow.
     open_entries: BTreeMap<SessionUid, usize>,
     pub size_bytes: u64,
@@ -215,7 +260,7 @@ impl SegmentBuilder {
             Some(open_entry) => *open_entry = entry,
             None => self.entries.push(entry),
         }
-        self.add_part(uid, index, encoded_event);
+        self.add_part(uid, index, ExtentPart::Bytes(encoded_event));
     }
 
     pub fn add_deleted_keys(&mut self, encoded_event: Bytes) {
@@ -223,15 +268,42 @@ impl SegmentBuilder {
         if index == self.entries.len() {
             self.entries.push(Entry::DeletedKeys { extent: Extent::default() });
         }
-        self.add_part(DELETED_KEYS_UID, index, encoded_event);
+        self.add_part(DELETED_KEYS_UID, index, ExtentPart::Bytes(encoded_event));
     }
 
     pub fn add_image(&mut self, session: SessionId, uid: SessionUid, image: Option<&Image>) {
         if let Some(image) = image {
-            self.add_part(uid, self.entries.len(), encode_message(image).into());
+            self.add_part(uid, self.entries.len(), ExtentPart::Bytes(encode_message(image).into()));
         }
         let (lsn, extent) = (image.map(Image::get_lsn).unwrap_or_default(), image.map(|_| Extent::default()));
         self.add_entry(Entry::Image { session, uid, lsn, extent });
+    }
+
+    /// With `new_blob_keys` the image is incremental, and holds only those blobs. The parts are the encoding of an `Image`.
+    pub fn add_pinned_image(&mut self, pinned: &PinnedImage, new_blob_keys: Option<Vec<BlobKey>>) {
+        let SessionImage { session, uid, manifest, tail, summary, .. } = &pinned.image;
+        let (session, uid, index) = (session.clone(), *uid, self.entries.len());
+        let (lsn, extent) = (tail.last().map_or(manifest.state, |record| record.state).lsn, Extent::default());
+        self.add_entry(match new_blob_keys {
+            Some(_) => Entry::IncrementalImage { session, uid, lsn, extent },
+            None => Entry::Image { session, uid, lsn, extent: Some(extent) },
+        });
+        let blob_keys = new_blob_keys.unwrap_or_else(|| pinned.iterate_blob_keys().collect());
+        let header = encode_message(&(manifest, tail, summary, blob_keys.len()));
+        self.add_part(uid, index, ExtentPart::Bytes(header.into()));
+        for key in blob_keys {
+            self.add_part(uid, index, ExtentPart::Bytes(encode_message(&key).into()));
+            let blob = pinned.find_blob(key).map_or(ExtentPart::Blob { pin: pinned.pin, key }, ExtentPart::Bytes);
+            self.add_part(uid, index, blob);
+        }
+    }
+
+    /// `pinned` must be the image of the last entry.
+    pub fn complete_last_image(&mut self, pinned: &PinnedImage) {
+        self.entries.pop();
+        let parts = self.extents.remove(&(pinned.image.uid, self.entries.len())).unwrap_or_default();
+        self.size_bytes -= parts.iter().map(ExtentPart::get_size_bytes).sum::<u64>();
+        self.add_pinned_image(pinned, None);
     }
 
     /// Records that come later are not grouped with those before `entry`.
@@ -245,8 +317,8 @@ impl SegmentBuilder {
         self.entries.push(entry);
     }
 
-    fn add_part(&mut self, uid: SessionUid, index: usize, part: Bytes) {
-        self.size_bytes += part.len() as u64;
+    fn add_part(&mut self, uid: SessionUid, index: usize, part: ExtentPart) {
+        self.size_bytes += part.get_size_bytes();
         self.extents.entry((uid, index)).or_default().push(part);
     }
 
@@ -258,18 +330,8 @@ impl SegmentBuilder {
         self.entries.iter().filter_map(Entry::get_mark).copied().collect()
     }
 
-    pub fn finish(mut self, start_position: u64) -> PutPayload {
-        let mut body = Vec::with_capacity(self.size_bytes as usize);
-        for ((_, index), parts) in self.extents {
-            let offset = body.len();
-            parts.iter().for_each(|part| body.extend_from_slice(part));
-            if let Entry::Records { extent, .. }
-            | Entry::Image { extent: Some(extent), .. }
-            | Entry::DeletedKeys { extent } = &mut self.entries[index]
-            {
-                *extent = Extent::describe(offset, &body[offset..]);
-            }
-        }
-        [body, encode_checked(&self.entries, start_position)].into_iter().map(Bytes::from).collect()
+    /// Returns the index, whose extents are not yet set, and the parts of each extent in stored order, with its entry's index.
+    pub fn into_parts(self) -> (Vec<Entry>, Vec<(usize, Vec<ExtentPart>)>) {
+        (self.entries, self.extents.into_iter().map(|((_, index), parts)| (index, parts)).collect())
     }
 }

@@ -224,7 +224,10 @@ impl ShardPlan {
                             unconnected_bases.push((*base, mark.base_position == Some(base.position)));
                         }
                     }
-                    Entry::Image { session, uid, extent: Some(extent), .. } if options.include_history => {
+                    Entry::Image { session, uid, extent: Some(extent), .. }
+                    | Entry::IncrementalImage { session, uid, extent, .. }
+                        if options.include_history =>
+                    {
                         let image = extent.extract_bytes(&bytes, 0).ok().and_then(|bytes| decode_message(&bytes).ok());
                         let packs = image.into_iter().flat_map(|image: Image| image.manifest.packs);
                         let packs = packs.filter(|info| info.tier.has_object());

@@ -315,6 +315,7 @@ async fn archive_shard(engine: Arc<Engine>, shard: ShardId, archiver: Archiver) 
         engine.wait_for_first_slot(shard).await;
         let started_at = Instant::now();
         copy_migrations(&engine).await;
+        archiver.set_cluster_version(engine.membership.get_routes().map.cluster_version);
         let delay = archiver.archive_events().await.unwrap_or_else(|error| {
             tracing::warn!(%shard, %error, "cannot archive the shard");
             interval

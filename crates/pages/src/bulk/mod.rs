@@ -29,6 +29,7 @@ pub use location::BulkLocation;
 pub use options::BulkOptions;
 pub use response::{is_object_missing, is_range_missing};
 pub use retry::RequestRunner;
+pub use s3_store::list_uploads;
 pub(crate) use scheduler::{BulkScheduler, DeleteError};
 pub(crate) use upload::Upload;
 

@@ -1,6 +1,7 @@
 //! The S3 client, with what `object_store` lacks: error codes for HEAD, downloads that outlast a connection, listings that
 //! stay within their prefix, and a listing of multipart uploads.
 
+use std::any::Any;
 use std::fmt;
 use std::future::ready;
 use std::sync::Arc;
@@ -22,12 +23,21 @@ use object_store::{
 };
 use serde::Deserialize;
 
+use super::BulkStore;
 use super::download::resume_after_failures;
 use super::response::{is_argument_invalid, is_status_unavailable};
 use super::transport::Transport;
 
 pub(super) fn create_error(source: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
     Error::Generic { store: "S3", source: source.into() }
+}
+
+/// Returns the first unfinished multipart uploads under `prefix`. Only the client of `BulkOptions` can list them.
+pub async fn list_uploads(store: &dyn BulkStore, prefix: &Path) -> Result<Vec<(Path, MultipartId)>> {
+    match (store as &dyn Any).downcast_ref::<S3Store>() {
+        Some(store) => store.list_uploads(prefix).await,
+        None => Ok(Vec::new()),
+    }
 }
 
 #[derive(Debug)]
@@ -65,7 +75,7 @@ impl S3Store {
     }
 
     /// Returns the first page of the unfinished multipart uploads under `prefix`, or none if the service refuses the call.
-    pub async fn list_uploads(&self, prefix: &Path) -> Result<Vec<(Path, MultipartId)>> {
+    async fn list_uploads(&self, prefix: &Path) -> Result<Vec<(Path, MultipartId)>> {
         let full_prefix: Path = self.prefix.parts().chain(prefix.parts()).collect();
         // Only a presigned URL shows the bucket's address. Its query is replaced.
         let mut url = self.bucket.signed_url(Method::GET, &Path::default(), Duration::from_secs(1)).await?;

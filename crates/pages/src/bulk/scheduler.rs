@@ -1,6 +1,5 @@
 //! The operations on bulk storage. Each passes through the process's one `RequestRunner`.
 
-use std::any::Any;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,7 +12,7 @@ use object_store::{MultipartId, ObjectStoreExt};
 use quirelog_format::{FormatError, ObjectKey, SessionUid};
 
 use super::retry::{AttemptError, Request, RequestRunner};
-use super::s3_store::S3Store;
+use super::s3_store::list_uploads;
 use super::step_waits::StepWaitGuard;
 use super::{BulkConfig, BulkStore, PackError, Priority, is_object_missing, is_range_missing};
 
@@ -121,8 +120,7 @@ impl BulkScheduler {
 
     /// Returns the first unfinished multipart uploads under `prefix`. Only the client of `BulkOptions` can list them.
     pub async fn list_uploads(&self, prefix: &Path) -> Result<Vec<(Path, MultipartId)>, PackError> {
-        let Some(store) = (&*self.store as &dyn Any).downcast_ref::<S3Store>() else { return Ok(Vec::new()) };
-        let send = || async { Ok(store.list_uploads(prefix).await?) };
+        let send = || async { Ok(list_uploads(&*self.store, prefix).await?) };
         self.runner.run_request(Request::for_maintenance("list_multipart", SessionUid::default(), 0), send).await
     }
 

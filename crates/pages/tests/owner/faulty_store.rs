@@ -34,6 +34,7 @@ pub struct FaultyStore {
     /// Queries that match are answered on `resume`.
     pub is_query_delayed: Mutex<fn(&Query) -> bool>,
     pub reject_query: Mutex<fn(&Query) -> Option<Rejection>>,
+    pub read_blob_bytes: Mutex<u64>,
     rule: Mutex<Option<Rule>>,
     delayed: Mutex<Vec<Box<dyn FnOnce() + Send>>>,
 }
@@ -46,6 +47,7 @@ impl FaultyStore {
             receipt_delay,
             is_query_delayed: Mutex::new(|_| false),
             reject_query: Mutex::new(|_| None),
+            read_blob_bytes: Mutex::new(0),
             rule,
             delayed,
         }
@@ -107,6 +109,9 @@ impl Store for FaultyStore {
     fn query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply> {
         if let Some(rejection) = self.reject_query.lock()(&query) {
             return Box::pin(std::future::ready(Err(rejection.into())));
+        }
+        if let Query::ReadBlob { size_bytes, .. } = query {
+            *self.read_blob_bytes.lock() += u64::from(size_bytes);
         }
         let is_delayed = self.is_query_delayed.lock()(&query);
         let reply = self.inner.query(shard, query);

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod backup_backpressure;
+mod backup_images;
 mod budget;
 mod caching;
 mod cold_reads;

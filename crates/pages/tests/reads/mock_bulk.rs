@@ -149,7 +149,8 @@ impl ObjectStore for MockBulk {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         let Some(GetRange::Bounded(range)) = options.range.clone() else {
-            assert!(options.head || path.as_ref().contains("/meta/"), "every GET of a pack has a range");
+            let is_pack = !["/meta/", "/backup/"].iter().any(|part| path.as_ref().contains(part));
+            assert!(options.head || !is_pack, "every GET of a pack has a range");
             self.drop_request_in_outage().await;
             return self.objects.get_opts(path, options).await;
         };
