@@ -4,15 +4,16 @@
 //! newest input even if other packs lie between the inputs, and merges of disjoint inputs can run at the same time.
 //! The warm set does not count as a newer pack: it holds copies, and may be dropped at any time.
 
+use std::collections::BTreeMap;
 use std::iter::Peekable;
 use std::sync::Arc;
 
 use futures::StreamExt;
-use futures::future::try_join_all;
 use futures::stream::BoxStream;
 use quirelog_format::{PackId, PackInfo, PackOptions, Page, PageNumber, Tier};
 use quirelog_protocol::shard::EditKind;
 use roaring::RoaringBitmap;
+use rustc_hash::FxHashSet;
 
 use super::checkpoint::CapturedTail;
 use super::plan::{BULK_COST_DIVISOR, Urgency};
@@ -34,6 +35,8 @@ const MAX_HOT_MERGE_BYTES: u64 = 16 << 20;
 
 pub(super) struct LivePack {
     pub info: PackInfo,
+    /// In the manifest.
+    pack_index: usize,
     pub live_pages: RoaringBitmap,
 }
 
@@ -42,18 +45,17 @@ pub(super) async fn find_live_pages(view: &View, is_selected: impl Fn(&PackInfo)
     let manifest = view.0.packs.manifest();
     let Some(first_index) = manifest.packs.iter().position(&is_selected) else { return Ok(Vec::new()) };
     let packs = &manifest.packs[first_index..];
-    let indexes = try_join_all(packs.iter().map(|info| view.0.packs.load_index(info.id))).await;
-    let indexes = view.check_read(indexes).await?;
+    let indexes = view.check_read(view.0.packs.load_indexes(first_index).await).await?;
     let mut unseen_pages = RoaringBitmap::new();
     unseen_pages.insert_range(1..=manifest.state.page_count);
     let mut live_packs = Vec::new();
-    for (info, index) in packs.iter().zip(indexes).rev() {
+    for (offset, (info, index)) in packs.iter().zip(indexes).enumerate().rev() {
         let live_pages = index.pages() & &unseen_pages;
         if !info.is_warm_set {
             unseen_pages -= &live_pages;
         }
         if is_selected(info) {
-            live_packs.push(LivePack { info: info.clone(), live_pages });
+            live_packs.push(LivePack { info: info.clone(), pack_index: first_index + offset, live_pages });
         }
         tokio::task::coop::consume_budget().await;
     }
@@ -65,18 +67,25 @@ pub(super) async fn find_live_pages(view: &View, is_selected: impl Fn(&PackInfo)
 pub(super) struct MergeInput<'a> {
     view: &'a View,
     pages: BoxStream<'static, Result<Page, PackError>>,
-    expected_numbers: Peekable<roaring::bitmap::IntoIter>,
+    /// By its next live page and its index in the manifest: the later live pages of each pack.
+    remaining_pages: BTreeMap<(u32, usize), roaring::bitmap::IntoIter>,
+    /// The index of the pack from which the last page came, or `None` for the tail.
+    source_pack_index: Option<usize>,
     tail_pages: Peekable<std::vec::IntoIter<Page>>,
 }
 
 impl<'a> MergeInput<'a> {
     pub fn new(view: &'a View, packs: &[LivePack], bypass_caches: bool) -> Self {
         let (selection, numbers) = select_live_pages(view, packs, bypass_caches);
-        let pages = view.0.packs.stream_filtered_pages(selection, numbers.clone());
+        let start_pack = |pack: &LivePack| {
+            let mut numbers = pack.live_pages.clone().into_iter();
+            Some(((numbers.next()?, pack.pack_index), numbers))
+        };
         Self {
             view,
-            pages,
-            expected_numbers: numbers.into_iter().peekable(),
+            pages: view.0.packs.stream_filtered_pages(selection, numbers),
+            remaining_pages: packs.iter().filter_map(start_pack).collect(),
+            source_pack_index: None,
             tail_pages: Vec::new().into_iter().peekable(),
         }
     }
@@ -91,20 +100,27 @@ impl<'a> MergeInput<'a> {
     }
 
     pub async fn read_next_page(&mut self) -> Result<Option<Page>> {
-        let next_stored_number = self.expected_numbers.peek().copied();
+        let next_stored_number = self.remaining_pages.keys().next().map(|(number, _)| *number);
+        self.source_pack_index = None;
         if let Some(page) = self.tail_pages.next_if(|page| next_stored_number.is_none_or(|next| page.number().0 < next))
         {
             return Ok(Some(page));
         }
-        let Some(number) = self.expected_numbers.next() else { return Ok(None) };
+        let Some(number) = next_stored_number else { return Ok(None) };
+        // A page is also live in each warm set that has a copy. The newest pack comes last, and is the one that is read.
+        while let Some(entry) = self.remaining_pages.first_entry().filter(|entry| entry.key().0 == number) {
+            let ((_, pack_index), mut numbers) = entry.remove_entry();
+            self.source_pack_index = Some(pack_index);
+            self.remaining_pages.extend(numbers.next().map(|next_number| ((next_number, pack_index), numbers)));
+        }
         let page = self.pages.next().await.transpose();
         let page = self.view.check_read(page).await?.filter(|page| page.number().0 == number);
         page.map(Some).ok_or_else(|| describe_absent_input(number))
     }
 
-    /// The cache is keyed by pack, so the pages in use must move with a merge.
+    /// `number` is that of the last page that was read. The cache is keyed by pack, so the pages in use must move with a merge.
     pub fn is_page_in_memory(&self, number: PageNumber) -> bool {
-        self.view.0.tail.get_version(number).is_some() || self.view.0.packs.get_page_from_memory(number).is_some()
+        self.source_pack_index.is_none_or(|pack_index| self.view.0.packs.is_page_in_memory(pack_index, number))
     }
 
     async fn write_packs(mut self, mut builder: PackBuilder<'_>) -> Result<Vec<BuiltPack>> {
@@ -159,7 +175,8 @@ pub(super) fn list_pack_ids(packs: &[LivePack]) -> Vec<PackId> {
 /// Returns a test for the packs of `tier` that a merge may take. Call it before getting the view, so that it covers any
 /// promoted pack that the view still has.
 fn create_candidate_filter(guard: &JobGuard, tier: Tier) -> impl Fn(&PackInfo) -> bool + use<> {
-    let promoting_packs = guard.session.state.lock().maintenance.promoting_packs.clone().unwrap_or_default();
+    let promoting_packs: FxHashSet<_> =
+        guard.session.state.lock().maintenance.promoting_packs.iter().flatten().copied().collect();
     move |info| info.tier.has_object() == tier.has_object() && !info.is_warm_set && !promoting_packs.contains(&info.id)
 }
 

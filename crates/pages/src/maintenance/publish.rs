@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use quirelog_format::{Manifest, PackId, PackInfo, Tier};
 use quirelog_protocol::shard::{Command, Edit, EditKind, NewPack, Reply};
+use rustc_hash::FxHashMap;
 use tokio::sync::MutexGuard;
 
 use super::{BuiltPack, dispatch_jobs};
@@ -189,8 +190,9 @@ fn install_manifest(
     let Retention::Owner { holds: old_holds, .. } = &*old_retention else { unreachable!("a session has no pin") };
     let mut added_packs = packs.iter_mut();
     let (mut holds, mut blobs) = (Vec::new(), Vec::new());
+    let old_holds: FxHashMap<_, _> = old_holds.iter().map(|hold| (hold.id, hold)).collect();
     for info in &manifest.packs {
-        if let Some(hold) = old_holds.iter().find(|hold| hold.id == info.id) {
+        if let Some(&hold) = old_holds.get(&info.id) {
             holds.push(hold.clone());
             continue;
         }
@@ -203,7 +205,7 @@ fn install_manifest(
         blobs.push((info.id, pack.blob.clone()));
         session.services.pack_store.cache_pages(info, pack.cached_pages.drain(..));
     }
-    old_holds.iter().filter(|hold| edit.remove.contains(&hold.id)).for_each(|hold| hold.set_in_manifest(false));
+    edit.remove.iter().filter_map(|id| old_holds.get(id)).for_each(|hold| hold.set_in_manifest(false));
     let retention = Arc::new(Retention::Owner { session: Arc::downgrade(session), holds });
     let pack_set = old_packs.map(|packs| packs.with_manifest(manifest.clone(), &blobs));
 

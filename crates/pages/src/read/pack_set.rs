@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use quirelog_format::{Manifest, PackId, PackIndex, Page, PageNumber, SessionUid, Tier};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::cold::select_whole_packs;
 use super::pack::Pack;
@@ -42,8 +43,9 @@ impl PackSet {
     /// Returns the set for a later manifest of the same session, keeping the loaded indexes. A pack that
     /// `manifest` lacks leaves the caches when the last set that has it is dropped.
     pub fn with_manifest(&self, manifest: Manifest, blobs: &[(PackId, Bytes)]) -> Self {
+        let kept_ids: FxHashSet<_> = manifest.packs.iter().map(|info| info.id).collect();
         for pack in &self.0.packs {
-            if manifest.packs.iter().all(|info| info.id != pack.info.id) {
+            if !kept_ids.contains(&pack.info.id) {
                 pack.mark_removed();
                 pack.local_copy.iter().for_each(CachedPack::mark_dead);
             }
@@ -65,9 +67,10 @@ impl PackSet {
     ) -> Self {
         let mut packs = Vec::with_capacity(manifest.packs.len());
         let whole_ids: Vec<_> = select_whole_packs(&manifest, store.0.config.wake_read_bytes).collect();
+        let known_packs: FxHashMap<_, _> = known_packs.iter().map(|pack| (pack.get_cache_key(), pack)).collect();
         for info in &manifest.packs {
             // A known pack keeps its earlier tier. The shard holds a bulk pack's index until the epoch ends.
-            let known = known_packs.iter().find(|pack| pack.get_cache_key() == info.into()).cloned();
+            let known = known_packs.get(&info.into()).map(|pack| Arc::clone(pack));
             let pack =
                 known.unwrap_or_else(|| Arc::new(Pack::new(store, uid, info.clone(), whole_ids.contains(&info.id))));
             if let Some((_, blob)) = blobs.iter().find(|(id, _)| *id == info.id) {
@@ -90,6 +93,12 @@ impl PackSet {
     pub fn get_page_from_memory(&self, number: PageNumber) -> Option<Page> {
         let pack = self.find_candidates(number).next()?;
         pack.get_page_from_memory(pack.get_loaded_index()?, number)
+    }
+
+    /// Whether the memory cache has the version of the page in the manifest's pack at `pack_index`, which must hold it.
+    pub(crate) fn is_page_in_memory(&self, pack_index: usize, number: PageNumber) -> bool {
+        let pack = &self.0.packs[pack_index];
+        pack.get_loaded_index().is_some_and(|index| pack.get_page_from_memory(index, number).is_some())
     }
 
     /// Returns the page if that needs no wait for I/O.
@@ -155,6 +164,11 @@ impl PackSet {
     pub async fn load_index(&self, pack: PackId) -> Result<Arc<PackIndex>, PackError> {
         let found = self.0.packs.iter().find(|candidate| candidate.info.id == pack);
         found.ok_or_else(|| PackError::Internal(format!("pack {pack} is not in the manifest")))?.load_index().await
+    }
+
+    /// Returns the indexes of the manifest's packs from `first_pack_index` on.
+    pub(crate) async fn load_indexes(&self, first_pack_index: usize) -> Result<Vec<Arc<PackIndex>>, PackError> {
+        try_join_all(self.0.packs[first_pack_index..].iter().map(Pack::load_index)).await
     }
 
     /// The packs that hold page `number`, or might because their index is not loaded. Newest first.

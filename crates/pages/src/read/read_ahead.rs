@@ -6,7 +6,7 @@
 //! A stream may hold only as many bytes as remain free in the process's budget, so `n` streams settle at equal shares.
 //! Without budget, it reads one segment at a time and hands it over in small parts.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,6 +15,7 @@ use futures::future::{Shared, try_join_all};
 use quirelog_admission::Permit;
 use quirelog_format::{Block, PackIndex, Page, PageNumber, PagePosition, StoredPage};
 use roaring::RoaringBitmap;
+use rustc_hash::FxHashSet;
 
 use super::pack::Pack;
 use super::read_ahead_budget::ReadAheadBudget;
@@ -87,7 +88,8 @@ pub(super) struct ReadAhead {
     store: PackStore,
     budget: ReadAheadBudget,
     selection: PageSelection,
-    cursors: Vec<PackCursor>,
+    /// By the lowest of their pages, so that a segment visits only the packs that it reads.
+    cursors: BTreeMap<u32, PackCursor>,
     /// The union of the cursors' pages.
     unplanned_pages: RoaringBitmap,
     page_size: u32,
@@ -110,7 +112,9 @@ impl ReadAhead {
         window_policy: WindowPolicy,
     ) -> Result<Self, PackError> {
         let PageSelection { packs: chosen, pages: range, priority, bypass_caches, .. } = selection;
-        if let Some(absent) = chosen.iter().flatten().find(|id| set.0.packs.iter().all(|pack| pack.info.id != **id)) {
+        let chosen: Option<FxHashSet<_>> = chosen.as_ref().map(|ids| ids.iter().copied().collect());
+        let manifest_ids: FxHashSet<_> = set.0.packs.iter().map(|pack| pack.info.id).collect();
+        if let Some(absent) = chosen.iter().flatten().find(|id| !manifest_ids.contains(id)) {
             return Err(PackError::Internal(format!("selected pack {absent} is not in the manifest")));
         }
         let newest_first: Vec<_> = (set.0.packs.iter().rev())
@@ -125,7 +129,7 @@ impl ReadAhead {
             })
             .collect();
 
-        let (mut cursors, mut unplanned_pages, mut page_size) = (Vec::new(), RoaringBitmap::new(), 1);
+        let (mut cursors, mut unplanned_pages, mut page_size) = (BTreeMap::new(), RoaringBitmap::new(), 1);
         for (pack, index) in try_join_all(newest_first).await? {
             let mut pages = index.pages() - &unplanned_pages;
             pages.remove_range(..*range.start());
@@ -137,7 +141,7 @@ impl ReadAhead {
             }
             unplanned_pages |= &pages;
             page_size = index.page_size();
-            cursors.push(PackCursor { pack, index, pages, run: None });
+            cursors.extend(pages.min().map(|first_page| (first_page, PackCursor { pack, index, pages, run: None })));
         }
         let config = &set.0.store.0.config;
         let [window_bytes, max_window_bytes] = match window_policy {
@@ -204,14 +208,15 @@ impl ReadAhead {
             let request_bytes = u64::from(self.store.0.config.scan_request_bytes);
             let max_run_bytes =
                 (self.budget.get_free_bytes() / MAX_RUN_SHARE_DIVISOR).clamp(request_bytes / 4, request_bytes);
-            for cursor in &mut self.cursors {
+            while let Some(entry) = self.cursors.first_entry().filter(|entry| *entry.key() <= last_page) {
+                let mut cursor = entry.remove();
                 cursor.request_pages(last_page, max_run_bytes, &self.selection, &mut segment);
+                // A finished pack is dropped, which releases its last run.
+                self.cursors.extend(cursor.pages.min().map(|next_page| (next_page, cursor)));
             }
             segment.size_bytes += self.unplanned_pages.remove_range(..=last_page) * PLANNED_PAGE_BYTES;
             segment.budget = self.budget.try_reserve_requests(segment.size_bytes);
             self.requested_bytes += segment.size_bytes;
-            // This also releases the last run of each finished pack.
-            self.cursors.retain(|cursor| !cursor.pages.is_empty());
             self.segments.push_back(segment);
         }
     }

@@ -85,7 +85,8 @@ impl ShardMachine {
 
             machine.change_tiers(session, &edit.kind);
             let manifest = &mut session.manifest;
-            let is_removed = |info: &PackInfo| edit.remove.contains(&info.id);
+            let removed_ids: BTreeSet<_> = edit.remove.iter().collect();
+            let is_removed = |info: &PackInfo| removed_ids.contains(&info.id);
             let insert_index = match edit.kind {
                 EditKind::Merge => manifest.packs.iter().rposition(is_removed),
                 _ => None,
