@@ -11,6 +11,7 @@ use metrics::counter;
 use quirelog_protocol::migration_catalog::MigrationCatalog;
 use rusqlite::Connection;
 use tokio::sync::{Mutex, MutexGuard};
+use tokio::time::Instant;
 
 use super::{Session, Step, StepError};
 use crate::error::{Error, ErrorCode, Outcome, Result};
@@ -48,6 +49,8 @@ pub struct MigrationState {
     /// Locked while migrations run. A failure is kept, with its revision, since each attempt may take as long as the
     /// database is large.
     failure: Mutex<Option<(u64, Error)>>,
+    /// When `run_migrations` last ended for want of bulk storage, and its error.
+    last_bulk_error: parking_lot::Mutex<Option<(Instant, Error)>>,
 }
 
 impl MigrationState {
@@ -178,10 +181,19 @@ impl Session {
                 return Ok(Err(Error::new(ErrorCode::MigrationFailed, detail)));
             }
         };
+        let (queued_at, last_bulk_error) = (Instant::now(), &self.migration.last_bulk_error);
         let mut failure = self.run_until_closed(self.migration.failure.lock()).await?;
+        // Otherwise the Nth caller in the queue would wait for N timeouts of the same read.
+        if let Some((_, error)) = last_bulk_error.lock().as_ref().filter(|(failed_at, _)| *failed_at > queued_at) {
+            return Err(error.clone());
+        }
+        let record_error = |error: &Error| {
+            *last_bulk_error.lock() =
+                (error.code == ErrorCode::BulkUnavailable).then(|| (Instant::now(), error.clone()));
+        };
         failure.take_if(|(revision, _)| *revision < catalog.revision);
         while failure.is_none() && !self.migration.is_current(catalog.revision) {
-            match self.run_next_migration(source).await? {
+            match self.run_next_migration(source).await.inspect_err(record_error)? {
                 Ok(true) => self.migration.next_revision.store(catalog.revision + 1, Ordering::Release),
                 Ok(false) => {}
                 Err(error) => *failure = Some((catalog.revision, error)),

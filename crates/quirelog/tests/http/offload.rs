@@ -199,3 +199,18 @@ async fn large_session_with_a_local_copy_wakes_without_bulk_storage() {
     cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::from_secs(600));
     assert_eq!(api.query_value("a", COUNT_SQL).await, 12_000);
 }
+
+/// In turn they would take 200 s.
+#[tokio::test(flavor = "multi_thread")]
+async fn requests_for_an_offloaded_session_fail_together_while_bulk_storage_is_silent() {
+    let cluster = Cluster::start_with(2, |config| config.pages.read.bulk.demand_timeout = Duration::from_secs(4)).await;
+    cluster.create_ledger("a", 0).await;
+    cluster.api(0).run_maintenance("a", "offload").await;
+    cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::from_secs(600));
+    cluster.move_session("a", 1).await;
+    let api = cluster.api(1);
+    let steps = futures::future::join_all((0..50).map(|_| api.transact("a", &["INSERT INTO items VALUES (1)"])));
+    for reply in tokio::time::timeout(Duration::from_secs(60), steps).await.unwrap() {
+        reply.expect_error(503, "bulk_unavailable");
+    }
+}
