@@ -4,7 +4,8 @@ use std::time::{Duration, Instant};
 
 use serde_json::json;
 
-use crate::harness::{Cluster, build_bulk_insert, wait_until};
+use crate::harness::{Api, Cluster, HttpReply, build_bulk_insert, build_statements, wait_until};
+use crate::interactive::Transaction;
 
 const ROW_COUNT: u32 = 12_000;
 /// Exceeds the inline budget before it reads a page.
@@ -126,6 +127,17 @@ async fn batch_of_inserts_with_random_keys_reads_a_cold_index_in_parallel() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn long_step_does_not_hold_the_session_while_it_waits_for_bulk_storage() {
+    assert_step_overtakes(async |api| api.transact("ledger", &[SLOW_SQL, SCAN_SQL]).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn interactive_transaction_does_not_hold_the_session_while_it_waits_for_bulk_storage() {
+    let statements = build_statements(&[SLOW_SQL, SCAN_SQL]);
+    assert_step_overtakes(async |api| Transaction::new(api, "ledger", None).send(statements).await).await;
+}
+
+/// `send_cold_request` must wait for bulk storage on a blocking thread.
+async fn assert_step_overtakes(send_cold_request: impl AsyncFnOnce(&Api) -> HttpReply) {
     let cluster = start_cold_cluster(Duration::from_secs(600)).await;
     cluster.create_ledger("other", 1).await;
     let api = cluster.api(1);
@@ -141,11 +153,10 @@ async fn long_step_does_not_hold_the_session_while_it_waits_for_bulk_storage() {
             }
         }
     };
-    let cold_statements = [SLOW_SQL, SCAN_SQL];
     tokio::select! {
         biased;
-        reply = api.transact("ledger", &cold_statements) => panic!("the cold step ended: {reply:?}"),
-        value = commit_other_step => assert_eq!(value, 1),
+        reply = send_cold_request(&api) => panic!("the cold step ended: {reply:?}"),
+        value = tokio::time::timeout(Duration::from_secs(120), commit_other_step) => assert_eq!(value.unwrap(), 1),
     }
 }
 

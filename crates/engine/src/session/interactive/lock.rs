@@ -13,8 +13,9 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::error::Result;
 use crate::session::Session;
 
-/// After this, the lock is released between two requests even if the client is never silent, so that waiting steps can run.
-const MAX_HOLD_DURATION: Duration = Duration::from_secs(5);
+/// After this, the lock is released even if the client is never silent, so that waiting steps can run: between two requests,
+/// and in a session with bulk packs also during one.
+pub(super) const MAX_HOLD_DURATION: Duration = Duration::from_secs(5);
 
 pub(super) struct TransactionLock {
     pub write_guard: OwnedMutexGuard<()>,

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use finish::Ending;
-use lock::{IdleLock, TransactionLock};
+use lock::{IdleLock, MAX_HOLD_DURATION, TransactionLock};
 use log::{BatchRun, StatementBatch, StatementLog};
 use quirelog_admission::Permit;
 use quirelog_format::{Lsn, PageSource};
@@ -168,6 +168,11 @@ impl InteractiveTransaction {
         let Some(view) = self.prepare_view(epoch_check, lock.is_some()).await? else {
             return Ok(self.roll_back(self.create_released_view_error(), b"[]".into()));
         };
+        // A statement can wait for bulk storage far beyond the lock's deadline.
+        let (lock, timed_lock) = match self.session.owned.has_bulk_packs() {
+            true => (None, lock.map(|lock| lock.start_idle_timer(&self.session, MAX_HOLD_DURATION))),
+            false => (lock, None),
+        };
         let execution = match statements.is_empty() {
             true => Execution { results: b"[]".into(), error: None, is_open: true },
             false => match self.run_with_retries(view, batch).await? {
@@ -175,6 +180,7 @@ impl InteractiveTransaction {
                 Err(error) => self.roll_back(error, b"[]".into()),
             },
         };
+        let lock = lock.or_else(|| timed_lock?.resume());
         let lock = lock.zip(self.get_lock_idle_timeout()).filter(|_| execution.is_open);
         self.lock = lock.map(|(lock, idle_timeout)| lock.start_idle_timer(&self.session, idle_timeout));
         Ok(execution)
