@@ -140,11 +140,15 @@ async fn commit_statements(
     let (statements_hash, timeline) = (hash_statements(list), session.pages().get_timeline());
     let request_hash = actions.as_ref().map_or(statements_hash, |actions| actions.extend_hash(statements_hash));
     let mut writer = actions.as_ref().map(|actions| actions.create_writer(session));
+    let find_recorded_reply = |step: &mut Step<'_>| {
+        let Some(recorded) = step.find_keyed_step(key, request_hash)? else { return Ok(None) };
+        let mut reply = start_reply(recorded.lsn);
+        reply.extend(restore_results(&recorded.reply));
+        finish_reply(engine, reply_memory, reply).map(Some)
+    };
     let run_statements = |step: &mut Step<'_>| {
-        if let Some(recorded) = step.find_keyed_step(key, request_hash)? {
-            let mut reply = start_reply(recorded.lsn);
-            reply.extend(restore_results(&recorded.reply));
-            return finish_reply(engine, reply_memory, reply);
+        if let Some(reply) = find_recorded_reply(step)? {
+            return Ok(reply);
         }
         match &migration {
             MigrationStatus::Finished(result) => result.clone()?,
@@ -161,7 +165,10 @@ async fn commit_statements(
         step.append_keyed_journal(kind, key, request_hash, &shorten_results(&reply[results_offset..]))?;
         finish_reply(engine, reply_memory, reply)
     };
-    let gated = session.write_with_prefetch(run_statements, Some(&|| start_prefetch(session, &decoded))).await?;
+    let gated = match session.write_with_prefetch(run_statements, Some(&|| start_prefetch(session, &decoded))).await {
+        Err(error) => return Box::pin(session.replace_refusal_with_repeat(error, find_recorded_reply)).await,
+        Ok(gated) => gated,
+    };
     let (result, gate) = gated.split();
     if let (Ok(_), Some(writer)) = (&result, writer) {
         writer.wake_workflows();

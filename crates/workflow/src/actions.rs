@@ -32,7 +32,7 @@ pub(crate) struct StartRequest {
     pub input: String,
     /// When the first copy of the request was sent, if its idempotency key is a version 7 UUID.
     pub created_at_ms: Option<u64>,
-    hash: i64,
+    pub hash: i64,
     /// Tells a retry of the request that started the workflow from another request.
     pub key_hash: i64,
     /// No hash covers it, so a repeat may use another token.

@@ -171,7 +171,13 @@ impl SessionWorkflows<'_> {
             wait_timeout = deadline.saturating_duration_since(Instant::now());
         }
         let (is_inserted, is_started) = (AtomicBool::new(false), AtomicBool::new(true));
-        let write = self.write(&session, |step, tasks| {
+        let find_repeat = |step: &mut Step<'_>| {
+            let db = step.get_engine_connection();
+            let row = if tables::has_tables(db)? { lifecycle::find_by_id(db, id)? } else { None };
+            let Some(row) = row.filter(|row| row.start_hash == request.hash) else { return Ok(None) };
+            Ok(lifecycle::is_started_by(db, row.key, request.key_hash)?.then_some(row.key))
+        };
+        let write = self.write(&session, find_repeat, |step, tasks| {
             let (key, is_new) = request.insert_workflow(step, session.id(), tasks)?;
             if is_new {
                 request.append_journal(step)?;
@@ -440,12 +446,15 @@ impl SessionWorkflows<'_> {
         let refusals = session.workflows().refusals.get().expect("open_for_request has read the refusals");
         let is_refused = request.compute_identity_hash().is_some_and(|hash| refusals.contains(&hash));
         let build_kind = |name| StepKind::new(name, self.token_name.map(|token_name| &**token_name));
-        let write = self.write(session, |step, tasks| {
-            let is_applied = request.check_repeat(step)?;
-            let row = find_workflow(step.get_engine_connection(), request.workflow_id);
-            if is_applied {
-                return Ok(Ok(row?.key));
+        let find_repeat = |step: &mut Step<'_>| match request.check_repeat(step)? {
+            true => Ok(Some(find_workflow(step.get_engine_connection(), request.workflow_id)?.key)),
+            false => Ok(None),
+        };
+        let write = self.write(session, find_repeat, |step, tasks| {
+            if let Some(key) = find_repeat(step)? {
+                return Ok(Ok(key));
             }
+            let row = find_workflow(step.get_engine_connection(), request.workflow_id);
             let row = match is_refused {
                 true => Err(Error::not_found("the request was refused earlier, when its session did not exist")),
                 false => row,
@@ -479,9 +488,11 @@ impl SessionWorkflows<'_> {
 
     /// Commits `body`, which returns a workflow's key or a refusal that it has recorded, and collects tasks to wake. The
     /// tasks start before the commit is durable, and the workflow is returned after.
+    /// `find_repeat` only reads, and returns the workflow's key if a copy of the request has been applied.
     async fn write(
         &self,
         session: &Arc<Session>,
+        find_repeat: impl Fn(&mut Step<'_>) -> Result<Option<i64>> + Sync,
         body: impl Fn(&mut Step<'_>, &mut Vec<Task>) -> Result<Result<i64>> + Sync,
     ) -> Result<(i64, WorkflowInfo)> {
         let mut wake_guard = WakeGuard::new(session);
@@ -495,7 +506,14 @@ impl SessionWorkflows<'_> {
             wake_guard.tasks = tasks;
             Ok::<_, Error>(Ok((key, listing::read_workflow(step, key)?)))
         });
-        let (result, gate) = write.await?.split();
+        let read_repeat = |step: &mut Step<'_>| {
+            let Some(key) = find_repeat(step)? else { return Ok(None) };
+            Ok(Some((key, listing::read_workflow(step, key)?)))
+        };
+        let (result, gate) = match write.await {
+            Ok(gated) => gated.split(),
+            Err(error) => return Box::pin(session.replace_refusal_with_repeat(error, read_repeat)).await,
+        };
         let result = result.flatten().inspect(|_| wake_guard.wake_tasks(self.runtime));
         gate.wait().await.and(result)
     }

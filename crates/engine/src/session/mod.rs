@@ -13,6 +13,7 @@ mod lifecycle;
 mod migration;
 mod migration_hang;
 mod prefetch;
+mod repeat;
 mod replacement;
 mod step;
 mod step_error;

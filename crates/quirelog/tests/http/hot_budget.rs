@@ -9,12 +9,13 @@ use object_store::memory::InMemory;
 use quirelog::App;
 use quirelog_backup::{Archiver, Bucket, ShardArchive, fetch_status, submit_command};
 use quirelog_format::SessionId;
+use quirelog_protocol::Store;
 use quirelog_protocol::control::ClusterSettings;
-use quirelog_protocol::shard::ArchiveCommand;
+use quirelog_protocol::shard::{ArchiveCommand, Command, LeaderCommand};
 use quirelog_state::MemoryStore;
 use serde_json::json;
 
-use crate::harness::{Cluster, wait_until};
+use crate::harness::{Cluster, HttpReply, build_statements, wait_until};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_shard_reports_its_enforced_budget() {
@@ -61,4 +62,50 @@ async fn archiver_ends_its_interval_when_steps_start_to_fill_the_shard() {
     }
     wait_until(async || fetch_status(&*cluster.store, shard).await.unwrap().start_position > start_position).await;
     assert!(cluster.bulk.list(None).any(async |object| object.unwrap().location.as_ref().contains("/segments/")).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn full_hot_tier_answers_the_repeats_of_committed_requests() {
+    let mut cluster = Cluster::start(0).await;
+    let settings = ClusterSettings { shard_count: 1, hot_budget_bytes: 8 << 20, ..MemoryStore::DEFAULT_SETTINGS };
+    cluster.store = Arc::new(MemoryStore::new(settings));
+    cluster.add_node("server-0", App::new(), |_| {}).await;
+    let api = cluster.api(0);
+    api.transact("a", &["CREATE TABLE items AS SELECT randomblob(100000) AS value"]).await.expect_ok();
+    let insert = build_statements(&["INSERT INTO items VALUES (1)"]);
+    let commit = json!({"statements": insert["statements"], "end": "commit"});
+    let start = json!({"name": "sql_script", "input": {"steps": [{"signal": "last"}]}});
+    let requests = [
+        ("POST", "transactions", insert),
+        ("POST", "transactions/interactive", commit),
+        ("PUT", "workflows/w", start),
+        ("POST", "workflows/w/signals/other", json!(null)),
+    ];
+    let send_requests = async |key_prefix: &str| {
+        let mut replies = Vec::new();
+        for (index, (method, route, body)) in requests.iter().enumerate() {
+            let (path, key) = (format!("/v1/sessions/a/{route}"), format!("{key_prefix}-{index}"));
+            replies.push(api.send(method, &path, Some(&key), body.to_string()).await);
+        }
+        replies
+    };
+    let first_replies: Vec<_> = send_requests("first").await.iter().map(HttpReply::expect_ok).collect();
+
+    cluster.bulk.config_mut(|config| config.wait_put_per_call = Duration::from_secs(3_600));
+    let command = LeaderCommand::SetHotBudget { hot_budget_bytes: 4 << 10, map_version: u64::MAX };
+    cluster.store.submit(quirelog_format::ShardId(0), Command::Leader(command)).await.unwrap();
+    // The process still has credit from the earlier budget.
+    for size_bytes in [50_000, 1_000] {
+        let insert = format!("INSERT INTO items VALUES (randomblob({size_bytes}))");
+        while api.transact("a", &[&insert]).await.json()["code"] != "hot_tier_full" {}
+    }
+    let replies: Vec<_> = send_requests("first").await.iter().map(HttpReply::expect_ok).collect();
+    assert_eq!(replies[..2], first_replies[..2]);
+    assert_eq!((&replies[2]["id"], &replies[2]["is_started"]), (&json!("w"), &json!(true)));
+    let begin = build_statements(&["SELECT 1"]).to_string();
+    let reply = api.send("POST", "/v1/sessions/a/transactions/interactive", Some("first-1"), begin).await;
+    assert_eq!(reply.expect_ok(), first_replies[1]);
+    for reply in send_requests("second").await {
+        reply.expect_error(503, "hot_tier_full");
+    }
 }

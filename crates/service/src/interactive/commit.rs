@@ -103,7 +103,7 @@ pub(super) async fn find_commit(session: &Session, key: &str) -> Result<Option<B
 /// final `error` would then tell the client that nothing has committed.
 pub(super) async fn replace_error_with_commit(session: &Session, key: &str, error: Error) -> Result<Bytes> {
     if error.is_retryable() {
-        return Err(error);
+        return session.replace_refusal_with_repeat(error, |step| find_recorded_reply(step, key)).await;
     }
     let recorded = find_commit(session, key).await;
     recorded.map_err(|lookup_error| lookup_error.with_outcome(error.outcome))?.ok_or(error)
@@ -112,7 +112,11 @@ pub(super) async fn replace_error_with_commit(session: &Session, key: &str, erro
 /// As `find_commit`, but `None` is final for a transaction that is no longer open: the write lock awaits a commit in
 /// progress, and the gate proves that no later owner has one.
 pub(super) async fn resolve_commit(session: &Session, key: &str) -> Result<Option<Bytes>> {
-    session.write(|step| find_recorded_reply(step, key)).await?.wait().await?
+    let find_reply = |step: &mut Step<'_>| find_recorded_reply(step, key);
+    match session.write(find_reply).await {
+        Ok(gated) => gated.wait().await?,
+        Err(error) => session.replace_refusal_with_repeat(error, find_reply).await.map(Some),
+    }
 }
 
 fn find_recorded_reply(step: &mut Step<'_>, key: &str) -> Result<Option<Bytes>> {

@@ -65,7 +65,12 @@ impl SessionService {
         if request.end == Some(TransactionEnd::Commit) {
             return self.commit_transaction(context, &mut open, request, caller.is_read_only, key).await;
         }
-        let (reply, is_open) = execute_request(context, &mut open, request).await?;
+        let (reply, is_open) = match execute_request(context, &mut open, request).await {
+            Err(error) if error.code == ErrorCode::HotTierFull && context.has_client_key => {
+                return replace_error_with_commit(&session, key, error).await;
+            }
+            result => result?,
+        };
         // The lookup follows the statements, so that it finds any commit whose effects they have seen.
         if context.has_client_key
             && !caller.is_read_only
