@@ -20,6 +20,8 @@ export function launchBrowser() {
     process.env.QUIRELOG_CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim();
   return chromium.launch({
     executablePath,
+    // Users' browsers have this cache.
+    ignoreDefaultArgs: ["--disable-back-forward-cache"],
     args: ["--disable-quic", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"],
   });
 }

@@ -1,7 +1,10 @@
+/** @import { AddressInfo } from "node:net" */
 /** @import { Page } from "playwright-core" */
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { join } from "node:path";
 import { test } from "node:test";
 import { clickButton, clickLink, expectTexts, expectVisible, setUpConsole, submitSql } from "./browser.js";
@@ -50,6 +53,51 @@ test("a deep link asks for a token, which only its tab keeps", async (context) =
   await clickButton(page, "Sign out");
   await expectTexts(page.locator("h1"), ["Sign in"]);
   assert.equal(await page.evaluate(() => sessionStorage.length), 0);
+});
+
+test("going back after a sign-out restores neither the token nor the rows", async (context) => {
+  const page = await openPage(context, "session", { id: "acme/books" });
+  const consoleUrl = page.url();
+  const otherSite = createServer((_, response) =>
+    response.setHeader("Content-Type", "text/html").end(`<a href="${consoleUrl}">Console</a>`),
+  ).listen(0, "127.0.0.1");
+  context.after(() => otherSite.close());
+  await once(otherSite, "listening");
+  await signIn(page, tokens.support);
+  await expectTexts(page.locator("td"), ["12500"]);
+  await page.goto(`http://127.0.0.1:${/** @type {AddressInfo} */ (otherSite.address()).port}`);
+  await clickLink(page, "Console");
+  await expectTexts(page.locator("td"), ["12500"]);
+  await clickButton(page, "Sign out");
+  await expectTexts(page.locator("h1"), ["Sign in"]);
+
+  // Playwright does not follow a page that the cache restores, so this asks the browser itself.
+  const browserSession = await page.context().newCDPSession(page);
+  /** @param {string} expression */
+  const evaluate = (expression) =>
+    browserSession.send("Runtime.evaluate", { expression }).then(
+      ({ result }) => result.value,
+      () => undefined,
+    );
+  await evaluate("history.back()");
+  await waitUntil(async () => (await evaluate("document.body.innerText")) === "Console");
+  await evaluate("history.back()");
+  await waitUntil(async () => (await evaluate("document.querySelector('h1')?.textContent")) === "Sign in");
+  assert.equal(await evaluate("sessionStorage.length + document.querySelectorAll('td').length"), 0);
+});
+
+test("a sign-out also ends the access of another tab", async (context) => {
+  const page = await openPage(context, "session", { id: "acme/books" });
+  const otherTab = await page.context().newPage();
+  await otherTab.goto(page.url());
+  for (const tab of [page, otherTab]) {
+    await signIn(tab, tokens.support);
+    await expectTexts(tab.locator("td"), ["12500"]);
+  }
+  await clickButton(page, "Sign out");
+  await expectTexts(otherTab.locator("h1"), ["Sign in"]);
+  await signIn(otherTab, tokens.support);
+  await expectTexts(otherTab.locator("td"), ["12500"]);
 });
 
 test("a read token with a prefix can use its sessions, and is told what it lacks", async (context) => {

@@ -1,6 +1,6 @@
 /** The bar at the top of every page. */
 
-import { clearToken, getToken } from "../api/token.js";
+import { getToken, signOut } from "../api/token.js";
 import { createElement } from "../core/dom.js";
 import { formatLink, getLocation, openLink } from "../core/location.js";
 import { createButton, createForm } from "./controls.js";
@@ -63,10 +63,4 @@ function toggleTheme() {
   const isDark = style.colorScheme ? style.colorScheme === "dark" : matchMedia("(prefers-color-scheme: dark)").matches;
   style.colorScheme = isDark ? "light" : "dark";
   localStorage.setItem(THEME_KEY, style.colorScheme);
-}
-
-/** The reload also drops all data that was read with the token. */
-function signOut() {
-  clearToken();
-  location.reload();
 }

@@ -1,6 +1,7 @@
 /** The entry point. */
 
 import { IS_EXACT_JSON_SUPPORTED } from "../api/exact-json.js";
+import { reloadAfterSignOut } from "../api/token.js";
 import { createHeader } from "../components/header.js";
 import { createNotice } from "../components/notice.js";
 import { createElement } from "./dom.js";
@@ -9,6 +10,7 @@ import { startRouter } from "./router.js";
 const main = createElement("main", { tabindex: -1 });
 const header = createHeader();
 document.body.append(header.element, main);
+reloadAfterSignOut();
 
 if (IS_EXACT_JSON_SUPPORTED) {
   startRouter(main, header.update);
