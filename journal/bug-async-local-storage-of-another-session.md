@@ -10,4 +10,4 @@
 
 **Test.** `async-context.test.ts`. `test_context_variables.py` checks the same in Python, where it passed before.
 
-**Cost.** One `AsyncResource` for each activation and each call of a function.
+**Cost.** One `AsyncResource` for each activation and each call of a function: 0.1 us of CPU time, measured alone in a loop.

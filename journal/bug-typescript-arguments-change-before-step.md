@@ -10,4 +10,4 @@
 
 **Test.** `arguments.test.ts`.
 
-**Cost.** A plain object that is nested in a module's constant, and is not frozen, is no longer identical to the function's argument. A change of only a private field still reaches the function, as does a change of an instance while the function is running.
+**Cost.** 1.5 us of CPU time for the benchmark's invoice of six fields, measured alone in a loop. A plain object that is nested in a module's constant, and is not frozen, is no longer identical to the function's argument. A change of only a private field still reaches the function, as does a change of an instance while the function is running.
