@@ -220,6 +220,7 @@ impl PooledConnection {
             && self.retained_bytes <= MAX_RETAINED_BYTES
             && !context.sandbox.has_compiled_ddl.get()
             && !context.sandbox.has_set_pragma.get()
+            && !context.sandbox.has_registered_code.get()
             && !context.sandbox.savepoint_names.is_full()
             && !handle.have_settings_changed();
     }

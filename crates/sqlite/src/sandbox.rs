@@ -93,6 +93,8 @@ pub(crate) struct Sandbox {
     pub has_compiled_ddl: Cell<bool>,
     /// Set once it has compiled an assignment to one of `CONNECTION_PRAGMAS`, which applies even if it never runs.
     pub has_set_pragma: Cell<bool>,
+    /// Set once user code has registered a function, a collation or a module, which no other step may find.
+    pub has_registered_code: Cell<bool>,
     /// The tables that the triggers compiled since the last `check_trigger_targets` write.
     trigger_targets: RefCell<BTreeSet<String>>,
     pub denial_reason: Cell<Option<String>>,
@@ -129,6 +131,13 @@ impl Sandbox {
             self.savepoint_names.add_name(second.unwrap_or_default());
         }
         is_allowed
+    }
+
+    /// The authorizer knows a function only by its name, so user code may register none under an allowed name.
+    pub fn authorize_registration(&self, function_name: Option<&str>) -> bool {
+        let is_user_code = self.is_active.get();
+        self.has_registered_code.set(self.has_registered_code.get() || is_user_code);
+        !is_user_code || function_name.is_none_or(|name| check_function(name).is_some())
     }
 
     /// Takes the authorizer's arguments for an action of a trigger.

@@ -8,6 +8,7 @@ use crate::connection::SchemaProperties;
 use crate::error::{Failure, create_sql_error};
 use crate::ffi::Handle;
 use crate::foreign_keys::DROP_ORPHAN_LIST_SQL;
+use crate::import::set_user_actions_enabled;
 use crate::sandbox::{check_user_schema, count_reserved_objects};
 use crate::step_check::StepRecord;
 use crate::suspended::ApplicationSql;
@@ -46,9 +47,15 @@ impl<'a> Transaction<'a> {
 
     /// Must run in autocommit mode. A plain `VACUUM` would copy its output back page by page, through a rollback journal.
     pub(crate) fn vacuum(&self) -> rusqlite::Result<()> {
-        let context = self.handle.context();
+        let (context, connection) = (self.handle.context(), self.get_engine_connection());
+        // The samples of `ANALYZE` are copies of index keys, whose rows may have been deleted.
+        let sql = "SELECT 1 FROM sqlite_schema WHERE name = 'sqlite_stat4' COLLATE NOCASE AND rootpage > 0";
+        if connection.prepare(sql)?.exists([])? {
+            set_user_actions_enabled(connection, false)?;
+            connection.execute_batch("DELETE FROM sqlite_stat4")?;
+        }
         context.vacuum_output.replace(Some(context.borrow_overlay().create_empty()));
-        let result = self.get_engine_connection().execute_batch("VACUUM INTO 'vacuum-output'");
+        let result = connection.execute_batch("VACUUM INTO 'vacuum-output'");
         let output = context.vacuum_output.take().expect("only this function takes the output");
         result.map(|()| *context.borrow_overlay() = output)
     }

@@ -28,6 +28,10 @@ fn read_timestamp(context: &Context<'_>) -> Result<Option<DateTime>> {
     let Some(text) = read_text(context, 0)? else { return Ok(None) };
     // Parsing a `DateTime` would ignore an offset.
     match Pieces::parse(text) {
+        // The parser reads second 60 as 59, and results have six fractional digits.
+        Ok(pieces) if text.contains(":60") || pieces.time().is_some_and(|time| time.nanosecond() != 0) => {
+            Err(create_error(format!("timestamp {text:?} has a leap second or a fraction of a microsecond")))
+        }
         Ok(pieces) if pieces.offset().is_none() && pieces.time_zone_annotation().is_none() => {
             Ok(Some(pieces.date().to_datetime(pieces.time().unwrap_or_default())))
         }
@@ -38,9 +42,13 @@ fn read_timestamp(context: &Context<'_>) -> Result<Option<DateTime>> {
 /// The bundled database gives every machine the same result.
 fn read_time_zone(context: &Context<'_>, index: usize) -> Result<TimeZone> {
     let name = read_text(context, index)?.unwrap_or_default();
-    DateTimeParser::new()
-        .parse_time_zone_with(&TimeZoneDatabase::bundled(), name)
-        .map_err(|_| create_error(format!("unknown time zone {name:?}; use an IANA name, or an offset such as +05:30")))
+    let database = TimeZoneDatabase::bundled();
+    // The parser also takes a POSIX rule such as `UTC+05:30`, whose sign is inverted.
+    let zone = match name.starts_with(['+', '-']) {
+        true => DateTimeParser::new().parse_time_zone_with(&database, name),
+        false => database.get(name),
+    };
+    zone.map_err(|_| create_error(format!("unknown time zone {name:?}; use an IANA name, or an offset such as +05:30")))
 }
 
 /// As Python's `str`, so that the result compares correctly with the text that its drivers store.

@@ -23,6 +23,9 @@ const PROGRESS_INTERVAL: c_int = 1000;
 
 const AUTHORIZER_DATA_NAME: &CStr = c"quirelog_authorizer";
 
+/// What `sqlite.c` reports to the authorizer before a function, a collation or a module is registered.
+const REGISTRATION_ACTION: c_int = 1000;
+
 unsafe extern "C" {
     /// Defined in `sqlite.c`.
     fn quirelog_fail_statement(statement: *mut ffi::sqlite3_stmt, code: c_int, message: *const c_char) -> c_int;
@@ -233,6 +236,7 @@ unsafe extern "C" fn record_rollback(context: *mut c_void) {
     unsafe { &*context.cast::<Context>() }.is_rolled_back.set(true);
 }
 
+#[unsafe(export_name = "quirelog_authorize_action")]
 unsafe extern "C" fn authorize_action(
     authorizer: *mut c_void,
     action: c_int,
@@ -246,6 +250,12 @@ unsafe extern "C" fn authorize_action(
         let authorizer = &*authorizer.cast::<Authorizer>();
         (authorizer.database, &*authorizer.context, authorizer.traced_handle.get())
     };
+    if action == REGISTRATION_ACTION {
+        // SAFETY: for this action `first` is null or a C string.
+        let function_name = (!first.is_null()).then(|| unsafe { CStr::from_ptr(first) }.to_string_lossy());
+        let is_allowed = context.sandbox.authorize_registration(function_name.as_deref());
+        return if is_allowed { ffi::SQLITE_OK } else { ffi::SQLITE_DENY };
+    }
     // SAFETY: the connection is open, and for this action `first` is a C string.
     let is_failing_drop =
         action == ffi::SQLITE_DROP_TABLE && unsafe { quirelog_is_droppable_table(database, first) } == 0;

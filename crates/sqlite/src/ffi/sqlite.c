@@ -30,7 +30,20 @@
  * the linker load the second copy of SQLite, and fail with duplicate symbols. */
 #define SQLITE_ENABLE_SESSION 1
 
+/* The public functions of these names are defined below, so that the sandbox sees a registration. */
+#define sqlite3_create_function_v2 original_create_function_v2
+#define sqlite3_create_window_function original_create_window_function
+#define sqlite3_create_collation_v2 original_create_collation_v2
+#define sqlite3_create_module_v2 original_create_module_v2
+#define sqlite3_collation_needed original_collation_needed
+
 #include "sqlite3.c"
+
+#undef sqlite3_create_function_v2
+#undef sqlite3_create_window_function
+#undef sqlite3_create_collation_v2
+#undef sqlite3_create_module_v2
+#undef sqlite3_collation_needed
 
 /* The functions below use SQLite's internals, and the sandbox depends on the order of its callbacks. Before changing this
  * number, run the tests of this crate with QUIRELOG_TEST_SEED_COUNT=200. */
@@ -135,4 +148,57 @@ int quirelog_has_btree(sqlite3 *database, const char *type, const char *name, co
     const Table *table = sqlite3HashFind(&schema->tblHash, name);
     return strcmp(type, "table") == 0 && table && IsOrdinaryTable(table) && table->tnum == root_page
         && strcmp(table->zName, name) == 0 && strcmp(table->zName, table_name) == 0;
+}
+
+/* The authorizer of a pooled connection, which handles `REGISTRATION_ACTION`. Defined in hooks.rs. */
+extern int quirelog_authorize_action(void *, int, const char *, const char *, const char *, const char *);
+#define REGISTRATION_ACTION 1000
+
+/* `function_name` is null for a collation or a module. */
+static int is_registration_allowed(sqlite3 *database, const char *function_name) {
+    return database->xAuth != quirelog_authorize_action
+        || quirelog_authorize_action(database->pAuthArg, REGISTRATION_ACTION, function_name, 0, 0, 0) == SQLITE_OK;
+}
+
+/* As SQLite does, a registration that fails destroys its data. */
+static int refuse_function(sqlite3 *database, const char *name, void *data, void (*destroy)(void *)) {
+    if (destroy) {
+        destroy(data);
+    }
+    sqlite3ErrorWithMsg(database, SQLITE_AUTH, "function %s is built in, and cannot be replaced or overloaded", name);
+    return SQLITE_AUTH;
+}
+
+typedef void (*RowCallback)(sqlite3_context *, int, sqlite3_value **);
+typedef void (*ResultCallback)(sqlite3_context *);
+
+int sqlite3_create_function_v2(sqlite3 *database, const char *name, int argument_count, int flags, void *data,
+                               RowCallback call, RowCallback step, ResultCallback finish, void (*destroy)(void *)) {
+    return is_registration_allowed(database, name)
+        ? original_create_function_v2(database, name, argument_count, flags, data, call, step, finish, destroy)
+        : refuse_function(database, name, data, destroy);
+}
+
+int sqlite3_create_window_function(sqlite3 *database, const char *name, int argument_count, int flags, void *data,
+                                   RowCallback step, ResultCallback finish, ResultCallback value, RowCallback inverse,
+                                   void (*destroy)(void *)) {
+    return is_registration_allowed(database, name)
+        ? original_create_window_function(database, name, argument_count, flags, data, step, finish, value, inverse, destroy)
+        : refuse_function(database, name, data, destroy);
+}
+
+int sqlite3_create_collation_v2(sqlite3 *database, const char *name, int encoding, void *data,
+                                int (*compare)(void *, int, const void *, int, const void *), void (*destroy)(void *)) {
+    return is_registration_allowed(database, 0)
+        ? original_create_collation_v2(database, name, encoding, data, compare, destroy)
+        : SQLITE_AUTH;
+}
+
+int sqlite3_create_module_v2(sqlite3 *database, const char *name, const sqlite3_module *module, void *data,
+                             void (*destroy)(void *)) {
+    return is_registration_allowed(database, 0) ? original_create_module_v2(database, name, module, data, destroy) : SQLITE_AUTH;
+}
+
+int sqlite3_collation_needed(sqlite3 *database, void *data, void (*load)(void *, sqlite3 *, int, const char *)) {
+    return is_registration_allowed(database, 0) ? original_collation_needed(database, data, load) : SQLITE_AUTH;
 }

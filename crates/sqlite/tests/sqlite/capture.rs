@@ -200,3 +200,18 @@ fn rolled_back_rows_leave_no_bytes_in_free_pages() {
         }
     }
 }
+
+#[test]
+fn vacuum_removes_a_deleted_key_from_the_statistics() {
+    let schema = "CREATE TABLE customer (email UNIQUE); INSERT INTO customer VALUES ('erased@example.com'), ('kept')";
+    let mut database = TestDatabase::create(&create_pool(), schema);
+    database.execute("ANALYZE").unwrap();
+    database.execute("DELETE FROM customer WHERE email != 'kept'").unwrap();
+    let has_key = |database: &TestDatabase| {
+        database.snapshot.pages.iter().any(|page| memchr::memmem::find(&page.to_bytes(), b"erased@").is_some())
+    };
+    assert!(has_key(&database));
+    database.vacuum();
+    assert!(!has_key(&database));
+    assert_eq!(database.query::<i64>("SELECT count(*) FROM sqlite_stat1"), 1);
+}

@@ -35,6 +35,10 @@ fn invalid_arguments_and_inexact_results_are_errors() {
         ("quirelog_add_microseconds('2027-02-01 10:00+02:00', 1)", "without an offset"),
         ("quirelog_add_microseconds(hex(zeroblob(33)), 1)", "at most 64 bytes"),
         ("quirelog_convert_time_zone('2027-01-01', 'UTC', 'Europe/Atlantis')", "unknown time zone"),
+        ("quirelog_convert_time_zone('2027-01-01', 'UTC', 'UTC+05:30')", "an offset such as +05:30"),
+        ("quirelog_convert_time_zone('2027-01-01', 'GMT-2', 'UTC')", "unknown time zone"),
+        ("quirelog_add_microseconds('2027-01-01 10:00:00.1234567', 1)", "fraction of a microsecond"),
+        ("quirelog_add_microseconds('2016-12-31 23:59:60', 1)", "leap second"),
     ] {
         expect_sql_error(database.execute(&format!("SELECT {call}")), expected_message);
     }

@@ -133,13 +133,16 @@ fn settings_end_with_the_step() {
 #[test]
 fn registered_functions_do_not_reach_other_steps() {
     let [mut first, mut second] = create_pair(&create_pool(), SCHEMA);
-    let mut register = |name: &str| {
-        first.run_step(|db| db.create_scalar_function(name, 1, FunctionFlags::SQLITE_UTF8, |_| Ok(99))).unwrap();
+    let mut register = |name: &str, argument_count| {
+        first.run_step(|db| db.create_scalar_function(name, argument_count, FunctionFlags::SQLITE_UTF8, |_| Ok(99)))
     };
-    register("abs");
-    assert_eq!(second.run_step(|db| query_value::<i64>(db, "SELECT abs(-1)")).unwrap(), 1);
-    register("custom");
-    expect_sql_error(second.execute("SELECT custom(1)"), "custom");
+    for (name, argument_count) in [("abs", 1), ("abs", -1), ("ABS", 2), ("sqlite_version", -1), ("quirelog_decimal", 1)]
+    {
+        expect_sql_error(register(name, argument_count), "is built in");
+        assert_eq!(second.run_step(|db| query_value::<i64>(db, "SELECT abs(-1)")).unwrap(), 1);
+    }
+    register("custom", 1).unwrap();
+    expect_sql_error(second.execute("SELECT custom(1)"), "no such function: custom");
 }
 
 #[test]
