@@ -75,16 +75,15 @@ pub async fn record_worker_workflows(runtime: Arc<Runtime>, engine: Arc<Engine>)
     loop {
         code_generation.mark_unchanged();
         let (recorded, now_ms) = (engine.membership.get_routes().map.worker_workflows.clone(), engine.clock.now_ms());
-        let mut workflows = runtime.workers.list_workflows();
-        workflows.retain(|workflow| recorded.needs_renewal(workflow, now_ms));
+        let workflows = recorded.select_renewals(runtime.workers.list_workflows(), now_ms);
         if !workflows.is_empty() {
-            let command = ControlCommand::RenewWorkerWorkflows { workflows: workflows.into_iter().collect(), now_ms };
+            let command = ControlCommand::RenewWorkerWorkflows { workflows, now_ms };
             let result = change_cluster(&engine, command).await;
             sleep(RENEWAL_DELAY).await;
             if let Err(error) = result {
                 tracing::debug!(%error, "cannot record the names of the workers' workflows");
-                continue;
             }
+            continue;
         }
         _ = timeout(RENEWAL_CHECK_INTERVAL, code_generation.changed()).await;
     }

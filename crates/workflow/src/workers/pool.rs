@@ -4,7 +4,7 @@
 //! choose the worker that still has the workflow's attempts.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -76,12 +76,14 @@ impl WorkerPool {
         self.workers.read().iter().map(|worker| worker.describe_worker()).collect()
     }
 
-    /// Each name that a connected worker runs, with the prefix of its sessions.
-    pub fn list_workflows(&self) -> BTreeSet<(String, String)> {
-        let workers = self.workers.read();
-        let list_own =
-            |info: &WorkerInfo| Vec::from_iter(info.workflows.iter().map(|name| (name.clone(), info.prefix.clone())));
-        workers.iter().flat_map(|worker| list_own(&worker.info)).collect()
+    /// Each name that a connected worker runs, with the prefix of its sessions, by the prefix of its token.
+    pub fn list_workflows(&self) -> BTreeMap<String, BTreeSet<(String, String)>> {
+        let mut workflows_by_token = BTreeMap::<_, BTreeSet<_>>::new();
+        for worker in self.workers.read().iter() {
+            let workflows = worker.info.workflows.iter().map(|name| (name.clone(), worker.info.prefix.clone()));
+            workflows_by_token.entry(worker.permissions.prefix.clone()).or_default().extend(workflows);
+        }
+        workflows_by_token
     }
 
     /// Makes the paused workflows be checked again, as the arrival of new code does.
