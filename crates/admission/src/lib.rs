@@ -66,6 +66,11 @@ pub struct SessionKey(u64);
 impl SessionKey {
     /// For work that belongs to no session.
     pub const PROCESS: Self = Self(0);
+
+    /// For a client's work that names no session. `token_id` is a hash, or 0 without a token.
+    pub fn from_token(token_id: u64) -> Self {
+        Self(token_id)
+    }
 }
 
 impl From<&SessionId> for SessionKey {

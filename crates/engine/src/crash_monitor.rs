@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Engine;
-use crate::session::Session;
+use crate::session::{MigrationId, Session};
 
 /// Code runs unobserved rather than wait longer for the control group, which is not on the commit path.
 const CONTROL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -108,9 +108,8 @@ impl CrashMonitor {
         monitor
     }
 
-    pub(crate) fn identify_migration(&self, session: &SessionId, version: u32) -> CodeId {
-        let unit = CodeUnit::Migration { version, build_id: self.build_id.clone() };
-        CodeId { session: Some(session.clone()), unit }
+    pub(crate) fn identify_migration(&self, session: &SessionId, migration: MigrationId) -> CodeId {
+        CodeId { session: Some(session.clone()), unit: migration.create_code_unit(&self.build_id) }
     }
 
     pub(crate) fn identify_input(&self, workflow_name: &str, input: &str) -> CodeId {
@@ -210,14 +209,14 @@ impl CrashMonitor {
         let states = self.states.load();
         if let CodeUnit::Migration { .. } = code.unit {
             let blames = states.iter().filter_map(|(other, state)| match state {
-                CrashState::Blamed { cause } if other.unit == code.unit => {
-                    Some(format!("{cause}, in session {:?}", other.session.as_ref()?.as_str()))
-                }
+                CrashState::Blamed { cause } if other.unit == code.unit => Some(cause.as_str()),
                 _ => None,
             });
             let blames = Vec::from_iter(blames.take(MAX_BLAMED_SESSION_COUNT));
             if blames.len() == MAX_BLAMED_SESSION_COUNT {
-                return Some(CrashState::Blamed { cause: blames.join("; ") });
+                // The sessions may be another tenant's, so only the log names them.
+                let cause = format!("in {MAX_BLAMED_SESSION_COUNT} sessions: {}", blames.join("; "));
+                return Some(CrashState::Blamed { cause });
             }
         }
         states.get(code).cloned()

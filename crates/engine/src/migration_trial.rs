@@ -1,21 +1,28 @@
-//! Runs migrations on an empty database in memory before they are registered, since one that fails there would fail in
-//! every new session.
+//! Runs migrations on an empty database in memory: before they are registered, since one that fails there would fail in
+//! every new session, and for a transaction that reads an absent session.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use quirelog_admission::SessionKey;
 use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource, WriteSet, WrittenPages};
-use quirelog_sqlite::{Error as SqliteError, Transaction};
-use quirelog_watchdog::run_blocking;
+use quirelog_sqlite::{Database, Error as SqliteError, LimitExceeded, Limits, Transaction};
+use quirelog_watchdog::{pause_if_due, run_blocking};
+use rusqlite::Connection;
+use tokio_util::sync::CancellationToken;
 
 use crate::Engine;
-use crate::error::{Error, Result};
-use crate::session::record_schema_version;
+use crate::cancellation::prepare_cancellation;
+use crate::error::{Error, ErrorCode, Result};
+use crate::session::{SchemaVersion, TransactionResources, record_schema_version};
+use crate::sql::execute_script;
+use crate::task::can_block;
 
 #[derive(Clone, Default)]
-struct MemoryDatabase {
+pub(crate) struct MemoryDatabase {
     state: DatabaseState,
     pages: BTreeMap<PageNumber, Page>,
+    cancellation: Option<CancellationToken>,
 }
 
 impl PageSource for MemoryDatabase {
@@ -25,6 +32,11 @@ impl PageSource for MemoryDatabase {
 
     fn read_page(&self, number: PageNumber) -> Result<Page, PageReadError> {
         self.pages.get(&number).cloned().ok_or(PageReadError::FetchFailed(number))
+    }
+
+    fn is_cancelled(&self) -> bool {
+        pause_if_due();
+        self.cancellation.as_ref().is_some_and(CancellationToken::is_cancelled)
     }
 }
 
@@ -48,45 +60,71 @@ impl MemoryDatabase {
     }
 }
 
-impl Engine {
-    /// Fails with `invalid_request` if one of `scripts` does, under the rules and limits of a step.
-    pub async fn try_migrations(&self, scripts: &[String]) -> Result<()> {
-        let threads = &self.resources.admission.query_threads;
-        let _permit = threads.acquire(quirelog_admission::SessionKey::PROCESS, 1).await;
-        let limits = quirelog_sqlite::Limits {
-            max_database_size_bytes: MAX_DATABASE_BYTES,
-            allows_long_patterns: true,
-            ..self.resources.limits.sqlite
+/// Runs migrations one after another, under the rules and limits of a step.
+pub(crate) struct MigrationTrial {
+    database: Database,
+    pages: Arc<MemoryDatabase>,
+    limits: Limits,
+}
+
+impl MigrationTrial {
+    pub fn new(resources: &TransactionResources, cancellation: Option<CancellationToken>) -> Self {
+        Self {
+            database: resources.create_database(),
+            pages: Arc::new(MemoryDatabase { cancellation, ..MemoryDatabase::default() }),
+            limits: Limits {
+                max_database_size_bytes: MAX_DATABASE_BYTES,
+                allows_long_patterns: true,
+                ..resources.limits.sqlite
+            },
+        }
+    }
+
+    /// It blocks. The inner error says why the migration to `schema` failed.
+    pub fn run_migration(
+        &mut self,
+        schema: SchemaVersion,
+        body: impl FnOnce(&Connection) -> Result<(), String>,
+    ) -> Result<Result<(), String>> {
+        let migrate = |transaction: &mut Transaction<'_>| {
+            let result = transaction.run_application_sql(|connection| {
+                body(connection).map_err(|reason| Error::new(ErrorCode::SqlError, reason))?;
+                Ok(record_schema_version(connection, schema.version, schema.min_version)?)
+            });
+            result.map_err(|error: Error| {
+                Vec::from_iter([Some(error.detail), transaction.take_denial_reason()].into_iter().flatten()).join(": ")
+            })
         };
-        let (database, mut source) = (self.resources.create_database(), Arc::new(MemoryDatabase::default()));
-        run_blocking(|| {
-            for (version, script) in (1..).zip(scripts) {
-                let reason = match database
-                    .write(source.clone(), &limits, |transaction| run_script(transaction, script, version))
-                {
-                    Ok(((), write_set)) => {
-                        let result = write_set.map_or(Ok(()), |writes| Arc::make_mut(&mut source).apply_writes(writes));
-                        result.map_err(|error| Error::unavailable(format!("cannot read a temporary file: {error}")))?;
-                        continue;
-                    }
-                    Err(SqliteError::Body(reason)) => reason,
-                    Err(error) => error.to_string(),
-                };
-                return Err(Error::invalid_request(format!(
-                    "migration {version} fails on an empty database: {reason}"
-                )));
+        let run = || self.database.write(self.pages.clone(), &self.limits, migrate);
+        match if can_block() { run_blocking(run) } else { run() } {
+            Ok(((), write_set)) => {
+                let result = write_set.map_or(Ok(()), |writes| Arc::make_mut(&mut self.pages).apply_writes(writes));
+                result.map(Ok).map_err(|error| Error::unavailable(format!("cannot read a temporary file: {error}")))
             }
-            Ok(())
-        })
+            Err(SqliteError::Body(reason)) => Ok(Err(reason)),
+            Err(SqliteError::Limit(limit @ LimitExceeded::ProcessMemory { .. })) => {
+                Err(Error::new(ErrorCode::Overloaded, limit.to_string()))
+            }
+            Err(error) => Ok(Err(error.to_string())),
+        }
+    }
+
+    pub fn into_database(self) -> Arc<MemoryDatabase> {
+        self.pages
     }
 }
 
-fn run_script(transaction: &mut Transaction<'_>, script: &str, version: u32) -> Result<(), String> {
-    let result = transaction.run_application_sql(|connection| {
-        connection.execute_batch(script).and_then(|()| record_schema_version(connection, version, 0))
-    });
-    result.map_err(|error| {
-        let reasons = [Some(Error::from(error).detail), transaction.take_denial_reason()];
-        Vec::from_iter(reasons.into_iter().flatten()).join(": ")
-    })
+impl Engine {
+    /// Fails with `invalid_request` if one of `scripts` does. It takes a thread of `key`, and ends when its client leaves.
+    pub async fn try_migrations(&self, scripts: &[String], key: SessionKey) -> Result<()> {
+        let mut trial = MigrationTrial::new(&self.resources, prepare_cancellation().await);
+        let _permit = self.resources.admission.query_threads.acquire(key, 1).await;
+        for (version, script) in (1..).zip(scripts) {
+            let body = |connection: &Connection| execute_script(connection, script).map_err(|error| error.detail);
+            trial.run_migration(SchemaVersion { version, min_version: 0 }, body)?.map_err(|reason| {
+                Error::invalid_request(format!("migration {version} fails on an empty database: {reason}"))
+            })?;
+        }
+        Ok(())
+    }
 }

@@ -6,20 +6,20 @@ use std::time::Instant;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::AbortHandle;
+use futures::{FutureExt, StreamExt};
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Request};
 use hyper::body::Incoming;
 use metrics::{Histogram, histogram};
-use quirelog_admission::{Permit, SessionKey};
+use quirelog_admission::Permit;
 use quirelog_engine::Limits;
 use quirelog_engine::error::{Error, Outcome, Result};
 use quirelog_format::SessionId;
 use quirelog_process::{Stage, StageTimer};
 use quirelog_service::{
     AdmissionError, Grant, MIN_CHARGED_REPLY_BYTES, Reply, ReplyMemory, RequestAdmission, RequestId, SessionService,
-    TransferTimer, parse_session_id, reserve_parsed_memory,
+    TransferTimer, Upload, parse_session_id, reserve_parsed_memory,
 };
 use quirelog_workflow::MAX_BATCH_BYTES;
 
@@ -261,10 +261,10 @@ impl Handler {
         let started_at = Instant::now();
         let options = read_request_options(&parts.headers, id)?;
         if route.is_libsql_route() {
-            let body = self.read_body(service, route, body, &mut permit).await?;
+            let body = self.read_body(service, route, &parts, connection, body, &mut permit).await?;
             reserve_parsed_memory(&body, &mut permit)?;
             let memory = ReplyMemory::new((&session).into());
-            let backend = libsql::Backend::new(service, session, grant, options, &memory)?;
+            let backend = libsql::Backend::new(service, session, grant, options, &memory, &mut permit)?;
             let response = Box::pin(libsql::serve_request(backend, route, &body)).await?;
             return attach_memory(&service.engine, &memory, response, &connection.abort_handle, false)
                 .map_err(|error| error.with_outcome(Outcome::Unknown));
@@ -272,9 +272,9 @@ impl Handler {
         let context = service.create_context(session, grant, options);
         let change_sequence = read_integer_header(&parts.headers, CHANGE_SEQUENCE)?;
         let (body, upload) = if route == Route::ImportDatabase {
-            (Bytes::new(), body.into_upload())
+            (Bytes::new(), body.into_upload().map(|upload| self.authenticate_chunks(upload, &parts, connection)))
         } else {
-            let body = self.read_body(service, route, body, &mut permit).await?;
+            let body = self.read_body(service, route, &parts, connection, body, &mut permit).await?;
             reserve_parsed_memory(&body, &mut permit)?;
             (body, None)
         };
@@ -321,12 +321,12 @@ impl Handler {
             _ = connection.upgrade.set(upgrade);
             return Ok(response);
         }
-        let mut permit = service.engine.resources.admission.request_memory.create_permit(SessionKey::PROCESS);
-        let body = self.read_body(service, route, body, &mut permit).await?;
+        let mut permit = service.engine.resources.admission.request_memory.create_permit(grant.get_admission_key());
+        let body = self.read_body(service, route, &parts, connection, body, &mut permit).await?;
         let response = process_routes::dispatch_request(service, &grant, route, &parts, &body).await?;
         attach_memory(
             &service.engine,
-            &ReplyMemory::new(SessionKey::PROCESS),
+            &ReplyMemory::new(grant.get_admission_key()),
             response,
             &connection.abort_handle,
             false,
@@ -334,10 +334,21 @@ impl Handler {
         .map_err(|error| error.with_outcome(Outcome::Unknown))
     }
 
+    /// Fails the upload at its first chunk after the revocation of its token.
+    fn authenticate_chunks(&self, upload: Upload, parts: &Parts, connection: &Connection) -> Upload {
+        let (security, parts, has_node_certificate) =
+            (self.security.clone(), parts.clone(), connection.has_node_certificate);
+        let authenticate =
+            move |chunk| security.authorize_request(Ok(Route::ImportDatabase), &parts, has_node_certificate).and(chunk);
+        Upload { chunks: upload.chunks.map(authenticate).boxed(), ..upload }
+    }
+
     async fn read_body(
         &self,
         service: &SessionService,
         route: Route,
+        parts: &Parts,
+        connection: &Connection,
         body: Payload,
         permit: &mut Permit,
     ) -> Result<Bytes> {
@@ -345,7 +356,9 @@ impl Handler {
         let max_bytes = if route == Route::DeliverMessages { MAX_BATCH_BYTES } else { self.limits.max_request_bytes };
         let timer =
             TransferTimer::new(&service.engine.resources.admission.request_memory, self.limits.transfer_timeout);
-        body.read_bytes(max_bytes, permit, timer).await
+        let body = body.read_bytes(max_bytes, permit, timer).await?;
+        // The token may have been revoked while the body arrived.
+        self.security.authorize_request(Ok(route), parts, connection.has_node_certificate).map(|_| body)
     }
 }
 

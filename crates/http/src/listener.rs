@@ -25,6 +25,7 @@ use tokio_util::task::TaskTracker;
 use crate::body::STREAM_WINDOW_BYTES;
 use crate::handler::{Connection, Handler};
 use crate::inline_wakes::run_with_inline_wakes;
+use crate::route::is_cancellable;
 use crate::stream::serve_stream;
 
 /// The pause after a failed accept, which usually means that no file descriptor is free.
@@ -164,13 +165,12 @@ async fn serve_requests(
     let respond = service_fn(|request| {
         has_request.store(true, Ordering::Relaxed);
         let context = context.clone();
-        // A step is not cancelled: its client may come back for the result, under the same idempotency key.
-        let is_query = request.uri().path().ends_with("/query");
+        let is_cancellable = is_cancellable(request.uri().path());
         let response = async move {
             let (handler, connection) = &*context;
             Ok::<_, Infallible>(handler.handle_request(request, connection).await)
         };
-        if is_query { run_cancellable(Box::pin(response)).left_future() } else { response.right_future() }
+        if is_cancellable { run_cancellable(Box::pin(response)).left_future() } else { response.right_future() }
     });
     let connection = shutdown.http_watcher.watch(builder.serve_connection_with_upgrades(TokioIo::new(stream), respond));
     let mut connection = std::pin::pin!(Abortable::new(run_with_inline_wakes(connection), abort_registration));

@@ -254,3 +254,9 @@ impl Route {
 pub fn encode_segment(text: &str) -> String {
     utf8_percent_encode(text, ENCODED_BYTES).to_string()
 }
+
+/// Whether the SQL of a request for `path` stops when its client leaves: a query, or the trial of a registration. A step does
+/// not, since its client may come back for the result, under the same idempotency key.
+pub(crate) fn is_cancellable(path: &str) -> bool {
+    path.ends_with("/query") || path == "/v1/migrations"
+}

@@ -44,7 +44,7 @@ impl SessionService {
         loop {
             let change = match plan_change(&self.get_catalog(), &prefix, &scripts, replaced_revision) {
                 Ok(None) if is_map_current || replaced_revision.is_none() => break,
-                Ok(Some(catalog)) => self.check_catalog(&catalog, &prefix).await.map(|()| catalog),
+                Ok(Some(catalog)) => self.check_catalog(grant, &catalog, &prefix).await.map(|()| catalog),
                 // Only the current map justifies a refusal, or a replacement without a change.
                 _ if !is_map_current => {
                     allocate_sequence(&self.engine).await?;
@@ -68,7 +68,7 @@ impl SessionService {
         self.engine.membership.get_routes().map.migrations.clone()
     }
 
-    async fn check_catalog(&self, catalog: &MigrationCatalog, prefix: &str) -> Result<()> {
+    async fn check_catalog(&self, grant: &Grant, catalog: &MigrationCatalog, prefix: &str) -> Result<()> {
         self.engine.rollback_detector.wait_for_current_cluster().await?;
         let Some(scripts) = catalog.scripts_by_prefix.get(prefix) else { return Ok(()) };
         let size_bytes = catalog.get_size_bytes();
@@ -83,7 +83,7 @@ impl SessionService {
                 "the serving processes have compiled migrations, which cover every session".into(),
             ));
         }
-        self.engine.try_migrations(scripts).await
+        self.engine.try_migrations(scripts, grant.get_admission_key()).await
     }
 
     async fn wait_for_propagation(&self) -> Result<()> {

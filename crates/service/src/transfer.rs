@@ -42,26 +42,35 @@ impl<'a> TransferTimer<'a> {
     }
 
     pub async fn wait_for_client<T>(&mut self, progress: impl Future<Output = T>) -> Result<T> {
-        let (mut progress, scarce_timeout) = (pin!(progress), self.scarce_timeout);
+        let mut progress = pin!(progress);
         let check_interval = self.timeout / SCARCE_TIMEOUT_DIVISOR / 2;
         loop {
-            if self.lag >= self.timeout {
-                let detail = format!("the client fell {:?} behind {MIN_BYTES_PER_SECOND} bytes/s", self.timeout);
-                return Err(Error::invalid_request(detail));
-            }
-            if self.lag >= scarce_timeout && self.pool.is_scarce(self.refusal_count) {
-                let detail =
-                    format!("the client fell {scarce_timeout:?} behind while other requests needed its memory");
-                return Err(Error::new(ErrorCode::Overloaded, detail));
-            }
+            self.check_lag()?;
             let started_at = Instant::now();
             let result = timeout(check_interval, &mut progress).await;
             // A longer wait means that this process was paused or busy.
-            self.lag += started_at.elapsed().min(check_interval);
+            self.record_wait(started_at.elapsed().min(check_interval));
             if let Ok(value) = result {
                 return Ok(value);
             }
         }
+    }
+
+    pub fn check_lag(&self) -> Result<()> {
+        if self.lag >= self.timeout {
+            let detail = format!("the client fell {:?} behind {MIN_BYTES_PER_SECOND} bytes/s", self.timeout);
+            return Err(Error::invalid_request(detail));
+        }
+        if self.lag >= self.scarce_timeout && self.pool.is_scarce(self.refusal_count) {
+            let detail =
+                format!("the client fell {:?} behind while other requests needed its memory", self.scarce_timeout);
+            return Err(Error::new(ErrorCode::Overloaded, detail));
+        }
+        Ok(())
+    }
+
+    pub fn record_wait(&mut self, duration: Duration) {
+        self.lag += duration;
     }
 
     pub fn record_progress(&mut self, size_bytes: usize) {

@@ -4,28 +4,76 @@ mod tokens;
 
 pub use tokens::{Token, Tokens};
 
-/// Returns at least one token.
-pub fn read_statement<'a>(script_tokens: &mut Tokens<'a>) -> Option<Vec<Token<'a>>> {
-    let mut tokens = vec![script_tokens.next()?];
-    while !is_terminated(&tokens)
-        && let Some(token) = script_tokens.next()
-    {
-        tokens.push(token);
-    }
-    Some(tokens)
+/// More than `is_query` needs of any valid statement but `WITH`.
+const MAX_LEADING_TOKEN_COUNT: usize = 9;
+/// None of these words can be an unquoted name. REPLACE can, but is followed by INTO.
+const WRITE_KEYWORDS: [&str; 3] = ["INTO", "UPDATE", "DELETE"];
+
+/// How far a statement is from its end. A trigger ends at `; END ;`, as in `sqlite3_complete`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Position {
+    Start,
+    AfterCreate,
+    InStatement,
+    InTrigger,
+    AfterSemicolon,
+    AfterEnd,
+    Terminated,
 }
 
-/// A trigger ends at `; END ;`, as in `sqlite3_complete`.
+impl Position {
+    fn advance(self, token: &Token<'_>) -> Self {
+        use Position::*;
+        match self {
+            InTrigger | AfterSemicolon if token.matches(";") => AfterSemicolon,
+            _ if token.matches(";") => Terminated,
+            Start if matches_any(token, &["EXPLAIN", "QUERY", "PLAN"]) => Start,
+            Start if token.matches("CREATE") => AfterCreate,
+            AfterCreate if matches_any(token, &["TEMP", "TEMPORARY"]) => AfterCreate,
+            AfterCreate if token.matches("TRIGGER") => InTrigger,
+            AfterSemicolon if token.matches("END") => AfterEnd,
+            InTrigger | AfterSemicolon | AfterEnd => InTrigger,
+            Start | AfterCreate | InStatement | Terminated => InStatement,
+        }
+    }
+}
+
+/// Yields the tokens of the next statement, with constant work and memory for each.
+pub fn take_statement<'a>(script_tokens: &mut Tokens<'a>) -> impl Iterator<Item = Token<'a>> {
+    let mut position = Position::Start;
+    std::iter::from_fn(move || {
+        let token = (position != Position::Terminated).then(|| script_tokens.next())??;
+        position = position.advance(&token);
+        Some(token)
+    })
+}
+
+/// Returns at least one token.
+pub fn read_statement<'a>(script_tokens: &mut Tokens<'a>) -> Option<Vec<Token<'a>>> {
+    Some(Vec::from_iter(take_statement(script_tokens))).filter(|tokens| !tokens.is_empty())
+}
+
+/// `tokens` are those of one statement.
 pub fn is_terminated(tokens: &[Token<'_>]) -> bool {
-    let has_suffix = |words: &[&str]| has_prefix(&tokens[tokens.len().saturating_sub(words.len())..], words);
-    let is_trigger = || {
-        let mut keywords = tokens.iter().skip_while(|token| matches_any(token, &["EXPLAIN", "QUERY", "PLAN"]));
-        keywords.next().is_some_and(|token| token.matches("CREATE"))
-            && keywords
-                .find(|token| !matches_any(token, &["TEMP", "TEMPORARY"]))
-                .is_some_and(|token| token.matches("TRIGGER"))
-    };
-    has_suffix(&[";"]) && (!is_trigger() || has_suffix(&[";", "END", ";"]))
+    tokens.iter().fold(Position::Start, Position::advance) == Position::Terminated
+}
+
+/// SQLite ends a `--` comment only at a line feed, so it would skip the rest of a script whose lines end with CR.
+pub fn check_line_endings(script: &str) -> Result<(), &'static str> {
+    if !script.contains('\n') && script.trim_end().contains('\r') && script.contains("--") {
+        return Err("lines end with CR alone; convert the line endings to LF or CRLF");
+    }
+    Ok(())
+}
+
+/// As `is_query`, in constant memory. An empty statement only reads.
+pub fn is_query_text(sql: &str) -> bool {
+    let mut tokens = Tokens::new(sql).skip_while(|token| token.matches(";"));
+    let mut leading_tokens = Vec::from_iter(tokens.by_ref().take(MAX_LEADING_TOKEN_COUNT));
+    if has_prefix(&leading_tokens, &["WITH"]) {
+        leading_tokens.extend(tokens.find(|token| matches_any(token, &WRITE_KEYWORDS)));
+    }
+    leading_tokens.is_empty() || is_query(&leading_tokens)
 }
 
 /// Whether the statement only reads.
@@ -37,8 +85,7 @@ pub fn is_query(tokens: &[Token<'_>]) -> bool {
         let is_maintenance = |token| matches_any(token, &["optimize", "incremental_vacuum"]);
         return !tokens.windows(2).any(is_assignment) && !tokens.iter().any(is_maintenance);
     }
-    // None of these words can be an unquoted name. REPLACE can, but is followed by INTO.
-    let is_write = |token| matches_any(token, &["INTO", "UPDATE", "DELETE"]);
+    let is_write = |token| matches_any(token, &WRITE_KEYWORDS);
     matches_any(&tokens[0], &["SELECT", "VALUES", "EXPLAIN"])
         || (tokens[0].matches("WITH") && !tokens.iter().any(is_write))
 }

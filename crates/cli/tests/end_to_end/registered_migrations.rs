@@ -149,3 +149,20 @@ async fn restore_registers_the_migrations_of_its_cut() {
         assert_eq!(query_value(&target.client.session("idle"), VERSION_SQL).await, expected_version);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn script_has_the_rules_of_statements() {
+    let cluster = TestCluster::start(configure_cluster).await.unwrap();
+    for (sql, expected_message) in [
+        ("UPDATE invoice SET cents = :cents", "parameter :cents has no value"),
+        ("UPDATE invoice SET cents = 0\0 WHERE rowid = 1", "NUL character"),
+        ("-- Convert to cents\rUPDATE invoice SET cents = cents * 100;\r", "lines end with CR alone"),
+        ("SELECT json(column1) FROM (VALUES ('1'), ('{'))", "malformed JSON"),
+    ] {
+        assert_refused(
+            register_scripts(&cluster.client, "", &[CREATE_SQL, sql]).await,
+            "invalid_request",
+            expected_message,
+        );
+    }
+}

@@ -10,11 +10,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use metrics::counter;
 use quirelog_protocol::migration_catalog::MigrationCatalog;
 use rusqlite::Connection;
+use sha2::{Digest, Sha256};
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
 use super::{Session, Step, StepError};
+use crate::crash_monitor::CodeUnit;
 use crate::error::{Error, ErrorCode, Outcome, Result};
+use crate::migration_trial::{MemoryDatabase, MigrationTrial};
+use crate::sql::execute_script;
 use crate::task::{describe_panic, run_to_completion};
 
 /// A view has no page that could be cold. Its name is not reserved, so that clones and imports keep it.
@@ -32,9 +36,24 @@ pub struct Migration {
 impl Migration {
     /// Runs the statements in `sql`.
     pub fn from_sql(sql: String) -> Self {
-        let body =
-            move |connection: &Connection| connection.execute_batch(&sql).map_err(|error| Error::from(error).detail);
+        let body = move |connection: &Connection| execute_script(connection, &sql).map_err(|error| error.detail);
         Self { body: Arc::new(body), is_breaking: false }
+    }
+}
+
+/// Tells a migration from the others that a build can run.
+#[derive(Clone, Copy)]
+pub(crate) struct MigrationId {
+    pub version: u32,
+    /// Of the prefix and the script of a registered migration.
+    script_hash: Option<u128>,
+}
+
+impl MigrationId {
+    /// Each prefix has its own migration of a version, so the unit's `build_id` includes the hash.
+    pub fn create_code_unit(self, build_id: &str) -> CodeUnit {
+        let build_id = self.script_hash.map_or_else(|| build_id.into(), |hash| format!("{build_id} {hash:032x}"));
+        CodeUnit::Migration { version: self.version, build_id }
     }
 }
 
@@ -63,22 +82,40 @@ impl MigrationState {
 #[derive(Clone, Copy)]
 enum MigrationSource<'a> {
     Compiled(&'a [Migration]),
-    Registered(&'a [String]),
+    /// With their prefix.
+    Registered(&'a str, &'a [String]),
 }
 
-impl MigrationSource<'_> {
-    fn get_latest_version(self) -> u32 {
-        match self {
-            Self::Compiled(migrations) => migrations.len() as u32,
-            Self::Registered(scripts) => scripts.len() as u32,
+impl<'a> MigrationSource<'a> {
+    fn select(session: &Session, compiled: &'a [Migration], catalog: &'a MigrationCatalog) -> Result<Self> {
+        match catalog.find_scripts(session.id().as_str()) {
+            None => Ok(Self::Compiled(compiled)),
+            Some((prefix, scripts)) if compiled.is_empty() => Ok(Self::Registered(prefix, scripts)),
+            Some((prefix, _)) => {
+                let detail =
+                    format!("migrations are registered for the prefix {prefix:?}, but its owner has compiled ones");
+                Err(Error::new(ErrorCode::MigrationFailed, detail))
+            }
         }
     }
 
-    fn find_successor(self, version: u32) -> Option<Migration> {
+    fn get_latest_version(self) -> u32 {
         match self {
-            Self::Compiled(migrations) => migrations.get(version as usize).cloned(),
-            Self::Registered(scripts) => scripts.get(version as usize).cloned().map(Migration::from_sql),
+            Self::Compiled(migrations) => migrations.len() as u32,
+            Self::Registered(_, scripts) => scripts.len() as u32,
         }
+    }
+
+    fn find_successor(self, version: u32) -> Option<(MigrationId, Migration)> {
+        let (script_hash, migration) = match self {
+            Self::Compiled(migrations) => (None, migrations.get(version as usize)?.clone()),
+            Self::Registered(prefix, scripts) => {
+                let script = scripts.get(version as usize)?;
+                let hash = Sha256::digest(format!("{prefix:?}{script}"));
+                (hash.first_chunk().copied().map(u128::from_le_bytes), Migration::from_sql(script.clone()))
+            }
+        };
+        Some((MigrationId { version: version + 1, script_hash }, migration))
     }
 }
 
@@ -148,6 +185,47 @@ impl Session {
         result.map_err(|error| error.with_outcome(Outcome::NotCommitted))
     }
 
+    /// As `migrate`, for a caller without a transaction whose gate would cover the inner error.
+    pub async fn require_migrations(self: &Arc<Self>, migrations: &Migrations) -> Result<()> {
+        let Err(error) = self.migrate(migrations).await? else { return Ok(()) };
+        let confirmation = async { self.confirm().await?.wait().await };
+        Err(confirmation.await.err().unwrap_or(error).mark_not_committed())
+    }
+
+    /// Whether `migrate` would create the session.
+    pub fn is_created_by_migration(&self, migrations: &Migrations) -> bool {
+        let is_registered =
+            || self.executor.resources.routes.load().map.migrations.find_scripts(self.id().as_str()).is_some();
+        !self.exists() && (!migrations.is_empty() || is_registered())
+    }
+
+    /// Returns the database that `migrate` would create, without committing it.
+    pub(super) async fn preview_migrations(self: &Arc<Self>, migrations: &Migrations) -> Result<Arc<MemoryDatabase>> {
+        let (session, migrations) = (self.clone(), migrations.clone());
+        let task = run_to_completion(async move {
+            let resources = &session.executor.resources;
+            let catalog = resources.routes.load().map.migrations.clone();
+            let source = MigrationSource::select(&session, &migrations, &catalog)?;
+            let _permit = resources.admission.query_threads.acquire(session.get_key(), 1).await;
+            let (mut trial, mut schema) = (MigrationTrial::new(resources, None), SchemaVersion::default());
+            while let Some((id, migration)) = source.find_successor(schema.version) {
+                let version = id.version;
+                let describe_failure =
+                    |reason| Error::new(ErrorCode::MigrationFailed, format!("migration {version} failed: {reason}"));
+                let _guard = session.admit_migration(id).await.map_err(describe_failure)?;
+                schema = SchemaVersion {
+                    version,
+                    min_version: if migration.is_breaking { version } else { schema.min_version },
+                };
+                trial
+                    .run_migration(schema, |connection| run_body(&session, id, &migration, connection))?
+                    .map_err(describe_failure)?;
+            }
+            Ok(trial.into_database())
+        });
+        self.run_until_closed(task).await.flatten().flatten().map_err(Error::mark_not_committed)
+    }
+
     /// Whether an earlier `migrate` has found the session current, so that the next one would do nothing.
     pub fn is_migrated(&self) -> bool {
         self.migration.is_current(self.executor.resources.routes.load().map.migrations.revision)
@@ -172,14 +250,9 @@ impl Session {
         compiled: &[Migration],
         catalog: &MigrationCatalog,
     ) -> Result<Result<()>> {
-        let source = match catalog.find_scripts(self.id().as_str()) {
-            None => MigrationSource::Compiled(compiled),
-            Some((_, scripts)) if compiled.is_empty() => MigrationSource::Registered(scripts),
-            Some((prefix, _)) => {
-                let detail =
-                    format!("migrations are registered for the prefix {prefix:?}, but its owner has compiled ones");
-                return Ok(Err(Error::new(ErrorCode::MigrationFailed, detail)));
-            }
+        let source = match MigrationSource::select(self, compiled, catalog) {
+            Ok(source) => source,
+            Err(error) => return Ok(Err(error)),
         };
         let (queued_at, last_bulk_error) = (Instant::now(), &self.migration.last_bulk_error);
         let mut failure = self.run_until_closed(self.migration.failure.lock()).await?;
@@ -215,11 +288,11 @@ impl Session {
         if let Err(error) = schema.check_supported(latest_version) {
             return Ok(Err(error));
         }
-        let Some(migration) = source.find_successor(schema.version) else { return Ok(Ok(true)) };
-        let version = schema.version + 1;
-        let result = match self.admit_migration(version).await {
+        let Some((id, migration)) = source.find_successor(schema.version) else { return Ok(Ok(true)) };
+        let version = id.version;
+        let result = match self.admit_migration(id).await {
             Err(reason) => Err(Rollback::Migration(reason)),
-            Ok(_guard) => self.write(|step| apply_migration(self, step, version, &migration)).await?.into_ungated(),
+            Ok(_guard) => self.write(|step| apply_migration(self, step, id, &migration)).await?.into_ungated(),
         };
         match result {
             Ok(is_applied) => {
@@ -240,19 +313,17 @@ impl Session {
 fn apply_migration(
     session: &Arc<Session>,
     step: &mut Step<'_>,
-    version: u32,
+    id: MigrationId,
     migration: &Migration,
 ) -> Result<bool, Rollback> {
-    let previous = step.read_schema_version()?;
+    let (version, previous) = (id.version, step.read_schema_version()?);
     if previous.version != version - 1 {
         return Ok(false);
     }
     let min_version = if migration.is_breaking { version } else { previous.min_version };
     step.set_execution_timeout(session.executor.resources.limits.migration_timeout);
     let result = step.run_application_sql(|connection| {
-        let result =
-            session.run_migration_code(version, || catch_unwind(AssertUnwindSafe(|| (migration.body)(connection))));
-        result.unwrap_or_else(|payload| Err(describe_panic(payload))).map_err(Rollback::Migration)?;
+        run_body(session, id, migration, connection).map_err(Rollback::Migration)?;
         Ok(record_schema_version(connection, version, min_version)?)
     });
     result.map_err(|rollback| match rollback {
@@ -261,6 +332,16 @@ fn apply_migration(
     })?;
     step.append_journal("migration", &version.to_string())?;
     Ok(true)
+}
+
+fn run_body(
+    session: &Arc<Session>,
+    id: MigrationId,
+    migration: &Migration,
+    connection: &Connection,
+) -> Result<(), String> {
+    let result = session.run_migration_code(id, || catch_unwind(AssertUnwindSafe(|| (migration.body)(connection))));
+    result.unwrap_or_else(|payload| Err(describe_panic(payload)))
 }
 
 pub(crate) fn record_schema_version(connection: &Connection, version: u32, min_version: u32) -> rusqlite::Result<()> {
@@ -290,5 +371,28 @@ impl Step<'_> {
         result.map_err(|error| {
             Error::new(ErrorCode::MigrationFailed, format!("cannot read the version from {VERSION_VIEW}: {error}"))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn blame_of_a_migration_covers_only_its_own_prefix_and_script() {
+        let (faulty, corrected) = (["SELECT 1".to_owned()], ["SELECT 2".to_owned()]);
+        let compiled = [Migration::from_sql("SELECT 1".into())];
+        let sources = [
+            MigrationSource::Registered("a/", &faulty),
+            MigrationSource::Registered("a/", &faulty),
+            MigrationSource::Registered("a/", &corrected),
+            MigrationSource::Registered("b/", &faulty),
+            MigrationSource::Compiled(&compiled),
+        ];
+        let units = sources.map(|source| source.find_successor(0).unwrap().0.create_code_unit("build"));
+        assert_eq!(units[0], units[1]);
+        assert_eq!(BTreeSet::from(units).len(), 4);
     }
 }

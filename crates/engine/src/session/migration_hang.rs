@@ -12,7 +12,7 @@ use quirelog_format::SessionId;
 use quirelog_watchdog::{HangListener, SectionCrashListener, run_with_hang_timeout};
 use rustc_hash::FxHashSet;
 
-use super::Session;
+use super::{MigrationId, Session};
 use crate::crash_monitor::{CodeAdmission, TrackingGuard};
 
 /// The sessions whose migration is still hung.
@@ -21,13 +21,13 @@ pub(super) struct HungMigrations(Mutex<FxHashSet<SessionId>>);
 
 struct HangGuard {
     session: Arc<Session>,
-    version: u32,
+    migration: MigrationId,
     has_hung: AtomicBool,
 }
 
 impl Session {
-    /// Returns why migration `version` must not run, or else a guard to keep while it does.
-    pub(super) async fn admit_migration(&self, version: u32) -> Result<Option<TrackingGuard>, String> {
+    /// Returns why `migration` must not run, or else a guard to keep while it does.
+    pub(super) async fn admit_migration(&self, migration: MigrationId) -> Result<Option<TrackingGuard>, String> {
         let resources = &self.executor.resources;
         if resources.hung_migrations.0.lock().contains(self.id()) {
             return Err("it hung: its code computed or blocked past the timeout".into());
@@ -37,7 +37,7 @@ impl Session {
         let now_ms = resources.clock.now_ms();
         let is_inherited =
             monitor.has_inherited_work(self, now_ms) || monitor.may_repeat_fatal_request(self.id(), now_ms);
-        match monitor.admit_code(monitor.identify_migration(self.id(), version), is_inherited).await {
+        match monitor.admit_code(monitor.identify_migration(self.id(), migration), is_inherited).await {
             CodeAdmission::Untracked => Ok(None),
             CodeAdmission::Tracked(guard) => Ok(Some(guard)),
             CodeAdmission::Blamed { reason } => Err(reason),
@@ -55,9 +55,9 @@ impl Session {
     }
 
     /// Runs `code`, which calls a migration's body and does not panic. Slow SQL times out before `code` counts as hung.
-    pub(super) fn run_migration_code<T>(self: &Arc<Self>, version: u32, code: impl FnOnce() -> T) -> T {
+    pub(super) fn run_migration_code<T>(self: &Arc<Self>, migration: MigrationId, code: impl FnOnce() -> T) -> T {
         let resources = &self.executor.resources;
-        let guard = Arc::new(HangGuard { session: self.clone(), version, has_hung: AtomicBool::new(false) });
+        let guard = Arc::new(HangGuard { session: self.clone(), migration, has_hung: AtomicBool::new(false) });
         let timeout = resources.limits.migration_timeout;
         let value = run_with_hang_timeout(timeout.saturating_add(timeout / 2), guard.clone(), code);
         if guard.has_hung.load(Ordering::Relaxed) {
@@ -70,7 +70,7 @@ impl Session {
 impl HangListener for HangGuard {
     fn create_crash_listener(&self) -> Option<Arc<dyn SectionCrashListener>> {
         let monitor = self.session.get_crash_monitor()?;
-        Some(monitor.create_listener(monitor.identify_migration(self.session.id(), self.version)))
+        Some(monitor.create_listener(monitor.identify_migration(self.session.id(), self.migration)))
     }
 
     fn report_hang(self: Arc<Self>, _: Duration) {

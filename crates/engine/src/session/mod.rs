@@ -34,8 +34,8 @@ pub use interactive::{Ending, Execution, InteractiveTransaction, TransactionAcce
 use journal_tasks::JournalTaskQueue;
 pub use lifecycle::SMALL_IMPORT_BYTES;
 use migration::MigrationState;
-pub(crate) use migration::record_schema_version;
 pub use migration::{Migration, Migrations};
+pub(crate) use migration::{MigrationId, SchemaVersion, record_schema_version};
 pub use prefetch::StartPrefetch;
 use quirelog_admission::{Admission, SessionKey};
 use quirelog_format::{Lsn, PageSource, SessionId, WorkflowSummary, WriteSet, WrittenPages};

@@ -3,6 +3,7 @@
 mod execute;
 mod introspection;
 mod parameters;
+mod script;
 mod statement;
 mod text;
 mod value;
@@ -10,4 +11,5 @@ mod value;
 pub(crate) use execute::{add_statement_index, execute_statement};
 pub use execute::{execute_statements, restore_results, shorten_results};
 pub use quirelog_api::sql::Statement;
+pub(crate) use script::execute_script;
 pub use statement::{check_statement_count, extend_hash_with_statements, hash_statements, validate_statements};

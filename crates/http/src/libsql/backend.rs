@@ -12,7 +12,17 @@ use quirelog_service::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::error::HranaError;
 use super::output::{RawResult, StepResult};
+
+/// Several times the size of the ids that the service generates.
+const MAX_TRANSACTION_ID_BYTES: usize = 256;
+/// The statements of one request that get the cause of their transaction's abort. Later ones get a short message.
+const MAX_REPEATED_CAUSE_COUNT: usize = 100;
+/// A result's column, decoded and then encoded, beyond its bytes in the service's reply.
+const COLUMN_OVERHEAD_BYTES: usize = 128;
+/// A statement's SQL is copied into the service's request, into the fallback of a query, and into their encoding.
+const SQL_COPY_COUNT: usize = 3;
 
 /// What the next request of an interactive transaction needs.
 #[derive(Clone, Serialize, Deserialize)]
@@ -30,6 +40,10 @@ impl TransactionHandle {
 
     pub fn has_begun(&self) -> bool {
         self.id.is_some()
+    }
+
+    pub fn has_valid_size(&self) -> bool {
+        self.id.as_ref().is_none_or(|id| id.len() <= MAX_TRANSACTION_ID_BYTES)
     }
 }
 
@@ -58,6 +72,16 @@ pub struct Backend<'a> {
     memory: &'a ReplyMemory,
     last_reply_permit: Option<Permit>,
     total_reply_bytes: usize,
+    column_count: usize,
+    /// The request's permit. It includes `script_bytes` and `sql_copy_bytes`.
+    request_memory: &'a mut Permit,
+    script_bytes: usize,
+    sql_copy_bytes: usize,
+    repeated_cause_count: usize,
+    /// Selects the incarnation of the session for all later writes. Without it, each call selects the current one.
+    bound_sequence: Option<u64>,
+    /// Whether a later request of the pipeline has SQL.
+    pub has_later_request: bool,
 }
 
 impl<'a> Backend<'a> {
@@ -67,13 +91,47 @@ impl<'a> Backend<'a> {
         grant: Grant,
         options: RequestOptions,
         memory: &'a ReplyMemory,
+        request_memory: &'a mut Permit,
     ) -> Result<Self> {
         if options.idempotency_key.is_some() {
             return Err(Error::invalid_request(
                 "a libSQL request can commit several steps, so it takes no Idempotency-Key",
             ));
         }
-        Ok(Self { service, session, grant, memory, last_reply_permit: None, total_reply_bytes: 0 })
+        Ok(Self {
+            request_memory,
+            script_bytes: 0,
+            sql_copy_bytes: 0,
+            service,
+            session,
+            grant,
+            memory,
+            last_reply_permit: None,
+            total_reply_bytes: 0,
+            column_count: 0,
+            repeated_cause_count: 0,
+            bound_sequence: options.bound_sequence,
+            has_later_request: false,
+        })
+    }
+
+    pub fn reserve_script_memory(&mut self, size_bytes: usize) -> Result<()> {
+        replace_charge(self.request_memory, &mut self.script_bytes, size_bytes)
+    }
+
+    /// Returns the error of a further statement of the transaction that has ended with `abort`.
+    pub fn repeat_abort(&mut self, abort: &HranaError) -> HranaError {
+        self.repeated_cause_count += 1;
+        if self.repeated_cause_count <= MAX_REPEATED_CAUSE_COUNT { abort.clone() } else { abort.remove_cause() }
+    }
+
+    /// Precedes a call that a write may follow, so that this write cannot create the session again after a delete.
+    pub async fn bind_to_incarnation(&mut self) -> Result<()> {
+        if self.bound_sequence.is_none() {
+            let tombstone = self.service.engine.fetch_tombstone(&self.session).await?;
+            self.bound_sequence = Some(tombstone.map_or(0, |tombstone| tombstone.sequence.0));
+        }
+        Ok(())
     }
 
     pub fn get_session(&self) -> &SessionId {
@@ -94,7 +152,7 @@ impl<'a> Backend<'a> {
         statements: Vec<Statement<'static>>,
         is_write: bool,
     ) -> Result<Vec<StepResult>> {
-        self.reserve_earlier_replies()?;
+        self.reserve_memory(&statements)?;
         let (context, options) = (self.create_context(), MigrationOptions::default());
         let query_statements = if is_write { Vec::new() } else { statements.clone() };
         let request = StatementRequest {
@@ -105,6 +163,11 @@ impl<'a> Backend<'a> {
             true => self.service.execute_transaction(&context, &request).await,
             false => self.service.execute_query(&context, &request).await,
         };
+        // The caller may run the statements again.
+        if is_write && result.as_ref().is_err_and(|error| error.code == ErrorCode::SqlError) {
+            self.bound_sequence = Some(context.get_bound_sequence().0);
+        }
+        self.total_reply_bytes += result.as_ref().err().map_or(0, |error| error.detail.len());
         let reply = match result {
             // Only an interactive transaction reads an absent session as an empty database.
             Err(error) if !is_write && error.code == ErrorCode::NotFound => {
@@ -113,7 +176,6 @@ impl<'a> Backend<'a> {
             result => result
                 .and_then(|reply| self.decode_reply(&context, reply.into_json(), &TransactionHandle::new(!is_write))),
         };
-        self.total_reply_bytes += reply.as_ref().err().map_or(0, |error| error.detail.len());
         Ok(reply.map_err(|error| if is_write { error } else { error.mark_not_committed() })?.results)
     }
 
@@ -122,7 +184,7 @@ impl<'a> Backend<'a> {
         handle: &TransactionHandle,
         statements: Vec<Statement<'static>>,
     ) -> Result<RunReply> {
-        self.reserve_earlier_replies()?;
+        self.reserve_memory(&statements)?;
         self.send_request(handle, statements, None).await
     }
 
@@ -152,17 +214,20 @@ impl<'a> Backend<'a> {
         let (transaction_id, request_index) = (handle.id.clone(), handle.request_index);
         let request = InteractiveRequest { transaction_id, request_index, statements, end, ..Default::default() };
         let (context, body) = (self.create_context(), InteractiveBody::encode(&request, handle.is_read_only)?);
-        let reply = self.service.execute_interactive(&context, &body).await?;
-        self.decode_reply(&context, reply.into_json(), handle)
+        let reply = self.service.execute_interactive(&context, &body).await;
+        self.total_reply_bytes += reply.as_ref().err().map_or(0, |error| error.detail.len());
+        self.decode_reply(&context, reply?.into_json(), handle)
     }
 
     /// Each call needs its own, since a context holds an idempotency key.
     fn create_context(&self) -> RequestContext {
-        self.service.create_context(self.session.clone(), self.grant.clone(), RequestOptions::default())
+        let options = RequestOptions { bound_sequence: self.bound_sequence, ..RequestOptions::default() };
+        self.service.create_context(self.session.clone(), self.grant.clone(), options)
     }
 
-    /// Precedes a call, so that a refusal is that of statements which have not run.
-    fn reserve_earlier_replies(&mut self) -> Result<()> {
+    /// For the earlier replies and the next call's `statements`, which may repeat a stored text. It precedes that call, so
+    /// that a refusal is that of statements which have not run.
+    fn reserve_memory(&mut self, statements: &[Statement<'_>]) -> Result<()> {
         let max_bytes = self.get_limits().max_result_bytes;
         if self.total_reply_bytes > max_bytes {
             return Err(Error::limit_exceeded(format!(
@@ -170,7 +235,10 @@ impl<'a> Backend<'a> {
             )));
         }
         self.last_reply_permit = None;
-        self.memory.reserve_bytes(&self.service.engine, self.total_reply_bytes)
+        let sql_bytes: usize = statements.iter().map(|statement| statement.sql.len()).sum();
+        replace_charge(self.request_memory, &mut self.sql_copy_bytes, SQL_COPY_COUNT * sql_bytes)?;
+        self.memory
+            .reserve_bytes(&self.service.engine, self.total_reply_bytes + self.column_count * COLUMN_OVERHEAD_BYTES)
     }
 
     fn decode_reply(&mut self, context: &RequestContext, json: Bytes, handle: &TransactionHandle) -> Result<RunReply> {
@@ -179,6 +247,7 @@ impl<'a> Backend<'a> {
         let RawReply { results, transaction_id, error } = serde_json::from_slice(&json).map_err(|error| {
             Error::internal(format!("invalid reply from the session's owner: {error}")).with_outcome(Outcome::Unknown)
         })?;
+        self.column_count += results.iter().map(RawResult::count_columns).sum::<usize>();
         let request_index = handle.request_index.wrapping_add(1);
         Ok(RunReply {
             results: results.into_iter().map(|result| StepResult::new(result, &json)).collect(),
@@ -186,4 +255,11 @@ impl<'a> Backend<'a> {
             handle: transaction_id.map(|id| TransactionHandle { id: Some(id), request_index, ..*handle }),
         })
     }
+}
+
+/// `charged_bytes` is a part of `permit`, and becomes `size_bytes`.
+fn replace_charge(permit: &mut Permit, charged_bytes: &mut usize, size_bytes: usize) -> Result<()> {
+    permit.try_resize(permit.amount() - *charged_bytes + size_bytes)?;
+    *charged_bytes = size_bytes;
+    Ok(())
 }

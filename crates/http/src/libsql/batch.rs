@@ -21,11 +21,21 @@ pub struct BatchRunner<'a, 'b> {
     outcomes: Vec<StepOutcome>,
     /// Shrinks after an error, so that a batch of many failing statements does not send its rest for each.
     max_run_length: usize,
+    last_write_index: Option<usize>,
 }
 
 impl<'a, 'b> BatchRunner<'a, 'b> {
     pub fn new(backend: &'a mut Backend<'b>, state: &'a mut ConnectionState, steps: &'a [Step<'a>]) -> Self {
-        Self { backend, state, steps, is_script: false, outcomes: Vec::new(), max_run_length: usize::MAX }
+        let last_write_index = steps.iter().rposition(Step::is_write);
+        Self {
+            backend,
+            state,
+            steps,
+            is_script: false,
+            outcomes: Vec::new(),
+            max_run_length: usize::MAX,
+            last_write_index,
+        }
     }
 
     /// Returns one outcome for each step.
@@ -65,7 +75,7 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
             (StepKind::Commit, Autocommit) => refuse("cannot commit - no transaction is active"),
             (StepKind::Rollback, Autocommit) => refuse("cannot rollback - no transaction is active"),
             (StepKind::Commit, _) => match self.state.end_transaction() {
-                Open(handle) => self.backend.commit_transaction(&handle).await.map_err(HranaError::from_write_error),
+                Open(handle) => self.commit_transaction(&handle).await.map_err(HranaError::from_write_error),
                 Aborted(error) => Err(error),
                 Autocommit => Ok(()),
             },
@@ -75,7 +85,7 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
                 }
                 Ok(())
             }
-            (_, Aborted(error)) => Err(error.clone()),
+            (_, Aborted(error)) => Err(self.backend.repeat_abort(error)),
             (&StepKind::SetPragma(pragma, value), Autocommit) => {
                 self.state.set_pragma(pragma, value);
                 Ok(())
@@ -86,6 +96,24 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
             },
         };
         self.outcomes.push(Some(result.map(|()| StepResult::default())));
+    }
+
+    async fn commit_transaction(&mut self, handle: &TransactionHandle) -> Result<(), Error> {
+        if let Err(error) = self.bind_later_writes(1).await {
+            self.backend.roll_back_transaction(handle).await;
+            return Err(error);
+        }
+        self.backend.commit_transaction(handle).await
+    }
+
+    /// Precedes the call for the next `step_count` steps. A request with only one call that writes needs no round trip for it.
+    async fn bind_later_writes(&mut self, step_count: usize) -> Result<(), Error> {
+        let has_later_write = self.last_write_index >= Some(self.outcomes.len() + step_count);
+        if has_later_write || self.backend.has_later_request {
+            self.backend.bind_to_incarnation().await
+        } else {
+            Ok(())
+        }
     }
 
     /// Whether the step at `index` runs, provided that those before it that have no outcome yet succeed.
@@ -113,6 +141,7 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
 
     /// Adds the outcomes of the statements that succeed. An error is that of the next one.
     async fn execute_run(&mut self, run: &[Step<'_>]) -> Result<(), HranaError> {
+        self.bind_later_writes(run.len()).await?;
         let TransactionState::Open(handle) = &self.state.transaction else {
             return self.execute_outside_transaction(run).await;
         };

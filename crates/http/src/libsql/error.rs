@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 
 /// An aborted transaction repeats its cause for each statement.
 const MAX_CAUSE_LENGTH: usize = 400;
+const ABORT_MESSAGE: &str = "the transaction has ended, and needs a ROLLBACK";
+const MAX_CODE_BYTES: usize = 40;
 
 /// By result code.
 #[rustfmt::skip]
@@ -44,8 +46,22 @@ impl HranaError {
 
     /// Returns the error of the later statements of the transaction that this one has ended.
     pub fn convert_to_abort(&self) -> Self {
-        let message = format!("the transaction has ended, and needs a ROLLBACK: {:.MAX_CAUSE_LENGTH$}", self.message);
-        Self { message, ..self.clone() }
+        let message = format!("{ABORT_MESSAGE}: {:.MAX_CAUSE_LENGTH$}", self.message);
+        Self { message, ..self.remove_cause() }
+    }
+
+    /// As `convert_to_abort`, with a short message.
+    pub fn remove_cause(&self) -> Self {
+        Self { message: ABORT_MESSAGE.into(), code: self.code.clone(), extended_code: self.extended_code.clone() }
+    }
+
+    /// Whether it is no larger than a result of `convert_to_abort`.
+    pub fn is_valid_abort(&self) -> bool {
+        let is_code = |code: &String| {
+            code.len() <= MAX_CODE_BYTES && code.bytes().all(|byte| byte.is_ascii_uppercase() || byte == b'_')
+        };
+        self.message.chars().count() <= ABORT_MESSAGE.len() + ": ".len() + MAX_CAUSE_LENGTH
+            && self.extended_code.iter().chain([&self.code]).all(is_code)
     }
 }
 

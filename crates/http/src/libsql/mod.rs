@@ -8,6 +8,8 @@ mod backend;
 mod batch;
 mod error;
 mod output;
+#[cfg(test)]
+mod parser_fuzz;
 mod path;
 mod request;
 mod state;
@@ -26,16 +28,15 @@ use quirelog_engine::error::{Error, Result};
 use quirelog_service::parse_json;
 use request::{Batch, CursorBody, PipelineBody, RequestKind, StreamRequest};
 use serde_json::json;
-use state::{ConnectionState, StreamState};
+use state::{ConnectionState, MAX_STORED_SQL_BYTES, MAX_STORED_SQL_COUNT, StreamState};
 use step::{Step, StepKind, split_script};
 
 use crate::response::{Response, build_encoded_problem_response, build_json_response};
 use crate::route::Route;
 
-/// Of the texts that a stream stores at one time. Each baton carries them.
-const MAX_STORED_SQL_BYTES: usize = 1 << 20;
-const MAX_STORED_SQL_COUNT: usize = 1000;
 const MAX_SCRIPT_STATEMENT_COUNT: usize = 100_000;
+/// A statement of a script as a step, as a statement for the service, and as a result. The request's permit covers only its text.
+const SCRIPT_STATEMENT_BYTES: usize = 512;
 
 type HranaResult<T> = std::result::Result<T, HranaError>;
 
@@ -59,7 +60,12 @@ pub fn build_error_response(error: Error) -> Response {
 
 async fn serve_pipeline(backend: Backend<'_>, body: PipelineBody<'_>) -> Result<Response> {
     let mut stream = Stream::open(backend, body.baton.as_deref())?;
+    let last_sql_index = body
+        .requests
+        .iter()
+        .rposition(|request| matches!(request.kind, RequestKind::Execute | RequestKind::Batch | RequestKind::Sequence));
     for (index, request) in body.requests.iter().enumerate() {
+        stream.backend.has_later_request = Some(index) < last_sql_index;
         stream.output.write_text(if index == 0 { "" } else { "," });
         if let Err(error) = stream.serve_request(request).await {
             stream.output.write_json(&json!({"type": "error", "error": error}));
@@ -122,13 +128,17 @@ impl<'a> Stream<'a> {
                 start_response(&mut self.output, "batch").write_text(r#","result":"#).write_batch_result(&outcomes);
             }
             RequestKind::Sequence => {
-                let texts = split_script(resolve(&request.sql, request.sql_id)?);
-                let steps: Vec<_> = texts.take(MAX_SCRIPT_STATEMENT_COUNT + 1).map(Step::from_sql).collect();
-                if steps.len() > MAX_SCRIPT_STATEMENT_COUNT {
+                let script = resolve(&request.sql, request.sql_id)?;
+                let statement_count = split_script(script).take(MAX_SCRIPT_STATEMENT_COUNT + 1).count();
+                if statement_count > MAX_SCRIPT_STATEMENT_COUNT {
                     let detail = format!("the script exceeds the limit of {MAX_SCRIPT_STATEMENT_COUNT} statements");
                     return Err(Error::limit_exceeded(detail).into());
                 }
-                BatchRunner::new(backend, connection, &steps).run_script().await?;
+                backend.reserve_script_memory(statement_count * SCRIPT_STATEMENT_BYTES)?;
+                let steps: Vec<_> = split_script(script).map(Step::from_sql).collect();
+                let result = BatchRunner::new(backend, connection, &steps).run_script().await;
+                backend.reserve_script_memory(0)?;
+                result?;
                 start_response(output, "sequence");
             }
             RequestKind::Describe => {

@@ -28,6 +28,12 @@ pub struct RawResult<'a> {
     description: Option<StatementDescription>,
 }
 
+impl RawResult<'_> {
+    pub fn count_columns(&self) -> usize {
+        self.columns.len()
+    }
+}
+
 #[derive(Serialize)]
 struct Column {
     name: String,

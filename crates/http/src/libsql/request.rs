@@ -69,7 +69,7 @@ pub struct BatchStep<'a> {
 }
 
 #[derive(Deserialize)]
-#[serde(tag = "type", rename_all = "snake_case")]
+#[serde(try_from = "EncodedCondition")]
 pub enum Condition {
     Ok { step: usize },
     Error { step: usize },
@@ -77,6 +77,31 @@ pub enum Condition {
     And { conds: Vec<Condition> },
     Or { conds: Vec<Condition> },
     IsAutocommit,
+}
+
+#[derive(Deserialize)]
+struct EncodedCondition {
+    #[serde(rename = "type")]
+    kind: String,
+    step: Option<usize>,
+    cond: Option<Box<Condition>>,
+    conds: Option<Vec<Condition>>,
+}
+
+impl TryFrom<EncodedCondition> for Condition {
+    type Error = String;
+
+    fn try_from(EncodedCondition { kind, step, cond, conds }: EncodedCondition) -> Result<Self, String> {
+        Ok(match (&*kind, step, cond, conds) {
+            ("ok", Some(step), ..) => Self::Ok { step },
+            ("error", Some(step), ..) => Self::Error { step },
+            ("not", _, Some(cond), _) => Self::Not { cond },
+            ("and", .., Some(conds)) => Self::And { conds },
+            ("or", .., Some(conds)) => Self::Or { conds },
+            ("is_autocommit", ..) => Self::IsAutocommit,
+            _ => return Err(format!("a condition of type {kind:.40?} is unknown or lacks its field")),
+        })
+    }
 }
 
 impl Condition {

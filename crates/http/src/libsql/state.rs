@@ -1,7 +1,8 @@
 //! What SQLite would keep in a connection. The baton holds all of it, so any serving process can continue a stream, and
 //! an idle stream costs nothing and never expires.
 //!
-//! A baton is not signed. It grants nothing, since the service authorizes each call with the request's token.
+//! A baton is not signed. It grants nothing, since the service authorizes each call with the request's token, and its
+//! contents must be within the limits of the requests that could have produced them.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +15,10 @@ use serde::{Deserialize, Serialize};
 use super::backend::TransactionHandle;
 use super::error::HranaError;
 use super::step::Pragma;
+
+/// Of the texts that a stream stores at one time.
+pub const MAX_STORED_SQL_BYTES: usize = 1 << 20;
+pub const MAX_STORED_SQL_COUNT: usize = 1000;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct StreamState {
@@ -45,8 +50,19 @@ impl StreamState {
         let state =
             BASE64_URL_SAFE_NO_PAD.decode(baton).ok().and_then(|json| serde_json::from_slice::<Self>(&json).ok());
         state
-            .filter(|state| state.session == session.as_str())
+            .filter(|state| state.session == session.as_str() && state.is_within_limits())
             .ok_or_else(|| Error::invalid_request("baton is not from a reply for this session"))
+    }
+
+    fn is_within_limits(&self) -> bool {
+        let is_transaction_valid = match &self.connection.transaction {
+            TransactionState::Autocommit => true,
+            TransactionState::Open(handle) => handle.has_valid_size(),
+            TransactionState::Aborted(error) => error.is_valid_abort(),
+        };
+        is_transaction_valid
+            && self.stored_sql.len() <= MAX_STORED_SQL_COUNT
+            && self.stored_sql.values().map(String::len).sum::<usize>() <= MAX_STORED_SQL_BYTES
     }
 
     pub fn encode_baton(&self) -> String {

@@ -1,6 +1,6 @@
 //! One statement of a batch, with what its text says about the stream's state.
 
-use quirelog_api::sql::text::{Token, Tokens, has_prefix, is_query, matches_any, read_statement};
+use quirelog_api::sql::text::{Token, Tokens, has_prefix, is_query_text, matches_any, take_statement};
 use quirelog_api::sql::{Parameters, Statement, StatementMode};
 use serde::{Deserialize, Serialize};
 
@@ -111,12 +111,13 @@ impl<'a> Step<'a> {
 /// Returns the text of each statement in `script`.
 pub fn split_script(script: &str) -> impl Iterator<Item = &str> {
     let mut script_tokens = Tokens::new(script);
-    std::iter::from_fn(move || read_statement(&mut script_tokens)).filter(|tokens| !tokens[0].matches(";")).map(
-        |tokens| {
-            let last = tokens[tokens.len() - 1];
-            &script[tokens[0].offset..last.offset + last.text.len()]
-        },
-    )
+    let statements = std::iter::from_fn(move || {
+        let mut tokens = take_statement(&mut script_tokens);
+        let first = tokens.next()?;
+        let last = tokens.last().unwrap_or(first);
+        Some(&script[first.offset..last.offset + last.text.len()])
+    });
+    statements.filter(|sql| *sql != ";")
 }
 
 /// Anything malformed counts as a query or a write, so that the error is SQLite's or the sandbox's.
@@ -135,12 +136,10 @@ fn classify_statement(sql: &str) -> StepKind {
         StepKind::Rollback
     } else if let Some(kind) = parse_pragma_assignment(&tokens) {
         kind
+    } else if is_query_text(sql) {
+        StepKind::Query
     } else {
-        if keyword.matches("WITH") {
-            tokens =
-                Tokens::new(sql).filter(|token| matches_any(token, &["WITH", "INTO", "UPDATE", "DELETE"])).collect();
-        }
-        if is_query(&tokens) { StepKind::Query } else { StepKind::Write }
+        StepKind::Write
     }
 }
 

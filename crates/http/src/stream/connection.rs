@@ -13,7 +13,7 @@ use http::request::Parts;
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use metrics::{Counter, counter, gauge};
-use quirelog_admission::{Permit, SessionKey};
+use quirelog_admission::Permit;
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_service::{Grant, SessionService, TransferTimer, WorkerConnection, check_body_size};
 use quirelog_stream::{
@@ -58,6 +58,13 @@ pub async fn serve_stream(
     let mut writer = Writer { sink, service, has_written: &has_written };
     let reader = Reader {
         requests: &requests,
+        fragment_memory: service
+            .engine
+            .resources
+            .admission
+            .request_memory
+            .create_permit(upgrade.grant.get_admission_key()),
+        fragment_transfer: Ok(None),
         grant: upgrade.grant,
         credentials: requests.create_parts(),
         has_node_certificate,
@@ -65,7 +72,6 @@ pub async fn serve_stream(
         worker: None,
         statements: StatementTable::default(),
         reassembler: Reassembler::default(),
-        fragment_memory: service.engine.resources.admission.request_memory.create_permit(SessionKey::PROCESS),
         has_written: &has_written,
         silence: Duration::ZERO,
         message_counter: counter!("quirelog_stream_messages_total"),
@@ -117,6 +123,8 @@ struct Reader<'a> {
     statements: StatementTable,
     reassembler: Reassembler,
     fragment_memory: Permit,
+    /// The timer of the unfinished message, or why that message was discarded.
+    fragment_transfer: Result<Option<TransferTimer<'a>>>,
     /// Whether the writer has made progress since the last check.
     has_written: &'a AtomicBool,
     silence: Duration,
@@ -143,6 +151,7 @@ impl Reader<'_> {
                 () = &mut drain => return Ok(End::Idle),
                 _ = checks.tick() => {
                     self.check_token()?;
+                    self.check_fragment_transfer();
                     if self.check_silence()? {
                         return Ok(End::Idle);
                     }
@@ -165,6 +174,18 @@ impl Reader<'_> {
         let grant = self.authenticate_stream()?;
         let reject = || Error::new(ErrorCode::Unauthenticated, "the scope or prefix of the bearer token has changed");
         (grant == self.grant).then_some(()).ok_or_else(reject)
+    }
+
+    /// Discards an unfinished message that has fallen behind. The stream stays open, since a client may abandon a message.
+    fn check_fragment_transfer(&mut self) {
+        let Ok(Some(timer)) = &mut self.fragment_transfer else { return };
+        if self.requests.outbox.has_space(MAX_UNSENT_BYTES) {
+            timer.record_wait(CHECK_INTERVAL);
+        }
+        if let Err(error) = timer.check_lag() {
+            (self.reassembler, self.fragment_transfer) = (Reassembler::default(), Err(error));
+            self.fragment_memory.try_resize(0).expect("a permit can shrink");
+        }
     }
 
     /// Returns whether the stream has been idle for too long.
@@ -205,8 +226,22 @@ impl Reader<'_> {
                 })
             }
             SocketMessage::Binary(fragment) => {
-                let text = self.reassembler.add_fragment(&fragment).map_err(Error::invalid_request)?;
+                let transfer = std::mem::replace(&mut self.fragment_transfer, Ok(None));
+                let text = match self.reassembler.add_fragment(&fragment) {
+                    Ok(text) => text,
+                    Err(reason) => return Err(transfer.err().unwrap_or_else(|| Error::invalid_request(reason))),
+                };
                 let buffered_bytes = self.reassembler.count_buffered_bytes();
+                if text.is_none() {
+                    let engine = &self.service.engine;
+                    let (pool, timeout) =
+                        (&engine.resources.admission.request_memory, engine.config.limits.transfer_timeout);
+                    let is_first = buffered_bytes < fragment.len();
+                    let earlier_timer = transfer.ok().flatten().filter(|_| !is_first);
+                    let mut timer = earlier_timer.unwrap_or_else(|| TransferTimer::new(pool, timeout));
+                    timer.record_progress(fragment.len());
+                    self.fragment_transfer = Ok(Some(timer));
+                }
                 // The body's own limit is checked later, where only its request fails.
                 let max_bytes = self.requests.handler.limits.max_request_bytes + MAX_HEADER_BYTES as usize;
                 check_body_size(text.as_ref().map_or(buffered_bytes, Vec::len) as u64, max_bytes as u64)?;

@@ -179,7 +179,7 @@ impl Requests {
 
     async fn serve_request(self: &Arc<Self>, parts: Parts, payload: Payload) -> Response {
         let is_write = !parts.method.is_safe();
-        let response = if parts.uri.path().ends_with("/query") {
+        let response = if crate::route::is_cancellable(parts.uri.path()) {
             let requests = self.clone();
             let query =
                 async move { requests.handler.serve_request(parts, payload, &requests.connection, Ok(())).await };

@@ -1,5 +1,6 @@
 //! The HTTP API over real sockets, with several engines that share one in-memory store.
 
+mod absent_sessions;
 mod backup_fixture;
 mod backup_verification;
 mod bad_input;
@@ -29,6 +30,7 @@ mod key_filters;
 mod large_step_bursts;
 mod late_marks;
 mod late_uploads;
+mod libsql;
 mod malformed_files;
 mod message_delivery;
 mod offload;

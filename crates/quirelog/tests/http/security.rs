@@ -356,6 +356,66 @@ async fn stream_has_the_rights_of_its_token_until_that_is_revoked() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn unfinished_messages_of_one_token_leave_the_memory_of_the_others() {
+    let cluster = SecureCluster::start().await;
+    let roots = Certificate::from_pem_bundle(&std::fs::read(cluster.tls.tls_ca.as_ref().unwrap()).unwrap()).unwrap();
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only(roots).http1_only().build().unwrap();
+    let mut streams = Vec::new();
+    // Together they are one byte short of a quarter of the default `--request-memory`.
+    for size_bytes in [16 << 20, 16 << 20, 16 << 20, (16 << 20) - 1] {
+        let handshake = client.get(format!("{}/v1/stream", cluster.urls[1])).bearer_auth(&cluster.tokens[0].1);
+        let mut stream = RawStream::open_with(handshake).await;
+        stream.start_fragmented_message(size_bytes).await;
+        assert_eq!(stream.call(json!({"type": "ping"})).await["type"], "pong");
+        streams.push(stream);
+    }
+    for token in [&cluster.foreign_token, &cluster.admin_token] {
+        cluster.send(token, "GET", "/v1/slots", "").await.expect_ok();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn endless_trials_of_one_token_do_not_delay_the_registration_of_another() {
+    let cluster = SecureCluster::start().await;
+    let build_body =
+        |prefix: &str, sql| json!({"prefix": prefix, "migrations": [{"version": 1, "sql": sql}]}).to_string();
+    let endless_sql = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n";
+    let endless_body = build_body("acme/", endless_sql);
+    let trials = (0..8).map(|_| cluster.send(&cluster.tokens[1].1, "PUT", "/v1/migrations", &endless_body).boxed());
+    let register = async {
+        for index in 0..5 {
+            let body = build_body(&format!("other/{index}/"), "CREATE TABLE t(v)");
+            cluster.send(&cluster.foreign_token, "PUT", "/v1/migrations", &body).await.expect_ok();
+        }
+    };
+    tokio::select! {
+        biased;
+        (reply, ..) = futures::future::select_all(trials) => panic!("a trial ended first: {reply:?}"),
+        () = register => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn request_whose_body_ends_after_the_revocation_of_its_token_is_refused() {
+    let cluster = SecureCluster::start().await;
+    let original_text = std::fs::read_to_string(&cluster.token_path).unwrap();
+    let token = create_token(&cluster.token_path, "new", Scope::Write, "acme/").unwrap();
+    let get_status = async || cluster.send(&token, "GET", "/v1/sessions", "").await.status;
+    wait_until(async || get_status().await == 200).await;
+    let (sender, chunks) = futures::channel::mpsc::unbounded::<std::io::Result<&str>>();
+    sender.unbounded_send(Ok(" ")).unwrap();
+    let request = cluster.build_request(1, "POST", &format!("{BOOKS}/transactions"), "").bearer_auth(&token);
+    let reply = tokio::spawn(send_request(request.body(reqwest::Body::wrap_stream(chunks))));
+    assert_eq!(get_status().await, 200);
+    std::fs::write(&cluster.token_path, original_text).unwrap();
+    wait_until(async || get_status().await == 401).await;
+    // The other end may have refused the headers already.
+    _ = sender.unbounded_send(Ok(CREATE));
+    drop(sender);
+    reply.await.unwrap().expect_error(401, "unauthenticated");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn worker_is_limited_to_the_sessions_workflows_and_targets_of_its_token() {
     let cluster = SecureCluster::start().await;
     cluster.create_session(BOOKS).await;

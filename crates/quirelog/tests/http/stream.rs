@@ -78,6 +78,13 @@ impl RawStream {
         Ok(())
     }
 
+    /// Sends `size_bytes` of white space as the start of a message.
+    pub async fn start_fragmented_message(&mut self, size_bytes: usize) {
+        for (index, piece) in vec![b' '; size_bytes].chunks(200 << 10).enumerate() {
+            self.socket.send(SocketMessage::binary([&[u8::from(index == 0)], piece].concat())).await.unwrap();
+        }
+    }
+
     /// Returns `None` at the end of the stream.
     pub async fn try_receive(&mut self) -> Option<Value> {
         while self.received.is_empty() {
@@ -262,6 +269,25 @@ async fn fragments_of_a_request_are_joined_around_other_messages() {
         stream.socket.send(SocketMessage::binary([&[flags], piece].concat())).await.unwrap();
     }
     assert_eq!(stream.receive().await["body"]["results"][0]["rows"], json!([[150_000]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unfinished_message_loses_its_memory_although_pings_continue() {
+    let cluster = Cluster::start_with(1, |config| {
+        (config.limits.request_memory_bytes, config.limits.transfer_timeout) = (4 << 20, Duration::from_secs(1));
+    })
+    .await;
+    let mut stream = RawStream::open(&cluster).await;
+    stream.start_fragmented_message(2 << 20).await;
+    // Without tokens, every client has the same share of the memory.
+    wait_until(async || {
+        assert_eq!(stream.call(json!({"type": "ping"})).await["type"], "pong");
+        cluster.api(0).get("/v1/slots").await.status == 200
+    })
+    .await;
+    stream.socket.send(SocketMessage::binary(b"\x02{}".to_vec())).await.unwrap();
+    let error = stream.expect_close().await;
+    assert!(error["detail"].as_str().unwrap().contains("behind"), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

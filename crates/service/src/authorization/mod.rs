@@ -4,6 +4,7 @@ mod tokens;
 
 use std::sync::Arc;
 
+use quirelog_admission::SessionKey;
 use quirelog_engine::error::{Error, Result};
 use quirelog_workflow::WorkerPermissions;
 pub use tokens::{Scope, TokenFile, WorkerScope, create_token, create_worker_token};
@@ -112,6 +113,11 @@ impl Grant {
             }
         };
         Ok(WorkerPermissions { prefix, workflow_patterns, target_prefixes })
+    }
+
+    /// What the caller's work is charged to if it names no session, so that no token can use up another's share.
+    pub fn get_admission_key(&self) -> SessionKey {
+        SessionKey::from_token(self.get_token_id())
     }
 
     pub(crate) fn get_token_id(&self) -> u64 {

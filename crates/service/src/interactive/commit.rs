@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use quirelog_api::transaction::{InteractiveRequest, TransactionCommit};
-use quirelog_engine::error::{Error, Result};
+use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_engine::journal::StepKind;
 use quirelog_engine::session::{Ending, Session, Step};
 use quirelog_engine::sql::{restore_results, shorten_results};
@@ -54,13 +54,19 @@ impl SessionService {
             let recorded = if has_key { find_commit(&session, key).await? } else { None };
             return Ok(recorded.unwrap_or_else(|| build_reply(b"[]", lsn)));
         }
-        if is_read_only {
+        if is_read_only || (!needs_record && open.transaction.is_preview_sufficient(statements)) {
             let execution = open.transaction.execute(statements, deferred_count).await?;
             execution.error.map_or(Ok(()), Err)?;
-            let lsn = open.transaction.get_read_only_lsn().expect("a read-only transaction has a view after a request");
-            return Ok(build_reply(&execution.results, lsn));
+            if let Some(lsn) = open.transaction.get_read_only_lsn() {
+                return Ok(build_reply(&execution.results, lsn));
+            }
+            open.transaction.commit_migrations().await?;
+            let detail =
+                "a query has written to the absent session; nothing has committed, so run the transaction again";
+            return Err(Error::new(ErrorCode::TransactionConflict, detail));
         }
         let actions = self.prepare_workflow_actions(context, &request.workflows, key).await?;
+        open.transaction.commit_migrations().await?;
         let mut writer = actions.as_ref().map(|actions| actions.create_writer(&session));
         let may_be_imported_later = open.may_be_imported_later;
         let write_step = |step: &mut Step<'_>| {

@@ -95,17 +95,21 @@ impl SessionService {
             (false, Some(conflict_count)) => TransactionAccess::Rerunnable { conflict_count },
             (false, None) => TransactionAccess::Locking,
         };
+        let migrations = &self.registry.migrations;
+        let defers_migrations = !caller.is_read_only && session.is_created_by_migration(migrations);
         // A migration would create the session.
-        if (session.exists() || !caller.is_read_only)
-            && let Err(error) = session.migrate(&self.registry.migrations).await?
-        {
-            let confirmation = async { session.confirm().await?.wait().await };
-            return Err(confirmation.await.err().unwrap_or(error).mark_not_committed());
+        if !defers_migrations && (session.exists() || !caller.is_read_only) {
+            session.require_migrations(migrations).await?;
+        }
+        let mut transaction =
+            session.begin_transaction(TransactionOptions { access, time_ms: None, is_gated: true })?;
+        if defers_migrations {
+            transaction.defer_migrations(migrations);
         }
         Ok(OpenTransaction {
             id: TransactionId::generate(session, self.engine.clock.now_ms()),
-            transaction: session.begin_transaction(TransactionOptions { access, time_ms: None, is_gated: true })?,
-            may_be_imported_later: !session.exists(),
+            transaction,
+            may_be_imported_later: !defers_migrations && !session.exists(),
             last_request: None,
             last_used_at: Instant::now(),
         })

@@ -160,7 +160,7 @@ async fn migration_that_ends_its_process_fails_in_its_session_and_after_a_second
     migrate(&healthy).await?;
     migrate(&second).await.unwrap_err();
     let error = migrate(&later).await.unwrap_err().to_string();
-    assert!(error.contains(r#"session "first""#) && error.contains(r#"session "second""#), "{error}");
+    assert!(error.contains("in 2 sessions") && !error.contains("first") && !error.contains("second"), "{error}");
     wait_until("both crashes are seen", async || (count_stopped_servers(&mut cluster) >= 2).then_some(())).await;
 
     execute_without_migration(&cluster, &first, "DROP TABLE damaged").await?;

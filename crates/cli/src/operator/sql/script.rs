@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use anyhow::{Context, bail, ensure};
 use quirelog_client::api::sql::text::{
-    Token, Tokens, has_prefix, is_query, is_terminated, matches_any, read_statement,
+    Token, Tokens, check_line_endings, has_prefix, is_query, is_terminated, matches_any, read_statement,
 };
 
 pub const IMPORT_REMEDY: &str = "load the script into a file with `sqlite3`, and run `quirelog session import`";
@@ -26,11 +26,7 @@ pub struct ScriptStatement<'a> {
 
 /// Leaves out the statements that only frame a script, such as `BEGIN` and `COMMIT`, because a step is one transaction.
 pub fn parse_script(script: &str) -> anyhow::Result<Vec<ScriptStatement<'_>>> {
-    // SQLite ends a `--` comment only at a line feed, so it would skip the rest of such a script.
-    ensure!(
-        script.contains('\n') || !(script.trim_end().contains('\r') && script.contains("--")),
-        "lines end with CR alone; convert the line endings to LF or CRLF"
-    );
+    check_line_endings(script).map_err(anyhow::Error::msg)?;
     let (mut statements, mut is_in_transaction) = (Vec::<ScriptStatement<'_>>::new(), false);
     let (mut lacks_sequence_table, mut savepoint_names) = (None, Vec::new());
     let mut script_tokens = Tokens::new(script);

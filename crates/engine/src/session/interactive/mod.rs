@@ -7,6 +7,7 @@
 mod finish;
 mod lock;
 mod log;
+mod preview;
 mod retained_view;
 
 use std::convert::Infallible;
@@ -16,6 +17,7 @@ use std::time::Duration;
 pub use finish::Ending;
 use lock::{IdleLock, MAX_HOLD_DURATION, TransactionLock};
 use log::{BatchRun, StatementBatch, StatementLog};
+use preview::Preview;
 use quirelog_admission::Permit;
 use quirelog_format::{Lsn, PageSource};
 use quirelog_pages::View;
@@ -96,6 +98,8 @@ pub struct InteractiveTransaction {
     validated_lsn: Option<Lsn>,
     /// Has run the log on `view`.
     suspended: Option<SuspendedTransaction>,
+    /// Replaces the pages of `view` until the migrations of an absent session have committed.
+    preview: Option<Preview>,
     history: RunHistory,
     has_written: bool,
     /// Why the transaction has rolled back.
@@ -120,6 +124,7 @@ impl Session {
             view: None,
             validated_lsn: None,
             suspended: None,
+            preview: None,
             history: RunHistory::default(),
             has_written: false,
             fatal_error: None,
@@ -155,6 +160,9 @@ impl InteractiveTransaction {
     /// dropping the future.
     pub async fn execute(&mut self, statements: &[Statement<'_>], deferred_count: usize) -> Result<Execution> {
         let batch = StatementBatch { statements, deferred_count };
+        if self.preview.is_some() && self.fatal_error.is_none() {
+            Box::pin(self.prepare_preview(statements)).await?;
+        }
         if let Err(error) = self.check_usable(batch) {
             return Ok(self.roll_back(error, b"[]".into()));
         }
@@ -199,7 +207,12 @@ impl InteractiveTransaction {
     /// The transaction's memory once `batch` is in its log.
     fn estimate_size_bytes(&self, batch: StatementBatch<'_>) -> usize {
         let sqlite_bytes = self.suspended.as_ref().map_or(0, SuspendedTransaction::get_memory_bytes);
-        self.log.get_size_bytes() + batch.estimate_size_bytes() + sqlite_bytes
+        let preview_bytes = self.get_preview_pages().map_or(0, |pages| pages.state().size_bytes() as usize);
+        self.log.get_size_bytes() + batch.estimate_size_bytes() + sqlite_bytes + preview_bytes
+    }
+
+    fn get_preview_pages(&self) -> Option<Arc<dyn PageSource>> {
+        Some(self.preview.as_ref()?.database.clone()?)
     }
 
     fn check_size(&self, size_bytes: usize) -> Result<()> {
@@ -231,7 +244,9 @@ impl InteractiveTransaction {
 
     fn get_lock_idle_timeout(&self) -> Option<Duration> {
         let limits = &self.session.executor.resources.limits;
-        if self.expects_conflict {
+        if self.preview.is_some() {
+            None
+        } else if self.expects_conflict {
             Some(limits.rerun_lock_timeout)
         } else {
             self.options.access.get_lock_idle_timeout(limits)
@@ -323,6 +338,7 @@ impl InteractiveTransaction {
         limits: &SqliteLimits,
         batch: StatementBatch<'_>,
     ) -> Result<(SuspendedTransaction, BatchRun), SqliteError<Error>> {
+        let source = self.get_preview_pages().unwrap_or(source);
         let (suspended, needs_replay) = self.take_suspended(&source, limits).map_err(SqliteError::widen)?;
         let resumed = suspended.resume(source, limits, |sql| {
             if needs_replay {

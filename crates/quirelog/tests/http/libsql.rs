@@ -1,0 +1,74 @@
+//! The limits of a libSQL request. `tools/libsql` tests the protocol with real clients.
+
+use base64::Engine as _;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use serde_json::{Value, json};
+
+use crate::harness::{Api, Cluster, HttpReply, wait_until};
+
+async fn send_pipeline(api: &Api, baton: Option<String>, requests: Value) -> HttpReply {
+    api.post("/libsql/a/db/v2/pipeline", json!({"baton": baton, "requests": requests})).await
+}
+
+fn build_execute(sql: &str) -> Value {
+    json!({"type": "execute", "stmt": {"sql": sql}})
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn baton_cannot_multiply_the_size_of_a_reply() {
+    const STATEMENT_COUNT: usize = 10_000;
+    let cluster = Cluster::start(1).await;
+    let send_batch = async |message_length| {
+        let error = json!({"message": "\u{1}".repeat(message_length), "code": "SQLITE_BUSY"});
+        let state =
+            json!({"session": "a", "stored_sql": {}, "connection": {"transaction": {"Aborted": error}, "pragmas": {}}});
+        let steps = vec![json!({"stmt": {"sql": "SELECT 1"}}); STATEMENT_COUNT];
+        let baton = BASE64_URL_SAFE_NO_PAD.encode(state.to_string());
+        send_pipeline(&cluster.api(0), Some(baton), json!([{"type": "batch", "batch": {"steps": steps}}])).await
+    };
+    assert_eq!(send_batch(1_000).await.status, 400);
+    let reply = send_batch(400).await;
+    assert!(reply.body.len() < 200 * STATEMENT_COUNT, "{} bytes", reply.body.len());
+    let errors = reply.expect_ok()["results"][0]["response"]["result"]["step_errors"].take();
+    assert_eq!(errors[STATEMENT_COUNT - 1]["code"], "SQLITE_BUSY");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statements_of_a_script_count_toward_the_request_memory() {
+    let cluster = Cluster::start_with(1, |config| config.limits.request_memory_bytes = 4 << 20).await;
+    let api = cluster.api(0);
+    // A request that is alone in the pool may have any size, so this one waits beside it.
+    cluster.create_ledger("other", 0).await;
+    cluster.nodes[0].link.are_replies_held.send_replace(true);
+    let writer = api.clone();
+    let write = tokio::spawn(async move { writer.transact("other", &["INSERT INTO items VALUES (1)"]).await });
+    wait_until(async || api.get("/v1/sessions").await.json()["sessions"][0]["lsn"] == 2).await;
+    let script = json!([{"type": "sequence", "sql": "BEGIN; END;".repeat(20_000)}]);
+    assert_eq!(send_pipeline(&api, None, script).await.expect_ok()["results"][0]["error"]["code"], "SQLITE_BUSY");
+    cluster.nodes[0].link.are_replies_held.send_replace(false);
+    write.await.unwrap().expect_ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn request_does_not_create_a_session_that_is_deleted_while_it_runs() {
+    let statements = Vec::from_iter((0..2_000).map(|index| format!("PRAGMA user_version = {index}")));
+    let pipeline = Value::from_iter(statements.iter().map(|sql| build_execute(sql)));
+    let script = json!([{"type": "sequence", "sql": format!("BEGIN; {}; END", statements.join("; END; BEGIN; "))}]);
+    for requests in [pipeline, script] {
+        let cluster = Cluster::start(1).await;
+        let (api, link) = (cluster.api(0), &cluster.nodes[0].link);
+        cluster.create_ledger("a", 0).await;
+        // Each commit then takes 2 ms, so the request outlasts the delete.
+        link.is_throttled.store(true, std::sync::atomic::Ordering::Relaxed);
+        let sender = api.clone();
+        let request = tokio::spawn(async move { send_pipeline(&sender, None, requests).await });
+        wait_until(async || api.get_status("a").await["lsn"] != 1).await;
+        api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
+        request.await.unwrap().expect_ok();
+        api.get("/v1/sessions/a").await.expect_error(404, "not_found");
+
+        // A later request is a new write, also after a read.
+        let requests = json!([build_execute("SELECT 1"), build_execute("CREATE TABLE t(v)")]);
+        assert_eq!(send_pipeline(&api, None, requests).await.expect_ok()["results"][1]["type"], "ok");
+    }
+}
