@@ -211,6 +211,8 @@ async fn assert_truncation_is_refused(keeps_later_segments: bool, expected_evide
     let list_segments = async |source: &TestCluster| -> Vec<_> {
         list_all_keys(source).await.into_iter().filter(|key| key.contains("/backup/0000/segments/")).collect()
     };
+    // `--at` selects only a confirmed cut, and the confirmation of the last one may be in a segment that is deleted below.
+    source.wait_for_backup().await;
     let old_count = list_segments(&source).await.len();
     source.wait_for_backup().await;
     let later_time = humantime::parse_rfc3339(&source.wait_for_backup().await).unwrap();
