@@ -68,8 +68,8 @@ pub struct MigrationState {
     /// Locked while migrations run. A failure is kept, with its revision, since each attempt may take as long as the
     /// database is large.
     failure: Mutex<Option<(u64, Error)>>,
-    /// When `run_migrations` last ended for want of bulk storage, and its error.
-    last_bulk_error: parking_lot::Mutex<Option<(Instant, Error)>>,
+    /// When `run_migrations` last failed for a reason other than a migration, and its error.
+    last_engine_error: parking_lot::Mutex<Option<(Instant, Error)>>,
 }
 
 impl MigrationState {
@@ -254,16 +254,13 @@ impl Session {
             Ok(source) => source,
             Err(error) => return Ok(Err(error)),
         };
-        let (queued_at, last_bulk_error) = (Instant::now(), &self.migration.last_bulk_error);
+        let (queued_at, last_engine_error) = (Instant::now(), &self.migration.last_engine_error);
         let mut failure = self.run_until_closed(self.migration.failure.lock()).await?;
-        // Otherwise the Nth caller in the queue would wait for N timeouts of the same read.
-        if let Some((_, error)) = last_bulk_error.lock().as_ref().filter(|(failed_at, _)| *failed_at > queued_at) {
+        // Otherwise the Nth caller in the queue would wait for N timeouts of the same read or write.
+        if let Some((_, error)) = last_engine_error.lock().as_ref().filter(|(failed_at, _)| *failed_at > queued_at) {
             return Err(error.clone());
         }
-        let record_error = |error: &Error| {
-            *last_bulk_error.lock() =
-                (error.code == ErrorCode::BulkUnavailable).then(|| (Instant::now(), error.clone()));
-        };
+        let record_error = |error: &Error| *last_engine_error.lock() = Some((Instant::now(), error.clone()));
         failure.take_if(|(revision, _)| *revision < catalog.revision);
         while failure.is_none() && !self.migration.is_current(catalog.revision) {
             match self.run_next_migration(source).await.inspect_err(record_error)? {

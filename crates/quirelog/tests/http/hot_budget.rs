@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
-use quirelog::App;
+use quirelog::{App, Migration};
 use quirelog_backup::{Archiver, Bucket, ShardArchive, fetch_status, submit_command};
 use quirelog_format::SessionId;
 use quirelog_protocol::Store;
@@ -106,6 +106,21 @@ async fn full_hot_tier_answers_the_repeats_of_committed_requests() {
     let reply = api.send("POST", "/v1/sessions/a/transactions/interactive", Some("first-1"), begin).await;
     assert_eq!(reply.expect_ok(), first_replies[1]);
     for reply in send_requests("second").await {
+        reply.expect_error(503, "hot_tier_full");
+    }
+}
+
+/// In turn they would take 200 s.
+#[tokio::test(flavor = "multi_thread")]
+async fn requests_behind_a_migration_that_gets_no_credit_fail_together() {
+    let mut cluster = Cluster::start(0).await;
+    let settings = ClusterSettings { shard_count: 1, hot_budget_bytes: 1 << 10, ..MemoryStore::DEFAULT_SETTINGS };
+    cluster.store = Arc::new(MemoryStore::new(settings));
+    let app = App::new().migration(1, Migration::from_sql("CREATE TABLE items(value)"));
+    cluster.add_node("server-0", app, |_| {}).await;
+    let api = cluster.api(0);
+    let steps = futures::future::join_all((0..100).map(|_| api.transact("a", &["INSERT INTO items VALUES (1)"])));
+    for reply in tokio::time::timeout(Duration::from_secs(60), steps).await.unwrap() {
         reply.expect_error(503, "hot_tier_full");
     }
 }
