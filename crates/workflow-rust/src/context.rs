@@ -54,6 +54,11 @@ impl Context {
         }
     }
 
+    /// Whether release 0.3.0 or an earlier one began the run.
+    pub(crate) fn has_journal_version_1(&self) -> bool {
+        self.shared.run.tree.lock().is_version_1
+    }
+
     /// The session that this workflow runs in.
     pub fn session_id(&self) -> &str {
         &self.shared.session_id

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jiff::Timestamp;
-use quirelog_engine::sql::{Statement, execute_statements};
+use quirelog_engine::sql::{ArrayBinding, Statement, execute_statements_with_binding};
 use quirelog_workflow::check_name;
 use quirelog_workflow_protocol::MAX_VALUE_BYTES;
 use serde::de::IgnoredAny;
@@ -61,6 +61,7 @@ fn parse_script(input: &str) -> Result<Script<'_>, String> {
 
 async fn run_script(context: Context, input: Box<RawValue>) -> Result<ScriptOutput> {
     let mut results = Vec::new();
+    let binding = if context.has_journal_version_1() { ArrayBinding::ByIndex } else { ArrayBinding::ByNumber };
     let mut remaining_bytes = MAX_RESULT_BYTES;
     for (index, step) in parse_script(input.get()).map_err(Error::new)?.steps.into_iter().enumerate() {
         let name = step.name.unwrap_or_else(|| format!("step-{index}"));
@@ -75,7 +76,7 @@ async fn run_script(context: Context, input: Box<RawValue>) -> Result<ScriptOutp
         }
         let result = context.transact(&name, |connection| {
             let mut json = Vec::new();
-            execute_statements(connection, &step.statements, remaining_bytes, &mut json)
+            execute_statements_with_binding(connection, &step.statements, binding, remaining_bytes, &mut json)
                 .map_err(|error| Error::new(format!("step {index}: {error}")))?;
             Ok(RawValue::from_string(String::from_utf8(json)?)?)
         });

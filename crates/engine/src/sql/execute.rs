@@ -12,7 +12,7 @@ use rusqlite::types::ValueRef;
 
 use super::Statement;
 use super::introspection::hide_engine_objects;
-use super::parameters::bind_parameters;
+use super::parameters::{ArrayBinding, bind_parameters};
 use super::text::{is_cacheable, is_row_change, prepare_single_statement};
 use super::value::{get_min_json_size, write_json, write_value};
 use crate::error::{Error, ErrorCode, Result};
@@ -31,12 +31,22 @@ pub fn execute_statements(
     max_result_bytes: usize,
     output: &mut Vec<u8>,
 ) -> Result<()> {
+    execute_statements_with_binding(connection, statements, ArrayBinding::ByNumber, max_result_bytes, output)
+}
+
+pub fn execute_statements_with_binding(
+    connection: &Connection,
+    statements: &[Statement<'_>],
+    binding: ArrayBinding,
+    max_result_bytes: usize,
+    output: &mut Vec<u8>,
+) -> Result<()> {
     output.push(b'[');
     for (index, statement) in statements.iter().enumerate() {
         if index > 0 {
             output.push(b',');
         }
-        execute_statement(connection, statement, max_result_bytes, output)
+        execute_statement(connection, statement, binding, max_result_bytes, output)
             .map_err(|error| add_statement_index(error, index))?;
     }
     output.push(b']');
@@ -69,6 +79,7 @@ pub fn restore_results(stored: &[u8]) -> Vec<u8> {
 pub(crate) fn execute_statement(
     connection: &Connection,
     statement: &Statement<'_>,
+    binding: ArrayBinding,
     max_result_bytes: usize,
     output: &mut Vec<u8>,
 ) -> Result<()> {
@@ -94,7 +105,7 @@ pub(crate) fn execute_statement(
         uncached = prepare_single_statement(connection, &sql)?;
         &mut uncached
     };
-    bind_parameters(&sql, &statement.params, prepared)?;
+    bind_parameters(&sql, &statement.params, binding, prepared)?;
     let previous_total_changes = connection.total_changes();
 
     // Columns are read after the first step, because that step recompiles a cached statement whose schema changed.

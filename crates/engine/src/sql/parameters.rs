@@ -10,17 +10,33 @@ use crate::error::{Error, ErrorCode, Result};
 /// Encloses the index of a parameter in `find_unused_index`.
 const MARKER: char = '\u{1}';
 
-pub(super) fn bind_parameters(sql: &str, parameters: &Parameters<'_>, prepared: &mut Statement<'_>) -> Result<()> {
+/// Which value of an array a parameter such as `$2` gets.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ArrayBinding {
+    ByNumber,
+    /// In the order of first appearance, as releases up to 0.3.0 did. Only for statements that one of those has stored.
+    ByIndex,
+}
+
+pub(super) fn bind_parameters(
+    sql: &str,
+    parameters: &Parameters<'_>,
+    binding: ArrayBinding,
+    prepared: &mut Statement<'_>,
+) -> Result<()> {
     match parameters {
-        Parameters::Positional(values) => bind_array(sql, values, prepared),
+        Parameters::Positional(values) => bind_array(sql, values, binding, prepared),
         Parameters::Named(values) => bind_object(values, prepared),
     }
 }
 
-fn bind_array(sql: &str, values: &[SqlValue<'_>], prepared: &mut Statement<'_>) -> Result<()> {
+fn bind_array(sql: &str, values: &[SqlValue<'_>], binding: ArrayBinding, prepared: &mut Statement<'_>) -> Result<()> {
     let (parameter_count, value_count) = (prepared.parameter_count(), values.len());
     if value_count != parameter_count {
         return Err(create_error(format!("expected {parameter_count} params, but got {value_count}")));
+    }
+    if binding == ArrayBinding::ByIndex {
+        return Ok((1..).zip(values).try_for_each(|(index, value)| prepared.raw_bind_parameter(index, value))?);
     }
     let (mut has_unnamed_index, mut has_explicit_index, mut has_other_number) = (false, false, false);
     for (index, value) in (1..).zip(values) {

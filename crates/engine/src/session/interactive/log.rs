@@ -7,7 +7,7 @@ use quirelog_sqlite::{ApplicationSql, RandomSeed};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::error::{Error, ErrorCode, Result};
-use crate::sql::{Statement, add_statement_index, execute_statement};
+use crate::sql::{ArrayBinding, Statement, add_statement_index, execute_statement};
 
 /// What a value, or a name, costs besides its bytes.
 const VALUE_OVERHEAD_BYTES: usize = 48;
@@ -124,17 +124,19 @@ impl StatementLog {
         sql.set_random_seed(seed);
         let connection = sql.get_connection();
         let previous_total_changes = connection.total_changes();
-        execute_statement(connection, statement, self.max_result_bytes, output).map_err(|mut error| {
-            if let Some(reason) = sql.take_denial_reason() {
-                error.detail = format!("{}: {reason}", error.detail);
-            }
-            // SQLite undoes a statement only for an error of its own, not for a row that JSON cannot represent.
-            let is_undone = error.sqlite_code.is_some() || connection.total_changes() == previous_total_changes;
-            StatementFailure {
-                is_fatal: error.code != ErrorCode::SqlError || !is_undone || sql.is_rolled_back(),
-                error,
-            }
-        })
+        execute_statement(connection, statement, ArrayBinding::ByNumber, self.max_result_bytes, output).map_err(
+            |mut error| {
+                if let Some(reason) = sql.take_denial_reason() {
+                    error.detail = format!("{}: {reason}", error.detail);
+                }
+                // SQLite undoes a statement only for an error of its own, not for a row that JSON cannot represent.
+                let is_undone = error.sqlite_code.is_some() || connection.total_changes() == previous_total_changes;
+                StatementFailure {
+                    is_fatal: error.code != ErrorCode::SqlError || !is_undone || sql.is_rolled_back(),
+                    error,
+                }
+            },
+        )
     }
 }
 
