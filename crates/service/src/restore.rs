@@ -52,6 +52,10 @@ async fn restore_on_owner(
     }
     let permit = acquire_copy_memory(engine, &context.session, PAST_STATE_HOT_BYTES).await;
     let past = TemporaryPin::create_past(engine, &context.session, point).await?;
+    // An LSN selects only among the surviving states.
+    if matches!(point, PastPoint::Time(_)) {
+        past.check_surviving(&context.session).await?;
+    }
     let uid = past.view.get_uid();
     if exists {
         RestoreRequest::check_incarnation(&session, uid).await?;

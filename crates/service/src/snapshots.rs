@@ -222,6 +222,18 @@ impl TemporaryPin {
         Ok(Self { view, pin, engine: engine.clone() })
     }
 
+    /// For a pin from `create_past`. Fails unless the session's current history has the state.
+    pub async fn check_surviving(&self, session: &SessionId) -> Result<()> {
+        if !self.engine.is_lost_state(session, self.pin, &self.view, DEFAULT_TTL_MS).await? {
+            return Ok(());
+        }
+        Err(Error::invalid_request(format!(
+            "that state is among the steps that a restore or a forced recovery of the shard has lost, and session {:?} may have \
+             used their LSNs and workflow keys again; choose an earlier or a later state, or clone that one to another id",
+            session.as_str()
+        )))
+    }
+
     /// The sequence that the shard allocated for the pin.
     pub fn get_sequence(&self) -> shard::ShardSequence {
         shard::ShardSequence(self.pin.sequence())

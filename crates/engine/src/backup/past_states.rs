@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quirelog_backup::{Listing, Lookup, PastState, ShardArchive, fetch_retention, fetch_status, get_cutoff_ms};
-use quirelog_format::{Lsn, PinId, SessionId, SessionUid, ShardId};
+use quirelog_format::{Lsn, PageSource, PinId, SessionId, SessionUid, ShardId};
 use quirelog_pages::{Pages, View};
 use quirelog_protocol::StoreError;
 use quirelog_protocol::shard::{
     ArchiveCommand, ArchiveQuery, ArchiveStatus, Command, Query, Rejection, Reply, RetentionLease, SessionImage,
-    get_first_position,
+    get_first_position, get_position_generation,
 };
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -139,6 +139,23 @@ impl Engine {
             PastPoint::Lsn(lsn) => search.hold_lsn(lsn).await.map(|(pin, view)| (pin, view, NeighborTimes::default())),
             PastPoint::Time(time_ms) => search.hold_time(time_ms).await,
         }
+    }
+
+    /// Whether the state `view` of the hold `pin` is in a history that a shard's restore or a forced recovery has lost. The
+    /// session may have used its LSNs and keys again.
+    pub async fn is_lost_state(&self, session: &SessionId, pin: PinId, view: &View, ttl_ms: u64) -> Result<bool> {
+        let status = fetch_status(&*self.store, pin.shard()).await?;
+        if get_position_generation(self.fetch_hold(session, pin).await?.base_position) == status.generation {
+            return Ok(false);
+        }
+        let _permit = self.backup.images.search_permits.acquire().await;
+        let search = self.start_search(session, ttl_ms).await?;
+        search.wait_for_events(&status).await?;
+        let mut history = search.archive.open_history(session, status.generation).await?;
+        let Some(state) = history.find_state(view.get_uid(), view.state().lsn).await? else { return Ok(true) };
+        let (guard, surviving_view) = search.create_hold(&state).await?;
+        guard.release_hold().await?;
+        Ok(surviving_view.state() != view.state())
     }
 
     /// Holds the last state of the deleted incarnation `uid` of `session`, which must be the last one unless `accepts_successor`.
