@@ -51,7 +51,12 @@ export class Assignment {
         if (step !== undefined) {
           const sendOutcome = (outcome: Outcome) =>
             this.#sendRequest("end_attempt", step, `,"outcome":${JSON.stringify(outcome)}`);
-          this.host.attempts.startAttempt({ step, sendOutcome }, message.number, message.idempotency_key);
+          this.host.attempts.startAttempt(
+            { step, sendOutcome },
+            message.number,
+            message.idempotency_key,
+            message.restore_id,
+          );
         }
         break;
       }

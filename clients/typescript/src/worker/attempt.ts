@@ -39,32 +39,33 @@ interface Receiver {
   sendOutcome(outcome: Outcome): void;
 }
 
-/** The attempts of one worker, by idempotency key. */
+/** The attempts of one worker, by restore id and idempotency key, since a restored step may have other arguments. */
 export class AttemptTable {
   readonly #executions = new Map<string, AttemptExecution>();
   /** Oldest first. */
   readonly #successes = new Map<string, { json: string; expiresAt: number }>();
   #successBytes = 0;
 
-  startAttempt(receiver: Receiver, number: number, idempotencyKey: string): void {
-    const success = this.#successes.get(idempotencyKey);
+  startAttempt(receiver: Receiver, number: number, idempotencyKey: string, restoreId = ""): void {
+    const tableKey = restoreId + idempotencyKey;
+    const success = this.#successes.get(tableKey);
     if (success !== undefined) {
       receiver.sendOutcome({ Ok: success.json });
       return;
     }
-    let execution = this.#executions.get(idempotencyKey);
+    let execution = this.#executions.get(tableKey);
     if (execution === undefined) {
-      execution = new AttemptExecution(receiver.step, number, idempotencyKey, this);
-      this.#executions.set(idempotencyKey, execution);
+      execution = new AttemptExecution(receiver.step, number, idempotencyKey, tableKey, this);
+      this.#executions.set(tableKey, execution);
     }
     execution.addReceiver(receiver);
   }
 
   /** `json` is the result of an attempt that has succeeded. */
-  removeExecution(idempotencyKey: string, json?: string): void {
-    this.#executions.delete(idempotencyKey);
+  removeExecution(tableKey: string, json?: string): void {
+    this.#executions.delete(tableKey);
     if (json !== undefined) {
-      this.#successes.set(idempotencyKey, { json, expiresAt: performance.now() + SUCCESS_RETENTION_MS });
+      this.#successes.set(tableKey, { json, expiresAt: performance.now() + SUCCESS_RETENTION_MS });
       this.#successBytes += estimateBytes(json);
       if (this.#successBytes > MAX_SUCCESS_BYTES) {
         this.pruneSuccesses();
@@ -109,7 +110,8 @@ class AttemptExecution {
   constructor(
     step: Step,
     number: number,
-    private readonly idempotencyKey: string,
+    idempotencyKey: string,
+    private readonly tableKey: string,
     private readonly table: AttemptTable,
   ) {
     const { call, timeoutMs } = step.body as AttemptBody;
@@ -197,7 +199,7 @@ class AttemptExecution {
     if (!this.#isEnded) {
       this.#isEnded = true;
       clearTimeout(this.#timer);
-      this.table.removeExecution(this.idempotencyKey, json);
+      this.table.removeExecution(this.tableKey, json);
     }
     return receivers;
   }

@@ -97,7 +97,7 @@ export type RunMessage = { run_id: number } & (
       transaction_step?: StepId;
     }
   | ({ type: "statement_results" } & StatementResults)
-  | { type: "start_attempt"; step: StepId; number: number; idempotency_key: string }
+  | { type: "start_attempt"; step: StepId; number: number; idempotency_key: string; restore_id?: string }
   | { type: "evict"; keeps_attempts: boolean }
 );
 

@@ -14,7 +14,10 @@ class MovedWorkflow {
   readonly calls: { attempt: Attempt; resolve(value: unknown): void; reject(error: Error): void }[] = [];
   readonly #attempts = new AttemptTable();
 
-  async startRun(policy: RetryPolicy = {}): Promise<{ driver: RunDriver; outcome: Promise<string[]> }> {
+  async startRun(
+    policy: RetryPolicy = {},
+    restoreId?: string,
+  ): Promise<{ driver: RunDriver; outcome: Promise<string[]> }> {
     const driver = new RunDriver((context) =>
       context.run(
         "charge",
@@ -24,7 +27,7 @@ class MovedWorkflow {
     );
     driver.attempts = this.#attempts;
     await driver.start();
-    return { driver, outcome: driver.runAttempt("run charge") };
+    return { driver, outcome: driver.runAttempt("run charge", restoreId) };
   }
 }
 
@@ -40,6 +43,16 @@ test("the next run takes over an attempt in progress, and a stale run cannot abo
   );
   workflow.calls[0]?.resolve(7);
   assert.deepEqual(await outcome, ["7"]);
+});
+
+test("the result of an attempt does not answer the same key after a restore", async () => {
+  const workflow = new MovedWorkflow();
+  for (const [index, restoreId] of [undefined, "first", "second"].entries()) {
+    const { outcome } = await workflow.startRun({}, restoreId);
+    assert.equal(workflow.calls[index]?.attempt.idempotencyKey, "key");
+    workflow.calls[index]?.resolve(index);
+    assert.deepEqual(await outcome, [`${index}`]);
+  }
 });
 
 test("the late request of a former owner does not take the result from the new owner's run", async () => {

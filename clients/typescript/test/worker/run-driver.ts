@@ -41,13 +41,14 @@ export class RunDriver {
   }
 
   /** Returns the attempt's outcome, or a pause. */
-  runAttempt(stepText: string): Promise<string[]> {
+  runAttempt(stepText: string, restoreId?: string): Promise<string[]> {
     const message = this.waitForMessage();
     const step = this.run.findStep(parseStep(stepText)) ?? assert.fail(`${stepText} is not in progress`);
     this.attempts.startAttempt(
       { step, sendOutcome: (outcome) => this.#receiveMessage(formatOutcome(outcome)) },
       1,
       "key",
+      restoreId,
     );
     return message;
   }

@@ -47,10 +47,12 @@ class AttemptTable:
         self._success_bytes = 0
 
     def start_attempt(
-        self, step: Step, attempt: Attempt, listener: Callable[[AttemptEnd], None], calls: CallCounter
+        self, key: str, step: Step, attempt: Attempt, listener: Callable[[AttemptEnd], None], calls: CallCounter
     ) -> None:
-        """`calls` counts the attempt for as long as it can use the function of `step`."""
-        key = attempt.idempotency_key
+        """`key` is the `restore_id` followed by the idempotency key, since a restored step may have other arguments.
+
+        `calls` counts the attempt for as long as it can use the function of `step`.
+        """
         if success := self._successes.get(key):
             listener({"Ok": success[1]})
         elif running := self._attempts.get(key):
@@ -58,7 +60,7 @@ class AttemptTable:
         else:
             assert isinstance(step.body, StepBody)
             variables = step.body.create_call_variables(step)
-            task = asyncio.create_task(self._run_attempt(step, attempt, calls), context=variables)
+            task = asyncio.create_task(self._run_attempt(key, step, attempt, calls), context=variables)
             calls.count_task(task)
             self._attempts[key] = _RunningAttempt(task, [listener])
 
@@ -80,8 +82,7 @@ class AttemptTable:
     def list_tasks(self) -> list[asyncio.Task[None]]:
         return [running.task for running in self._attempts.values()]
 
-    async def _run_attempt(self, step: Step, attempt: Attempt, calls: CallCounter) -> None:
-        key = attempt.idempotency_key
+    async def _run_attempt(self, key: str, step: Step, attempt: Attempt, calls: CallCounter) -> None:
         end: AttemptEnd
         try:
             end = await self._call_with_timeout(step, attempt, calls)

@@ -28,6 +28,7 @@ class ServerMessage(msgspec.Struct, gc=False):
     is_open: bool = False
     number: int = 0
     idempotency_key: str = ""
+    restore_id: str = ""
     keeps_attempts: bool = False
     lock_id: int = 0
 

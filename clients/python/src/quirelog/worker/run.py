@@ -58,9 +58,10 @@ class Run:
 
     def start_attempt(self, message: ServerMessage) -> None:
         if step := self._instance.get_step(message.step):
-            key, listener = message.idempotency_key, partial(self._end_attempt, step)
+            key, listener = message.restore_id + message.idempotency_key, partial(self._end_attempt, step)
             self._attempts[step] = key, listener
-            self._connection.attempts.start_attempt(step, Attempt(key, message.number), listener, self._calls)
+            attempt = Attempt(message.idempotency_key, message.number)
+            self._connection.attempts.start_attempt(key, step, attempt, listener, self._calls)
 
     def send_step_message(
         self, step: Step, message: dict[str, Any], statements: list[EncodedStatement] | None = None
