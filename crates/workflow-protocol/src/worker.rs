@@ -111,6 +111,9 @@ pub enum ServerMessage<'a> {
         step: StepId,
         number: u32,
         idempotency_key: String,
+        /// Changes when a restore undoes steps of the workflow. An attempt with another one must not answer this one.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        restore_id: Option<String>,
     },
     Evict {
         run_id: RunId,

@@ -107,7 +107,7 @@ impl StartRequest {
             return Ok((row.key, false));
         }
         self.validation.clone()?;
-        tasks.extend(lifecycle::insert_workflow(db, &self.describe_workflow(), step.now_ms())?);
+        tasks.extend(lifecycle::insert_workflow(step, &self.describe_workflow())?);
         Ok((find_workflow(db, id)?.key, true))
     }
 }
@@ -195,6 +195,7 @@ impl ActionWriter<'_> {
         for [id, name, payload] in &self.actions.signals {
             let row = find_workflow(step.get_engine_connection(), id)?;
             tasks.extend(signals::buffer_signal(step, &row, id, name, payload)?);
+            signals::record_transaction_signal(step.get_engine_connection(), row.key, step.lsn())?;
         }
         (self.wake_guard.tasks, self.new_starts) = (tasks, new_starts);
         tables::update_summary(step)

@@ -9,7 +9,7 @@ use quirelog_engine::session::{Session, Step};
 use quirelog_format::Lsn;
 use rusqlite::Connection;
 
-use crate::tables::{self, holds, message_digests, restore};
+use crate::tables::{self, copies, holds, lost_steps, message_digests, restore};
 
 /// Leaves room for any number of later steps below 2^53, the largest integer that every JSON client reads exactly.
 const MAX_RESTORED_LSN: i64 = 1 << 52;
@@ -78,6 +78,7 @@ fn restore_engine_state(session: &Session, step: &mut Step<'_>, accepts_repeats:
         ));
     } else {
         message_digests::replace_digests(db)?;
+        lost_steps::record_import(step, copies::compare_session(db, session.id())? == Some(false))?;
         restore::restore_workflows(session, step)?;
     }
     holds::hold_workflows(step)?;

@@ -88,6 +88,15 @@ pub enum EarlierCopies {
     Unacknowledged(Vec<OutboxPosition>),
 }
 
+/// Steps that a restore has lost without a record. They may include the next ones of a workflow, and so those of its messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostHistory {
+    /// For how long that history can have continued.
+    pub duration_ms: u64,
+    /// Set when the first workflow that has it runs.
+    pub expires_at_ms: Option<u64>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Message {
@@ -103,6 +112,8 @@ pub enum Message {
         /// Absent in the messages of releases up to 0.3.0.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         parent: Option<WorkflowParent>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        lost_history: Option<LostHistory>,
     },
     Reply {
         workflow_key: i64,
@@ -147,6 +158,8 @@ pub struct Signal {
     pub binding: Binding,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub earlier_copies: Option<EarlierCopies>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_history: Option<LostHistory>,
 }
 
 impl Message {
@@ -167,6 +180,21 @@ impl Message {
                 Some((id, earlier_copies))
             }
             Self::Reply { .. } | Self::ResendReply { .. } | Self::Retry { .. } | Self::Cancel { .. } => None,
+        }
+    }
+
+    /// It has no effect on a message without an id of its own.
+    pub fn set_id(&mut self, new_id: &str) {
+        if let Self::Start { workflow_id: id, .. } | Self::Signal(Signal { id, .. }) = self {
+            new_id.clone_into(id);
+        }
+    }
+
+    /// Records that the message may have taken effect in `history`.
+    pub fn add_lost_history(&mut self, mut history: LostHistory) {
+        if let Self::Start { lost_history, .. } | Self::Signal(Signal { lost_history, .. }) = self {
+            history.duration_ms = history.duration_ms.max(lost_history.map_or(0, |own| own.duration_ms));
+            *lost_history = Some(history);
         }
     }
 

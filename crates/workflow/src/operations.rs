@@ -11,6 +11,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::entry::{Defect, Outcome, StepId};
 use crate::stable_steps::StableSteps;
+use crate::step_order::StepOrder;
 use crate::work::{Attempt, AttemptStage, AwaitedRow, Continuation, Queue, SentCall, Work};
 use crate::{Error, Wait, WaitKind, version_1};
 
@@ -29,6 +30,8 @@ pub struct Operation {
     pub origin_index: Option<u32>,
     /// Whether the code holds the step without awaiting it.
     pub is_suspended: bool,
+    /// Whether its key or id depends on steps that have not begun yet. See `RestoreCheck`.
+    is_blocked: bool,
     /// Whether its step has begun inside a deferral of cancellation.
     pub defers_cancellation: bool,
 }
@@ -36,7 +39,7 @@ pub struct Operation {
 impl Operation {
     /// A timer runs from its start, so its deadline is recorded even while it is suspended.
     pub fn is_queued(&self) -> bool {
-        !self.is_suspended || matches!(self.work, Work::StartTimer(_))
+        !(self.is_suspended || self.is_blocked) || matches!(self.work, Work::StartTimer(_))
     }
 
     fn is_awaited_in_deferral(&self) -> bool {
@@ -80,6 +83,8 @@ pub struct Operations {
     /// back or a new owner's is behind. Replay restores it.
     pub(crate) min_time_ms: u64,
     pub(crate) stable_steps: StableSteps,
+    /// Only in a restored run.
+    pub(crate) step_order: Option<Box<StepOrder>>,
 
     /// The inbox names that the code has begun or continued to wait for since the executor last took this list.
     pub(crate) new_receiver_names: Vec<Arc<str>>,
@@ -105,8 +110,15 @@ impl Operations {
         self.next_id += 1;
         self.ids_by_step.insert(step.clone(), id);
         let origin_index = self.last_replayed_index;
-        let operation =
-            Operation { step, work, argument_hash, origin_index, is_suspended: false, defers_cancellation: false };
+        let operation = Operation {
+            step,
+            work,
+            argument_hash,
+            origin_index,
+            is_suspended: false,
+            is_blocked: false,
+            defers_cancellation: false,
+        };
         self.pending.insert(id, operation);
         self.enqueue(id);
         id
@@ -121,6 +133,8 @@ impl Operations {
 
     /// Removes the operation, whose entry has `outcome`. If that does not fit its work, the exit becomes a pause.
     pub fn complete(&mut self, id: OperationId, outcome: Outcome) -> Option<Continuation> {
+        let operation = self.pending.get(&id)?;
+        let is_repeated = self.step_order.as_mut().is_some_and(|order| order.record_entry(operation));
         let Operation { step, work, .. } = self.remove(id)?;
         self.stable_steps.count_entry(&step);
         match (&work, &outcome) {
@@ -131,7 +145,25 @@ impl Operations {
             _ => {}
         }
         let pause = |Defect(reason)| _ = self.exit.get_or_insert(Exit::Paused(Defect(format!("{step}: {reason}"))));
-        work.continue_after(outcome).map_err(pause).ok()
+        let continuation = work.continue_after(outcome).map_err(pause).ok()?;
+        if let (Some(order), true, Continuation::End(_)) = (&mut self.step_order, is_repeated, &continuation) {
+            order.record_result(&step.branch, self.next_id);
+        }
+        Some(continuation)
+    }
+
+    pub fn track_step_order(&mut self, mut order: StepOrder) {
+        self.iterate().for_each(|(id, operation)| order.add_operation(id, operation));
+        self.step_order = Some(Box::new(order));
+    }
+
+    /// See `StepOrder`.
+    pub(crate) fn is_unordered(&self, id: OperationId) -> bool {
+        self.step_order.as_ref().is_some_and(|order| order.is_unordered(id))
+    }
+
+    pub(crate) fn set_blocked(&mut self, id: OperationId, is_blocked: bool) {
+        self.update(id, |operation| operation.is_blocked = is_blocked);
     }
 
     pub fn suspend(&mut self, id: OperationId) {
@@ -179,6 +211,7 @@ impl Operations {
 
     fn enqueue(&mut self, id: OperationId) {
         let Some(operation) = self.pending.get(&id) else { return };
+        self.step_order.iter_mut().for_each(|order| order.add_operation(id, operation));
         self.begun_attempt_count += usize::from(operation.is_begun_attempt());
         self.deferral_operation_count += usize::from(operation.is_awaited_in_deferral());
         if !operation.is_queued() || (self.is_withholding && operation.waits_for_cancellation()) {
@@ -194,6 +227,7 @@ impl Operations {
 
     fn dequeue(&mut self, id: OperationId) {
         let Some(operation) = self.pending.get(&id) else { return };
+        self.step_order.iter_mut().for_each(|order| order.remove_operation(id, operation));
         self.begun_attempt_count -= usize::from(operation.is_begun_attempt());
         self.deferral_operation_count -= usize::from(operation.is_awaited_in_deferral());
         let (queue, due_ms) = operation.work.get_queue();
@@ -327,6 +361,7 @@ impl Operations {
         let origin_index = self.find(step).and_then(|id| self.get(id)?.origin_index);
         self.last_followed_index = self.last_followed_index.max(origin_index);
         self.last_replayed_index = Some(index);
+        self.step_order.iter_mut().for_each(|order| order.record_replay(index));
     }
 
     /// The pause of a replay whose code has stopped with `exit`, or waits for other steps than that of the entry at `index`.

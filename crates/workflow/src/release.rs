@@ -91,7 +91,7 @@ impl Runtime {
                     None => outbox::delete_messages(db, id, i64::MAX)?,
                 }
             }
-            undone::apply_choices(step, choices, convert_to_ms(self.engine.config.limits.retention))?;
+            undone::apply_choices(step, session.id(), choices, convert_to_ms(self.engine.config.limits.retention))?;
             holds::release_workflows(step)
         });
         write.await?.wait().await??;

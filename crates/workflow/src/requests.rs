@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::actions::{StartRequest, validate_signal};
 use super::request_hash::hash_request;
+use super::restore_check::accept_after_pause;
 use super::runtime::{Runtime, Task, WakeGuard, WorkflowSession, try_short_run};
 use super::tables::lifecycle::{self, WorkflowRow, build_ended_error};
 use super::tables::{self, backoffs, import_marks, lineage, listing, signals, undone};
@@ -363,6 +364,8 @@ impl SessionWorkflows<'_> {
             }
             if row.status == Status::Paused || row.deferred_at_ms.is_some() {
                 import_marks::delete_marks_after_pause(step.get_engine_connection(), row.key)?;
+                undone::check_resumable(step.get_engine_connection(), row.key)?;
+                accept_after_pause(step.get_engine_connection(), row.key)?;
                 undone::delete_messages_after_pause(step.get_engine_connection(), row.key)?;
                 row.mark_running(step.get_engine_connection(), step.now_ms())?;
                 tasks.push(Task::Execute(row.key));

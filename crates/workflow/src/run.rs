@@ -4,10 +4,10 @@ use futures::future::BoxFuture;
 use quirelog_engine::error::Result;
 use rusqlite::Connection;
 
-use crate::WorkerInstance;
 use crate::entry::{Defect, Entry, Outcome};
 use crate::operations::{OperationId, Operations};
 use crate::tables::journal::StoredEntry;
+use crate::{StepOrder, WorkerInstance};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ReplayEnd {
@@ -49,6 +49,11 @@ pub trait Run: Send {
     }
 
     fn get_operations(&mut self) -> &mut Operations;
+
+    /// Call it before the replay of a restored run.
+    fn track_step_order(&mut self, order: StepOrder) {
+        self.get_operations().track_step_order(order);
+    }
 
     /// Runs the code and its attempts until all of them wait. That updates the operations and their exit.
     fn advance(&mut self) -> BoxFuture<'_, Result<()>>;

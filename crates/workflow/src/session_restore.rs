@@ -15,7 +15,7 @@ use crate::tables::{self, holds, restore, signals, undone};
 use crate::time::convert_to_ms;
 
 const JOURNAL_KIND: &str = "restore";
-/// A signal stays accepted, because the restore copies it. The others changed nothing that a repeat could miss.
+/// A signal stays accepted if the restore copies it. The others changed nothing that a repeat could miss.
 const LASTING_KINDS: [&str; 3] = [JOURNAL_KIND, signals::JOURNAL_KIND, signals::REFUSAL_JOURNAL_KIND];
 /// How many signals or workflows a refusal names.
 const MAX_NAMED_LOSS_COUNT: usize = 10;
@@ -71,11 +71,16 @@ impl RestoreRequest {
         self.check_retention(step, replaced, restored_lsn)?;
         step.remove_size_limit();
         let db = step.get_engine_connection();
-        let undone_step_count = copy_undone_entries(replaced.connection, db, restored_lsn, &LASTING_KINDS)?;
         tables::ensure_tables(db, session.id())?;
-        if tables::has_tables(replaced.connection)? {
-            self.check_losses(&undone::record_undone_workflows(db, restored_lsn, replaced)?)?;
-        }
+        let losses = match tables::has_tables(replaced.connection)? {
+            true => undone::record_undone_workflows(step, restored_lsn, replaced)?,
+            false => Losses::default(),
+        };
+        self.check_losses(&losses)?;
+        let is_lasting = |kind: &str, lsn: Lsn| {
+            LASTING_KINDS.contains(&kind) && losses.signal_lsns.binary_search(&(lsn.0 as i64)).is_err()
+        };
+        let undone_step_count = copy_undone_entries(replaced.connection, db, restored_lsn, is_lasting)?;
         restore::restore_workflows(session, step)?;
         holds::record_restore_sequence(db, sequence)?;
         holds::record_incarnations(db, replaced.connection, uid)?;
@@ -100,7 +105,8 @@ impl RestoreRequest {
             .map(|()| reply)
     }
 
-    fn check_losses(&self, Losses { signal_lsns, retried_callee_ids }: &Losses) -> Result<()> {
+    fn check_losses(&self, losses: &Losses) -> Result<()> {
+        let Losses { signal_lsns, retried_callee_ids, signalling_transaction_lsns, uncounted_run_ids } = losses;
         let mut problems = Vec::new();
         if !signal_lsns.is_empty() {
             problems.push(format!(
@@ -108,6 +114,22 @@ impl RestoreRequest {
                  arrived at the LSNs {:?}",
                 signal_lsns.len(),
                 &signal_lsns[..signal_lsns.len().min(MAX_NAMED_LOSS_COUNT)]
+            ));
+        }
+        if !signalling_transaction_lsns.is_empty() {
+            problems.push(format!(
+                "{} workflows have continued as new since, and lose the signals that undone transactions sent them, the last at the \
+                 LSNs {:?}",
+                signalling_transaction_lsns.len(),
+                &signalling_transaction_lsns[..signalling_transaction_lsns.len().min(MAX_NAMED_LOSS_COUNT)]
+            ));
+        }
+        if !uncounted_run_ids.is_empty() {
+            problems.push(format!(
+                "{} workflows could not be resumed, because they may have continued as new under release 0.3.0 or earlier, so \
+                 their messages would take effect twice, starting with {:?}",
+                uncounted_run_ids.len(),
+                &uncounted_run_ids[..uncounted_run_ids.len().min(MAX_NAMED_LOSS_COUNT)]
             ));
         }
         if !retried_callee_ids.is_empty() {

@@ -211,3 +211,22 @@ def test_every_step_commits_once_while_processes_fail(fleet: Fleet, servers: lis
         rows += session_rows
     assert sorted(row[:2] for row in rows) == sorted(expected_rounds)
     assert {f"{id} {round_index} {key}" for id, round_index, _, key in rows} == set(fleet.read_effects("keys"))
+
+
+def test_workflow_that_awaited_a_worker_runs_after_its_restore(fleet: Fleet) -> None:
+    session = fleet.client.get_session(fleet.prefix)
+    fleet.client.set_backup_retention(3600)
+    wait_until(lambda: fleet.client.get_backup_status()["latest_at"])
+    worker = fleet.start_worker()
+    fleet.start_workflow("call_slowly")
+    wait_until(lambda: fleet.read_effects("attempts"))
+    worker.kill()
+    wait_until(lambda: fleet.get_workflow("call_slowly", wait_s=0).status == "waiting")
+    lsn = session.transact("SELECT 1").lsn
+    (fleet.directory / "release").touch()
+    fleet.start_worker()
+    assert fleet.get_workflow("call_slowly", wait_s=WAIT_TIMEOUT_S).status == "completed"
+    session.restore(lsn=lsn)
+    session.release_workflows(rewound="rerun")
+    assert fleet.get_workflow("call_slowly", wait_s=WAIT_TIMEOUT_S).status == "completed"
+    fleet.client.set_backup_retention(0)

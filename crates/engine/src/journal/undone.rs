@@ -11,12 +11,12 @@ use crate::error::{Error, ErrorCode, Result};
 const KIND_PREFIX: &str = "undone_";
 
 /// Appends the entries of `replaced` after `restored_lsn` to the journal of `restored`, and returns how many of them were not
-/// undone before. The entries of `lasting_kinds` stay valid, so their keys still get the first reply.
+/// undone before. An entry whose kind and LSN satisfy `is_lasting` stays valid, so its key still gets the first reply.
 pub fn copy_undone_entries(
     replaced: &Connection,
     restored: &Connection,
     restored_lsn: Lsn,
-    lasting_kinds: &[&str],
+    is_lasting: impl Fn(&str, Lsn) -> bool,
 ) -> Result<u64> {
     if !has_schema(replaced)? {
         return Ok(0);
@@ -33,7 +33,7 @@ pub fn copy_undone_entries(
             Option<i64>,
             Option<Vec<u8>>,
         ) = row?;
-        if !kind.starts_with(KIND_PREFIX) && !lasting_kinds.contains(&StepKind::decode(&kind).name) {
+        if !kind.starts_with(KIND_PREFIX) && !is_lasting(StepKind::decode(&kind).name, Lsn(lsn as u64)) {
             kind.insert_str(0, KIND_PREFIX);
             (reply, undone_count) = (None, undone_count + 1);
         }

@@ -181,12 +181,16 @@ impl BackupCluster {
 
     /// Restores the state at `time_ms` into a new cluster, whose backup is off.
     pub async fn restore_into_new_cluster(self, time_ms: u64) -> Self {
+        self.restore_app_into_new_cluster(time_ms, App::new()).await
+    }
+
+    pub async fn restore_app_into_new_cluster(self, time_ms: u64, app: App) -> Self {
         let settings = self.cluster.store.get_settings();
         let settings = ClusterSettings { cluster_id: ClusterId(settings.cluster_id.0 + 1), ..settings };
         let (store, plan) = (Arc::new(MemoryStore::new(settings)), self.plan_restore(time_ms).await.unwrap());
         plan.restore_cluster(&*store, settings, &|_| {}).await.unwrap();
         let mut cluster = Cluster { nodes: Vec::new(), store, ..self.cluster };
-        cluster.add_node("server-0", App::new(), |config| config.backup_interval = Duration::from_millis(25)).await;
+        cluster.add_node("server-0", app, |config| config.backup_interval = Duration::from_millis(25)).await;
         Self { api: cluster.api(0), cluster, shard: self.shard }
     }
 

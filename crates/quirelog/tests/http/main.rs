@@ -50,6 +50,7 @@ mod resharding;
 mod restore;
 mod restore_on_demand;
 mod restore_plans;
+mod restored_reruns;
 mod reused_ids;
 mod security;
 mod sent_signals;

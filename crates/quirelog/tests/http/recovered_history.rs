@@ -7,7 +7,7 @@ use crate::backup_fixture::{BackupCluster, DAY_MS};
 use crate::harness::wait_until;
 
 /// Inserts `value` once `a` is open again after a forced recovery, and returns the LSN.
-async fn insert_after_recovery(backup: &BackupCluster, value: &str) -> u64 {
+pub async fn insert_after_recovery(backup: &BackupCluster, value: &str) -> u64 {
     let sql = format!("INSERT INTO items VALUES ('{value}')");
     wait_until(async || backup.api.transact("a", &["SELECT count(*) FROM items"]).await.status == 200).await;
     backup.api.transact("a", &[&sql]).await.expect_ok()["lsn"].as_u64().unwrap()

@@ -675,8 +675,11 @@ async fn restore_recognizes_the_signals_of_a_token_and_keeps_its_name() {
     let journal = get(&format!("{BOOKS}/journal?cursor={lsn}")).await;
     let entries =
         journal["entries"].as_array().unwrap().iter().map(|entry| json!([entry["kind"], entry["token_name"]]));
-    let expected_entries =
-        json!([["undone_workflow_start", "Writeacme/"], ["workflow_signal", "Writeacme/"], ["restore", "Admin"]]);
+    let expected_entries = json!([
+        ["undone_workflow_start", "Writeacme/"],
+        ["undone_workflow_signal", "Writeacme/"],
+        ["restore", "Admin"]
+    ]);
     assert_eq!(entries.collect::<Value>(), expected_entries);
     assert_eq!(get(&path).await["token_name"], "Writeacme/");
 }

@@ -8,10 +8,12 @@ use parking_lot::Mutex;
 use quirelog::server::EngineConfig;
 use quirelog::{App, Context};
 use quirelog_engine::clock::format_time;
+use quirelog_faults::{Switch, set_thread_switch};
 use serde_json::{Value, json};
 
 use crate::backup_fixture::{BackupCluster, DAY_MS, LIST_SQL};
 use crate::harness::{HttpReply, build_bulk_insert, wait_until};
+use crate::recovered_history::insert_after_recovery;
 use crate::restore::{KEEP, export_session, import_session};
 
 const HOUR_MS: u64 = 3_600_000;
@@ -99,7 +101,14 @@ fn create_app(call_keys: Arc<Mutex<Vec<String>>>) -> App {
             result => result.map(|()| 0),
         }
     };
+    let issue = async |context: Context, (): ()| {
+        context.wait_for_signal::<()>("approval").await?;
+        post_item(&context, "draft").await?;
+        context.call::<i64>("a", "confirm", &()).await
+    };
     App::new()
+        .workflow("issue", issue)
+        .workflow("send_item", async |context: Context, item: String| context.send("a", "post", &item).await)
         .workflow("announce", announce)
         .workflow("relay", relay)
         .workflow("refer", refer)
@@ -793,4 +802,209 @@ async fn repeated_signal_gets_its_first_receipt_or_an_unknown_outcome() {
         }
         assert_eq!(json!([fixture.list_items("a").await, fixture.list_items("b").await]), expected_items);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn later_restores_never_rerun_a_cancelled_workflow() {
+    let choices = json!({"rewound": "rerun", "signals": "redeliver"});
+    for case in ["released", "within the hold", "cancelled in the hold"] {
+        let fixture = Fixture::start().await;
+        let cancel =
+            async || fixture.backup.api.post("/v1/sessions/a/workflows/payment/cancel?force=true", json!({})).await;
+        fixture.start_workflow("a", "payment", "pay", json!(["b", true]), "waiting").await;
+        let mut lsn = fixture.get_lsn().await;
+        if case == "cancelled in the hold" {
+            fixture.send_signal("payment", "other", Value::Null).await;
+        } else {
+            cancel().await.expect_ok();
+        }
+        let reply = fixture.restore(lsn).await;
+        match case {
+            "released" => _ = fixture.release(choices.clone()).await.expect_ok(),
+            "within the hold" => lsn = reply["lsn"].as_u64().unwrap(),
+            _ => {
+                cancel().await.expect_ok();
+                fixture.restore(lsn).await;
+                lsn = reply["replaced_lsn"].as_u64().unwrap();
+            }
+        }
+        if case != "cancelled in the hold" {
+            fixture.send_signal("payment", "approval", Value::Null).await;
+        }
+        fixture.restore(lsn).await;
+        fixture.release(choices.clone()).await.expect_ok();
+        assert_eq!(fixture.get_workflow_status("a", "payment").await, "paused", "{case}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_restore_lists_a_workflow_that_the_first_release_has_paused() {
+    let fixture = Fixture::start().await;
+    fixture.start_workflow("a", "dunning", "dun", Value::Null, "waiting").await;
+    let lsn = fixture.get_lsn().await;
+    fixture.backup.api.post("/v1/sessions/a/workflows/dunning/cancel?force=true", json!({})).await.expect_ok();
+    for expected_status in ["cancelled", "paused"] {
+        fixture.restore(lsn).await;
+        assert_eq!(fixture.get_undone_work().await["workflows"][0]["replaced_status"], expected_status);
+        fixture.release(json!({"rewound": "rerun"})).await.expect_ok();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn message_that_arrives_during_the_hold_follows_the_reruns() {
+    let fixture = Fixture::start().await;
+    let (api, lsn) = (&fixture.backup.api, fixture.get_lsn().await);
+    let send_item = async |item: &str| {
+        let body = json!({"name": "send_item", "input": item}).to_string();
+        api.send("PUT", &format!("/v1/sessions/b/workflows/{item}?wait_ms=60000"), None, body).await.expect_ok();
+        wait_until(async || api.query_value("b", "SELECT count(*) FROM _quirelog_workflow_outbox").await == 0).await;
+    };
+    let items = Vec::from_iter((0..42).map(|index| index.to_string()));
+    for item in &items[..40] {
+        send_item(item).await;
+    }
+    fixture.wait_for_items(&items[..40].join(",")).await;
+    fixture.restore(lsn).await;
+    send_item("40").await;
+    fixture.release(json!({"received": "rerun"})).await.expect_ok();
+    send_item("41").await;
+    wait_until(async || api.query_value("a", "SELECT count(*) FROM items").await == 42).await;
+    assert_eq!(fixture.list_items("a").await, items.join(","));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn child_in_the_same_session_begins_when_its_parent_repeats_the_call() {
+    let fixture = Fixture::start().await;
+    let lsn = fixture.get_lsn().await;
+    fixture.start_workflow("a", "invoice", "issue", Value::Null, "waiting").await;
+    fixture.send_signal("invoice", "approval", Value::Null).await;
+    fixture.wait_for_status("a", "invoice", "completed").await;
+    fixture.restore(lsn).await;
+    let child_id = fixture.get_undone_work().await["workflows"][1]["id"].take();
+    fixture.release(json!({"requested": "rerun", "received": "rerun", "signals": "discard"})).await.expect_ok();
+    fixture.wait_for_status("a", "invoice", "waiting").await;
+    assert_eq!(fixture.get_workflow_status("a", child_id.as_str().unwrap()).await, "paused");
+
+    fixture.backup.api.post("/v1/sessions/a/workflows/invoice/signals/approval", Value::Null).await.expect_ok();
+    fixture.wait_for_status("a", "invoice", "completed").await;
+    assert_eq!(fixture.list_items("a").await, "confirmed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn signal_that_was_consumed_after_the_deadline_still_precedes_its_timeout() {
+    let fixture = Fixture::start().await;
+    fixture.start_workflow("a", "dunning", "dun", Value::Null, "waiting").await;
+    let lsn = fixture.get_lsn().await;
+    // The hold keeps the signal in the inbox until after the deadline.
+    fixture.restore(lsn).await;
+    fixture.send_signal("dunning", "paid", json!("paid")).await;
+    fixture.advance_clock(2 * HOUR_MS);
+    fixture.release(json!({})).await.expect_ok();
+    fixture.wait_for_items("paid").await;
+
+    fixture.restore(lsn).await;
+    fixture.release(json!({"rewound": "rerun", "signals": "redeliver"})).await.expect_ok();
+    fixture.wait_for_status("a", "dunning", "completed").await;
+    assert_eq!(fixture.list_items("a").await, "paid");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_signal_of_an_earlier_run_refuses_the_restore_and_then_its_key() {
+    let signal = json!({"id": "collector", "name": "item", "payload": "2"});
+    for (route, body, expected_detail) in [
+        ("transactions", json!({"statements": [], "workflows": {"signal": [signal]}}), "undone transactions sent them"),
+        ("workflows/collector/signals/item", json!("2"), "1 signals cannot be delivered again"),
+    ] {
+        let fixture = Fixture::start().await;
+        let path = format!("/v1/sessions/a/{route}");
+        let send_signal = async || fixture.backup.api.send("POST", &path, Some("second"), body.to_string()).await;
+        fixture.start_workflow("a", "collector", "collect", Value::Null, "waiting").await;
+        fixture.send_item("1").await;
+        let lsn = fixture.get_lsn().await;
+        send_signal().await.expect_ok();
+        fixture.wait_for_items("1,2").await;
+        fixture.wait_for_status("a", "collector", "waiting").await;
+        fixture.restore_with_loss(lsn, expected_detail).await;
+        send_signal().await.expect_error(409, "idempotency_conflict");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn state_of_a_lost_history_is_refused() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    let surviving_ms = backup.take_time_ms().await;
+    backup.wait_for_backup().await;
+    let survivor = backup.cluster.store.copy_shard(backup.shard);
+    backup.insert_values(&["lost"]).await;
+    let reused_lsn_ms = backup.take_time_ms().await;
+    backup.insert_values(&["lost"; 5]).await;
+    let unused_lsn_ms = backup.take_time_ms().await;
+    backup.wait_for_backup().await;
+    backup.cluster.store.recover_shard(backup.shard, survivor);
+    backup.wait_for_backup().await;
+    insert_after_recovery(&backup, "2").await;
+    assert_eq!(backup.list_values_at_time(reused_lsn_ms).await, "1,lost");
+
+    for time_ms in [reused_lsn_ms, unused_lsn_ms] {
+        let reply = backup.api.post(RESTORE_PATH, json!({"at": format_time(time_ms)})).await;
+        let refusal = reply.expect_error(400, "invalid_request");
+        assert!(refusal["detail"].as_str().unwrap().contains("of the shard has lost"), "{refusal}");
+    }
+    assert_eq!(backup.api.query_value("a", LIST_SQL).await, "1,2");
+    backup.api.post(RESTORE_PATH, json!({"at": format_time(surviving_ms)})).await.expect_ok();
+    assert_eq!(backup.api.query_value("a", LIST_SQL).await, "1");
+}
+
+// The switch applies to one thread, so the runtime must have no other.
+#[tokio::test]
+async fn rerun_of_journal_version_1_keeps_its_version_and_its_keys() {
+    let fixture = Fixture::start().await;
+    let lsn = fixture.get_lsn().await;
+    set_thread_switch(Switch::Version1Runs, true);
+    fixture.start_workflow("a", "payment", "pay", json!(["b", false]), "completed").await;
+    set_thread_switch(Switch::Version1Runs, false);
+    fixture.restore(lsn).await;
+    fixture.release(json!({"requested": "rerun"})).await.expect_ok();
+    fixture.wait_for_status("a", "payment", "completed").await;
+    let keys = fixture.call_keys.lock().clone();
+    assert_eq!(keys, [keys[0].as_str(); 2]);
+    assert_eq!(fixture.backup.api.get("/v1/sessions/a/workflows/payment").await.json()["journal_version"], 1);
+}
+
+#[tokio::test]
+async fn restore_to_a_run_whose_successors_were_not_counted_is_refused() {
+    let fixture = Fixture::start().await;
+    let api = &fixture.backup.api;
+    set_thread_switch(Switch::Version1Runs, true);
+    fixture.start_workflow("a", "nightly", "tick", json!(1), "waiting").await;
+    let lsn = fixture.get_lsn().await;
+    fixture.backup.wait_for_backup().await;
+    fixture.advance_clock(HOUR_MS + HOUR_MS / 2);
+    fixture.wait_for_items("tick 1").await;
+    fixture.wait_for_status("a", "nightly", "waiting").await;
+    set_thread_switch(Switch::Version1Runs, false);
+
+    fixture.restore_with_loss(lsn, "1 workflows could not be resumed").await;
+    fixture.release(json!({"rewound": "rerun"})).await.expect_ok();
+    api.post("/v1/sessions/a/workflows/nightly/resume", json!({})).await.expect_error(400, "invalid_request");
+    assert_eq!(fixture.get_workflow_status("a", "nightly").await, "paused");
+}
+
+#[tokio::test]
+async fn script_of_journal_version_1_binds_an_array_in_the_order_of_first_appearance() {
+    let fixture = Fixture::start().await;
+    let statement = json!({"sql": "INSERT INTO items VALUES ($2 || $1)", "params": ["a", "b"]});
+    let cast = json!({"sql": "INSERT INTO items VALUES ($1::int)", "params": [7]});
+    for (id, is_version_1, statements) in [("old", true, json!([statement, cast])), ("new", false, json!([statement]))]
+    {
+        set_thread_switch(Switch::Version1Runs, is_version_1);
+        let script = json!({"steps": [{"signal": "due", "statements": statements}]});
+        fixture.start_workflow("a", id, "sql_script", script, "waiting").await;
+    }
+    for id in ["old", "new"] {
+        fixture.send_signal(id, "due", Value::Null).await;
+        fixture.wait_for_status("a", id, "completed").await;
+    }
+    assert_eq!(fixture.list_items("a").await, "ab,7,ba");
 }

@@ -17,7 +17,7 @@ use futures::future::BoxFuture;
 pub use poll_order::{PollOrder, Scheduler};
 use quirelog_engine::error::Result;
 use quirelog_workflow::version_1::JournalOrder;
-use quirelog_workflow::{Defect, Entry, Exit, OperationId, Operations, Queue, ReplayEnd, Run, StoredEntry};
+use quirelog_workflow::{Defect, Entry, Exit, OperationId, Operations, Queue, ReplayEnd, Run, StepOrder, StoredEntry};
 use quirelog_workflow_protocol::Outcome;
 use rusqlite::Connection;
 
@@ -33,6 +33,8 @@ pub struct Version1Run {
     /// After the replay, the instance has these only while it runs.
     operations: Operations,
     has_reported_violation: bool,
+    /// Each pass of the replay begins with it.
+    step_order: Option<StepOrder>,
 }
 
 impl Version1Run {
@@ -43,6 +45,7 @@ impl Version1Run {
             chooser: Some(chooser),
             operations: Operations::default(),
             has_reported_violation: false,
+            step_order: None,
         }
     }
 
@@ -67,6 +70,11 @@ impl Run for Version1Run {
         &mut self.operations
     }
 
+    fn track_step_order(&mut self, order: StepOrder) {
+        self.replay.instance.lock_steps().operations.track_step_order(order.clone());
+        self.step_order = Some(order);
+    }
+
     fn replay_page(&mut self, page: Vec<StoredEntry>) -> BoxFuture<'_, Result<()>> {
         self.replay.replay_page(page);
         complete_at_once(())
@@ -78,6 +86,8 @@ impl Run for Version1Run {
         if end == ReplayEnd::Done {
             self.chooser = None;
             self.exchange_operations();
+        } else if let Some(order) = self.step_order.take() {
+            self.track_step_order(order);
         }
         complete_at_once(end)
     }

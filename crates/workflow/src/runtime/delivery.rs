@@ -17,9 +17,11 @@ use super::retry::{CalleePlans, retry_callee};
 use super::{Runtime, Task, WakeGuard, WorkflowSession, wake_task};
 use crate::entry::Outcome;
 use crate::message::{Binding, Message, MessageBatch, Redelivery, format_reply_inbox_name};
+use crate::requests::find_workflow;
 use crate::tables::calls::{self, Call};
 use crate::tables::lifecycle::{self, MESSAGE_START_HASH, NewWorkflow};
-use crate::tables::{self, deadlines, holds, inbox, outbox, signals};
+use crate::tables::lost_steps::{self, RestoreMark};
+use crate::tables::{self, deadlines, holds, inbox, outbox, signals, undone};
 use crate::time::convert_to_ms;
 use crate::{Status, events};
 
@@ -43,7 +45,9 @@ pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, ta
                 return Ok::<_, Error>(None);
             }
             let due_calls = calls::list_due_calls(db, target, step.now_ms())?;
-            Ok(Some((outbox::read_batch(db, target)?, due_calls)))
+            let mut batch = outbox::read_batch(db, target)?;
+            lost_steps::mark_batch(step, &mut batch)?;
+            Ok(Some((batch, due_calls)))
         });
         let (work, gate) = session.run_workflow_transaction(read).await?.split();
         let Some((batch, due_calls)) = work? else { return Box::pin(hold_unreleased_messages(session)).await };
@@ -255,7 +259,7 @@ async fn apply_messages(
 
 fn apply_redelivery(step: &mut Step<'_>, batch: &MessageBatch) -> Result<()> {
     let Some(Redelivery { needs_hold }) = batch.redelivery else { return Ok(()) };
-    outbox::record_lost_steps(step.get_engine_connection())?;
+    lost_steps::mark_session(step)?;
     if needs_hold && !step.summary().is_held() { holds::hold_workflows(step) } else { Ok(()) }
 }
 
@@ -269,16 +273,17 @@ fn apply_message(
 ) -> Result<Vec<Task>> {
     let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
     let task = match message {
-        Message::Start { workflow_id: id, name, input, caller, earlier_copies, parent, .. } => {
+        Message::Start { workflow_id: id, name, input, caller, earlier_copies, parent, lost_history, .. } => {
             let may_have_run = outbox::may_have_received(db, earlier_copies.as_ref())?;
             // The caller of a pruned workflow gets an unknown outcome.
-            if lifecycle::find_by_id(db, id)?.is_some() || (may_have_run && caller.is_some()) {
+            let (row, sender) = (lifecycle::find_by_id(db, id)?, batch.first_origin.as_ref().unwrap_or(&batch.origin));
+            if row.is_some() || (may_have_run && caller.is_some()) {
                 tracing::info!(workflow_id = id, "a restored sender repeats a message");
                 let task = caller.as_ref().map(|caller| lifecycle::resend_reply(step, id, caller, None)).transpose()?;
-                return Ok(Vec::from_iter(task.flatten()));
+                let execution = row.map(|row| undone::start_awaiting_child(step, &row, sender)).transpose()?;
+                return Ok(Vec::from_iter([task, execution].into_iter().flatten().flatten()));
             }
-            let (sender, caller) =
-                (Some(batch.first_origin.as_ref().unwrap_or(&batch.origin).as_str()), caller.as_ref());
+            let (sender, caller) = (Some(sender.as_str()), caller.as_ref());
             let workflow = NewWorkflow {
                 id,
                 name,
@@ -290,12 +295,17 @@ fn apply_message(
                 token_name: None,
                 parent: parent.as_ref(),
             };
-            if may_have_run {
-                lifecycle::insert_paused_workflow(db, &workflow, PRUNED_REPEAT_REASON, now_ms)?;
+            let task = if may_have_run {
+                lifecycle::insert_paused_workflow(step, &workflow, PRUNED_REPEAT_REASON)?;
                 changes.paused_ids.push(id.clone());
-                return Ok(Vec::new());
+                None
+            } else {
+                lifecycle::insert_workflow(step, &workflow)?
+            };
+            if let Some(history) = *lost_history {
+                RestoreMark::inherit(step, history).write_row(db, find_workflow(db, id)?.key)?;
             }
-            lifecycle::insert_workflow(db, &workflow, now_ms)
+            Ok(task)
         }
         Message::Reply { workflow_key, callee_id, outcome, is_tracked, call_created_at_ms } => {
             let is_awaited = !is_tracked || calls::delete_call(db, *workflow_key, callee_id, *call_created_at_ms)?;

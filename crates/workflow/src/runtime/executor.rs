@@ -28,6 +28,7 @@ use super::{Runtime, Task, WorkflowSession, take_notification};
 use crate::entry::{Defect, Entry, EntryKind, Outcome};
 use crate::message::{Message, OutgoingMessage, format_reply_inbox_name};
 use crate::operations::{Exit, OperationId, Operations};
+use crate::restore_check::{Identity, RestoreCheck, is_identity_pause};
 use crate::run::Run;
 use crate::tables::calls::{self, CalleeRetry};
 use crate::tables::undone::{RepeatedMessages, UnrepeatedMessages};
@@ -64,6 +65,7 @@ struct Executor<'a> {
     unsent_retries: Vec<CalleeRetry>,
     unrepeated_messages: UnrepeatedMessages,
     repeated_messages: RepeatedMessages,
+    restore_check: Option<Box<RestoreCheck>>,
     /// Whether the tables describe the function's current wait.
     is_synchronized: bool,
     /// Delays a planned stop while attempts are in progress.
@@ -103,15 +105,19 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
     let (mut excluded_builds, mut reruns) = (Vec::new(), Reruns::default());
     loop {
         let Some(loaded) = load_workflow(runtime, session, key, &mut excluded_builds).await? else { return Ok(()) };
-        let LoadedWorkflow { run, source, entry_count, is_cancel_requested, unsent_retries } = loaded;
+        let LoadedWorkflow { run, source, entry_count, is_cancel_requested, unsent_retries, mut restore_check } =
+            loaded;
+        let mut writer = Writer::new(runtime, session, key, source.journal, entry_count, is_cancel_requested);
+        writer.unsaved_mark = restore_check.as_mut().and_then(|check| check.unsaved_mark.take());
+        let is_restored = source.is_restored || restore_check.is_some();
         let mut executor = Executor {
             runtime,
             session,
             key,
             notify,
             run,
-            writer: Writer::new(runtime, session, key, source.journal, entry_count, is_cancel_requested),
-            recorder: Recorder::new(runtime, session, key, source.message_seed, source.identity, source.is_restored),
+            writer,
+            recorder: Recorder::new(runtime, session, key, source.message_seed, source.identity, is_restored),
             workflow_id: source.id,
             inbox: InboxReader::default(),
             has_unread_events: is_cancel_requested,
@@ -120,6 +126,7 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
             unsent_retries,
             unrepeated_messages: source.unrepeated_messages,
             repeated_messages: source.repeated_messages,
+            restore_check,
             is_synchronized: false,
             attempt_token: None,
             is_eviction_due: false,
@@ -247,6 +254,7 @@ impl Executor<'_> {
             let expiry = find_due(Queue::Sleep).map(Action::ExpireTimer);
             expiry.or_else(|| find_due(Queue::SignalCheck).map(Action::CheckSignal))
         };
+        let find_blocked_step = || self.restore_check.as_ref()?.find_blocked_step(operations);
         if !operations.has_queued(Queue::Message) {
             self.recorder.forget_targets();
         }
@@ -266,7 +274,9 @@ impl Executor<'_> {
                 Action::Record(id)
             }
         } else if !operations.has_queued_operations() {
-            Action::Exit(Exit::Paused(Defect("the code awaits a future that is not a step".into())))
+            let defect =
+                find_blocked_step().unwrap_or_else(|| Defect("the code awaits a future that is not a step".into()));
+            Action::Exit(Exit::Paused(defect))
         } else if is_draining && !operations.has_queued(Queue::Attempt) {
             Action::LeaveWorker
         } else if self.has_unread_events {
@@ -279,6 +289,11 @@ impl Executor<'_> {
             Action::Transact(id)
         } else if has_awaited_retry(operations, &self.unsent_retries) {
             Action::SendRetries
+        } else if self.is_synchronized
+            && !operations.has_queued(Queue::Attempt)
+            && let Some(defect) = find_blocked_step()
+        {
+            Action::Exit(Exit::Paused(defect))
         } else if self.is_synchronized {
             Action::Wait
         } else {
@@ -437,7 +452,17 @@ impl Executor<'_> {
         if !self.run.confirm_awaited(id) || self.run.get_operations().get(id).is_none() {
             return Ok(CONTINUE);
         }
-        let (outcome, mut outgoing) = self.recorder.record(self.run.get_operations(), id);
+        let operations = self.run.get_operations();
+        let identity = match self.restore_check.as_mut().and_then(|check| check.check_operation(operations, id)) {
+            Some(Identity::Blocked) => return Ok(CONTINUE),
+            Some(Identity::Unproven(defect)) => return Box::pin(self.exit(&Exit::Paused(defect))).await,
+            identity => identity,
+        };
+        let (mut outcome, mut outgoing) = self.recorder.record(operations, id);
+        if let Some((check, identity)) = self.restore_check.as_mut().zip(identity) {
+            let message = outgoing.as_mut().map(|outgoing| &mut outgoing.message);
+            check.apply_identity(operations, id, &identity, &mut outcome, message);
+        }
         if let Some(operation) = self.run.get_operations().get(id)
             && let Err(defect) = self.unrepeated_messages.check_step(&operation.step, &outcome)
         {
@@ -588,13 +613,16 @@ impl Executor<'_> {
     async fn exit(&mut self, exit: &Exit) -> Result<Progress> {
         let retention_ms = convert_to_ms(self.runtime.engine.config.limits.retention);
         let mut worker_release = None;
-        if let (Exit::Paused(_), Some(instance)) = (exit, self.run.as_worker_instance()) {
+        if let (Exit::Paused(Defect(reason)), Some(instance)) = (exit, self.run.as_worker_instance())
+            && !is_identity_pause(reason)
+        {
             if instance.exclude_build(self.excluded_builds) {
                 return Box::pin(self.stop_for_replay()).await;
             }
             worker_release =
                 Some(Release { application_version: None, build_id: Some(instance.get_build_id().into()) });
         }
+        let next_mark = self.restore_check.as_ref().map(|check| check.build_next_mark(self.run.get_operations()));
         let release = worker_release.as_ref().unwrap_or(&self.runtime.registry.release);
         let write = self.writer.write(|transaction| {
             let (db, row) = (transaction.step.get_engine_connection(), &transaction.row);
@@ -605,10 +633,12 @@ impl Executor<'_> {
                 Exit::Paused(Defect(reason)) => {
                     // No deployment decides the order of a journal, so none must resume the workflow.
                     let is_order_unknown = ordering::record_unknown_order(db, row.journal_key, reason)?;
-                    row.mark_paused(db, reason, (!is_order_unknown).then_some(release))?
+                    let needs_operator = is_order_unknown || is_identity_pause(reason);
+                    row.mark_paused(db, reason, (!needs_operator).then_some(release))?
                 }
                 Exit::ContinuedAsNew { input } => {
                     row.restart(db, input, transaction.time_ms)?;
+                    next_mark.iter().try_for_each(|mark| mark.write_row(db, row.key))?;
                     transaction.tasks.push(Task::Execute(row.key));
                 }
             }

@@ -11,12 +11,14 @@ use super::hang::{StartIdentity, pause_until_resumed};
 use super::import_pause::pause_marked_workflow;
 use super::worker_waits::defer_until_worker;
 use super::{HangGuard, Runtime, WorkflowSession};
+use crate::restore_check::RestoreCheck;
 use crate::run::{ReplayEnd, Run, SeedingRepeats};
 use crate::sdk_run::SdkRun;
 use crate::tables::calls::{self, CalleeRetry};
 use crate::tables::journal::{self, Journal, JournalVersion, StoredEntry};
 use crate::tables::lifecycle::{self, Cancellation, Source};
 use crate::tables::{self, ordering, progress};
+use crate::time::convert_to_ms;
 use crate::version_1::JournalOrder;
 use crate::workers::{Assignment, Placement, PrefetchFallback, RunMode, RunRequest};
 use crate::{Wait, WaitKind, WorkerInstance};
@@ -33,6 +35,7 @@ pub struct LoadedWorkflow {
     pub entry_count: u32,
     pub is_cancel_requested: bool,
     pub unsent_retries: Vec<CalleeRetry>,
+    pub restore_check: Option<Box<RestoreCheck>>,
 }
 
 /// What the first transaction of a load reads.
@@ -44,6 +47,7 @@ struct StoredWorkflow {
     order: JournalOrder,
     is_cancel_requested: bool,
     unsent_retries: Vec<CalleeRetry>,
+    restore_check: Option<Box<RestoreCheck>>,
 }
 
 /// Returns `None` if the workflow is not due, if this process lacks its code, or if the session cannot be migrated. It
@@ -62,7 +66,7 @@ pub async fn load_workflow(
     let (mut awaited_placement, mut repeats) = (None, SeedingRepeats::default());
     let mut fallback = PrefetchFallback::default();
     loop {
-        let Some(mut stored) = read_due_workflow(session, key).await? else { return Ok(None) };
+        let Some(mut stored) = read_due_workflow(runtime, session, key).await? else { return Ok(None) };
         if stored.source.has_import_mark {
             return Box::pin(pause_marked_workflow(runtime, session, key, &stored.source.id)).await.map(|()| None);
         }
@@ -127,6 +131,12 @@ pub async fn load_workflow(
         if let Some(instance) = run.as_worker_instance().filter(|_| stored.is_cancel_requested) {
             instance.stop_automatic_functions();
         }
+        if let Some(check) = &stored.restore_check {
+            run.track_step_order(check.create_step_order(stored.source.journal.key));
+            run.as_worker_instance()
+                .into_iter()
+                .for_each(|instance| instance.restore_id = Some(check.restore_id.clone()));
+        }
         if let Some(size_bytes) =
             replay_within_memory(session, &mut *run, &mut stored, input_bytes, &mut permit).await?
         {
@@ -139,12 +149,20 @@ pub async fn load_workflow(
         }
         drop(permit);
         share_replay_memory(&mut *run, 0);
-        let StoredWorkflow { source, entry_count, is_cancel_requested, unsent_retries, .. } = stored;
-        return Ok(Some(LoadedWorkflow { run, source, entry_count, is_cancel_requested, unsent_retries }));
+        let StoredWorkflow { source, entry_count, is_cancel_requested, unsent_retries, restore_check, .. } = stored;
+        return Ok(Some(LoadedWorkflow {
+            run,
+            source,
+            entry_count,
+            is_cancel_requested,
+            unsent_retries,
+            restore_check,
+        }));
     }
 }
 
-async fn read_due_workflow(session: &Session, key: i64) -> Result<Option<StoredWorkflow>> {
+async fn read_due_workflow(runtime: &Runtime, session: &Session, key: i64) -> Result<Option<StoredWorkflow>> {
+    let retention_ms = convert_to_ms(runtime.engine.config.limits.retention);
     let read = session.read_ungated(|step| {
         let db = step.get_engine_connection();
         let is_due = |wake_at_ms| wake_at_ms <= step.now_ms();
@@ -165,6 +183,7 @@ async fn read_due_workflow(session: &Session, key: i64) -> Result<Option<StoredW
         };
         let has_passed_end = progress::has_passed_end(db, &row)?;
         let is_cancel_requested = row.cancellation == Cancellation::Requested;
+        let restore_check = RestoreCheck::read_rows(step, &row, runtime.get_generation_time_ms(session), retention_ms)?;
         Ok(Some(StoredWorkflow {
             source,
             entry_count,
@@ -173,6 +192,7 @@ async fn read_due_workflow(session: &Session, key: i64) -> Result<Option<StoredW
             order,
             is_cancel_requested,
             unsent_retries,
+            restore_check: restore_check.map(Box::new),
         }))
     });
     session.run_workflow_transaction(read).await

@@ -28,7 +28,7 @@ pub struct Recorder<'a> {
     workflow_key: i64,
     message_seed: MessageSeed,
     identity: RunIdentity,
-    /// That of `Source`.
+    /// Whether the workflow may have sent its next messages before a restore.
     is_restored: bool,
     /// By queued message, the binding or the step's error.
     checked_targets: FxHashMap<OperationId, Result<Binding, Error>>,
@@ -163,6 +163,7 @@ impl<'a> Recorder<'a> {
             binding,
             earlier_copies: None,
             parent,
+            lost_history: None,
         };
         Ok((workflow_id, OutgoingMessage { target, message }))
     }
@@ -190,6 +191,7 @@ impl<'a> Recorder<'a> {
             sender,
             binding,
             earlier_copies: None,
+            lost_history: None,
         });
         Ok((id, OutgoingMessage { target, message }))
     }

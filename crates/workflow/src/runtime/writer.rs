@@ -17,6 +17,7 @@ use crate::entry::Entry;
 use crate::message::OutgoingMessage;
 use crate::tables::journal::{Journal, JournalVersion};
 use crate::tables::lifecycle::{self, Cancellation, WorkflowRow};
+use crate::tables::lost_steps::{self, RestoreMark};
 use crate::tables::{self, journal, lineage, ordering, outbox, progress};
 
 const MAX_BUFFERED_ENTRY_COUNT: usize = 256;
@@ -41,6 +42,8 @@ pub struct Writer<'a> {
     pub min_time_ms: u64,
     /// A copy of `version_1::Report::has_name_collision`.
     pub has_name_collision: bool,
+    /// The next transaction writes it, before any entry.
+    pub unsaved_mark: Option<Box<RestoreMark>>,
 }
 
 /// One run of a transaction on an active workflow, with the buffered entries already written.
@@ -87,6 +90,7 @@ impl<'a> Writer<'a> {
             is_notified: false,
             min_time_ms: 0,
             has_name_collision: false,
+            unsaved_mark: None,
         }
     }
 
@@ -168,6 +172,7 @@ impl<'a> Writer<'a> {
             let Written { value, entry_count, last_entry_time_ms, is_cancel_pending, tasks } = written?;
             (self.stored_entry_count, self.last_entry_time_ms) = (entry_count, last_entry_time_ms);
             (self.is_cancel_pending, self.is_notified, self.buffered_bytes) = (is_cancel_pending, false, 0);
+            self.unsaved_mark = None;
             let targets = self.buffer.drain(..).filter_map(|(_, _, outgoing)| Some(Task::Deliver(outgoing?.target)));
             targets.chain(tasks).for_each(|task| wake_task(self.runtime, self.session, task));
             Some(value)
@@ -189,6 +194,10 @@ impl<'a> Writer<'a> {
         }
         if self.has_name_collision {
             ordering::confirm_marker_order(step.get_engine_connection(), row.journal_key)?;
+        }
+        if let Some(mark) = &self.unsaved_mark {
+            lost_steps::record_generation(step)?;
+            mark.write_row(step.get_engine_connection(), self.key)?;
         }
         let mut transaction = Transaction {
             step,

@@ -13,7 +13,7 @@ pub fn record_session(db: &Connection, session: &SessionId) -> Result<()> {
 }
 
 /// Whether the tables are those of `session`. `None` if they name no session, as in release 0.2.0.
-pub(super) fn compare_session(db: &Connection, session: &SessionId) -> Result<Option<bool>> {
+pub fn compare_session(db: &Connection, session: &SessionId) -> Result<Option<bool>> {
     let sql = "SELECT (SELECT input = json_quote(?1) FROM _quirelog_workflow_inputs WHERE key = 0)";
     query_value(db, sql, [session.as_str()])
 }

@@ -9,7 +9,7 @@ use rusqlite::Connection;
 
 use super::journal::{MAX_ENTRY_COUNT, compute_position};
 use super::lifecycle::{self, WorkflowRow};
-use super::outbox;
+use super::lost_steps;
 use crate::Error;
 use crate::runtime::Task;
 
@@ -25,7 +25,7 @@ pub fn cancel_callee(
     let Some(row) = lifecycle::find_callee(db, callee_id)?.filter(|row| !row.status.is_finished()) else {
         return Ok(Vec::new());
     };
-    if may_have_effect(db, &row)? {
+    if may_have_effect(step, &row)? {
         return row.request_cancellation(db, step.now_ms()).map(Vec::from_iter);
     }
     let mut tasks = Vec::from_iter(row.finish(step, &Err(Error::cancelled()), retention_ms)?);
@@ -37,20 +37,25 @@ pub fn cancel_callee(
 }
 
 /// The reply of a callee that has ended as cancelled. Its code may not have expected that, so its steps may stand.
-pub(super) fn build_cancellation_reply(db: &Connection, row: &WorkflowRow) -> Result<Error> {
-    Ok(match may_have_effect(db, row)? {
-        true => Error::outcome_unknown("the called workflow was cancelled after it had taken steps"),
+pub(super) fn build_cancellation_reply(step: &Step<'_>, row: &WorkflowRow) -> Result<Error> {
+    Ok(match may_have_effect(step, row)? {
+        true => Error::outcome_unknown(
+            "the called workflow was cancelled after it had taken steps, or a restore has lost its steps",
+        ),
         false => Error::not_run("the called workflow was cancelled before it had any effect"),
     })
 }
 
+/// Whether the workflow may have had an effect in any history of its session.
+fn may_have_effect(step: &Step<'_>, row: &WorkflowRow) -> Result<bool> {
+    Ok(has_journaled_effect(step.get_engine_connection(), row)? || lost_steps::may_have_effect(step, row.key)?)
+}
+
 /// Whether the workflow has committed a transaction, sent a message, or may have begun an attempt. The key of a `run` step
-/// is journaled before its first attempt. The journals of earlier runs are unknown, like the steps that a shard's restore lost.
-fn may_have_effect(db: &Connection, row: &WorkflowRow) -> Result<bool> {
+/// is journaled before its first attempt. The journals of earlier runs are unknown.
+pub(super) fn has_journaled_effect(db: &Connection, row: &WorkflowRow) -> Result<bool> {
     let sql = "SELECT 1 FROM _quirelog_workflow_journal WHERE position BETWEEN ?1 AND ?2 \
         AND kind IN ('transact', 'send', 'call', 'send_signal', 'run_key') AND error IS NULL";
     let range = (compute_position(row.journal_key, 0), compute_position(row.journal_key, MAX_ENTRY_COUNT));
-    Ok(row.journal_key != row.key
-        || outbox::may_have_lost_steps(db, row.key)?
-        || db.prepare_cached(sql)?.exists(range)?)
+    Ok(row.journal_key != row.key || db.prepare_cached(sql)?.exists(range)?)
 }

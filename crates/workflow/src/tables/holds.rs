@@ -11,7 +11,7 @@ use quirelog_format::{SessionId, SessionUid, WorkflowSummary};
 use quirelog_protocol::shard::ShardSequence;
 use rusqlite::Connection;
 
-use super::{Json, execute, lifecycle, query_value, schema, update_summary};
+use super::{Json, execute, lifecycle, lost_steps, query_value, schema, update_summary};
 use crate::message::{Binding, Message};
 
 /// What a session will send to one target, or awaits from it.
@@ -32,6 +32,7 @@ pub fn hold_workflows(step: &mut Step<'_>) -> Result<()> {
 pub fn release_workflows(step: &mut Step<'_>) -> Result<()> {
     let sql = "REPLACE INTO _quirelog_workflow_senders SELECT 'released:', last_sequence FROM _quirelog_workflow_state";
     execute(step.get_engine_connection(), sql, [])?;
+    lost_steps::record_release(step)?;
     replace_wake_time(step, None)
 }
 

@@ -6,7 +6,7 @@
 use quirelog_engine::error::Result;
 use rusqlite::Connection;
 
-use super::{execute, query_value};
+use super::{execute, lifecycle, query_value};
 
 /// The text of release 0.3.0, by which `delete_marks_after_pause` recognizes the pauses of both releases.
 pub const PAUSE_REASON: &str = "the workflow was imported from an export, and its source may have taken its next message or \
@@ -27,11 +27,18 @@ pub(super) fn is_copy(db: &Connection, key: i64) -> Result<bool> {
 
 /// Call it at a resume. A workflow that has paused for another reason keeps its marks.
 pub fn delete_marks_after_pause(db: &Connection, key: i64) -> Result<()> {
-    let reason: String = query_value(db, "SELECT coalesce(error, '') FROM _quirelog_workflows WHERE key = ?1", [key])?;
+    let reason = lifecycle::read_error(db, key)?;
     if reason == PAUSE_REASON || reason.starts_with(HOLD_REASON_PREFIX) { delete_marks(db, key) } else { Ok(()) }
 }
 
-pub(super) fn delete_marks(db: &Connection, key: i64) -> Result<()> {
+/// Deletes the row of `signals::record_transaction_signal` too.
+pub(super) fn delete_workflow_rows(db: &Connection, key: i64) -> Result<()> {
+    let sql = "DELETE FROM _quirelog_workflow_senders \
+        WHERE origin IN ('copy:' || ?1, 'hold:' || ?1, 'check:' || ?1, 'signalled:' || ?1)";
+    execute(db, sql, [key]).map(drop)
+}
+
+fn delete_marks(db: &Connection, key: i64) -> Result<()> {
     let sql = "DELETE FROM _quirelog_workflow_senders WHERE origin IN ('copy:' || ?1, 'hold:' || ?1, 'check:' || ?1)";
     execute(db, sql, [key]).map(drop)
 }

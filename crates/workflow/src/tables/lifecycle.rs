@@ -8,10 +8,10 @@ use rusqlite::{Connection, OptionalExtension, Params};
 use super::journal::{Journal, JournalVersion};
 use super::undone::{RepeatedMessages, UnrepeatedMessages};
 use super::{
-    Json, Millis, build_corruption_error, calls, deadlines, execute, import_marks, inbox, journal, lineage, outbox,
-    progress, query_page, query_value, schema,
+    Json, Millis, build_corruption_error, calls, deadlines, execute, import_marks, inbox, journal, lineage, lost_steps,
+    outbox, progress, query_page, query_value, schema,
 };
-use crate::entry::Outcome;
+use crate::entry::{Outcome, is_code_mismatch};
 use crate::message::{Caller, MAX_PAYLOAD_BYTES, Message, MessageSeed, OutgoingMessage};
 use crate::run_identity::{RunIdentity, RunNumber};
 use crate::runtime::Task;
@@ -23,6 +23,9 @@ const EXPIRY_BUCKET_COUNT: u64 = 45;
 pub const MESSAGE_START_HASH: i64 = 1;
 /// The `wake_at_ms` of a deferred workflow that only the arrival of a worker wakes.
 pub const WORKER_WAKE_AT_MS: u64 = i64::MAX as u64;
+
+/// The `sender` of the workflows that a release has queued, and of every message's workflow until that queue is empty.
+pub const RERUN_SENDER: &str = "restore";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Cancellation {
@@ -178,6 +181,17 @@ pub fn find_caller(db: &Connection, key: i64) -> Result<Option<Caller>> {
     Ok(caller.map(|caller| caller.0))
 }
 
+/// The reason of a pause, or the error of a failure. It is empty if there is none.
+pub fn read_error(db: &Connection, key: i64) -> Result<String> {
+    query_value(db, "SELECT coalesce(error, '') FROM _quirelog_workflows WHERE key = ?1", [key])
+}
+
+/// Whether other code may resume the paused workflow `key`.
+pub fn is_paused_by_code(db: &Connection, key: i64) -> Result<bool> {
+    let has_release: bool = query_value(db, "SELECT output NOT NULL FROM _quirelog_workflows WHERE key = ?1", [key])?;
+    Ok(has_release || is_code_mismatch(&read_error(db, key)?))
+}
+
 pub fn update_caller(db: &Connection, key: i64, caller: &Caller) -> Result<()> {
     execute(db, "UPDATE _quirelog_workflows SET caller = ?2 WHERE key = ?1", (key, Json(caller))).map(drop)
 }
@@ -231,15 +245,18 @@ fn allocate_journal_key(db: &Connection) -> Result<i64> {
 }
 
 /// Returns the task that runs the workflow, unless an earlier workflow from the same sender holds it back.
-pub fn insert_workflow(db: &Connection, workflow: &NewWorkflow<'_>, now_ms: u64) -> Result<Option<Task>> {
-    let is_runnable = workflow.sender.map_or(Ok(None), |sender| find_first_from_sender(db, sender))?.is_none();
-    let key = insert_row(db, workflow, now_ms, is_runnable.then_some(now_ms), None)?;
+pub fn insert_workflow(step: &Step<'_>, workflow: &NewWorkflow<'_>) -> Result<Option<Task>> {
+    let (db, now_ms) = (step.get_engine_connection(), step.now_ms());
+    let (sender, is_first) = workflow.sender.map(|sender| choose_queue(db, sender)).transpose()?.unzip();
+    let is_runnable = is_first.unwrap_or(true);
+    let key = insert_row(step, &NewWorkflow { sender, ..*workflow }, now_ms, is_runnable.then_some(now_ms), None)?;
     Ok(is_runnable.then_some(Task::Execute(key)))
 }
 
 /// The workflow holds back no other from its sender.
-pub fn insert_paused_workflow(db: &Connection, workflow: &NewWorkflow<'_>, reason: &str, now_ms: u64) -> Result<()> {
-    let key = insert_row(db, &NewWorkflow { sender: None, ..*workflow }, now_ms, None, None)?;
+pub fn insert_paused_workflow(step: &Step<'_>, workflow: &NewWorkflow<'_>, reason: &str) -> Result<()> {
+    let db = step.get_engine_connection();
+    let key = insert_row(step, &NewWorkflow { sender: None, ..*workflow }, step.now_ms(), None, None)?;
     let row = find_by_key(db, key)?.ok_or_else(|| build_corruption_error(format!("workflow {key} has no row")))?;
     row.mark_paused(db, reason, None)
 }
@@ -254,7 +271,7 @@ pub fn insert_completed_workflow(
     retention_ms: u64,
 ) -> Result<Journal> {
     let expires_at_ms = compute_expiry_ms(step, retention_ms);
-    let key = insert_row(step.get_engine_connection(), workflow, now_ms, expires_at_ms, Some(output))?;
+    let key = insert_row(step, workflow, now_ms, expires_at_ms, Some(output))?;
     super::update_summary_after_short_run(step, workflow.name, expires_at_ms);
     Ok(Journal { key, version: JournalVersion::Two })
 }
@@ -266,12 +283,14 @@ fn compute_expiry_ms(step: &Step<'_>, retention_ms: u64) -> Option<u64> {
 
 /// Returns the key. The workflow is completed if it has an `output`, and otherwise running.
 fn insert_row(
-    db: &Connection,
+    step: &Step<'_>,
     workflow: &NewWorkflow<'_>,
     now_ms: u64,
     wake_at_ms: Option<u64>,
     output: Option<&str>,
 ) -> Result<i64> {
+    lost_steps::record_generation(step)?;
+    let db = step.get_engine_connection();
     let NewWorkflow { id, name, input, start_hash, start_key_hash, sender, caller, token_name, parent } = *workflow;
     let (key, wake_at, caller) = (allocate_journal_key(db)?, wake_at_ms.map(Millis), caller.map(Json));
     let status = if output.is_some() { Status::Completed } else { Status::Running };
@@ -293,6 +312,14 @@ fn insert_row(
 pub fn is_started_by(db: &Connection, key: i64, start_key_hash: i64) -> Result<bool> {
     let sql = "SELECT 1 FROM _quirelog_workflows WHERE key = ?1 AND start_key_hash = ?2";
     Ok(schema::read_version(db)?.has_added_columns && db.prepare_cached(sql)?.exists([key, start_key_hash])?)
+}
+
+/// Returns the queue that a workflow from `sender` joins, and whether that is empty.
+pub fn choose_queue<'a>(db: &Connection, sender: &'a str) -> Result<(&'a str, bool)> {
+    let sql = "SELECT EXISTS (SELECT 1 FROM _quirelog_workflows WHERE sender = ?1), \
+        NOT EXISTS (SELECT 1 FROM _quirelog_workflows WHERE sender = ?2)";
+    let (has_reruns, is_empty) = db.prepare_cached(sql)?.query_row([RERUN_SENDER, sender], |row| row.try_into())?;
+    Ok(if has_reruns { (RERUN_SENDER, false) } else { (sender, is_empty) })
 }
 
 fn find_first_from_sender(db: &Connection, sender: &str) -> Result<Option<i64>> {
@@ -447,7 +474,7 @@ impl WorkflowRow {
 
         match caller {
             Some(Json(caller)) if !import_marks::is_copy(db, self.key)? => {
-                let reply = self.convert_reply(db, &caller, reply)?;
+                let reply = self.convert_reply(step, &caller, reply)?;
                 enqueue_reply(step, caller, callee_id, &reply, None).map(Some)
             }
             _ => Ok(None),
@@ -455,10 +482,10 @@ impl WorkflowRow {
     }
 
     /// Replaces the errors that would mean something else to `caller`.
-    fn convert_reply(&self, db: &Connection, caller: &Caller, outcome: &Outcome) -> Result<Outcome> {
+    fn convert_reply(&self, step: &Step<'_>, caller: &Caller, outcome: &Outcome) -> Result<Outcome> {
         Ok(match outcome {
             Err(error) if error.is_cancelled() && caller.deadline_ms.is_some() => {
-                Err(deadlines::build_cancellation_reply(db, self)?)
+                Err(deadlines::build_cancellation_reply(step, self)?)
             }
             Err(error) if error.is_cancelled() => Err(Error::callee_cancelled()),
             // This workflow did run: it is a call of its own that did not.
@@ -566,7 +593,7 @@ pub fn prune_workflows(db: &Connection, keys: &[i64], mut row_budget: u32) -> Re
         row_budget -= 1;
         execute(db, "DELETE FROM _quirelog_workflows WHERE key = ?1", [key])?;
         execute(db, "DELETE FROM _quirelog_workflow_inputs WHERE key IN (?1, -?1)", [key])?;
-        import_marks::delete_marks(db, key)?;
+        import_marks::delete_workflow_rows(db, key)?;
         if row.status == Status::Failed {
             calls::delete_all(db, key)?;
             execute(db, "UPDATE _quirelog_workflow_state SET failed_count = failed_count - 1", [])?;

@@ -15,6 +15,7 @@ pub mod journal;
 pub mod lifecycle;
 pub mod lineage;
 pub mod listing;
+pub mod lost_steps;
 pub mod message_digests;
 pub mod ordering;
 pub mod outbox;

@@ -141,20 +141,8 @@ pub(super) fn is_restored_key(db: &Connection, key: i64) -> Result<bool> {
     query_value(db, sql, [key])
 }
 
-/// Records that the restore of the session's shard may have lost steps of each workflow so far. The row `lost:` among the senders
-/// has the last of their keys.
-pub fn record_lost_steps(db: &Connection) -> Result<()> {
-    let sql = "INSERT INTO _quirelog_workflow_senders SELECT 'lost:', last_key FROM _quirelog_workflow_state WHERE true \
-        ON CONFLICT DO UPDATE SET sequence = excluded.sequence WHERE sequence < excluded.sequence";
-    execute(db, sql, []).map(drop)
-}
-
-pub(super) fn may_have_lost_steps(db: &Connection, key: i64) -> Result<bool> {
-    query_value(
-        db,
-        "SELECT EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin = 'lost:' AND sequence >= ?1)",
-        [key],
-    )
+pub fn read_origin(db: &Connection) -> Result<String> {
+    query_value(db, "SELECT origin FROM _quirelog_workflow_state", [])
 }
 
 pub(super) fn generate_origin() -> String {
@@ -165,7 +153,7 @@ pub(super) fn generate_origin() -> String {
 pub(super) fn find_origin(db: &Connection, sequence: i64) -> Result<(String, i64)> {
     match find_former_origin(db, sequence)? {
         Some(former_origin) => Ok(former_origin),
-        None => Ok((query_value(db, "SELECT origin FROM _quirelog_workflow_state", [])?, i64::MAX)),
+        None => Ok((read_origin(db)?, i64::MAX)),
     }
 }
 

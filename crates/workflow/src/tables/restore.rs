@@ -8,7 +8,7 @@ use rusqlite::{Connection, Row};
 use serde::de::IgnoredAny;
 
 use super::schema::{self, SchemaVersion};
-use super::{Json, Millis, calls, copies, execute, holds, outbox, query_value, undone};
+use super::{Json, Millis, calls, copies, execute, holds, lost_steps, outbox, query_value, undone};
 use crate::message::{Binding, Caller, Message};
 use crate::{EntryKind, Status, WorkflowParent};
 
@@ -71,6 +71,7 @@ pub fn list_schemas<'a>(find_definition: impl Fn(&str) -> Option<&'a str>) -> Ve
 pub fn check_tables(db: &Connection) -> Result<()> {
     check_columns(db)?;
     undone::check_rows(db)?;
+    lost_steps::check_rows(db)?;
     for (rule, sql) in INVARIANTS {
         if db.query_row(sql, [], |row| row.get(0)).ok() != Some(true) {
             return Err(Error::invalid_request(format!("the workflow tables break the rule that {rule}")));

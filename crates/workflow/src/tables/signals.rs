@@ -11,10 +11,11 @@ use quirelog_format::Lsn;
 use rusqlite::Connection;
 
 use super::lifecycle::{self, WorkflowRow};
-use super::{inbox, outbox};
+use super::{execute, inbox, outbox, query_value};
 use crate::entry::Outcome;
 use crate::message::{Signal, format_signal_inbox_name};
 use crate::request_hash::hash_request;
+use crate::restore_check::build_lost_message_error;
 use crate::runtime::Task;
 
 pub const JOURNAL_KIND: &str = "workflow_signal";
@@ -52,6 +53,10 @@ pub fn receive_signal(step: &mut Step<'_>, signal: &Signal) -> Result<Vec<Task>>
         Some(receipt) => (None, receipt),
         None => decide_on_signal(step, signal)?,
     };
+    let receipt = receipt.map_err(|error| match signal.lost_history {
+        Some(_) if error.is_not_run() => build_lost_message_error(&error),
+        _ => error,
+    });
     if let Err(error) = &receipt {
         // The sender may have stopped waiting for the receipt.
         tracing::warn!(sender = %signal.sender.session, name = signal.name, %error, "refusing a workflow's signal");
@@ -102,6 +107,20 @@ fn decide_on_signal(step: &mut Step<'_>, signal: &Signal) -> Result<(Option<Task
 fn hash_contents(workflow_id: &str, name: &str, payload: &str) -> u64 {
     // A workflow may send a payload that is nested too deeply for a request.
     hash_request(&[workflow_id, name], payload).unwrap_or_default()
+}
+
+/// Records that the transaction at `lsn` sends a signal to the workflow `key`. Its journal entry does not show that. The row
+/// `signalled:KEY` among the senders has the LSN of the last such transaction.
+pub fn record_transaction_signal(db: &Connection, key: i64, lsn: Lsn) -> Result<()> {
+    let sql = "REPLACE INTO _quirelog_workflow_senders VALUES ('signalled:' || ?1, ?2)";
+    execute(db, sql, [key, lsn.0 as i64]).map(drop)
+}
+
+/// The LSN of the last transaction that has sent a signal to the workflow `key`, if that follows `after_lsn`.
+pub(super) fn find_transaction_signal(db: &Connection, key: i64, after_lsn: Lsn) -> Result<Option<Lsn>> {
+    let sql =
+        "SELECT (SELECT sequence FROM _quirelog_workflow_senders WHERE origin = 'signalled:' || ?1 AND sequence > ?2)";
+    Ok(query_value::<Option<i64>>(db, sql, [key, after_lsn.0 as i64])?.map(|lsn| Lsn(lsn as u64)))
 }
 
 /// The signals that have an entry in the session's journal after some LSN. Those that a transaction sends have none.

@@ -51,6 +51,8 @@ pub struct WorkerInstance {
     has_failed: bool,
     /// Whether another execution follows because a transaction must be repeated.
     pub(crate) is_replaced: bool,
+    /// That of `RestoreCheck`, in a restored run.
+    pub(crate) restore_id: Option<String>,
     has_reported_drain: bool,
     /// `None` if each activation of the replay is sent by itself.
     planner: Option<ReplayPlanner>,
@@ -115,6 +117,7 @@ impl WorkerInstance {
             is_ended: false,
             has_failed: false,
             is_replaced: false,
+            restore_id: None,
             has_reported_drain: false,
             planner: Some(ReplayPlanner::new(started_at_ms)),
             is_prefetching: false,
@@ -232,7 +235,14 @@ impl WorkerInstance {
     async fn run_activation(&mut self, activation: Activation) -> Result<Vec<Command>, Failure> {
         if let Job::StartAttempt { step, number, idempotency_key } = activation.job {
             self.running_attempts.insert(step.clone());
-            self.send_message(|run_id| ServerMessage::StartAttempt { run_id, step, number, idempotency_key });
+            let restore_id = self.restore_id.clone();
+            self.send_message(|run_id| ServerMessage::StartAttempt {
+                run_id,
+                step,
+                number,
+                idempotency_key,
+                restore_id,
+            });
             return Ok(Vec::new());
         }
         let commands = match self.prefetched_answers.pop_front() {

@@ -6,20 +6,23 @@
 use std::collections::BTreeMap;
 
 use quirelog_api::hold::UndoneKind;
-use quirelog_engine::error::Result;
-use quirelog_engine::session::ReplacedState;
+use quirelog_engine::error::{Error, Result};
+use quirelog_engine::session::{ReplacedState, Step};
 use quirelog_format::Lsn;
 use rusqlite::types::Value;
 use rusqlite::{Connection, params_from_iter};
 
+use super::identities::copy_steps;
 use super::messages::copy_messages;
 use super::repeats::{record_sent_messages, record_unacknowledged_messages};
-use super::{Mark, SCHEMA, StepCounts, find_mark, has_table};
+use super::signal_arrivals::{Signal, list_signals};
+use super::{Mark, SCHEMA, StepCounts, allows_rerun, find_mark, has_table};
 use crate::message::format_signal_inbox_name;
-use crate::tables::journal::{MAX_ENTRY_COUNT, compute_position};
+use crate::tables::journal::{self, JournalVersion, MAX_ENTRY_COUNT, compute_position};
 use crate::tables::lifecycle::{self, Cancellation, MESSAGE_START_HASH, WorkflowRow};
-use crate::tables::signals::AcceptedSignals;
-use crate::tables::{Millis, build_corruption_error, execute, inbox, outbox, query_value, schema};
+use crate::tables::lost_steps::{self, RestoreMark};
+use crate::tables::signals::{self, AcceptedSignals};
+use crate::tables::{build_corruption_error, deadlines, execute, inbox, outbox, query_value, schema};
 use crate::{EntryKind, Status};
 
 const PAUSE_REASON: &str = "the workflow was started after the state to which its session was restored, so its steps are \
@@ -29,6 +32,10 @@ const LATER_RUN_PAUSE_REASON: &str = "the workflow was started after the state t
     continued as new, so the steps of its earlier runs are undone and cannot be taken again; resume it to take only those of \
     its last run, or cancel it by force and start it again under another id";
 
+const UNCOUNTED_RUNS_PAUSE_REASON: &str = "the workflow was restored to a run of release 0.3.0 or earlier, and the ids of \
+    the messages that its later runs have sent cannot be derived again, so those would take effect twice; cancel it by force, \
+    and start it again after those runs";
+
 /// What other sessions and clients were told is durable, and no decision of the release brings back.
 #[derive(Default)]
 pub struct Losses {
@@ -36,18 +43,16 @@ pub struct Losses {
     pub signal_lsns: Vec<i64>,
     /// The called workflows that are failed in the restored state, although their callers have retried them since.
     pub retried_callee_ids: Vec<String>,
-}
-
-struct Signal {
-    name: String,
-    payload: String,
-    /// For a consumed signal, the time of its journal entry.
-    arrival_ms: u64,
+    /// For each workflow that has continued as new, the last undone transaction that sent it a signal.
+    pub signalling_transaction_lsns: Vec<u64>,
+    /// The workflows whose pruned runs may have derived message ids from their journal keys, which a rerun does not get again.
+    pub uncounted_run_ids: Vec<String>,
 }
 
 struct Comparison<'a> {
     restored: &'a Connection,
     restored_lsn: Lsn,
+    now_ms: u64,
     replaced: &'a ReplacedState<'a>,
     has_replaced_marks: bool,
     has_restored_marks: bool,
@@ -57,24 +62,24 @@ struct Comparison<'a> {
     losses: Losses,
 }
 
-/// Both states must have the workflow tables.
-pub fn record_undone_workflows(
-    restored: &Connection,
-    restored_lsn: Lsn,
-    replaced: &ReplacedState<'_>,
-) -> Result<Losses> {
+/// `step` writes the restored state. Both states must have the workflow tables.
+pub fn record_undone_workflows(step: &Step<'_>, restored_lsn: Lsn, replaced: &ReplacedState<'_>) -> Result<Losses> {
+    let restored = step.get_engine_connection();
     schema::ensure_added_columns(restored)?;
     // `copy_row` copies every column.
     if schema::read_version(replaced.connection)?.has_lineage_columns {
         schema::ensure_lineage_columns(restored)?;
     }
     let last_key: i64 = query_value(restored, "SELECT last_key FROM _quirelog_workflow_state", [])?;
+    lost_steps::copy_session_marks(step, replaced.connection)?;
+    adopt_journal_versions(restored, replaced.connection)?;
     outbox::adopt_keys(restored, replaced.connection)?;
     record_unacknowledged_messages(replaced.connection, restored)?;
     let (has_replaced_marks, has_restored_marks) = (has_table(replaced.connection)?, has_table(restored)?);
     let mut comparison = Comparison {
         restored,
         restored_lsn,
+        now_ms: step.now_ms(),
         replaced,
         has_replaced_marks,
         has_restored_marks,
@@ -100,6 +105,26 @@ pub fn record_undone_workflows(
     Ok(comparison.losses)
 }
 
+/// A copied workflow keeps the version of its journal, on which its keys and ids depend. Call it before `restored` adopts keys.
+fn adopt_journal_versions(restored: &Connection, replaced: &Connection) -> Result<()> {
+    let last_key: i64 = query_value(replaced, "SELECT last_key FROM _quirelog_workflow_state", [])?;
+    let sql = "UPDATE _quirelog_workflow_state SET last_version_1_key = max(last_version_1_key, ?1) \
+        WHERE last_key <= last_version_1_key";
+    execute(restored, sql, [journal::read_last_version_1_key(replaced)?.min(last_key)]).map(drop)
+}
+
+fn is_paused_for_uncounted_runs(db: &Connection, key: i64) -> Result<bool> {
+    Ok(lifecycle::read_error(db, key)? == UNCOUNTED_RUNS_PAUSE_REASON)
+}
+
+/// Fails with `invalid_request` if no resume can continue the paused workflow `key` correctly.
+pub fn check_resumable(db: &Connection, key: i64) -> Result<()> {
+    match is_paused_for_uncounted_runs(db, key)? {
+        true => Err(Error::invalid_request(UNCOUNTED_RUNS_PAUSE_REASON)),
+        false => Ok(()),
+    }
+}
+
 impl Comparison<'_> {
     /// Marks the workflow `row` of the restored state, unless the replaced one has nothing more of it.
     fn compare_workflow(&mut self, row: &WorkflowRow, kind: UndoneKind) -> Result<()> {
@@ -115,38 +140,25 @@ impl Comparison<'_> {
         let replaced_row = lifecycle::find_by_key(self.replaced.connection, key)?;
         record_sent_messages(self.replaced.connection, replaced_row.as_ref(), self.restored, row)?;
         let Some(replaced_row) = replaced_row else {
+            self.mark_lost_steps(row, None, &mark)?;
             return if row.status.is_finished() { Ok(()) } else { self.write_mark(&mark) };
         };
         mark.counts = self.count_undone_steps(row, &replaced_row, kind)?;
         mark.signal_sequences = self.copy_signals(row, &replaced_row)?;
         if row.journal_key == replaced_row.journal_key {
             copy_messages(self.replaced.connection, self.restored, key, row.journal_key)?;
+            copy_steps(self.replaced.connection, self.restored, key, row.journal_key)?;
         }
+        self.mark_lost_steps(row, Some(&replaced_row), &mark)?;
         let is_newly_cancelled =
             row.cancellation == Cancellation::None && replaced_row.cancellation != Cancellation::None;
         let is_cancelling = is_newly_cancelled && !replaced_row.status.is_finished();
         mark.replaced_status = Some(if is_cancelling { Status::Cancelled } else { replaced_row.status });
         let has_progressed = mark.counts != StepCounts::default()
             || is_newly_cancelled
-            || (replaced_row.status.is_finished() && replaced_row.status != row.status);
-
-        // No workflow runs during a hold, so an earlier restore's mark still describes steps that nobody has decided on.
-        let earlier_mark = if self.has_replaced_marks { find_mark(self.replaced.connection, key)? } else { None };
-        // The pause of a copied start is the earlier restore's own, and nobody has compensated for it.
-        if let Some(earlier) = earlier_mark.as_ref().filter(|earlier| earlier.kind != UndoneKind::Rewound)
-            && mark.replaced_status == Some(Status::Paused)
-        {
-            mark.replaced_status = earlier.replaced_status;
-        }
-        let earlier_mark = earlier_mark.filter(|earlier| (self.restored_lsn.0 as i64) < earlier.replaced_lsn);
-        if let Some(earlier) = &earlier_mark {
-            mark.replaced_lsn = earlier.replaced_lsn;
-            mark.replaced_status = if is_newly_cancelled { mark.replaced_status } else { earlier.replaced_status };
-            mark.counts.step_count += earlier.counts.step_count;
-            mark.counts.external_call_count += earlier.counts.external_call_count;
-            mark.counts.message_count += earlier.counts.message_count;
-            mark.counts.has_continued_as_new |= earlier.counts.has_continued_as_new;
-        }
+            || (!replaced_row.status.is_active() && replaced_row.status != row.status);
+        let has_earlier_mark = self.merge_earlier_marks(&mut mark, row)?;
+        self.check_pruned_runs(row, &replaced_row)?;
         self.has_pruned_runs |= mark.counts.has_continued_as_new;
         if row.status == Status::Failed
             && mark.replaced_status != Some(Status::Failed)
@@ -155,9 +167,80 @@ impl Comparison<'_> {
         {
             self.losses.retried_callee_ids.push(read_id(self.restored, key)?);
         }
-        if kind != UndoneKind::Rewound || has_progressed || earlier_mark.is_some() || !mark.signal_sequences.is_empty()
-        {
+        if kind != UndoneKind::Rewound || has_progressed || has_earlier_mark || !mark.signal_sequences.is_empty() {
             self.write_mark(&mark)?;
+        }
+        Ok(())
+    }
+
+    /// Adds what the unreleased restores of both states know of the workflow `row` to `mark`. No workflow runs during a hold, so
+    /// nobody has decided on that. Returns whether the replaced state has such a mark that still applies.
+    fn merge_earlier_marks(&self, mark: &mut Mark, row: &WorkflowRow) -> Result<bool> {
+        let find_mark = |has_marks, db| if has_marks { find_mark(db, row.key) } else { Ok(None) };
+        let mut earlier_mark = find_mark(self.has_replaced_marks, self.replaced.connection)?;
+        // The pause of a copied start is the earlier restore's own, and nobody has compensated for it.
+        if let Some(earlier) = earlier_mark.as_ref().filter(|earlier| earlier.kind != UndoneKind::Rewound)
+            && mark.replaced_status == Some(Status::Paused)
+        {
+            mark.replaced_status = earlier.replaced_status;
+        }
+        // A restore that undoes the earlier one has its steps, but not what was cancelled during the hold.
+        let is_undone_end = |status| status == Some(Status::Cancelled) && row.cancellation == Cancellation::None;
+        earlier_mark.take_if(|earlier| {
+            (self.restored_lsn.0 as i64) >= earlier.replaced_lsn && !is_undone_end(earlier.replaced_status)
+        });
+        if let Some(earlier) = &earlier_mark {
+            mark.replaced_lsn = earlier.replaced_lsn;
+            mark.counts = mark.counts.combine(earlier.counts, u32::saturating_add);
+        }
+        let own_mark = find_mark(self.has_restored_marks, self.restored)?;
+        for other in earlier_mark.iter().chain(&own_mark) {
+            mark.counts = mark.counts.combine(other.counts, u32::max);
+            if allows_rerun(mark.replaced_status) {
+                mark.replaced_status = other.replaced_status;
+            }
+        }
+        Ok(earlier_mark.is_some())
+    }
+
+    /// Writes the `RestoreMark` of the workflow `row`, if it has undone steps from this restore or an earlier one. `mark` must
+    /// count only this one's. `replaced_row` is `None` if the replaced state has pruned the workflow.
+    fn mark_lost_steps(&self, row: &WorkflowRow, replaced_row: Option<&WorkflowRow>, mark: &Mark) -> Result<()> {
+        let (own_mark, replaced_mark) =
+            (RestoreMark::find_row(self.restored, row.key)?, RestoreMark::find_row(self.replaced.connection, row.key)?);
+        let has_record = replaced_row.is_some_and(|replaced_row| replaced_row.journal_key <= row.journal_key);
+        if has_record && mark.counts.step_count == 0 && own_mark.is_none() && replaced_mark.is_none() {
+            return Ok(());
+        }
+        let mut restore_mark = own_mark.unwrap_or_default();
+        restore_mark.add_restore(self.restored, row)?;
+        replaced_mark.iter().for_each(|other| restore_mark.merge_mark(other, row.journal_key));
+        if let Some(replaced_row) = replaced_row {
+            restore_mark.may_have_effect |= deadlines::has_journaled_effect(self.replaced.connection, replaced_row)?;
+        }
+        if !has_record {
+            restore_mark.add_unrecorded_steps(self.restored, row, self.now_ms)?;
+        }
+        restore_mark.write_row(self.restored, row.key)
+    }
+
+    /// Records what is lost with the runs between those of `row` and `replaced_row`, if they differ.
+    fn check_pruned_runs(&mut self, row: &WorkflowRow, replaced_row: &WorkflowRow) -> Result<()> {
+        let replaced = self.replaced.connection;
+        if let Some(lsn) = signals::find_transaction_signal(replaced, row.key, self.restored_lsn)? {
+            if row.journal_key == replaced_row.journal_key {
+                signals::record_transaction_signal(self.restored, row.key, lsn)?;
+            } else {
+                self.losses.signalling_transaction_lsns.push(lsn.0);
+            }
+        }
+        let has_uncounted_runs = journal::read_last_version_1_key(replaced)?.min(replaced_row.journal_key)
+            > row.journal_key
+            || (row.journal_key == replaced_row.journal_key && is_paused_for_uncounted_runs(replaced, row.key)?);
+        if has_uncounted_runs && journal::find_journal(self.restored, row.journal_key)?.version == JournalVersion::One {
+            self.losses.uncounted_run_ids.push(read_id(self.restored, row.key)?);
+            row.mark_paused(self.restored, UNCOUNTED_RUNS_PAUSE_REASON, None)?;
+            row.release_successor(self.restored, self.now_ms)?;
         }
         Ok(())
     }
@@ -240,25 +323,6 @@ impl Comparison<'_> {
         signals.reverse();
         Ok(signals)
     }
-}
-
-/// The signals of the workflow's inbox, after those that its current run has consumed.
-fn list_signals(db: &Connection, row: &WorkflowRow) -> Result<Vec<Signal>> {
-    let mut signals = Vec::new();
-    let sql = "SELECT name, iif(kind = 'signal', output, substr(output, 2, length(output) - 2)), committed_at_ms \
-        FROM _quirelog_workflow_journal WHERE position BETWEEN ?1 AND ?2 AND error IS NULL \
-        AND (kind = 'signal' OR kind = 'signal_check' AND output != '[]') ORDER BY position";
-    for entry in db.prepare_cached(sql)?.query_map(compute_journal_range(row.journal_key), |row| row.try_into())? {
-        let (name, payload, Millis(arrival_ms)): (String, _, _) = entry?;
-        signals.push(Signal { name, payload, arrival_ms });
-    }
-    let sql = "SELECT substr(name, length('signal:') + 1), output, sequence FROM _quirelog_workflow_inbox \
-        WHERE key = ?1 AND name GLOB 'signal:*' ORDER BY sequence";
-    for inbox_row in db.prepare_cached(sql)?.query_map([row.key], |row| row.try_into())? {
-        let (name, payload, sequence) = inbox_row?;
-        signals.push(Signal { name, payload, arrival_ms: inbox::extract_arrival_ms(sequence) });
-    }
-    Ok(signals)
 }
 
 /// Inserts the workflow `key` of `replaced` as it was at the start of its current run, and pauses it. Returns `None` if an

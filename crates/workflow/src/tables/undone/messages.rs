@@ -11,7 +11,7 @@ use rusqlite::Connection;
 
 use super::comparison::compute_journal_range;
 use crate::entry::{Defect, EntryKind, Outcome, StepId};
-use crate::tables::{execute, inbox};
+use crate::tables::{execute, inbox, lifecycle};
 
 const PAUSE_REASON_PREFIX: &str = "the workflow does not repeat its message";
 
@@ -24,7 +24,7 @@ macro_rules! select_journaled_messages {
 
 macro_rules! select_undone_messages {
     () => {
-        "SELECT substr(name, length('sent:') + 1), output FROM _quirelog_workflow_inbox WHERE key = ?1 AND name GLOB 'sent:*'"
+        "SELECT substr(name, length('sent:') + 1), output FROM _quirelog_workflow_inbox WHERE key = ?1 AND name GLOB 'sent:?*'"
     };
 }
 
@@ -50,9 +50,12 @@ pub(super) fn copy_messages(replaced: &Connection, restored: &Connection, key: i
 
 /// Call it at a resume, which accepts the changed messages of a workflow that has paused for one.
 pub fn delete_messages_after_pause(db: &Connection, key: i64) -> Result<()> {
-    let sql = "DELETE FROM _quirelog_workflow_inbox WHERE key = ?1 AND name GLOB 'sent:*' \
-        AND (SELECT instr(error, ?2) = 1 FROM _quirelog_workflows WHERE key = ?1)";
-    execute(db, sql, (key, PAUSE_REASON_PREFIX)).map(drop)
+    if lifecycle::read_error(db, key)?.starts_with(PAUSE_REASON_PREFIX) { delete_messages(db, key) } else { Ok(()) }
+}
+
+/// The workflow `key` no longer pauses before a changed message.
+pub fn delete_messages(db: &Connection, key: i64) -> Result<()> {
+    execute(db, "DELETE FROM _quirelog_workflow_inbox WHERE key = ?1 AND name GLOB 'sent:?*'", [key]).map(drop)
 }
 
 /// Those of one run that it has not sent again.

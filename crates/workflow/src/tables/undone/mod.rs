@@ -3,12 +3,15 @@
 
 mod comparison;
 mod decisions;
+mod identities;
 mod messages;
 mod repeats;
+mod signal_arrivals;
 
-pub use comparison::{Losses, record_undone_workflows};
-pub use decisions::apply_choices;
-pub use messages::{UnrepeatedMessages, delete_messages_after_pause};
+pub use comparison::{Losses, check_resumable, record_undone_workflows};
+pub use decisions::{apply_choices, start_awaiting_child};
+pub use identities::{UndoneStep, list_journaled_steps, list_undone_steps};
+pub use messages::{UnrepeatedMessages, delete_messages, delete_messages_after_pause};
 use quirelog_api::hold::{UndoneKind, UndoneWork, UndoneWorkflow};
 use quirelog_engine::error::Result;
 pub use repeats::{RepeatedMessages, take_earlier_copies};
@@ -51,6 +54,23 @@ struct StepCounts {
     external_call_count: u32,
     message_count: u32,
     has_continued_as_new: bool,
+}
+
+impl StepCounts {
+    fn combine(self, other: Self, combine_counts: fn(u32, u32) -> u32) -> Self {
+        Self {
+            step_count: combine_counts(self.step_count, other.step_count),
+            external_call_count: combine_counts(self.external_call_count, other.external_call_count),
+            message_count: combine_counts(self.message_count, other.message_count),
+            has_continued_as_new: self.has_continued_as_new || other.has_continued_as_new,
+        }
+    }
+}
+
+/// Whether a workflow that had `replaced_status` may run again unasked. A client or a caller may have acted on a failure or a
+/// cancellation, as with a refund.
+fn allows_rerun(replaced_status: Option<Status>) -> bool {
+    replaced_status.is_some_and(|status| status.is_active() || status == Status::Completed)
 }
 
 impl Mark {
@@ -142,5 +162,6 @@ pub fn read_undone_work(db: &Connection) -> Result<Option<UndoneWork>> {
 
 /// Fails if an imported file has a row that the release could not read.
 pub(super) fn check_rows(db: &Connection) -> Result<()> {
+    identities::check_rows(db)?;
     read_undone_work(db).map(drop)
 }
