@@ -1,18 +1,21 @@
 """The DB-API driver and the SQLAlchemy dialect, on a cluster."""
 
 import os
+import random
 import signal
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
-from datetime import date
+from contextlib import ExitStack, closing, suppress
+from datetime import UTC, date, datetime
 from decimal import Decimal
 from typing import Any
 
 import pytest
 import sqlalchemy as sa
 
-from quirelog import dbapi
+from quirelog import Client, QuirelogError, dbapi
+from quirelog.client_transaction import ClientTransaction
+from quirelog.sqlalchemy import open_connection
 
 
 @pytest.fixture
@@ -152,3 +155,99 @@ def test_autocommit_commits_each_statement(servers: list[dict[str, Any]]) -> Non
         assert list_names(connection) == ["first", "second"]
         with pytest.raises(dbapi.ProgrammingError, match="open transaction"):
             connection.autocommit = True
+
+
+@pytest.mark.parametrize("sql", ["SAVEPOINT first", '/* nested */ ;savepoint"first"'])
+def test_autocommit_refuses_a_savepoint(connection: Any, sql: str) -> None:
+    connection.autocommit = True
+    with pytest.raises(dbapi.ProgrammingError, match="savepoint needs a transaction"):
+        connection.execute(sql)
+
+
+@pytest.mark.parametrize("invalid_id", [0, Decimal(1)])
+def test_autocommit_keeps_the_rows_before_a_failure(connection: Any, invalid_id: Any) -> None:
+    connection.autocommit = True
+    with pytest.raises(dbapi.DatabaseError):
+        connection.cursor().executemany("INSERT INTO account (id) VALUES (?)", zip([*range(1_500), invalid_id, -1]))
+    assert connection.execute("SELECT count(*), min(id) FROM account").fetchone() == (1_500, 0)
+
+
+def test_autocommit_repeats_a_lost_statement(connection: Any, monkeypatch: pytest.MonkeyPatch) -> None:
+    def lose_and_commit(transaction: Any) -> Any:
+        """A failover has the same effect: the server no longer has the transaction."""
+        monkeypatch.undo()
+        rollback = transaction._build_operation({"end": "rollback"}, None, None, can_commit=False)
+        transaction._transport.run_operation(transaction._session_id, rollback)
+        return transaction.commit()
+
+    connection.autocommit = True
+    monkeypatch.setattr(ClientTransaction, "commit", lose_and_commit)
+    connection.execute("REPLACE INTO account (name) VALUES (hex(randomblob(8)))")
+    assert len(list_names(connection)) == 1
+
+
+def test_foreign_keys_pragma_begins_no_transaction(connection: Any) -> None:
+    connection.execute("PRAGMA foreign_keys=ON")
+    connection.autocommit = True
+    connection.autocommit = False
+    connection.execute("PRAGMA foreign_keys = OFF")
+    assert connection.execute("PRAGMA foreign_keys").fetchone() == (0,)
+    connection.commit()
+    assert connection.execute("PRAGMA foreign_keys").fetchone() == (1,)
+
+
+def test_dates_and_buffers_are_parameters(connection: Any) -> None:
+    values = [date(2027, 1, 15), datetime(2027, 1, 15, 9, tzinfo=UTC), bytearray(b"a"), memoryview(b"b")]
+    expected = ("2027-01-15", "2027-01-15 09:00:00+00:00", b"a", b"b")
+    assert connection.execute("SELECT ?, ?, ?, ?", values).fetchone() == expected
+    connection.cursor().executemany("INSERT INTO account (name) VALUES (:name)", [{"name": value} for value in values])
+    assert list_names(connection) == list(expected)
+
+
+def test_closed_connection_refuses_a_rollback(connection: dbapi.Connection) -> None:
+    connection.close()
+    with pytest.raises(dbapi.InterfaceError):
+        connection.rollback()
+
+
+def start_payout(transaction: Any, workflow_id: str) -> None:
+    transaction.start_workflow(workflow_id, "sql_script", {"steps": [{"statements": [{"sql": "SELECT 1"}]}]})
+
+
+def test_failed_block_discards_its_workflow_starts(servers: list[dict[str, Any]]) -> None:
+    with Client(servers[0]["url"]) as client:
+        session = client.get_session("failed-block")
+        with session.begin() as transaction:
+            start_payout(transaction, "before")
+            with pytest.raises(sa.exc.OperationalError), open_connection(transaction) as connection:
+                start_payout(transaction, "failed")
+                connection.exec_driver_sql("SELECT * FROM absent")
+            with open_connection(transaction):
+                start_payout(transaction, "kept")
+        assert sorted(workflow.id for workflow in session.list_workflows()) == ["before", "kept"]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_workflow_starts_follow_the_rows_through_savepoints(servers: list[dict[str, Any]], seed: int) -> None:
+    generator = random.Random(seed)
+    keywords = [
+        "SAVEPOINT",
+        "savepoint",
+        "RELEASE",
+        "release savepoint",
+        "ROLLBACK TO",
+        "rollback transaction/**/to savepoint",
+    ]
+    with Client(servers[0]["url"]) as client:
+        session = client.get_session(f"savepoints-{seed}")
+        with session.begin() as transaction:
+            transaction.execute("CREATE TABLE payout (id)")
+            for index in range(100):
+                transaction.defer_statement("INSERT INTO payout VALUES (?)", [str(index)])
+                start_payout(transaction, str(index))
+                names = generator.choices(["a", '"A"', "[b]", "'b'", "`c d`", "é", "É"], k=2)
+                with suppress(QuirelogError):
+                    transaction.execute_batch(f"-- step\n{generator.choice(keywords)} {name}" for name in names)
+        expected_ids = {payout_id for (payout_id,) in session.query("SELECT id FROM payout").results[0].rows}
+        assert {workflow.id for workflow in session.list_workflows()} == expected_ids
+        assert 0 < len(expected_ids) < 100

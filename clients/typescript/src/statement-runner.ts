@@ -1,3 +1,4 @@
+import { QuirelogError } from "./errors.js";
 import type { EncodedStatement, Result, SqlParameters, SqlValue, Statement, ValueCodec } from "./values.js";
 
 /** The statements of an interactive transaction, in a client or in a workflow's step. */
@@ -37,7 +38,11 @@ export abstract class StatementRunner {
   deferStatement(sql: string, parameters?: SqlParameters, { expectChanges }: { expectChanges?: number } = {}): void {
     this.checkNotSealed();
     this.#deferredStatements.push(this.codec.encodeStatement({ sql, parameters, expectChanges }));
+    this.trackStatements([sql]);
   }
+
+  /** Gets the statements that have succeeded, and the deferred ones. */
+  protected trackStatements(_statements: readonly Statement[]): void {}
 
   /** Returns the results of the statements after the first `deferredCount`, or rejects with the first error. */
   protected abstract sendStatements(statements: EncodedStatement[], deferredCount: number): Promise<Result[]>;
@@ -69,11 +74,18 @@ export abstract class StatementRunner {
     const send = () => this.sendStatements(deferred.concat(encoded), deferred.length);
     this.#lastRequest = this.#pendingCount === 0 ? send() : this.#lastRequest?.then(send, send);
     this.#pendingCount++;
+    let successCount = statements.length;
+    let results: Result[];
     try {
-      return convert((await this.#lastRequest) as Result[]);
+      results = (await this.#lastRequest) as Result[];
+    } catch (error) {
+      successCount = (error instanceof QuirelogError && error.statementIndex) || 0;
+      throw error;
     } finally {
       this.#pendingCount--;
+      this.trackStatements(statements.slice(0, successCount));
     }
+    return convert(results);
   }
 }
 

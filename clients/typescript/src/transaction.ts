@@ -6,9 +6,10 @@ import { decodeProblem, QuirelogError } from "./errors.js";
 import { parseJson, stringifyJson } from "./json.js";
 import type { Response } from "./messages.js";
 import { type CallOptions, encodeId, generateKey, getField, type Operation } from "./operations.js";
+import { SavepointList } from "./savepoints.js";
 import { StatementRunner } from "./statement-runner.js";
 import type { Transport } from "./transport.js";
-import type { EncodedStatement, Result, ValueCodec } from "./values.js";
+import type { EncodedStatement, Result, Statement, ValueCodec } from "./values.js";
 
 // Deferred statements are split into requests of about this many characters, far below the server's limits.
 const MAX_DEFERRED_LENGTH = 1 << 20;
@@ -60,8 +61,7 @@ function allowsRerun(error: unknown): error is QuirelogError {
 
 /** One run of a transaction's function. */
 export class Transaction extends StatementRunner {
-  readonly #starts: string[] = [];
-  readonly #signals: string[] = [];
+  readonly #actions = new SavepointList<{ start?: string; signal?: string }>();
   /** Set while the server may have the transaction open. */
   #id: string | undefined;
   #requestIndex = 0;
@@ -110,13 +110,20 @@ export class Transaction extends StatementRunner {
   /** Starts workflow `name` in the transaction's commit. */
   startWorkflow(workflowId: string, name: string, input?: unknown): void {
     this.checkNotSealed();
-    this.#starts.push(encodeStart(this.codec, workflowId, name, input));
+    this.#actions.items.push({ start: encodeStart(this.codec, workflowId, name, input) });
   }
 
   /** Signals the workflow in the transaction's commit, after the starts. */
   signalWorkflow(workflowId: string, name: string, payload?: unknown): void {
     this.checkNotSealed();
-    this.#signals.push(stringifyJson({ id: workflowId, name, payload }));
+    this.#actions.items.push({ signal: stringifyJson({ id: workflowId, name, payload }) });
+  }
+
+  protected override trackStatements(statements: readonly Statement[]): void {
+    for (const statement of statements) {
+      const sql = typeof statement === "string" ? statement : "sql" in statement ? statement.sql : statement[0];
+      this.#actions.trackStatement(sql);
+    }
   }
 
   protected override async sendStatements(statements: EncodedStatement[], deferredCount: number): Promise<Result[]> {
@@ -182,7 +189,10 @@ export class Transaction extends StatementRunner {
     const statements = deferred.slice(await this.#sendExcessDeferred(deferred, deferred.length));
     const fields = [
       `"end":"commit","deferred_count":${statements.length}`,
-      ...joinWorkflowActions(this.#starts, this.#signals),
+      ...joinWorkflowActions(
+        this.#actions.items.flatMap(({ start }) => start ?? []),
+        this.#actions.items.flatMap(({ signal }) => signal ?? []),
+      ),
     ];
     if (output !== undefined) {
       fields.push(`"output":${JSON.stringify(output)}`);

@@ -62,3 +62,25 @@ test("a read-only transaction sees one state", async () => {
   };
   assert.deepEqual(await session.runTransaction(countTwice, { isReadOnly: true }), [0, 0]);
 });
+
+test("a rollback to a savepoint discards the workflow starts that followed it", async () => {
+  const session = await createSession("savepoints");
+  const input = { steps: [{ statements: [{ sql: "SELECT 1" }] }] };
+  await session.runTransaction(async (transaction) => {
+    transaction.startWorkflow("before", "sql_script", input);
+    transaction.deferStatement('savepoint "Outer"');
+    transaction.startWorkflow("outer", "sql_script", input);
+    await transaction.execute("SAVEPOINT inner");
+    transaction.startWorkflow("inner", "sql_script", input);
+    await transaction.execute("RELEASE inner");
+    await assert.rejects(transaction.executeBatch(["/* undo */ ROLLBACK TO SAVEPOINT [outer]", "SELECT absent"]));
+    transaction.startWorkflow("after", "sql_script", input);
+    await assert.rejects(transaction.executeBatch(["SELECT absent", "ROLLBACK TO outer"]));
+  });
+  for (const id of ["before", "after"]) {
+    assert.equal((await session.getWorkflow(id)).id, id);
+  }
+  for (const id of ["outer", "inner"]) {
+    await assert.rejects(session.getWorkflow(id), { code: "not_found" });
+  }
+});

@@ -7,12 +7,13 @@ from functools import cache
 from typing import Any
 
 from sqlalchemy import URL, Connection, Engine, NullPool, create_engine
-from sqlalchemy.dialects.sqlite.base import SQLiteDialect
+from sqlalchemy.dialects.sqlite.base import SQLiteCompiler, SQLiteDialect
 from sqlalchemy.exc import ArgumentError
 from sqlalchemy.orm import Session
 from sqlalchemy.util import asbool
 
 from . import dbapi
+from .dbapi.client_connection import FOR_UPDATE_COMMENT
 from .transaction import Transaction
 
 DEFAULT_PORT = 7400
@@ -20,8 +21,14 @@ DEFAULT_PORT = 7400
 _enclosing_transaction: ContextVar[Transaction] = ContextVar("enclosing_transaction")
 
 
+class QuirelogCompiler(SQLiteCompiler):
+    def for_update_clause(self, select: Any, **options: Any) -> str:
+        return f" {FOR_UPDATE_COMMENT}"
+
+
 class QuirelogDialect(SQLiteDialect):
     driver = "quirelog"
+    statement_compiler = QuirelogCompiler
     supports_statement_cache = True
     returns_native_bytes = True
 
@@ -90,7 +97,9 @@ def open_connection(db: Transaction) -> Iterator[Connection]:
         connection = _get_nested_engine().connect()
     finally:
         _enclosing_transaction.reset(token)
-    with connection:
+    nested_connection = connection.connection.dbapi_connection
+    assert isinstance(nested_connection, dbapi.NestedConnection)
+    with connection, nested_connection._discard_actions_on_error():
         yield connection
         connection.commit()
 

@@ -27,6 +27,8 @@ class BaseTransaction:
         self._is_sealed = False
         # Gives each `dbapi.NestedConnection` a savepoint name of its own.
         self._nested_connection_count = 0
+        # The workflows' starts and signals for the commit. Only a client's transaction has any.
+        self._actions: list[tuple[str, str]] = []
 
     def defer_statement(self, sql: str, parameters: Parameters = (), *, expect_changes: int | None = None) -> None:
         """Sends the statement with the next request or the commit.

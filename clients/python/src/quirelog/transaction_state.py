@@ -1,7 +1,7 @@
 """The requests of a client's interactive transaction, and when its function runs again. This module does no I/O."""
 
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
@@ -13,10 +13,14 @@ from .base_transport import BaseTransport
 from .messages import EncodedStatement, Outcome, QuirelogError, Response
 from .operations import Operation, encode_id, generate_key
 from .payloads import encode_payload
+from .savepoints import parse_savepoint_statement
 from .transaction import BaseTransaction, decode_statement_error
 from .values import (
+    CheckedStatement,
+    Parameters,
     Result,
     SessionVersion,
+    Statement,
     StatementMode,
     WorkflowSignal,
     WorkflowStart,
@@ -90,8 +94,10 @@ class TransactionState(BaseTransaction):
         self._transport: Any = transport
         self._session_id = session_id
         self._options = options
-        self._starts: list[str] = []
-        self._signals: list[str] = []
+        # The name of each open savepoint, and the number of `_actions` before it.
+        self._savepoints: list[tuple[bytes, int]] = []
+        # Those of the current request, which take effect with their results.
+        self._requested_statements: list[Statement] = []
         # Set while the server may have the transaction open.
         self._id: str | None = None
         self._request_index = 0
@@ -108,12 +114,35 @@ class TransactionState(BaseTransaction):
     def start_workflow(self, workflow_id: str, name: str, workflow_input: Any = None) -> None:
         """Starts workflow `name` in the transaction's commit."""
         self._check_not_sealed()
-        self._starts.append(encode_workflow_action(WorkflowStart(workflow_id, name, workflow_input)))
+        self._actions.append(("start", encode_workflow_action(WorkflowStart(workflow_id, name, workflow_input))))
 
     def signal_workflow(self, workflow_id: str, name: str, payload: Any = None) -> None:
         """Signals the workflow in the transaction's commit, after the starts."""
         self._check_not_sealed()
-        self._signals.append(encode_workflow_action(WorkflowSignal(workflow_id, name, payload)))
+        self._actions.append(("signal", encode_workflow_action(WorkflowSignal(workflow_id, name, payload))))
+
+    def defer_statement(self, sql: str, parameters: Parameters = (), *, expect_changes: int | None = None) -> None:
+        super().defer_statement(sql, parameters, expect_changes=expect_changes)
+        self._track_savepoint(sql)
+
+    def _start_request(self, statements: Iterable[Statement]) -> tuple[list[EncodedStatement], int]:
+        statements = list(statements)
+        arguments = super()._start_request(statements)
+        self._requested_statements = statements
+        return arguments
+
+    def _track_savepoint(self, statement: Statement) -> None:
+        """A rollback to a savepoint discards the starts and signals that followed it."""
+        sql = statement.sql if isinstance(statement, CheckedStatement) else statement
+        if not (parsed := parse_savepoint_statement(sql if isinstance(sql, str) else sql[0])):
+            return
+        indexes = [index for index, (name, _) in enumerate(self._savepoints) if name == parsed.name]
+        if parsed.keyword == "SAVEPOINT":
+            self._savepoints.append((parsed.name, len(self._actions)))
+        elif indexes and parsed.keyword == "RELEASE":
+            del self._savepoints[indexes[-1] :]
+        elif indexes:
+            del self._savepoints[indexes[-1] + 1 :], self._actions[self._savepoints[-1][1] :]
 
     def _build_execution(self, statements: list[EncodedStatement], deferred_count: int) -> Operation[InteractiveReply]:
         if self._failure:
@@ -123,6 +152,8 @@ class TransactionState(BaseTransaction):
 
     def _finish_execution(self, reply: InteractiveReply, deferred_count: int) -> list[Result]:
         self._record_reply(reply)
+        for statement in self._requested_statements[: len(reply.results)]:
+            self._track_savepoint(statement)
         error = decode_statement_error(reply.error, deferred_count)
         if reply.transaction_id is None:
             self._failure = error or RuntimeError(f"a transaction with key {self._options.key} has committed already")
@@ -147,8 +178,9 @@ class TransactionState(BaseTransaction):
             return self._commit_operation
         statements = self._deferred_statements
         fields: dict[str, Any] = {"end": "commit", "deferred_count": len(statements), "output": output}
-        if self._starts or self._signals:
-            fields["workflows"] = join_workflow_actions(self._starts, self._signals)
+        if self._actions:
+            starts, signals = ([text for kind, text in self._actions if kind == name] for name in ("start", "signal"))
+            fields["workflows"] = join_workflow_actions(starts, signals)
         is_write = not self._options.is_read_only
         # A generated key lets the commit be repeated if it also begins the transaction, or after an unknown outcome.
         key = generate_key() if is_write and self._options.key is None else self._options.key

@@ -74,6 +74,8 @@ pub struct Session {
     write_lock: Arc<Mutex<()>>,
     /// Held by the interactive transaction that has the write lock, or is the next to get it.
     transaction_turn: Arc<Mutex<()>>,
+    /// Held by the interactive transaction that has run a statement with `/* FOR UPDATE */`.
+    update_lock: Arc<Mutex<()>>,
     /// The runs of transaction functions without the lock. One counts only if a step has overtaken it, and fails by a conflict.
     optimistic_runs: SkipBackoff,
     step_queue: StepQueue,
@@ -100,6 +102,7 @@ impl Session {
             owned,
             write_lock: Arc::default(),
             transaction_turn: Arc::default(),
+            update_lock: Arc::default(),
             optimistic_runs: SkipBackoff::default(),
             step_queue: StepQueue::default(),
             throttled_us: AtomicU64::new(0),

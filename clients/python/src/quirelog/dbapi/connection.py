@@ -1,6 +1,8 @@
 """What all connections of PEP 249 share, and the connection inside a step."""
 
 from abc import ABC, abstractmethod
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Self
 
 from ..messages import QuirelogError
@@ -30,11 +32,12 @@ class Connection(ABC):
         except QuirelogError as error:
             raise convert_error(error) from error
 
-    @abstractmethod
-    def rollback(self) -> None: ...
+    def rollback(self) -> None:
+        self._check_open()
+        self._roll_back_transaction()
 
     def close(self) -> None:
-        self.rollback()
+        self._roll_back_transaction()
         self._is_closed = True
 
     def __enter__(self) -> Self:
@@ -48,6 +51,9 @@ class Connection(ABC):
 
     @abstractmethod
     def _commit_transaction(self) -> None: ...
+
+    @abstractmethod
+    def _roll_back_transaction(self) -> None: ...
 
     def _check_open(self) -> None:
         if self._is_closed:
@@ -75,6 +81,7 @@ class NestedConnection(Connection):
         transaction._nested_connection_count += 1
         self._savepoint_name = f"quirelog_dbapi_{transaction._nested_connection_count}"
         self._has_savepoint = False
+        self._committed_action_count = len(transaction._actions)
 
     @property
     def autocommit(self) -> bool:
@@ -85,10 +92,19 @@ class NestedConnection(Connection):
         if is_enabled:
             raise NotSupportedError("autocommit is impossible inside an enclosing transaction")
 
-    def rollback(self) -> None:
+    @contextmanager
+    def _discard_actions_on_error(self) -> Iterator[None]:
+        """The savepoint begins at the first statement, but a block's workflow start or signal may precede that."""
+        try:
+            yield
+        except BaseException:
+            del self._transaction._actions[self._committed_action_count :]
+            raise
+
+    def _roll_back_transaction(self) -> None:
         if self._has_savepoint:
             self._transaction.defer_statement(f"ROLLBACK TO {self._savepoint_name}")
-            self._commit_transaction()
+            self._release_savepoint()
 
     def _send_statements(self, statements: list[Statement]) -> list[Result]:
         if not self._has_savepoint:
@@ -97,6 +113,10 @@ class NestedConnection(Connection):
         return self._transaction.execute_batch(statements)
 
     def _commit_transaction(self) -> None:
+        self._committed_action_count = len(self._transaction._actions)
+        self._release_savepoint()
+
+    def _release_savepoint(self) -> None:
         if self._has_savepoint:
             self._has_savepoint = False
             self._transaction.defer_statement(f"RELEASE {self._savepoint_name}")

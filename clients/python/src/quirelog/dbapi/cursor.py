@@ -1,8 +1,9 @@
 """A cursor of PEP 249. It holds all rows of its last statement."""
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from datetime import date, datetime
 from itertools import islice
-from typing import Self
+from typing import Any, Self
 
 from ..values import Parameters, Result, SqlValue, Statement
 from .errors import InterfaceError, ProgrammingError
@@ -14,12 +15,29 @@ MAX_BATCH_STATEMENT_COUNT = 1_000
 MAX_BATCH_CHARACTER_COUNT = 1 << 20
 
 
+_ADAPTERS_BY_TYPE: dict[type, Callable[[Any], SqlValue]] = {
+    date: str,
+    datetime: str,
+    bytearray: bytes,
+    memoryview: bytes,
+}
+
+
+def _copy_parameters(parameters: Parameters) -> Parameters:
+    """Converts the types that `sqlite3` also accepts. The encoder refuses what is neither a mapping nor a sequence."""
+    if isinstance(parameters, list | tuple):
+        return [adapt(value) if (adapt := _ADAPTERS_BY_TYPE.get(type(value))) else value for value in parameters]
+    if isinstance(parameters, Mapping):
+        return dict(zip(parameters, _copy_parameters(list(parameters.values())), strict=True))
+    return parameters[:] if isinstance(parameters, Sequence) else parameters
+
+
 def _split_into_batches(sql: str, parameter_sets: Iterable[Parameters]) -> Iterator[list[Statement]]:
     batch: list[Statement] = []
     batch_character_count = 0
     for parameters in parameter_sets:
         # A generator may change one object and yield it again.
-        values = dict(parameters) if isinstance(parameters, Mapping) else parameters[:]
+        values = _copy_parameters(parameters)
         items = values.values() if isinstance(values, dict) else values
         character_count = len(sql) + sum(len(value) for value in items if isinstance(value, str | bytes))
         is_full = batch_character_count + character_count > MAX_BATCH_CHARACTER_COUNT
@@ -44,7 +62,7 @@ class Cursor:
 
     def execute(self, sql: str, parameters: Parameters = ()) -> Self:
         self._reset()
-        (result,) = self._execute_batch([(sql, parameters)])
+        (result,) = self._execute_batch([(sql, _copy_parameters(parameters))])
         if result.columns:
             columns = zip(result.columns, result.column_types or [None] * len(result.columns), strict=True)
             self.description = [(name, type_name, None, None, None, None, None) for name, type_name in columns]

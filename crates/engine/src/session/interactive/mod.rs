@@ -9,6 +9,7 @@ mod lock;
 mod log;
 mod preview;
 mod retained_view;
+mod update_lock;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use quirelog_pages::View;
 use quirelog_sqlite::{Error as SqliteError, Limits as SqliteLimits, SuspendedTransaction};
 use retained_view::RetainedView;
 pub(super) use retained_view::{ChargeableView, create_charge_queue};
+use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
 use super::execution::{RunHistory, TransactionRetryState};
@@ -105,6 +107,8 @@ pub struct InteractiveTransaction {
     /// Why the transaction has rolled back.
     fatal_error: Option<Error>,
     lock: Option<IdleLock>,
+    /// Of the session's `update_lock`.
+    update_guard: Option<OwnedMutexGuard<()>>,
     /// Whether the transaction takes the lock with the longest idle timeout, because the session's last overtaken ones had conflicts.
     expects_conflict: bool,
     memory: Permit,
@@ -129,6 +133,7 @@ impl Session {
             has_written: false,
             fatal_error: None,
             lock: None,
+            update_guard: None,
             expects_conflict,
         })
     }
@@ -167,6 +172,7 @@ impl InteractiveTransaction {
             return Ok(self.roll_back(error, b"[]".into()));
         }
         self.memory.try_resize(MIN_CHARGED_BYTES + self.estimate_size_bytes(batch))?;
+        self.lock_for_update(statements).await?;
         // Any proof of the epoch that follows the request's arrival will do, so it overlaps the wait for the lock.
         let epoch_check = match self.options.is_gated && self.view.is_none() {
             true => Some(self.session.confirm().await?),
@@ -393,7 +399,7 @@ impl InteractiveTransaction {
 
     /// It keeps the log, which `finish` can still validate.
     fn roll_back(&mut self, error: Error, results: Vec<u8>) -> Execution {
-        self.lock = None;
+        (self.lock, self.update_guard) = (None, None);
         self.discard_suspended();
         self.fatal_error = Some(error.clone());
         Execution { results, error: Some(error), is_open: false }
