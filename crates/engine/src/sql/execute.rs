@@ -13,7 +13,7 @@ use rusqlite::types::ValueRef;
 use super::Statement;
 use super::introspection::hide_engine_objects;
 use super::parameters::{ArrayBinding, bind_parameters};
-use super::text::{is_cacheable, is_row_change, prepare_single_statement};
+use super::text::{find_preparation_error, is_cacheable, is_row_change, prepare_single_statement};
 use super::value::{get_min_json_size, write_json, write_value};
 use crate::error::{Error, ErrorCode, Result};
 
@@ -99,7 +99,7 @@ pub(crate) fn execute_statement(
     };
     let (mut cached, mut uncached);
     let prepared = if is_cacheable(&sql) {
-        cached = connection.prepare_cached(&sql)?;
+        cached = connection.prepare_cached(&sql).map_err(|error| find_preparation_error(connection, &sql, error))?;
         &mut *cached
     } else {
         uncached = prepare_single_statement(connection, &sql)?;

@@ -19,7 +19,25 @@ pub(super) fn prepare_single_statement<'a>(
 ) -> rusqlite::Result<rusqlite::Statement<'a>> {
     let mut batch = Batch::new(connection, sql);
     let statement = batch.next()?.ok_or(rusqlite::Error::Empty)?;
-    batch.next()?.map_or(Ok(statement), |_| Err(rusqlite::Error::MultipleStatement))
+    match batch.next() {
+        Ok(None) => Ok(statement),
+        Err(error) if !is_compile_error(&error) => Err(error),
+        _ => Err(rusqlite::Error::MultipleStatement),
+    }
+}
+
+/// `prepare_cached` reports an error in a second statement, such as a table that only the first one creates, as its own.
+pub(super) fn find_preparation_error(connection: &Connection, sql: &str, error: rusqlite::Error) -> rusqlite::Error {
+    if is_compile_error(&error) && sql.contains(';') {
+        return prepare_single_statement(connection, sql).err().unwrap_or(error);
+    }
+    error
+}
+
+/// Whether the text is at fault, and not a page, a limit or the sandbox.
+fn is_compile_error(error: &rusqlite::Error) -> bool {
+    use rusqlite::Error::{SqlInputError, SqliteFailure};
+    matches!(error, SqliteFailure(error, _) | SqlInputError { error, .. } if error.code == rusqlite::ErrorCode::Unknown)
 }
 
 /// Whether `sql`, a valid statement that writes, is an INSERT, REPLACE, UPDATE or DELETE.

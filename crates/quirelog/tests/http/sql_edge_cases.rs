@@ -93,6 +93,19 @@ async fn statement_with_many_semicolons_runs_only_if_it_is_alone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn second_statement_is_reported_instead_of_its_missing_table() {
+    let cluster = Cluster::start(1).await;
+    for (sql, expected_detail) in [
+        ("CREATE TABLE t (a); CREATE INDEX i ON t (a)".to_owned(), "Multiple statements provided"),
+        (format!("CREATE TABLE t (a){} SELECT a FROM t", ";".repeat(100)), "Multiple statements provided"),
+        ("SELECT a FROM t; SELECT 1".to_owned(), "no such table: t"),
+    ] {
+        let problem = cluster.api(0).transact("a", &[&sql]).await.expect_error(400, "sql_error");
+        assert_eq!(problem["detail"], format!("statement 0: {expected_detail}"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn dropping_the_engine_tables_of_an_import_runs_no_sql_of_the_file() {
     let cluster = Cluster::start(1).await;
     let statistics_trigger = format!(
