@@ -9,6 +9,7 @@ from asgiref.sync import sync_to_async
 from django.db import connections
 
 from quirelog.django import use_session
+from quirelog.django.base import _get_shared_client
 
 os.environ["DJANGO_SETTINGS_MODULE"] = "books"
 django.setup()
@@ -22,6 +23,8 @@ def django_url(servers: list[dict[str, Any]]) -> Iterator[str]:
     connections.close_all()
     # The thread that runs async code's queries has a connection to this cluster too.
     asyncio.run(sync_to_async(connections.close_all)())
+    # The next module's cluster can get the same port, and a client refuses another cluster.
+    _get_shared_client.cache_clear()
 
 
 @pytest.fixture

@@ -14,8 +14,10 @@ from books.models import Account, Entry
 from django.contrib.auth.models import User
 from django.contrib.contenttypes.models import ContentType
 from django.core.management import call_command
+from django.core.management.commands import runserver
 from django.db import IntegrityError, ProgrammingError, connection, connections, transaction
-from django.test import AsyncClient, Client
+from django.db.migrations.loader import MigrationLoader
+from django.test import AsyncClient, Client, modify_settings
 from django.test.utils import CaptureQueriesContext
 from django.utils import timezone
 
@@ -188,3 +190,25 @@ def test_test_runner_uses_and_deletes_its_own_session(django_url: str) -> None:
         command = [sys.executable, "-m", "django", "test", "books.runner_checks"]
         result = subprocess.run(command, cwd=Path(__file__).parent, env=environment, capture_output=True, check=False)
         assert result.returncode == 0 and b"Ran 5 tests" in result.stderr, result.stderr.decode()
+
+
+def test_commands_that_need_no_database_run_without_a_session(django_url: str) -> None:
+    with pytest.warns(RuntimeWarning, match="no session is selected"):
+        call_command("makemigrations", "contenttypes", dry_run=True, verbosity=0)
+    runserver.Command().check_migrations()
+
+
+def test_historical_models_have_their_own_content_types(projects: None) -> None:
+    with use_session("us"):
+        historical_model = MigrationLoader(connection).project_state().apps.get_model("contenttypes", "ContentType")
+        for model in (ContentType, historical_model):
+            assert isinstance(model.objects.get_for_model(Entry), model)
+
+
+def test_async_stream_works_behind_a_synchronous_middleware(projects: None) -> None:
+    async def fetch_name() -> bytes:
+        response = await AsyncClient().get("/async-stream", headers={"Ledger": "us"})
+        return b"".join([chunk async for chunk in response])
+
+    with modify_settings(MIDDLEWARE={"prepend": "books.urls.forward_request"}):
+        assert asyncio.run(fetch_name()) == b"us"

@@ -139,3 +139,11 @@ def test_unreadable_date_is_not_read_as_none(invoice: Invoice) -> None:
     connection.cursor().execute("UPDATE books_document SET due_on = '2027-01-31 00:00:00'")
     with pytest.raises(DataError, match="'2027-01-31 00:00:00' does not have the date or time format"):
         Invoice.objects.get()
+
+
+def test_calculations_with_a_quotient_are_rounded(invoice: Invoice) -> None:
+    Invoice.objects.update(amount=120)
+    Invoice.objects.create(amount=Decimal("4.99"), quantity=7)
+    net_amount = F("amount") / Decimal("1.19")
+    totals = Invoice.objects.aggregate(net=Round(Sum(net_amount), 2), all=Round(Sum(net_amount * F("quantity")), 2))
+    assert totals == {"net": Decimal("105.03"), "all": Decimal("3054.56")}

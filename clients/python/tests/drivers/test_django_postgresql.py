@@ -20,7 +20,7 @@ from books.models import Document, Invoice
 from django.db import DatabaseError, ProgrammingError, connections, migrations, models, transaction
 from django.db.migrations.state import ProjectState
 from django.db.models import Avg, Max, Min, Sum, Window
-from django.db.models.functions import Cast, Lag
+from django.db.models.functions import Abs, Cast, Lag
 from postgresql_server import find_program_directory, run_postgresql
 from random_expressions import COLUMNS_BY_TYPE, FIELDS_BY_TYPE, ExpressionGenerator, declare_type
 
@@ -169,6 +169,9 @@ def test_aggregates_and_windows_match(databases: None) -> None:
             comparison.run_case(window, partial(select_values, window), is_exact=function is not Avg)
             aggregate = function(operand, filter=generator.generate_condition(1))
             comparison.run_case(aggregate, partial(aggregate_values, aggregate), is_exact=function is not Avg)
+        for _ in range(20):
+            aggregate = Sum(Abs(generator.generate_typed("decimal", 1)) / Decimal("1.19"))
+            comparison.run_case(aggregate, partial(aggregate_values, aggregate), is_exact=False)
 
 
 def test_filters_match(databases: None) -> None:

@@ -17,8 +17,9 @@ const MAX_OPERATOR_COUNT: usize = 16;
 
 pub(super) fn install_functions(connection: &Connection) -> Result<()> {
     connection.create_scalar_function(c"quirelog_decimal", -1, FLAGS, apply_operators)?;
-    connection.create_window_function(c"quirelog_decimal_sum", 1, FLAGS, Summation { is_average: false })?;
-    connection.create_window_function(c"quirelog_decimal_avg", 1, FLAGS, Summation { is_average: true })
+    connection.create_window_function(c"quirelog_decimal_sum", 1, FLAGS, Summation::Exact)?;
+    connection.create_window_function(c"quirelog_decimal_rounded_sum", 1, FLAGS, Summation::Rounded)?;
+    connection.create_window_function(c"quirelog_decimal_avg", 1, FLAGS, Summation::Average)
 }
 
 fn read_decimal(context: &Context<'_>, index: usize) -> Result<Option<BigDecimal>> {
@@ -77,8 +78,11 @@ fn apply_operators(context: &mut Context<'_>) -> Result<Option<f64>> {
     convert_to_float(&result).map(Some)
 }
 
-struct Summation {
-    is_average: bool,
+enum Summation {
+    Exact,
+    /// For quotients, each of which already has all 15 digits.
+    Rounded,
+    Average,
 }
 
 #[derive(Default)]
@@ -107,13 +111,13 @@ impl Aggregate<PartialSum, Option<f64>> for Summation {
 
 impl WindowAggregate<PartialSum, Option<f64>> for Summation {
     fn value(&self, state: Option<&mut PartialSum>) -> Result<Option<f64>> {
-        match state.filter(|state| state.value_count > 0) {
-            None => Ok(None),
-            Some(state) if self.is_average => {
-                convert_to_float(&divide(&state.sum, &state.value_count.into())).map(Some)
-            }
-            Some(state) => convert_to_float(&state.sum).map(Some),
-        }
+        let Some(state) = state.filter(|state| state.value_count > 0) else { return Ok(None) };
+        let result = match self {
+            Self::Exact => &state.sum,
+            Self::Rounded => &state.sum.with_precision_round(MAX_DIGIT_COUNT, RoundingMode::HalfUp),
+            Self::Average => &divide(&state.sum, &state.value_count.into()),
+        };
+        convert_to_float(result).map(Some)
     }
 
     fn inverse(&self, context: &mut Context<'_>, state: &mut PartialSum) -> Result<()> {

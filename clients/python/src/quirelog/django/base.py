@@ -6,17 +6,24 @@ from functools import cache
 from typing import Any
 
 from django.core.exceptions import ImproperlyConfigured
-from django.db import DatabaseError
+from django.db import DatabaseError, OperationalError, ProgrammingError
 from django.db.backends.base.client import BaseDatabaseClient
 from django.db.backends.sqlite3 import base, features
 
 from .. import dbapi
 from ..client import Client
+from .binding import bind_objects_to_sessions
 from .creation import TEST_PREFIX_SETTING, DatabaseCreation
 from .cursor import CursorAdapter
 from .operations import DatabaseOperations
 from .schema import DatabaseSchemaEditor
 from .scope import get_scope_session_id
+
+bind_objects_to_sessions()
+
+
+class NoSessionError(ProgrammingError, OperationalError, ImproperlyConfigured):
+    """`makemigrations` continues without a database after the second of these, and `runserver` after the third."""
 
 
 class DatabaseFeatures(features.DatabaseFeatures):
@@ -67,9 +74,7 @@ class DatabaseWrapper(base.DatabaseWrapper):
         if session_id := get_scope_session_id():
             return f"{self.settings_dict.get(TEST_PREFIX_SETTING, '')}{session_id}"
         if not self.settings_dict["NAME"]:
-            raise dbapi.ProgrammingError(
-                f'no session is selected: call use_session, or set DATABASES["{self.alias}"]["NAME"]'
-            )
+            raise NoSessionError(f'no session is selected: call use_session, or set DATABASES["{self.alias}"]["NAME"]')
         return str(self.settings_dict["NAME"])
 
     def get_new_connection(self, conn_params: dict[str, Any]) -> dbapi.ClientConnection:

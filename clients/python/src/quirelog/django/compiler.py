@@ -10,6 +10,8 @@ from django.db.models import Q, QuerySet, Subquery
 from django.db.models.expressions import ColPairs, RawSQL
 from django.db.models.sql import Query, compiler
 
+from ..dbapi.client_connection import FOR_UPDATE_COMMENT
+from .binding import check_query_session
 from .expressions import StoredValue, compile_as_type, compile_expression
 from .value_types import DATE_TYPES, JSON, TIMESTAMP, ValueType, get_field_type, infer_value_type
 
@@ -42,8 +44,16 @@ class SQLCompiler(compiler.SQLCompiler):
     timestamp_indexes: frozenset[int] = frozenset()
     """The columns in which the parts of a union, an intersection or a difference have both dates and timestamps."""
 
+    def __init__(self, query: Any, connection: Any, *arguments: Any, **options: Any) -> None:
+        check_query_session(query, connection)
+        super().__init__(query, connection, *arguments, **options)
+
     def compile(self, node: Any) -> Any:
         return compile_expression(node, self) or super().compile(node)
+
+    def as_sql(self, *arguments: Any, **options: Any) -> Any:
+        sql, parameters = super().as_sql(*arguments, **options)
+        return f"{sql} {FOR_UPDATE_COMMENT}" if self.query.select_for_update else sql, parameters
 
     def get_select(self, with_col_aliases: bool = False) -> Any:
         columns, *details = super().get_select(with_col_aliases)

@@ -3,7 +3,6 @@
 import re
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
-from datetime import date, datetime
 from decimal import Decimal
 from itertools import islice
 from typing import Any, Self
@@ -37,19 +36,10 @@ def adapt_decimal(value: Decimal) -> float:
     return float(value)
 
 
-_ADAPTERS_BY_TYPE: dict[type, Callable[[Any], Any]] = {
-    Decimal: adapt_decimal,
-    date: str,
-    datetime: str,
-    bytearray: bytes,
-    memoryview: bytes,
-}
-
-
 def adapt_parameters(parameters: Parameters) -> Parameters:
     if isinstance(parameters, Mapping):
         return dict(zip(parameters, adapt_parameters(list(parameters.values())), strict=True))
-    return [adapt(value) if (adapt := _ADAPTERS_BY_TYPE.get(type(value))) else value for value in parameters]
+    return [adapt_decimal(value) if type(value) is Decimal else value for value in parameters]
 
 
 def convert_placeholders(sql: str) -> str:

@@ -1,6 +1,7 @@
 """The SQL of expressions. Each yields the type that `value_types` infers, or fails. See journal/django-value-types.md."""
 
 from copy import copy
+from decimal import Decimal
 from functools import singledispatch
 from typing import Any
 
@@ -278,9 +279,22 @@ def _is_decimal_arithmetic(node: Any) -> bool:
     return is_operator and infer_result_type(node) is DECIMAL
 
 
+def _has_rounded_quotient(node: Any) -> bool:
+    """A constant divisor such as 100 or 8 only moves the decimal point, or multiplies."""
+    if isinstance(node, CombinedExpression) and node.connector == "/" and infer_result_type(node) is DECIMAL:
+        divisor = node.rhs.value if isinstance(node.rhs, Value) else None
+        if not (isinstance(divisor, int | Decimal) and divisor and 10**64 % divisor.as_integer_ratio()[0] == 0):
+            return True
+    operands = [] if isinstance(node, Round) else list_value_operands(node)
+    return isinstance(node, Avg) or any(map(_has_rounded_quotient, operands))
+
+
 def _apply_decimal_operator(compiler: Any, left: Any, operator: str, right: Any) -> Fragment:
     """Takes the operators of `left` into the same call, where intermediate results may have any number of digits."""
     steps = [(operator, right)]
+    if operator in ("+", "-", "*") and (_has_rounded_quotient(left) or _has_rounded_quotient(right)):
+        # The result is no more exact than the quotient, and a division rounds it likewise.
+        steps.append(("/", Value(1)))
     while len(steps) < MAX_OPERATOR_COUNT:
         if type(left) is ExpressionWrapper and infer_value_type(left) in NUMBER_TYPES:
             is_duration = infer_result_type(left) is DURATION
@@ -310,7 +324,8 @@ def _compile_aggregate(node: Any, compiler: Any) -> Fragment:
     result_type = infer_result_type(node)
     if result_type is not DECIMAL:
         return _compile_with_django(node, compiler)
-    function = "quirelog_decimal_sum" if isinstance(node, Sum) else "quirelog_decimal_avg"
+    sum_function = "quirelog_decimal_rounded_sum" if _has_rounded_quotient(node) else "quirelog_decimal_sum"
+    function = sum_function if isinstance(node, Sum) else "quirelog_decimal_avg"
     return _compile_with_django(_convert_operands(node, DECIMAL), compiler, function=function)
 
 

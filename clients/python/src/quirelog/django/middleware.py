@@ -3,14 +3,14 @@
 import asyncio
 from abc import ABC, abstractmethod
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
-from contextvars import Context, copy_context
+from contextvars import Context
 from functools import partial
 from typing import Any
 
 from asgiref.sync import async_to_sync, iscoroutinefunction, markcoroutinefunction
 from django.http import HttpRequest
 
-from .scope import use_session
+from .scope import create_context_getter, use_session
 
 
 class BaseSessionRouter(ABC):
@@ -42,14 +42,19 @@ class BaseSessionRouter(ABC):
 def _bind_content(response: Any) -> Any:
     """The server iterates over a streaming response, and closes it, after the middleware has returned."""
     if response.streaming:
-        context, closers = copy_context(), response._resource_closers
+        # The current context can refer to the executor of an outer middleware, which has stopped by then.
+        get_context, closers = create_context_getter(), response._resource_closers
         if isinstance(response._iterator, AsyncGenerator):
             # Django does not close it, and the event loop would in the context of whichever request collects it.
             closers.append(partial(_close_async_generator, response._iterator))
-        closers[:] = [partial(context.run, close) for close in closers]
+        closers[:] = [partial(_run_in_context, get_context, close) for close in closers]
         iterate = _iterate_async_content if response.is_async else _iterate_content
-        response.streaming_content = iterate(response.streaming_content, context)
+        response.streaming_content = iterate(response.streaming_content, get_context)
     return response
+
+
+def _run_in_context(get_context: Callable[[], Context], function: Callable[[], Any]) -> None:
+    get_context().run(function)
 
 
 def _close_async_generator(generator: AsyncGenerator[Any, Any]) -> None:
@@ -60,14 +65,16 @@ def _close_async_generator(generator: AsyncGenerator[Any, Any]) -> None:
     close_generator()
 
 
-def _iterate_content(chunks: Iterator[bytes], context: Context) -> Iterator[bytes]:
-    while (chunk := context.run(next, chunks, None)) is not None:
+def _iterate_content(chunks: Iterator[bytes], get_context: Callable[[], Context]) -> Iterator[bytes]:
+    while (chunk := get_context().run(next, chunks, None)) is not None:
         yield chunk
 
 
-async def _iterate_async_content(chunks: AsyncIterator[bytes], context: Context) -> AsyncIterator[bytes]:
+async def _iterate_async_content(
+    chunks: AsyncIterator[bytes], get_context: Callable[[], Context]
+) -> AsyncIterator[bytes]:
     async def read_chunk() -> bytes | None:
         return await anext(chunks, None)
 
-    while (chunk := await asyncio.create_task(read_chunk(), context=context)) is not None:
+    while (chunk := await asyncio.create_task(read_chunk(), context=get_context())) is not None:
         yield chunk

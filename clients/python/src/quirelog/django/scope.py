@@ -1,10 +1,12 @@
 """The session of the current context. Django's threads and connections are shared by requests, and contexts are not."""
 
-from collections.abc import Iterator
+import sys
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from contextvars import ContextVar
+from contextvars import Context, ContextVar, copy_context
 from dataclasses import dataclass, field
 from functools import cache
+from types import FrameType
 from typing import Any
 
 from django.apps import apps
@@ -13,7 +15,10 @@ from django.apps import apps
 @dataclass(frozen=True)
 class Scope:
     session_id: str | None
-    content_type_cache: dict[str, Any] = field(default_factory=dict)
+    import_depth: int = 0
+    """The number of imports that were running when the block began."""
+    content_type_caches: dict[type, dict[str, Any]] = field(default_factory=dict)
+    """By model class, since each state of a migration has its own."""
 
 
 _default_scope = Scope(None)
@@ -24,13 +29,40 @@ def get_scope_session_id() -> str | None:
     return _current_scope.get().session_id
 
 
+def is_importing_in_scope() -> bool:
+    """Returns whether the caller runs in the import of a module that began inside the current block."""
+    return _count_running_imports() > _current_scope.get().import_depth
+
+
+def _count_running_imports() -> int:
+    import_count = 0
+    frame: FrameType | None = sys._getframe()
+    while frame:
+        import_count += frame.f_code.co_name == "_find_and_load"
+        frame = frame.f_back
+    return import_count
+
+
+def create_context_getter() -> Callable[[], Context]:
+    """The getter's first call copies its caller's context, and selects the session of this call in that copy."""
+    scope = _current_scope.get()
+
+    @cache
+    def get_context() -> Context:
+        context = copy_context()
+        context.run(_current_scope.set, scope)
+        return context
+
+    return get_context
+
+
 @contextmanager
 def use_session(session_id: str | None) -> Iterator[None]:
     """Sends the block's queries to `session_id`, or with None to the database's `NAME`."""
     if session_id == "":
         raise ValueError("session_id must not be empty")
     _isolate_content_types()
-    token = _current_scope.set(_default_scope if session_id is None else Scope(session_id))
+    token = _current_scope.set(_default_scope if session_id is None else Scope(session_id, _count_running_imports()))
     try:
         yield
     finally:
@@ -43,4 +75,6 @@ def _isolate_content_types() -> None:
     if apps.is_installed("django.contrib.contenttypes"):
         from django.contrib.contenttypes.models import ContentTypeManager
 
-        ContentTypeManager._cache = property(lambda _: _current_scope.get().content_type_cache, lambda *_: None)
+        ContentTypeManager._cache = property(
+            lambda manager: _current_scope.get().content_type_caches.setdefault(manager.model, {}), lambda *_: None
+        )

@@ -1,5 +1,5 @@
 import asyncio
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 
 from django.contrib import admin
 from django.http import HttpRequest, HttpResponse, StreamingHttpResponse
@@ -15,6 +15,11 @@ admin.site.register(Entry, date_hierarchy="posted_at")
 class HeaderSessionRouter(BaseSessionRouter):
     def get_session_id(self, request: HttpRequest) -> str | None:
         return request.headers.get("Ledger")
+
+
+def forward_request(get_response: Callable[[HttpRequest], HttpResponse]) -> Callable[[HttpRequest], HttpResponse]:
+    """A middleware that is only synchronous."""
+    return lambda request: get_response(request)
 
 
 def read_name(_: HttpRequest) -> HttpResponse:

@@ -1,0 +1,133 @@
+"""Binds each model instance and `QuerySet` to its session, and refuses its use in another.
+
+Django binds them to a database alias, which all sessions share. It has no hook for more, so this module wraps its methods.
+"""
+
+from collections.abc import Callable
+from functools import cache, wraps
+from typing import Any, NamedTuple
+
+from django.db import ProgrammingError, connections
+from django.db.models import ForeignObject, Model, QuerySet
+from django.db.models.base import ModelState
+from django.db.models.sql import Query, RawQuery
+from django.db.utils import ConnectionRouter
+
+from .scope import get_scope_session_id, is_importing_in_scope
+
+_BINDING_ATTRIBUTE = "quirelog_binding"
+
+
+class Binding(NamedTuple):
+    session_id: str | None
+    """None for the database's `NAME`."""
+    has_instance: bool = False
+    """Whether a query has the key of an instance."""
+
+
+def check_query_session(query: Any, connection: Any) -> None:
+    if binding := query.__dict__.get(_BINDING_ATTRIBUTE):
+        _check_session(binding.session_id, connection, "this QuerySet")
+
+
+def _check_session(session_id: str | None, connection: Any, description: str) -> None:
+    default_id = connection.settings_dict["NAME"]
+    own_id, selected_id = session_id or default_id, get_scope_session_id() or default_id
+    if own_id != selected_id and connection.display_name == "Quirelog":
+        selection = f"session {selected_id!r}" if selected_id else "no session"
+        raise ProgrammingError(
+            f"{description} belongs to session {own_id!r}, but {selection} is selected; "
+            f"use it inside use_session({own_id!r}), or query the selected session again"
+        )
+
+
+def _is_bound_instance(value: Any) -> bool:
+    """Django caches the current `Site` for all sessions."""
+    return (
+        isinstance(value, Model) and _BINDING_ATTRIBUTE in value._state.__dict__ and value._meta.label != "sites.Site"
+    )
+
+
+def _check_instances(*values: Any) -> None:
+    for value in filter(_is_bound_instance, values):
+        if (session_id := value._state.__dict__[_BINDING_ATTRIBUTE]) != get_scope_session_id():
+            description = f"the {value._meta.label} with primary key {value.pk!r}"
+            _check_session(session_id, connections[value._state.db], description)
+
+
+def _check_saved_instance(instance: Any, *_: Any, **__: Any) -> None:
+    fields = [field for field in instance._meta.concrete_fields if field.is_relation]
+    _check_instances(instance, *(field.get_cached_value(instance, None) for field in fields))
+
+
+def _bind_filter(query: Any, value: Any, *_: Any, **__: Any) -> None:
+    if _is_bound_instance(value):
+        _check_instances(value)
+        check_query_session(query, connections[value._state.db])
+        query.__dict__[_BINDING_ATTRIBUTE] = Binding(get_scope_session_id(), has_instance=True)
+
+
+def _bind_query(query: Any) -> None:
+    session_id = get_scope_session_id()
+    # A module's `QuerySet` serves all sessions, although Django imports the views during the first request.
+    if session_id is not None and _BINDING_ATTRIBUTE not in query.__dict__ and not is_importing_in_scope():
+        query.__dict__[_BINDING_ATTRIBUTE] = Binding(session_id)
+
+
+class _DatabaseAlias:
+    """Django sets an instance's `_state.db` when it loads or saves it."""
+
+    def __get__(self, state: Any, _: type) -> Any:
+        return state and state.__dict__.get("db")
+
+    def __set__(self, state: Any, alias: str | None) -> None:
+        state.__dict__["db"] = alias
+        if alias is None:
+            state.__dict__.pop(_BINDING_ATTRIBUTE, None)
+        else:
+            state.__dict__[_BINDING_ATTRIBUTE] = get_scope_session_id()
+
+
+def _run_before(owner: type, name: str, hook: Callable[..., None]) -> None:
+    method = getattr(owner, name)
+
+    @wraps(method)
+    def run_method(*arguments: Any, **options: Any) -> Any:
+        hook(*arguments, **options)
+        return method(*arguments, **options)
+
+    setattr(owner, name, run_method)
+
+
+@cache
+def bind_objects_to_sessions() -> None:
+    ModelState.db = _DatabaseAlias()
+    for name in ("db_for_read", "db_for_write"):
+        _run_before(ConnectionRouter, name, lambda *_, **hints: _check_instances(hints.get("instance")))
+    _run_before(ConnectionRouter, "allow_relation", lambda *values, **_: _check_instances(*values))
+    _run_before(ForeignObject, "get_foreign_related_value", lambda *values, **_: _check_instances(*values))
+    for name in ("delete", "prepare_database_save", "refresh_from_db", "save_base"):
+        _run_before(Model, name, lambda instance, *_, **__: _check_instances(instance))
+    _run_before(Model, "_prepare_related_fields_for_save", _check_saved_instance)
+
+    _run_before(Query, "check_query_object_type", _bind_filter)
+    _run_before(RawQuery, "__init__", lambda query, *_, **__: _bind_query(query))
+    _run_before(RawQuery, "_execute_query", lambda query: check_query_session(query, connections[query.using]))
+    initialize_queryset, copy_queryset = QuerySet.__init__, QuerySet.all
+
+    @wraps(initialize_queryset)
+    def initialize_bound_queryset(queryset: Any, *arguments: Any, **options: Any) -> None:
+        initialize_queryset(queryset, *arguments, **options)
+        _bind_query(queryset._query)
+
+    @wraps(copy_queryset)
+    def copy_into_selected_session(queryset: Any) -> Any:
+        """Views and forms call `all` to reuse a `QuerySet` in each request."""
+        result = copy_queryset(queryset)
+        binding = result._query.__dict__.get(_BINDING_ATTRIBUTE)
+        if binding and not binding.has_instance and binding.session_id != get_scope_session_id():
+            del result._query.__dict__[_BINDING_ATTRIBUTE]
+            _bind_query(result._query)
+        return result
+
+    QuerySet.__init__, QuerySet.all = initialize_bound_queryset, copy_into_selected_session
