@@ -82,6 +82,8 @@ pub struct Backend<'a> {
     bound_sequence: Option<u64>,
     /// Whether a later request of the pipeline has SQL.
     pub has_later_request: bool,
+    /// Whether the pipeline has a `close`, and the transaction of its baton is still open.
+    pub closes_earlier_transaction: bool,
 }
 
 impl<'a> Backend<'a> {
@@ -112,6 +114,7 @@ impl<'a> Backend<'a> {
             repeated_cause_count: 0,
             bound_sequence: options.bound_sequence,
             has_later_request: false,
+            closes_earlier_transaction: false,
         })
     }
 

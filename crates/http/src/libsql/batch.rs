@@ -22,12 +22,21 @@ pub struct BatchRunner<'a, 'b> {
     /// Shrinks after an error, so that a batch of many failing statements does not send its rest for each.
     max_run_length: usize,
     last_write_index: Option<usize>,
+    /// The request closes the stream without ending the transaction of an earlier request. A client that got results would
+    /// go on, and its next statements would commit without the earlier ones.
+    is_transaction_doomed: bool,
+    has_committed: bool,
 }
 
 impl<'a, 'b> BatchRunner<'a, 'b> {
     pub fn new(backend: &'a mut Backend<'b>, state: &'a mut ConnectionState, steps: &'a [Step<'a>]) -> Self {
         let last_write_index = steps.iter().rposition(Step::is_write);
+        let has_end = steps.iter().any(|step| matches!(step.kind, StepKind::Commit | StepKind::Rollback));
+        let is_transaction_doomed = backend.closes_earlier_transaction && !backend.has_later_request && !has_end;
+        backend.closes_earlier_transaction &= !has_end;
         Self {
+            is_transaction_doomed,
+            has_committed: false,
             backend,
             state,
             steps,
@@ -51,7 +60,7 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
         while self.outcomes.len() < self.steps.len() {
             self.run_next_steps().await;
             if let Some(Some(Err(error))) = self.outcomes.last() {
-                return Err(error.clone());
+                return Err(if self.has_committed { error.add_partial_commit() } else { error.clone() });
             }
         }
         Ok(())
@@ -65,8 +74,11 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
             return self.outcomes.push(None);
         }
         let refuse = |message| Err(HranaError::from_message(message));
+        let has_failed_commit = std::mem::take(&mut self.state.has_failed_commit);
+        let is_commit = matches!(self.steps[index].kind, StepKind::Commit) && !self.state.is_autocommit();
         let result = match (&self.steps[index].kind, &self.state.transaction) {
             (StepKind::Invalid(error), _) => Err(error.clone()),
+            (StepKind::Rollback, Autocommit) if has_failed_commit => Ok(()),
             (&StepKind::Begin { is_read_only }, Autocommit) => {
                 self.state.transaction = Open(TransactionHandle::new(is_read_only));
                 Ok(())
@@ -86,6 +98,10 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
                 Ok(())
             }
             (_, Aborted(error)) => Err(self.backend.repeat_abort(error)),
+            (_, Open(_)) if self.is_transaction_doomed => refuse(
+                "this request also closes the connection, which rolls back the open transaction; with `libsql` for Node, \
+                 prepare the statement inside the transaction",
+            ),
             (&StepKind::SetPragma(pragma, value), Autocommit) => {
                 self.state.set_pragma(pragma, value);
                 Ok(())
@@ -95,6 +111,7 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
                 error => error,
             },
         };
+        self.state.has_failed_commit = is_commit && result.is_err();
         self.outcomes.push(Some(result.map(|()| StepResult::default())));
     }
 
@@ -103,7 +120,9 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
             self.backend.roll_back_transaction(handle).await;
             return Err(error);
         }
-        self.backend.commit_transaction(handle).await
+        self.backend.commit_transaction(handle).await?;
+        self.has_committed |= handle.has_begun() && !handle.is_read_only;
+        Ok(())
     }
 
     /// Precedes the call for the next `step_count` steps. A request with only one call that writes needs no round trip for it.
@@ -182,6 +201,7 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
     async fn execute_step(&mut self, run: &[Step<'_>], is_read_only: bool) -> Result<(), Error> {
         let (prelude_length, is_write) = (self.state.pragmas.len(), !is_read_only && run.iter().any(Step::is_write));
         let results = self.backend.execute_step(self.build_statements(run, true), is_write).await?;
+        self.has_committed |= is_write;
         self.record_results(run, results.into_iter().skip(prelude_length));
         self.state.end_transaction();
         Ok(())

@@ -44,6 +44,15 @@ impl HranaError {
         Self { message, code: "OUTCOME_UNKNOWN".into(), extended_code: None }
     }
 
+    /// For a script of which an earlier part has committed. `SQLITE_BUSY` would tell the client to run it again.
+    pub fn add_partial_commit(&self) -> Self {
+        if self.code != "SQLITE_BUSY" {
+            return self.clone();
+        }
+        let message = format!("an earlier part of the script has committed, and the rest has not: {}", self.message);
+        Self { message, code: "OUTCOME_UNKNOWN".into(), extended_code: None }
+    }
+
     /// Returns the error of the later statements of the transaction that this one has ended.
     pub fn convert_to_abort(&self) -> Self {
         let message = format!("{ABORT_MESSAGE}: {:.MAX_CAUSE_LENGTH$}", self.message);

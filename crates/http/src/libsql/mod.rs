@@ -60,6 +60,8 @@ pub fn build_error_response(error: Error) -> Response {
 
 async fn serve_pipeline(backend: Backend<'_>, body: PipelineBody<'_>) -> Result<Response> {
     let mut stream = Stream::open(backend, body.baton.as_deref())?;
+    stream.backend.closes_earlier_transaction = !stream.state.connection.is_autocommit()
+        && body.requests.iter().any(|request| matches!(request.kind, RequestKind::Close));
     let last_sql_index = body
         .requests
         .iter()

@@ -32,6 +32,10 @@ pub struct ConnectionState {
     pub transaction: TransactionState,
     /// Those that differ from their defaults.
     pub pragmas: BTreeMap<Pragma, bool>,
+    /// The last statement was a `COMMIT` that failed. SQLite may then keep the transaction open, so clients send a `ROLLBACK`,
+    /// whose error would replace that of the commit.
+    #[serde(default)]
+    pub has_failed_commit: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]

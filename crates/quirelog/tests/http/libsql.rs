@@ -72,3 +72,49 @@ async fn request_does_not_create_a_session_that_is_deleted_while_it_runs() {
         assert_eq!(send_pipeline(&api, None, requests).await.expect_ok()["results"][1]["type"], "ok");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rollback_after_a_failed_commit_succeeds_once() {
+    let cluster = Cluster::start(1).await;
+    let api = cluster.api(0);
+    let schema = ["CREATE TABLE p(id PRIMARY KEY)", "CREATE TABLE c(id REFERENCES p DEFERRABLE INITIALLY DEFERRED)"];
+    api.transact("a", &schema).await.expect_ok();
+    let (mut baton, mut types) = (None, Vec::new());
+    for sql in ["BEGIN", "INSERT INTO c VALUES (1)", "COMMIT", "ROLLBACK", "ROLLBACK"] {
+        let reply = send_pipeline(&api, baton, json!([build_execute(sql)])).await.expect_ok();
+        baton = reply["baton"].as_str().map(str::to_owned);
+        types.push(reply["results"][0]["type"].clone());
+    }
+    assert_eq!(types, ["ok", "ok", "error", "ok", "error"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statement_whose_request_closes_its_open_transaction_is_refused() {
+    let cluster = Cluster::start(1).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("a", 0).await;
+    let (insert, close) = (build_execute("INSERT INTO items VALUES (1)"), json!({"type": "close"}));
+    for (requests, expected_type, expected_count) in
+        [(json!([insert, close]), "error", 0), (json!([insert, build_execute("COMMIT"), close]), "ok", 1)]
+    {
+        let begin = send_pipeline(&api, None, json!([build_execute("BEGIN")])).await.expect_ok();
+        let reply = send_pipeline(&api, begin["baton"].as_str().map(str::to_owned), requests).await.expect_ok();
+        assert_eq!(reply["results"][0]["type"], expected_type, "{reply}");
+        assert_eq!(api.query_value("a", "SELECT count(*) FROM items").await, expected_count);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn script_that_has_committed_a_part_does_not_fail_as_busy() {
+    // An interactive transaction is refused as `overloaded` while another holds the session's memory for them.
+    let cluster = Cluster::start_with(1, |config| config.limits.transaction_memory_bytes = 200 << 10).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("a", 0).await;
+    crate::interactive::Transaction::new_read_only(&api, "a").execute(&["SELECT 1"]).await;
+    for (first_part, expected_code) in
+        [("SELECT 1", "SQLITE_BUSY"), ("INSERT INTO items VALUES (1)", "OUTCOME_UNKNOWN")]
+    {
+        let script = json!([{"type": "sequence", "sql": format!("{first_part}; BEGIN; DELETE FROM items")}]);
+        assert_eq!(send_pipeline(&api, None, script).await.expect_ok()["results"][0]["error"]["code"], expected_code);
+    }
+}

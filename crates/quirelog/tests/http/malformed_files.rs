@@ -143,22 +143,15 @@ async fn unchecked_session_that_is_well_formed_delivers_its_old_and_new_messages
 
 #[tokio::test(flavor = "multi_thread")]
 async fn outbox_row_that_the_engine_did_not_enqueue_is_not_sent() {
-    let file = create_export(1).await;
-    // A sequence number that a delivered message had, and one that the session has not allocated.
-    for sequence in [1, 1_000] {
-        let insert = build_outbox_insert(sequence);
-        let cluster = start_cluster_with_unchecked_file(&edit_file(&file, &insert)).await;
-        let api = cluster.api(0);
-        // The dispatcher starts the delivery to each target of the outbox together.
-        cluster.create_ledger("witness", 0).await;
-        for (id, expected_count) in [("second", 1), ("third", 2), ("fourth", 3)] {
-            start_workflow(&api, "tenant", id, "send", json!("witness")).await.expect_ok();
-            wait_until(async || count_items(&api, "witness").await == expected_count).await;
-        }
-        let sql = "SELECT count(*) FROM _quirelog_workflow_outbox WHERE target = 'victim'";
-        assert_eq!(api.query_value("tenant", sql).await, 1);
-        assert_eq!(count_items(&api, "victim").await, 0);
-    }
+    let cluster =
+        start_cluster_with_unchecked_file(&edit_file(&create_export(1).await, &build_outbox_insert(1_000))).await;
+    let api = cluster.api(0);
+    // The row would be in the batch of this message.
+    start_workflow(&api, "tenant", "second", "send", json!("victim")).await.expect_ok();
+    let sequences_sql = "SELECT group_concat(sequence) FROM _quirelog_workflow_outbox";
+    wait_until(async || count_items(&api, "victim").await != 0).await;
+    assert_eq!(api.query_value("victim", "SELECT count(*) FROM _quirelog_workflows").await, 1);
+    wait_until(async || api.query_value("tenant", sequences_sql).await == "1000").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

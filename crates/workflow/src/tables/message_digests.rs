@@ -82,3 +82,45 @@ pub(super) fn count_genuine_messages(db: &Connection, target: &str, messages: &[
     }
     Ok(messages.len())
 }
+
+#[cfg(test)]
+mod tests {
+    use quirelog_format::SessionId;
+
+    use super::*;
+    use crate::tables::{ensure_tables, outbox};
+
+    #[test]
+    fn batch_ends_before_a_row_that_was_added_or_changed() {
+        let [victim, friend] = ["victim", "friend"].map(|id| SessionId::new(id).unwrap());
+        for (forgery, target, expected_sequences) in [
+            ("SELECT 1", &friend, Some(vec![2, 3])),
+            ("UPDATE _quirelog_workflow_outbox SET message = replace(message, 'c3', 'other')", &friend, Some(vec![2])),
+            ("UPDATE _quirelog_workflow_outbox SET target = 'victim' WHERE sequence = 2", &victim, None),
+            (
+                "INSERT INTO _quirelog_workflow_outbox SELECT 1, 'victim', 0, message FROM _quirelog_workflow_outbox LIMIT 1",
+                &victim,
+                None,
+            ),
+        ] {
+            let db = Connection::open_in_memory().unwrap();
+            ensure_tables(&db, &friend).unwrap();
+            for sequence in 1..=3 {
+                let message = Json(Message::Cancel { callee_id: format!("c{sequence}") });
+                execute(
+                    &db,
+                    "INSERT INTO _quirelog_workflow_outbox VALUES (?1, 'friend', 0, ?2)",
+                    (sequence, &message),
+                )
+                .unwrap();
+                execute(&db, "UPDATE _quirelog_workflow_state SET last_sequence = ?1", [sequence]).unwrap();
+                record_digest(&db, "friend", &message.0).unwrap();
+            }
+            outbox::delete_messages(&db, &friend, 1).unwrap();
+            db.prepare(forgery).unwrap().raw_query().next().unwrap();
+            let batch = outbox::read_batch(&db, target).ok();
+            let sequences = batch.map(|batch| Vec::from_iter(batch.messages.iter().map(|(sequence, _)| *sequence)));
+            assert_eq!(sequences, expected_sequences, "{forgery}");
+        }
+    }
+}
