@@ -35,4 +35,4 @@ pub use image_history::ImageHistory;
 pub use pages::Pages;
 pub use pin::PinLease;
 pub use session::{Gate, ImportWriter, OwnedSession, StagedCopy, StagedImport, Verification};
-pub use view::{BlockingSource, SpeculativeSource, View};
+pub use view::{BlockingSource, RetainedPacks, SpeculativeSource, View};

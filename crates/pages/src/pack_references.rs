@@ -23,6 +23,10 @@ pub(crate) struct PackReference {
 }
 
 impl PackReference {
+    pub fn is_in_manifest(&self) -> bool {
+        self.is_in_manifest.load(Ordering::Relaxed)
+    }
+
     pub fn set_in_manifest(&self, is_in_manifest: bool) {
         self.is_in_manifest.store(is_in_manifest, Ordering::Relaxed);
     }

@@ -18,6 +18,7 @@ use tokio::time::timeout;
 
 use crate::authorization::Grant;
 use crate::context::{RequestContext, RequestOptions, parse_session_id};
+use crate::export_pin::ExportPin;
 use crate::incarnation::{TOMBSTONE_TIMEOUT, fetch_last_delete};
 use crate::link::{CopySource, OwnerRequest};
 use crate::operation::Operation;
@@ -80,9 +81,9 @@ impl SessionService {
     pub async fn export_database(&self, context: &RequestContext) -> Result<Export> {
         context.authorize_operation(Operation::ExportDatabase)?;
         context.reply_memory.reserve_bytes(&self.engine, 2 * CHUNK_BYTES)?;
-        let pin = TemporaryPin::create(&self.engine, &context.session).await?;
-        let state = pin.view.state();
-        let mut reader = ExportReader { pages: pin.view.stream_pages().fuse(), next_page: None, _pin: pin };
+        let export_pin = self.export_pins.create_pin(&self.engine, &context.session).await?;
+        let (state, pages) = (export_pin.pin.view.state(), export_pin.pin.view.stream_pages().fuse());
+        let mut reader = ExportReader { pages, next_page: None, _pin: export_pin };
         // An early failure still gets an error reply. A later one can only abort the file.
         let first_chunk = reader.read_chunk().await?;
         let later_chunks = stream::try_unfold(reader, |mut reader| async {
@@ -155,7 +156,7 @@ async fn import_on_owner(
 struct ExportReader {
     pages: stream::Fuse<BoxStream<'static, quirelog_pages::Result<Page>>>,
     next_page: Option<Page>,
-    _pin: TemporaryPin,
+    _pin: ExportPin,
 }
 
 impl ExportReader {

@@ -18,6 +18,7 @@ mod cluster;
 mod cluster_status;
 mod context;
 mod database;
+mod export_pin;
 mod group_status;
 mod incarnation;
 mod interactive;

@@ -14,6 +14,7 @@ use quirelog_workflow::{Registry, Runtime};
 use crate::admission::RequestAdmission;
 use crate::authorization::Grant;
 use crate::context::{RequestContext, RequestOptions};
+use crate::export_pin::ExportPins;
 use crate::interactive::TransactionTable;
 use crate::link::PeerLink;
 use crate::peers::Peers;
@@ -29,6 +30,7 @@ pub struct SessionService {
     pub(crate) peers: Arc<Peers>,
     pub(crate) router: Router,
     pub(crate) transactions: TransactionTable,
+    pub(crate) export_pins: ExportPins,
     /// The last revision of the registered migrations that every serving process is known to have.
     pub(crate) propagated_migration_revision: AtomicU64,
     running_requests: RunningRequests,
@@ -45,6 +47,7 @@ impl SessionService {
                 router: Router::new(engine.clone(), link),
                 propagated_migration_revision: AtomicU64::new(0),
                 transactions: TransactionTable::default(),
+                export_pins: ExportPins::default(),
                 running_requests: RunningRequests::default(),
                 registry,
                 engine,

@@ -193,6 +193,10 @@ fn convert_creation_error(error: quirelog_pages::Error, session: &SessionId) -> 
 /// The pin of an export or a clone. Dropping it releases the pin.
 pub struct TemporaryPin {
     pub view: View,
+    release: PinRelease,
+}
+
+struct PinRelease {
     pin: PinId,
     engine: Arc<Engine>,
 }
@@ -202,13 +206,26 @@ impl TemporaryPin {
         wait_for_current_history(engine, session).await?;
         let creation = engine.pages.create_pin(session.clone(), Duration::from_millis(DEFAULT_TTL_MS)).await;
         let (pin, view) = creation.map_err(|error| convert_creation_error(error, session))?;
-        Ok(Self { view, pin, engine: engine.clone() })
+        Ok(Self { view, release: PinRelease { pin, engine: engine.clone() } })
+    }
+
+    /// As `create`, with the limits and the memory budget of snapshots. Returns `None` if it would exceed those limits.
+    pub async fn create_within_limits(engine: &Arc<Engine>, session: &SessionId) -> Result<Option<Self>> {
+        wait_for_current_history(engine, session).await?;
+        let pin = match engine.pages.create_snapshot(session.clone(), Duration::from_millis(DEFAULT_TTL_MS)).await {
+            Ok((pin, _)) => pin,
+            Err(quirelog_pages::Error::SnapshotLimit(_)) => return Ok(None),
+            Err(error) => return Err(convert_creation_error(error, session)),
+        };
+        let release = PinRelease { pin, engine: engine.clone() };
+        let view = engine.pages.open_pin(session, pin).await.map_err(Self::convert_error)?;
+        Ok(Some(Self { view, release }))
     }
 
     pub async fn create_past(engine: &Arc<Engine>, session: &SessionId, point: PastPoint) -> Result<Self> {
         wait_for_current_history(engine, session).await?;
         let (pin, view, _) = engine.create_past_snapshot(session, point, DEFAULT_TTL_MS).await?;
-        Ok(Self { view, pin, engine: engine.clone() })
+        Ok(Self { view, release: PinRelease { pin, engine: engine.clone() } })
     }
 
     /// Pins the last state of the deleted incarnation `uid`, which must be the last one unless `accepts_successor`.
@@ -219,12 +236,12 @@ impl TemporaryPin {
         accepts_successor: bool,
     ) -> Result<Self> {
         let (pin, view) = engine.create_deleted_snapshot(session, uid, accepts_successor, DEFAULT_TTL_MS).await?;
-        Ok(Self { view, pin, engine: engine.clone() })
+        Ok(Self { view, release: PinRelease { pin, engine: engine.clone() } })
     }
 
     /// For a pin from `create_past`. Fails unless the session's current history has the state.
     pub async fn check_surviving(&self, session: &SessionId) -> Result<()> {
-        if !self.engine.is_lost_state(session, self.pin, &self.view, DEFAULT_TTL_MS).await? {
+        if !self.release.engine.is_lost_state(session, self.release.pin, &self.view, DEFAULT_TTL_MS).await? {
             return Ok(());
         }
         Err(Error::invalid_request(format!(
@@ -236,7 +253,7 @@ impl TemporaryPin {
 
     /// The sequence that the shard allocated for the pin.
     pub fn get_sequence(&self) -> shard::ShardSequence {
-        shard::ShardSequence(self.pin.sequence())
+        shard::ShardSequence(self.release.pin.sequence())
     }
 
     /// For the errors of reading `view`. The pin expires if the process is paused, and the request can then be repeated.
@@ -248,7 +265,7 @@ impl TemporaryPin {
     }
 }
 
-impl Drop for TemporaryPin {
+impl Drop for PinRelease {
     fn drop(&mut self) {
         let (pages, pin) = (self.engine.pages.clone(), self.pin);
         // If the release fails, the pin expires.

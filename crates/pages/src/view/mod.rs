@@ -3,6 +3,7 @@
 
 mod blocking;
 mod page_slots;
+mod retained_packs;
 mod speculative;
 mod stream;
 mod tail;
@@ -14,6 +15,7 @@ use std::sync::{Arc, Weak};
 pub use blocking::BlockingSource;
 use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource, SessionUid};
 use quirelog_protocol::shard::SessionImage;
+pub use retained_packs::RetainedPacks;
 pub use speculative::SpeculativeSource;
 pub(crate) use tail::Tail;
 
@@ -40,7 +42,7 @@ pub(crate) struct Snapshot {
 
 /// What keeps the packs of a snapshot from being cleaned up.
 pub(crate) enum Retention {
-    /// One hold for each pack of the manifest.
+    /// One hold for each pack of the manifest, in its order.
     Owner {
         session: Weak<PageSession>,
         holds: Vec<Arc<PackReference>>,

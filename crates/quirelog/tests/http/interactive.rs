@@ -611,3 +611,35 @@ async fn malformed_request_names_its_cause_and_leaves_the_transaction_open() {
     }
     transaction.commit(&[]).await.expect_ok();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_states_that_would_fill_the_hot_tier_are_released_except_the_oldest() {
+    let (_cluster, api) =
+        start_cluster_with(|limits| limits.transaction_idle_timeout = Duration::from_secs(3_600)).await;
+    api.send("PUT", "/v1/cluster/hot_budget", None, json!({"hot_budget_bytes": 64 << 20}).to_string())
+        .await
+        .expect_ok();
+    let get_limit = async || api.get("/v1/sessions/a/snapshots").await.expect_ok()["retained_limit_bytes"].clone();
+    wait_until(async || get_limit().await == (32 << 20) * 8 / 100).await;
+    api.transact("a", &[&build_bulk_insert(700), "CREATE TABLE version AS SELECT 0 AS number"]).await.expect_ok();
+    let mut readers = Vec::new();
+    for number in 0..20 {
+        api.run_maintenance("a", "checkpoint").await;
+        readers.push(Transaction::new_read_only(&api, "a"));
+        assert_eq!(readers[number].query_value("SELECT number FROM version").await, number);
+        let rewrite = ["UPDATE items SET value = randomblob(1000)", "UPDATE version SET number = number + 1"];
+        api.transact("a", &rewrite).await.expect_ok();
+    }
+    wait_until(async || api.get("/v1/cluster").await.expect_ok()["hot_bytes"].as_u64() < Some(9 << 20)).await;
+    let mut released_count = 0;
+    for (number, reader) in readers.iter_mut().enumerate() {
+        let reply = reader.send(build_statements(&["SELECT number FROM version"])).await;
+        if number == 0 || reply.status == 200 {
+            assert_eq!(reply.get_first_value(), number);
+        } else {
+            reply.expect_error(410, "transaction_lost");
+            released_count += 1;
+        }
+    }
+    assert!(released_count > 0);
+}

@@ -149,3 +149,21 @@ async fn retry_after_a_lost_store_reply_creates_no_second_snapshot() {
     let _snapshot = snapshot.unwrap();
     assert_eq!(count_snapshots().await, 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unread_exports_have_the_limit_of_snapshots_except_for_one() {
+    let cluster = Cluster::start_with(1, |config| config.limits.transfer_timeout = Duration::from_secs(3_600)).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("a", 0).await;
+    // Larger than the buffers of a connection.
+    api.transact("a", &["INSERT INTO items VALUES (zeroblob(60000000))"]).await.expect_ok();
+    for _ in 0..999 {
+        api.post("/v1/sessions/a/snapshots", json!({"ttl_ms": 3_600_000})).await.expect_ok();
+    }
+    let url = format!("{}/v1/sessions/a/database", api.url);
+    let start_export = async || api.client.get(url.parse().unwrap()).await.unwrap();
+    let (limited_export, exempt_export) = (start_export().await, start_export().await);
+    assert_eq!([limited_export.status(), exempt_export.status(), start_export().await.status()], [200, 200, 429]);
+    drop(exempt_export);
+    wait_until(async || start_export().await.status() == 200).await;
+}
