@@ -9,7 +9,7 @@ mod scheduler;
 mod work_queue;
 
 pub use parsed_size::estimate_parsed_bytes;
-pub use pool::{Permit, Pool, PoolExhausted};
+pub use pool::{Permit, Pool, PoolExhausted, compute_headroom};
 use quirelog_format::{SessionId, SessionUid};
 pub use scheduler::{Class, Refusal, Scheduler};
 use tokio::runtime::Handle;

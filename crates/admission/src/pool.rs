@@ -84,7 +84,14 @@ impl Pool {
     /// As `new`, for waits that have no timeout. The callers of `acquire` that overtake the first waiter must together
     /// leave room for it, so it is admitted at the latest when the permits from before its turn have been released.
     pub fn with_bounded_overtaking(name: &'static str, capacity: usize) -> Self {
-        let session_limit = capacity / SHARE_DIVISOR;
+        Self::with_bounded_overtaking_and_session_limit(name, capacity, capacity / SHARE_DIVISOR)
+    }
+
+    pub fn with_bounded_overtaking_and_session_limit(
+        name: &'static str,
+        capacity: usize,
+        session_limit: usize,
+    ) -> Self {
         Self(Arc::new(Shared { name, capacity, session_limit, is_overtaking_bounded: true, state: Mutex::default() }))
     }
 
@@ -128,8 +135,11 @@ impl Pool {
     pub async fn acquire(&self, session: SessionKey, amount: usize) -> Permit {
         let receiver = {
             let mut state = self.0.state.lock();
-            let queue_index = state.waiters.len();
-            if let Some(permit) = self.try_grant_permit(&mut state, queue_index, session, amount) {
+            let reserved_amount = match self.0.is_overtaking_bounded {
+                true => state.waiters.iter().find_map(|waiter| self.0.get_reserved_amount(&state, waiter)),
+                false => None,
+            };
+            if let Some(permit) = self.try_grant_permit(&mut state, reserved_amount, session, amount) {
                 return permit;
             }
             // Amortized over the queue's growth, this keeps cancelled waiters from piling up while nothing is released.
@@ -144,18 +154,16 @@ impl Pool {
         receiver.await.expect("a waiter leaves the queue only with its permit")
     }
 
-    /// The waiters before `queue_index` arrived earlier.
+    /// `reserved_amount` is that of the first earlier waiter that has one.
     fn try_grant_permit(
         &self,
         state: &mut State,
-        queue_index: usize,
+        reserved_amount: Option<usize>,
         session: SessionKey,
         amount: usize,
     ) -> Option<Permit> {
         let mut overtaking_amount = 0;
-        if self.0.is_overtaking_bounded
-            && let Some(reserved_amount) = self.0.find_reserved_amount(state, queue_index)
-        {
+        if let Some(reserved_amount) = reserved_amount {
             if state.overtaking_amount + amount + reserved_amount > self.0.capacity {
                 return None;
             }
@@ -180,13 +188,16 @@ impl Pool {
     }
 
     fn admit_waiters(&self, mut state: MutexGuard<'_, State>) {
-        let (mut admitted_waiters, mut index) = (Vec::new(), 0);
+        let (mut admitted_waiters, mut index, mut reserved_amount) = (Vec::new(), 0, None);
         while let Some(&Waiter { session, amount, ref sender }) = state.waiters.get(index) {
             if sender.is_closed() {
                 state.waiters.remove(index);
-            } else if let Some(permit) = self.try_grant_permit(&mut state, index, session, amount) {
+            } else if let Some(permit) = self.try_grant_permit(&mut state, reserved_amount, session, amount) {
                 admitted_waiters.push((state.waiters.remove(index).expect("index is in the queue").sender, permit));
             } else {
+                if self.0.is_overtaking_bounded && reserved_amount.is_none() {
+                    reserved_amount = self.0.get_reserved_amount(&state, &state.waiters[index]);
+                }
                 index += 1;
             }
         }
@@ -198,20 +209,19 @@ impl Pool {
     }
 }
 
-impl Shared {
-    /// A session's first unit needs no headroom, so that all threads of a pool can be used.
-    fn get_headroom(&self, session_amount: usize) -> usize {
-        (session_amount.saturating_sub(1) * HEADROOM_FACTOR).min(self.capacity / SHARE_DIVISOR)
-    }
+/// What a session that holds `session_amount` must leave free. Its first unit needs no headroom, so that all threads of a pool
+/// can be used.
+pub fn compute_headroom(capacity: usize, session_amount: usize) -> usize {
+    (session_amount.saturating_sub(1) * HEADROOM_FACTOR).min(capacity / SHARE_DIVISOR)
+}
 
-    /// The room that the first waiter before `queue_index` needs. One that waits for its own session does not count.
-    fn find_reserved_amount(&self, state: &State, queue_index: usize) -> Option<usize> {
-        state.waiters.range(..queue_index).filter(|waiter| !waiter.sender.is_closed()).find_map(|waiter| {
-            let previous_amount = state.session_amounts.get(&waiter.session).copied().unwrap_or(0);
-            let session_amount = previous_amount + waiter.amount;
-            (previous_amount == 0 || session_amount <= self.session_limit)
-                .then(|| waiter.amount + self.get_headroom(session_amount))
-        })
+impl Shared {
+    /// The room that later waiters must leave for `waiter`. One that waits for its own session has none.
+    fn get_reserved_amount(&self, state: &State, waiter: &Waiter) -> Option<usize> {
+        let previous_amount = state.session_amounts.get(&waiter.session).copied().unwrap_or(0);
+        let session_amount = previous_amount + waiter.amount;
+        (!waiter.sender.is_closed() && (previous_amount == 0 || session_amount <= self.session_limit))
+            .then(|| waiter.amount + compute_headroom(self.capacity, session_amount))
     }
 
     /// Records `added_amount` for a permit that has `held_amount`, if there is room.
@@ -221,7 +231,7 @@ impl Shared {
         }
         let previous_amount = state.session_amounts.get(&session).copied().unwrap_or(0);
         let session_amount = previous_amount + added_amount;
-        let headroom = self.get_headroom(session_amount);
+        let headroom = compute_headroom(self.capacity, session_amount);
         let is_within_limit = previous_amount == held_amount || session_amount <= self.session_limit;
         let has_capacity = is_within_limit && state.used_amount + added_amount + headroom <= self.capacity;
         if !has_capacity && state.used_amount != held_amount {

@@ -177,6 +177,7 @@ pub const METRIC_DESCRIPTIONS: &[(&str, &str)] = &[
     ("quirelog_wake_prefetches_total", "Offloaded sessions fetched ahead of a timer"),
     ("quirelog_warm_up_runs_total", "Queued steps that first ran without the session's lock, to decompress their pages"),
     ("quirelog_worker_lost_runs_total", "Runs whose worker disconnected or stopped answering"),
+    ("quirelog_worker_preempted_runs_total", "Waiting runs that left a full worker for the workflow of another session"),
     ("quirelog_worker_runs", "Workflows that workers have in memory for this process"),
     ("quirelog_worker_transaction_restarts_total", "Transaction functions that a worker had to run again, usually after a conflict"),
     ("quirelog_worker_waits_total", "Workflows that began to wait because no worker with their code was connected"),

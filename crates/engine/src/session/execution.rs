@@ -81,7 +81,7 @@ impl TransactionResources {
             import_tracker: TaskTracker::new(),
             step_counts: (0..SLOT_COUNT).map(|_| AtomicU32::new(0)).collect(),
             pool,
-            transaction_memory: Pool::with_session_limit(
+            transaction_memory: Pool::with_bounded_overtaking_and_session_limit(
                 "memory for open transactions",
                 limits.transaction_memory_bytes,
                 limits.transaction_memory_bytes / 2,

@@ -30,7 +30,9 @@ use std::time::Duration;
 use execution::TransactionRetryState;
 pub use execution::{RunHistory, SessionExecutor, TransactionResources};
 pub use gate::Gated;
-pub use interactive::{Ending, Execution, InteractiveTransaction, TransactionAccess, TransactionOptions};
+pub use interactive::{
+    Ending, Execution, InteractiveTransaction, TransactionAccess, TransactionMemory, TransactionOptions,
+};
 use journal_tasks::JournalTaskQueue;
 pub use lifecycle::SMALL_IMPORT_BYTES;
 use migration::MigrationState;

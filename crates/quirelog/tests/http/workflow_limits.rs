@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
+use quirelog::workflow::race;
 use quirelog::{App, Context};
 use serde_json::{Value, json};
 
@@ -78,4 +79,33 @@ async fn records_of_the_engine_fail_no_step_cancellation_or_retry_at_the_size_li
         api.post(&format!("/v1/sessions/a/workflows/other-{index}/cancel?force=true"), Value::Null).await.expect_ok();
         workflow = api.post("/v1/sessions/a/workflows/w/retry?wait_ms=50000", Value::Null).await.expect_ok();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn workflows_with_suspended_attempts_leave_memory_for_a_backlog() {
+    const ORDER_COUNT: usize = 2_100;
+    let order_stock = async |context: Context, (): ()| {
+        let has_begun = tokio::sync::Notify::new();
+        let mut loser = std::pin::pin!(context.run("slow", async |_| {
+            has_begun.notify_one();
+            std::future::pending::<quirelog::Result<()>>().await
+        }));
+        let winner = context.run("fast", async |_| {
+            has_begun.notified().await;
+            Ok(())
+        });
+        race(&mut loser, winner).await;
+        context.wait_for_signal::<()>("delivered").await
+    };
+    let cluster = Cluster::start_app(1, || App::new().workflow("order_stock", order_stock), |_| {}).await;
+    let api = cluster.api(0);
+    for first_index in (0..ORDER_COUNT).step_by(300) {
+        let build_start = |index: usize| json!({"id": index.to_string(), "name": "order_stock"});
+        let starts = Vec::from_iter((first_index..first_index + 300).map(build_start));
+        api.post("/v1/sessions/a/transactions", json!({"statements": [], "workflows": {"start": starts}}))
+            .await
+            .expect_ok();
+    }
+    let list_running = async || api.get("/v1/sessions/a/workflows?status=running&limit=1").await.expect_ok();
+    wait_until(async || list_running().await["workflows"] == json!([])).await;
 }

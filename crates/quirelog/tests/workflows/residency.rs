@@ -1,13 +1,15 @@
 //! When a waiting workflow leaves memory, observed through its local variables.
 
-use std::sync::Arc;
+use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
 use quirelog::testing::TestEngine;
-use quirelog::workflow::Status;
+use quirelog::workflow::{Status, race};
 use quirelog::{App, Context};
+use tokio::sync::{Notify, Semaphore};
 
 use crate::fixtures::*;
 
@@ -133,5 +135,53 @@ async fn eviction_at_every_step_replays_the_function_after_each_entry() -> Resul
     engine.start_workflow(SESSION, "main", "main", &()).await?;
     assert_eq!(engine.get_journal(SESSION, "main").await?.len(), 3);
     assert_eq!(start_count.load(Ordering::Relaxed), 4);
+    Ok(())
+}
+
+#[tokio::test]
+async fn suspended_attempt_keeps_its_workflow_for_a_minute_and_is_repeated_with_its_key() -> Result<()> {
+    for (wait_duration, expected_attempt_count) in [(Duration::from_secs(59), 1), (DAY, 2)] {
+        let (token, keys) = (Arc::new(()), Arc::new(Mutex::new(Vec::new())));
+        let (weak_token, recorded_keys) = (Arc::downgrade(&token), keys.clone());
+        let (has_begun, may_end) = (Arc::new(Notify::new()), Arc::new(Semaphore::new(0)));
+        let permits = may_end.clone();
+        let app = App::new().workflow("main", move |context: Context, (): ()| {
+            let (token, keys) = (weak_token.upgrade(), recorded_keys.clone());
+            let (has_begun, may_end) = (has_begun.clone(), permits.clone());
+            async move {
+                let _held_while_resident = token;
+                let mut loser = pin!(context.run("slow", async |attempt| {
+                    keys.lock().unwrap().push(attempt.idempotency_key().to_owned());
+                    has_begun.notify_one();
+                    Ok(may_end.acquire().await.is_ok())
+                }));
+                let winner = context.run("fast", async |_| {
+                    has_begun.notified().await;
+                    Ok(())
+                });
+                race(&mut loser, winner).await;
+                context.wait_for_signal::<()>("go").await?;
+                loser.await
+            }
+        });
+        let mut engine = TestEngine::start(app).await?;
+        engine.set_replay_checks(false);
+        start_main(&mut engine).await?;
+        engine.advance_clock(wait_duration).await?;
+        let eviction = async {
+            while expected_attempt_count > 1 && Arc::strong_count(&token) > 1 {
+                // The executor may have read the clock only after the last advance.
+                engine.advance_clock(wait_duration).await?;
+                tokio::task::yield_now().await;
+            }
+            anyhow::Ok(())
+        };
+        tokio::time::timeout(Duration::from_secs(30), eviction).await??;
+        may_end.add_permits(1);
+        engine.send_signal(SESSION, ID, "go", &()).await?;
+        assert!(engine.get_output::<bool>(SESSION, ID).await?);
+        let keys = keys.lock().unwrap();
+        assert_eq!(*keys, vec![keys[0].clone(); expected_attempt_count]);
+    }
     Ok(())
 }

@@ -4,6 +4,7 @@
 
 mod inbox;
 mod reruns;
+mod residency;
 mod transact;
 mod worker_transact;
 
@@ -20,6 +21,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use self::inbox::InboxReader;
 use self::reruns::Reruns;
+use self::residency::{Residency, WaitPlan};
 use self::transact::StepSql;
 use super::loader::{LoadedWorkflow, load_workflow};
 use super::recorder::Recorder;
@@ -36,12 +38,6 @@ use crate::tables::{backoffs, journal, ordering};
 use crate::time::convert_to_ms;
 use crate::work::{AttemptStage, Queue, Work};
 use crate::{DENSE_REPLAY_CHECK_COUNT, Release, events};
-
-/// A waiting workflow stays in memory this long for each journal entry. Replaying an entry takes about a thousandth
-/// of that, which bounds replay's share of elapsed time however long the journal grows. See journal/workflow-eviction.md.
-const RESIDENCY_MS_PER_ENTRY: u64 = 1;
-/// A nearer deadline is awaited in memory, because the shard is polled too rarely to serve it precisely.
-const NEAR_DEADLINE_MS: u64 = 2_000;
 
 pub(super) static STEP_COUNTER: LazyLock<metrics::Counter> =
     LazyLock::new(|| metrics::counter!("quirelog_workflow_steps_total"));
@@ -72,6 +68,7 @@ struct Executor<'a> {
     attempt_token: Option<TaskTrackerToken>,
     /// See `Registry::evicts_at_every_step`.
     is_eviction_due: bool,
+    residency: Residency,
     reruns: &'a mut Reruns,
     /// The builds of workers whose code would have paused the workflow.
     excluded_builds: &'a mut Vec<String>,
@@ -104,7 +101,11 @@ const STOP: Progress = Progress::Break(());
 pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, key: i64, notify: &Notify) -> Result<()> {
     let (mut excluded_builds, mut reruns) = (Vec::new(), Reruns::default());
     loop {
-        let Some(loaded) = load_workflow(runtime, session, key, &mut excluded_builds).await? else { return Ok(()) };
+        let Some(loaded) =
+            load_workflow(runtime, session, key, &mut excluded_builds, &mut reruns.preemption_count).await?
+        else {
+            return Ok(());
+        };
         let LoadedWorkflow { run, source, entry_count, is_cancel_requested, unsent_retries, mut restore_check } =
             loaded;
         let mut writer = Writer::new(runtime, session, key, source.journal, entry_count, is_cancel_requested);
@@ -130,6 +131,7 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
             is_synchronized: false,
             attempt_token: None,
             is_eviction_due: false,
+            residency: Residency::new(runtime.engine.clock.now_ms(), entry_count),
             reruns: &mut reruns,
             excluded_builds: &mut excluded_builds,
             needs_replay: false,
@@ -195,7 +197,11 @@ impl Executor<'_> {
         let Some(instance) = self.run.as_worker_instance().filter(|instance| instance.has_failed()) else {
             return Err(error);
         };
-        let is_lost = !instance.is_worker_available();
+        let is_lost = !instance.is_worker_available() || instance.is_preempted();
+        if instance.is_preempted() {
+            self.reruns.preemption_count += 1;
+            self.reruns.record_replay(self.writer.count_entries());
+        }
         self.save_buffer().await?;
         self.needs_replay = is_lost;
         if is_lost { Ok(()) } else { Err(error) }
@@ -576,6 +582,7 @@ impl Executor<'_> {
     }
 
     fn start_due_attempts(&mut self, now_ms: u64) {
+        self.residency.record_attempt_start();
         while let Some(id) = self.run.get_operations().find_due(Queue::StartAttempt, now_ms) {
             let operations = self.run.get_operations();
             operations.set_attempt_stage(id, AttemptStage::Running);
@@ -588,16 +595,14 @@ impl Executor<'_> {
 
     /// Waits for a deadline, an event or an attempt, or stops if the workflow should wait outside memory.
     async fn wait(&mut self) -> Result<Progress> {
-        let (now_ms, operations) = (self.runtime.engine.clock.now_ms(), self.run.get_operations());
-        let deadline_ms = operations.find_next_deadline();
-        let eviction_ms = now_ms + u64::from(self.writer.count_entries()) * RESIDENCY_MS_PER_ENTRY;
-        let has_backlog = self.session.workflows().has_backlog.load(Ordering::Relaxed);
-        let horizon_ms = if has_backlog { eviction_ms } else { eviction_ms.max(now_ms + NEAR_DEADLINE_MS) };
-        let is_resident = deadline_ms.is_some_and(|deadline| deadline <= horizon_ms) || operations.has_attempt();
-        if !is_resident && !operations.has_queued(Queue::Receive) {
+        let is_contended = self.session.workflows().has_backlog.load(Ordering::Relaxed)
+            || self.run.as_worker_instance().is_some_and(|instance| instance.is_worker_contended());
+        let (now_ms, entry_count) = (self.runtime.engine.clock.now_ms(), self.writer.count_entries());
+        let Some(WaitPlan { timeout_ms, evicts_at_timeout }) =
+            self.residency.plan_wait(self.run.get_operations(), now_ms, entry_count, is_contended)
+        else {
             return Ok(STOP);
-        }
-        let timeout_ms = if is_resident { deadline_ms.unwrap_or(u64::MAX) } else { eviction_ms };
+        };
         tokio::select! {
             biased;
             () = self.notify.notified() => {
@@ -605,7 +610,7 @@ impl Executor<'_> {
                 self.mark_events_unread(true);
             }
             result = self.run.wait_for_attempts() => result?,
-            () = self.runtime.engine.clock.sleep_until(timeout_ms) => if !is_resident { return Ok(STOP) },
+            () = self.runtime.engine.clock.sleep_until(timeout_ms) => if evicts_at_timeout { return Ok(STOP) },
         }
         Ok(CONTINUE)
     }

@@ -57,6 +57,7 @@ pub async fn load_workflow(
     session: &Arc<Session>,
     key: i64,
     excluded_builds: &mut Vec<String>,
+    preemption_count: &mut u32,
 ) -> Result<Option<LoadedWorkflow>> {
     if runtime.hung_workflows.contains(session.id(), key) {
         return Ok(None);
@@ -121,6 +122,9 @@ pub async fn load_workflow(
             let wait = Wait::new(WaitKind::Code, stored.source.name);
             return defer_workflow(session, key, &reason, wait).await.map(|()| None);
         };
+        if let Some(instance) = run.as_worker_instance() {
+            instance.allow_preemption(*preemption_count);
+        }
         if let Err(error) = session.migrate(&runtime.registry.migrations).await? {
             let kind = if error.code == ErrorCode::MigrationFailed { WaitKind::Migration } else { WaitKind::Code };
             let wait = Wait::new(kind, stored.source.name);
@@ -137,9 +141,12 @@ pub async fn load_workflow(
                 .into_iter()
                 .for_each(|instance| instance.restore_id = Some(check.restore_id.clone()));
         }
-        if let Some(size_bytes) =
-            replay_within_memory(session, &mut *run, &mut stored, input_bytes, &mut permit).await?
-        {
+        let replay = replay_within_memory(session, &mut *run, &mut stored, input_bytes, &mut permit).await;
+        if run.as_worker_instance().is_some_and(|instance| instance.is_preempted()) {
+            *preemption_count += 1;
+            continue;
+        }
+        if let Some(size_bytes) = replay? {
             drop((run, permit));
             permit = pool.acquire(session.get_key(), size_bytes).await;
             continue;

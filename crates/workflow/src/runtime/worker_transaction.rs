@@ -9,7 +9,7 @@ use quirelog_workflow_protocol::worker::{MessageType, ServerMessage, Transaction
 
 use super::{RETRY_BACKOFF, wait_for_retry};
 use crate::entry::{Outcome, StepId};
-use crate::workers::{Failure, Message, WorkerInstance, check_error, check_value};
+use crate::workers::{Failure, Message, RetryLimit, WorkerInstance, check_error, check_value};
 
 pub static RESTART_COUNTER: LazyLock<metrics::Counter> =
     LazyLock::new(|| metrics::counter!("quirelog_worker_transaction_restarts_total"));
@@ -37,12 +37,14 @@ impl FunctionEnd<'_> {
     }
 }
 
-/// Answers `message` and returns `None`, unless it is the last request of the function of `step`.
+/// Answers `message` and returns `None`, unless it is the last request of the function of `step`. After an error, drop
+/// `transaction`.
 pub async fn serve_request<'a>(
     instance: &mut WorkerInstance,
     transaction: &mut InteractiveTransaction,
     step: &StepId,
     message: &'a Message,
+    retry_limit: &RetryLimit,
 ) -> Result<Option<FunctionEnd<'a>>, Failure> {
     let TransactionRequest { step: requested_step, statements, deferred_count, output, error } = message.decode()?;
     // The code has dropped that step since.
@@ -55,6 +57,9 @@ pub async fn serve_request<'a>(
             let execution = loop {
                 match transaction.execute(&statements, deferred_count).await {
                     Ok(execution) => break execution,
+                    Err(error) if transaction.get_refused_bytes().is_some() || retry_limit.is_reached() => {
+                        return Err(error.into());
+                    }
                     Err(error) => wait_for_retry(&mut backoff, transaction.get_session(), &error).await,
                 }
             };

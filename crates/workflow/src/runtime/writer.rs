@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use quirelog_engine::error::Result;
+use quirelog_engine::error::{Outcome, Result};
 use quirelog_engine::session::{BodyError, Ending, Gated, InteractiveTransaction, RunHistory, Session, Step};
 use quirelog_faults::{Switch, has_switch};
 use rusqlite::Connection;
@@ -19,6 +19,7 @@ use crate::tables::journal::{Journal, JournalVersion};
 use crate::tables::lifecycle::{self, Cancellation, WorkflowRow};
 use crate::tables::lost_steps::{self, RestoreMark};
 use crate::tables::{self, journal, lineage, ordering, outbox, progress};
+use crate::workers::RetryLimit;
 
 const MAX_BUFFERED_ENTRY_COUNT: usize = 256;
 const MAX_BUFFERED_BYTES: usize = 1 << 20;
@@ -58,6 +59,13 @@ pub struct Transaction<'a, 'step> {
     entry_count: u32,
     last_entry_time_ms: u64,
     journal: Journal,
+}
+
+/// The transaction of a worker's function, which a step ends.
+pub struct InteractiveCommit<'a> {
+    pub transaction: &'a mut InteractiveTransaction,
+    pub ending: Ending<'a>,
+    pub retry_limit: &'a RetryLimit,
 }
 
 struct Written<T> {
@@ -120,7 +128,9 @@ impl<'a> Writer<'a> {
         &mut self,
         body: impl FnMut(&mut Transaction<'_, '_>) -> Result<T> + Send,
     ) -> (Result<Option<T>>, Gated<()>) {
-        self.run_transaction(|step| step.remove_size_limit(), None, RunHistory::default(), body).await
+        let (result, gate) =
+            self.run_transaction(|step| step.remove_size_limit(), None, RunHistory::default(), body).await;
+        (result, gate.expect("only an interactive transaction has a limit on its retries"))
     }
 
     /// Writes the buffer and `body`'s changes in one transaction, without waiting for durability. It retries
@@ -128,20 +138,20 @@ impl<'a> Writer<'a> {
     /// client has ended the workflow by force. The step ends the `interactive` transaction, if there is one.
     pub async fn write_step<T: Send, E: BodyError>(
         &mut self,
-        interactive: Option<(&mut InteractiveTransaction, Ending<'_>)>,
+        interactive: Option<InteractiveCommit<'_>>,
         history: RunHistory,
         body: impl FnMut(&mut Transaction<'_, '_>) -> Result<T, E> + Send,
-    ) -> (Result<Option<T>, E>, Gated<()>) {
-        self.run_transaction(|_| {}, interactive, history, body).await
+    ) -> Result<Option<T>, E> {
+        self.run_transaction(|_| {}, interactive, history, body).await.0
     }
 
     async fn run_transaction<T: Send, E: BodyError>(
         &mut self,
         prepare_step: fn(&mut Step<'_>),
-        mut interactive: Option<(&mut InteractiveTransaction, Ending<'_>)>,
+        mut interactive: Option<InteractiveCommit<'_>>,
         history: RunHistory,
         mut body: impl FnMut(&mut Transaction<'_, '_>) -> Result<T, E> + Send,
-    ) -> (Result<Option<T>, E>, Gated<()>) {
+    ) -> (Result<Option<T>, E>, Option<Gated<()>>) {
         let messages = self.buffer.iter_mut().filter_map(|(_, _, outgoing)| outgoing.as_mut());
         let mut unresolved_messages: Vec<_> = messages.filter(|outgoing| outgoing.message.is_unresolved()).collect();
         let mut backoff = RETRY_BACKOFF;
@@ -158,13 +168,19 @@ impl<'a> Writer<'a> {
             };
             let result = match &mut interactive {
                 // It may hold the lock for which the session's other tasks wait, so it must not queue behind them.
-                Some((transaction, ending)) => Box::pin(transaction.finish(*ending, run_step)).await,
+                Some(commit) => Box::pin(commit.transaction.finish(commit.ending, run_step)).await,
                 None => {
                     self.session.run_workflow_transaction(self.session.continue_write(history, run_step, None)).await
                 }
             };
             match result {
                 Ok(gated) => break gated.split(),
+                Err(error)
+                    if error.outcome == Outcome::NotCommitted
+                        && interactive.as_ref().is_some_and(|commit| commit.retry_limit.is_reached()) =>
+                {
+                    return (Err(error.into()), None);
+                }
                 Err(error) => wait_for_retry(&mut backoff, self.session, &error).await,
             }
         };
@@ -177,7 +193,7 @@ impl<'a> Writer<'a> {
             targets.chain(tasks).for_each(|task| wake_task(self.runtime, self.session, task));
             Some(value)
         });
-        (value, gate)
+        (value, Some(gate))
     }
 
     fn run_body<T, E: BodyError>(

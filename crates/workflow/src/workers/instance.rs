@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use quirelog_engine::error::{Error, Result};
@@ -14,7 +15,7 @@ use rustc_hash::FxHashSet;
 use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
 
-use super::mailbox::{Channel, Delivery, Interruption, Message};
+use super::mailbox::{Channel, Delivery, Interruption, Mailbox, Message};
 use super::replay::ReplayPlanner;
 use super::suspects::{Loss, Milestone, Probation};
 use super::validation::{CommandChecker, check_outcome, truncate_reason};
@@ -24,6 +25,9 @@ use crate::tables::journal::StoredEntry;
 use crate::{Instance, Runtime};
 
 const MAX_DESCRIBED_WORK_COUNT: usize = 4;
+/// For how long a run without work in its worker is safe from preemption. It doubles with each one, so that slow work finishes.
+const MIN_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 static RUN_GAUGE: LazyLock<metrics::Gauge> = LazyLock::new(|| metrics::gauge!("quirelog_worker_runs"));
 
@@ -66,6 +70,22 @@ pub struct WorkerInstance {
     prefetched_bytes: usize,
     checker: CommandChecker,
     running_attempts: FxHashSet<StepId>,
+    /// `None` if the run cannot be preempted.
+    idle_timeout: Option<Duration>,
+    /// Whether the run has failed because it needed the worker after its preemption.
+    is_preempted: bool,
+}
+
+/// Ends the retries of a transaction function's request, which hold the transaction's memory.
+pub(crate) struct RetryLimit {
+    mailbox: Arc<Mailbox>,
+    deadline: Instant,
+}
+
+impl RetryLimit {
+    pub fn is_reached(&self) -> bool {
+        self.mailbox.is_interrupted() || Instant::now() > self.deadline
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -126,6 +146,8 @@ impl WorkerInstance {
             prefetched_bytes: 0,
             checker: CommandChecker::default(),
             running_attempts: FxHashSet::default(),
+            idle_timeout: None,
+            is_preempted: false,
         }
     }
 
@@ -155,9 +177,43 @@ impl WorkerInstance {
         self.has_failed
     }
 
-    /// Without memory for the message, the next wait for the worker fails.
+    /// Call it if a transaction has reached its `RetryLimit`.
+    pub(crate) fn mark_failed(&mut self) {
+        self.has_failed = true;
+    }
+
+    pub(crate) fn create_retry_limit(&self, deadline: Instant) -> RetryLimit {
+        RetryLimit { mailbox: self.assignment.mailbox.clone(), deadline }
+    }
+
+    /// Whether another workflow waits for the worker, and has a better claim than a run of this session that only waits.
+    pub(crate) fn is_worker_contended(&self) -> bool {
+        self.assignment.worker.run_permits.is_contended(self.session.get_key())
+    }
+
+    /// `preemption_count` is that of the workflow's last executions.
+    pub(crate) fn allow_preemption(&mut self, preemption_count: u32) {
+        self.idle_timeout = Some((MIN_IDLE_TIMEOUT * 2_u32.saturating_pow(preemption_count)).min(MAX_IDLE_TIMEOUT));
+        self.start_idle_timer();
+    }
+
+    pub(crate) fn is_preempted(&self) -> bool {
+        self.is_preempted
+    }
+
+    /// Call it when the worker may have finished all work that the executor waits for.
+    fn start_idle_timer(&self) {
+        if let Some(idle_timeout) = self.idle_timeout.filter(|_| self.running_attempts.is_empty()) {
+            self.assignment.mailbox.set_idle_deadline(Some(Instant::now() + idle_timeout));
+        }
+    }
+
+    /// After a preemption, or without memory for the message, the next wait for the worker fails.
     pub(crate) fn send_message<'a>(&self, create_message: impl FnOnce(RunId) -> ServerMessage<'a>) {
         let Assignment { worker, run_id, mailbox, .. } = &self.assignment;
+        if !mailbox.set_idle_deadline(None) {
+            return;
+        }
         let permit = self.session.get_admission().reply_memory.create_permit(self.session.get_key());
         if let Err(error) = worker.send_charged_message(&create_message(*run_id), permit) {
             mailbox.interrupt_run(Interruption::Overloaded(error.into()));
@@ -262,7 +318,9 @@ impl WorkerInstance {
         self.reserve_memory(0)?;
         for command in &commands {
             if let Command::Drop { step } = command {
-                self.running_attempts.remove(step);
+                if self.running_attempts.remove(step) {
+                    self.start_idle_timer();
+                }
                 self.reach_milestone(|| Milestone::Step(step.clone()));
             }
         }
@@ -329,10 +387,17 @@ impl WorkerInstance {
         let interruption = loop {
             let mailbox = &self.assignment.mailbox;
             match mailbox.take_delivery(channel) {
-                Some(Delivery::Message(message)) => return Ok(message),
+                Some(Delivery::Message(message)) => {
+                    self.start_idle_timer();
+                    return Ok(message);
+                }
                 Some(Delivery::Interruption(interruption)) => break interruption,
-                None if timeout_at(deadline, mailbox.wait_for_change()).await.is_ok() => {}
-                None => break Interruption::TimedOut,
+                None => {
+                    mailbox.set_idle_deadline(None);
+                    if timeout_at(deadline, mailbox.wait_for_change()).await.is_err() {
+                        break Interruption::TimedOut;
+                    }
+                }
             }
         };
         Err(self.handle_interruption(interruption, Some(awaited)))
@@ -344,6 +409,7 @@ impl WorkerInstance {
                 Some(Delivery::Message(message)) => {
                     let EndAttempt { step, outcome } = message.decode()?;
                     if self.running_attempts.remove(&step) {
+                        self.start_idle_timer();
                         check_outcome(format_args!("the result of {step}"), &outcome).map_err(Failure::Defect)?;
                         return Ok(vec![Command::EndAttempt { step, outcome }]);
                     }
@@ -365,6 +431,10 @@ impl WorkerInstance {
             }
             Interruption::OverLimit(reason) | Interruption::Defect(reason) => return Failure::Defect(reason),
             Interruption::Overloaded(error) => error,
+            Interruption::Preempted => {
+                self.is_preempted = true;
+                Error::unavailable(format!("another session needed worker {:?}", self.assignment.worker.info.id))
+            }
             Interruption::WorkerLost | Interruption::TimedOut => {
                 self.record_loss(awaited, matches!(interruption, Interruption::TimedOut));
                 Error::unavailable(format!("worker {:?} has stopped answering", self.assignment.worker.info.id))
@@ -454,7 +524,7 @@ impl Drop for WorkerInstance {
         if self.input.is_some() {
             return;
         }
-        if !self.is_ended {
+        if !self.is_ended && self.assignment.mailbox.set_idle_deadline(None) {
             let keeps_attempts = self.has_failed || self.is_replaced || self.session.is_closed();
             self.assignment
                 .worker

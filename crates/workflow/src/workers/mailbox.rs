@@ -3,10 +3,13 @@
 use std::collections::VecDeque;
 
 use parking_lot::Mutex;
-use quirelog_admission::{Permit, estimate_parsed_bytes};
+use quirelog_admission::{Permit, SessionKey, estimate_parsed_bytes};
 use quirelog_engine::error::Error;
 use quirelog_workflow_protocol::worker::MessageType;
 use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use super::run_permits::RunPermit;
 
 /// A run needs no permit for this much, which keeps an ordinary one off the pool's lock.
 const UNRESERVED_BYTES: usize = 8 << 10;
@@ -26,6 +29,8 @@ pub enum Interruption {
     WorkerLost,
     /// The worker is connected, but has sent nothing for the run.
     TimedOut,
+    /// The run was idle while another session needed its permit. The worker has been sent its eviction.
+    Preempted,
     /// Another execution may succeed.
     Overloaded(Error),
     /// The run holds more than one may. It has the reason of the workflow's pause.
@@ -61,6 +66,10 @@ struct State {
     /// What another permit covers. The pool would refuse a session this much a second time.
     prepaid_bytes: usize,
     permit: Permit,
+    /// `None` once the run has been preempted.
+    run_permit: Option<RunPermit>,
+    /// When the run may be preempted. `None` while the worker has work for it.
+    idle_deadline: Option<Instant>,
 }
 
 impl Message {
@@ -72,6 +81,12 @@ impl Message {
 }
 
 impl State {
+    /// After a reply that could not be sent, the function's later requests must not run.
+    fn discard_transaction_requests(&mut self) {
+        let requests = self.queues[Channel::TransactionRequests as usize].drain(..);
+        self.queued_bytes -= requests.map(|request| request.size_bytes).sum::<usize>();
+    }
+
     fn resize_permit(&mut self) {
         let (size_bytes, limit_bytes) = (self.queued_bytes + self.retained_bytes, self.permit.pool().capacity() / 4);
         let reserved_bytes = size_bytes.saturating_sub(UNRESERVED_BYTES);
@@ -89,7 +104,7 @@ impl State {
 }
 
 impl Mailbox {
-    pub fn new(permit: Permit) -> Self {
+    pub fn new(permit: Permit, run_permit: RunPermit) -> Self {
         let state = State {
             queues: Default::default(),
             interruption: None,
@@ -97,6 +112,8 @@ impl Mailbox {
             retained_bytes: 0,
             prepaid_bytes: 0,
             permit,
+            run_permit: Some(run_permit),
+            idle_deadline: None,
         };
         Self { state: Mutex::new(state), notify: Notify::new() }
     }
@@ -118,15 +135,35 @@ impl Mailbox {
     /// Only the first interruption counts.
     pub fn interrupt_run(&self, interruption: Interruption) {
         let mut state = self.state.lock();
-        // After a reply that could not be sent, the function's later requests must not run.
-        while let Some(request) = state.queues[Channel::TransactionRequests as usize]
-            .pop_front_if(|_| matches!(interruption, Interruption::Overloaded(_)))
-        {
-            state.queued_bytes -= request.size_bytes;
+        if matches!(interruption, Interruption::Overloaded(_)) {
+            state.discard_transaction_requests();
         }
         state.interruption.get_or_insert(interruption);
         drop(state);
         self.notify.notify_one();
+    }
+
+    pub fn is_interrupted(&self) -> bool {
+        self.state.lock().interruption.is_some()
+    }
+
+    /// Returns false if the run has been preempted, after which the worker must get no message for it.
+    pub fn set_idle_deadline(&self, deadline: Option<Instant>) -> bool {
+        let mut state = self.state.lock();
+        state.idle_deadline = deadline;
+        state.run_permit.is_some()
+    }
+
+    /// Takes the run's permit if its idle deadline is not after `now`, and `is_preemptible` holds for its session.
+    pub fn preempt_run(&self, now: Instant, is_preemptible: impl FnOnce(SessionKey) -> bool) -> Option<RunPermit> {
+        let mut state = self.state.lock();
+        let is_due = state.idle_deadline.is_some_and(|deadline| deadline <= now);
+        let run_permit = state.run_permit.take_if(|permit| is_due && is_preemptible(permit.get_session()))?;
+        state.discard_transaction_requests();
+        state.interruption.get_or_insert(Interruption::Preempted);
+        drop(state);
+        self.notify.notify_one();
+        Some(run_permit)
     }
 
     /// Returns the interruption if the run has one, which it gets if the memory is not available.
@@ -134,10 +171,9 @@ impl Mailbox {
         let mut state = self.state.lock();
         let is_growing = size_bytes > std::mem::replace(&mut state.retained_bytes, size_bytes);
         state.resize_permit();
-        state
-            .interruption
-            .clone()
-            .filter(|interruption| is_growing && !matches!(interruption, Interruption::WorkerLost))
+        state.interruption.clone().filter(|interruption| {
+            is_growing && !matches!(interruption, Interruption::WorkerLost | Interruption::Preempted)
+        })
     }
 
     pub fn set_prepaid_bytes(&self, size_bytes: usize) {

@@ -8,13 +8,14 @@ mod instance;
 mod mailbox;
 mod pool;
 mod replay;
+mod run_permits;
 mod suspects;
 mod validation;
 mod worker;
 
 pub use connection::{MessageSink, WorkerConnection, WorkerPermissions};
 pub use instance::WorkerInstance;
-pub(crate) use instance::{Failure, RunMode};
+pub(crate) use instance::{Failure, RetryLimit, RunMode};
 pub(crate) use mailbox::Message;
 pub use pool::WorkerPool;
 pub(crate) use pool::{Placement, RunRequest};

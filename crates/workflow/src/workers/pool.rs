@@ -59,6 +59,7 @@ impl WorkerPool {
         workers.push(worker.clone());
         send_welcome();
         drop(workers);
+        tokio::spawn(worker.clone().preempt_idle_runs());
         metrics::gauge!("quirelog_workers").increment(1);
         if has_new_code {
             self.advance_code_generation();
@@ -171,14 +172,15 @@ impl WorkerPool {
             if candidates.is_empty() {
                 return None;
             }
-            let acquisitions = candidates.iter().map(|worker| worker.run_permits.clone().acquire_owned().boxed());
+            let acquisitions =
+                candidates.iter().map(|worker| worker.run_permits.acquire(request.session.get_key()).boxed());
             let (permit, index) = tokio::select! {
                 biased;
                 (permit, index, _) = select_all(acquisitions) => (permit, index),
                 () = arrival => continue,
             };
             let memory = request.session.get_admission().work_memory.create_permit(request.session.get_key());
-            if let Some(assignment) = permit.ok().and_then(|permit| candidates[index].assign_run(permit, memory)) {
+            if let Some(assignment) = permit.and_then(|permit| candidates[index].assign_run(permit, memory)) {
                 return Some(assignment);
             }
         }
@@ -199,7 +201,7 @@ impl WorkerPool {
 
 fn try_assign_run(candidates: &[Arc<Worker>], session: &Session) -> Option<Assignment> {
     candidates.iter().find_map(|worker| {
-        let permit = worker.run_permits.clone().try_acquire_owned().ok()?;
+        let permit = worker.run_permits.try_acquire(session.get_key())?;
         worker.assign_run(permit, session.get_admission().work_memory.create_permit(session.get_key()))
     })
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -10,20 +11,23 @@ use quirelog_api::worker::WorkerInfo;
 use quirelog_engine::SkipBackoff;
 use quirelog_workflow_protocol::worker::{LockId, RunId, ServerMessage};
 use rustc_hash::FxHashMap;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
 
 use super::mailbox::{Interruption, Mailbox};
+use super::run_permits::{RunPermit, RunPermits};
 use super::suspects::Probation;
 use super::{MessageSink, WorkerPermissions};
 
 const TYPICAL_MESSAGE_BYTES: usize = 512;
+const PREEMPTION_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Worker {
     /// Its `workflows` are sorted. Its `run_count` and `is_draining` are not kept current.
     pub info: WorkerInfo,
     pub permissions: WorkerPermissions,
-    /// One permit for each run that it can still take. It is closed once the worker drains or is lost.
-    pub run_permits: Arc<Semaphore>,
+    /// They are closed once the worker drains or is lost.
+    pub run_permits: Arc<RunPermits>,
     pub is_draining: AtomicBool,
     /// In the order of `info.workflows`.
     short_run_backoffs: Box<[SkipBackoff]>,
@@ -44,7 +48,6 @@ pub struct Assignment {
     pub run_id: RunId,
     pub mailbox: Arc<Mailbox>,
     pub probation: Option<Probation>,
-    _permit: OwnedSemaphorePermit,
 }
 
 /// A request for a worker's isolation lock, granted or not.
@@ -72,14 +75,14 @@ fn encode_message(message: &ServerMessage<'_>) -> Vec<u8> {
 
 impl Worker {
     pub fn new(info: WorkerInfo, permissions: WorkerPermissions, sink: Box<dyn MessageSink>) -> Self {
-        let run_permits = Arc::new(Semaphore::new(info.max_run_count as usize));
+        let run_permits = RunPermits::new(info.max_run_count as usize);
         let short_run_backoffs = info.workflows.iter().map(|_| SkipBackoff::default()).collect();
         let (is_draining, state) = Default::default();
         Self { info, permissions, run_permits, is_draining, short_run_backoffs, sink, state }
     }
 
     pub fn describe_worker(&self) -> WorkerInfo {
-        let run_count = self.state.lock().mailboxes.len() as u32;
+        let run_count = self.run_permits.get_run_count() as u32;
         WorkerInfo { run_count, is_draining: self.is_draining.load(Ordering::Relaxed), ..self.info.clone() }
     }
 
@@ -116,14 +119,34 @@ impl Worker {
     }
 
     /// Returns `None` if the worker has stopped accepting runs.
-    pub fn assign_run(self: &Arc<Self>, permit: OwnedSemaphorePermit, memory: Permit) -> Option<Assignment> {
+    pub fn assign_run(self: &Arc<Self>, permit: RunPermit, memory: Permit) -> Option<Assignment> {
         let mut state = self.state.lock();
         self.is_accepting_runs().then(|| {
             state.last_id += 1;
-            let (run_id, mailbox) = (state.last_id, Arc::new(Mailbox::new(memory)));
+            let (run_id, mailbox) = (state.last_id, Arc::new(Mailbox::new(memory, permit)));
             state.mailboxes.insert(run_id, mailbox.clone());
-            Assignment { worker: self.clone(), run_id, mailbox, probation: None, _permit: permit }
+            Assignment { worker: self.clone(), run_id, mailbox, probation: None }
         })
+    }
+
+    /// Evicts the runs whose executors wait for something other than the worker, such as bulk storage, while other sessions
+    /// are starved. It ends once the worker drains or is lost.
+    pub async fn preempt_idle_runs(self: Arc<Self>) {
+        while self.run_permits.wait_for_waiter().await {
+            let (starvation, now) = (self.run_permits.find_starvation(), Instant::now());
+            // A session gains nothing from its own runs.
+            let is_preemptible = |session| starvation.sessions.iter().any(|&other| other != session);
+            let preempt_run =
+                |(&run_id, mailbox): (&RunId, &Arc<Mailbox>)| Some((run_id, mailbox.preempt_run(now, is_preemptible)?));
+            let runs = Vec::from_iter(
+                self.state.lock().mailboxes.iter().filter_map(preempt_run).take(starvation.waiter_count),
+            );
+            for (run_id, _permit) in runs {
+                metrics::counter!("quirelog_worker_preempted_runs_total").increment(1);
+                self.send_message(&ServerMessage::Evict { run_id, keeps_attempts: true });
+            }
+            sleep(PREEMPTION_INTERVAL).await;
+        }
     }
 
     pub fn find_mailbox(&self, run_id: RunId) -> Option<Arc<Mailbox>> {

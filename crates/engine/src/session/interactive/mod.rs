@@ -7,6 +7,7 @@
 mod finish;
 mod lock;
 mod log;
+mod memory;
 mod preview;
 mod retained_view;
 mod update_lock;
@@ -18,8 +19,8 @@ use std::time::Duration;
 pub use finish::Ending;
 use lock::{IdleLock, MAX_HOLD_DURATION, TransactionLock};
 use log::{BatchRun, StatementBatch, StatementLog};
+pub use memory::TransactionMemory;
 use preview::Preview;
-use quirelog_admission::Permit;
 use quirelog_format::{Lsn, PageSource};
 use quirelog_pages::View;
 use quirelog_sqlite::{Error as SqliteError, Limits as SqliteLimits, SuspendedTransaction};
@@ -34,8 +35,6 @@ use crate::engine::Limits;
 use crate::error::{Error, ErrorCode, Result};
 use crate::sql::Statement;
 
-/// For the connection. It also bounds the number of open transactions.
-const MIN_CHARGED_BYTES: usize = 128 << 10;
 /// After the first conflict. It doubles with each further one, up to `Limits::rerun_lock_timeout`.
 const MIN_LOCK_IDLE_TIMEOUT: Duration = Duration::from_millis(10);
 /// For a client that cannot run its transaction again.
@@ -111,16 +110,25 @@ pub struct InteractiveTransaction {
     update_guard: Option<OwnedMutexGuard<()>>,
     /// Whether the transaction takes the lock with the longest idle timeout, because the session's last overtaken ones had conflicts.
     expects_conflict: bool,
-    memory: Permit,
+    memory: TransactionMemory,
 }
 
 impl Session {
     /// It reads nothing and takes no lock before the first `execute`.
     pub fn begin_transaction(self: &Arc<Self>, options: TransactionOptions) -> Result<InteractiveTransaction> {
+        Ok(self.begin_reserved_transaction(options, TransactionMemory::try_acquire(self)?))
+    }
+
+    /// As `begin_transaction`, with the result of `reserve_transaction_memory`.
+    pub fn begin_reserved_transaction(
+        self: &Arc<Self>,
+        options: TransactionOptions,
+        memory: TransactionMemory,
+    ) -> InteractiveTransaction {
         let resources = &self.executor.resources;
         let expects_conflict = options.access.is_rerunnable() && self.optimistic_runs.take_skip();
-        Ok(InteractiveTransaction {
-            memory: resources.transaction_memory.try_acquire(self.get_key(), MIN_CHARGED_BYTES)?,
+        InteractiveTransaction {
+            memory,
             session: self.clone(),
             options,
             started_at: Some(Instant::now()),
@@ -135,7 +143,7 @@ impl Session {
             lock: None,
             update_guard: None,
             expects_conflict,
-        })
+        }
     }
 }
 
@@ -147,6 +155,12 @@ impl InteractiveTransaction {
     /// Whether the last request has left the transaction with the session's lock, so that other steps wait for its client.
     pub fn has_lock(&self) -> bool {
         self.lock.is_some()
+    }
+
+    /// The size that the transaction needed, if `execute` has failed for lack of memory. A caller that retries without a
+    /// timeout must drop the transaction first.
+    pub fn get_refused_bytes(&self) -> Option<usize> {
+        self.memory.get_refused_bytes()
     }
 
     /// For a caller that records the transaction's errors, since an outage can use up `max_transaction_duration`.
@@ -171,7 +185,7 @@ impl InteractiveTransaction {
         if let Err(error) = self.check_usable(batch) {
             return Ok(self.roll_back(error, b"[]".into()));
         }
-        self.memory.try_resize(MIN_CHARGED_BYTES + self.estimate_size_bytes(batch))?;
+        self.memory.resize(self.estimate_size_bytes(batch))?;
         self.lock_for_update(statements).await?;
         // Any proof of the epoch that follows the request's arrival will do, so it overlaps the wait for the lock.
         let epoch_check = match self.options.is_gated && self.view.is_none() {
@@ -302,7 +316,7 @@ impl InteractiveTransaction {
         let is_read_only = self.options.access == TransactionAccess::ReadOnly;
         Error::new(
             if is_read_only { ErrorCode::TransactionLost } else { ErrorCode::TransactionConflict },
-            "another step has committed, and the process had no memory left to keep the state that the transaction reads; \
+            "another step has committed, and the process had no room left to keep the state that the transaction reads; \
              nothing has committed, so run the transaction again",
         )
     }
@@ -388,7 +402,7 @@ impl InteractiveTransaction {
         if let Err(error) = self.check_size(size_bytes) {
             return Ok(self.roll_back(error, b"[]".into()));
         }
-        self.memory.try_resize(MIN_CHARGED_BYTES + size_bytes).inspect_err(|_| self.discard_suspended())?;
+        self.memory.resize(size_bytes).inspect_err(|_| self.discard_suspended())?;
         self.log.append_batch(batch, &run);
         self.validated_lsn = self.view.as_ref().map(|view| view.lsn);
         Ok(match run.failure {

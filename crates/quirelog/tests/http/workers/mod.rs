@@ -7,6 +7,7 @@ mod invalid_messages;
 mod replays;
 mod short_runs;
 mod steps;
+mod waiters;
 
 use std::time::Duration;
 

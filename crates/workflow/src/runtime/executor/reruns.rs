@@ -14,9 +14,13 @@ pub(super) struct Reruns {
     pub history: RunHistory,
     /// For a function in a worker. The transaction takes the session's lock unless it is 0.
     pub conflict_count: u32,
+    /// For a function in a worker, whose transaction waits for this much memory before it begins.
+    pub reserved_bytes: usize,
+    /// How often a run in a worker was preempted, and then needed the worker again.
+    pub preemption_count: u32,
     /// Whether a step has reached the database's size limit, so that later ones must be told from the engine's records.
     pub is_near_size_limit: bool,
-    /// The first two fields apply until the journal is longer than this.
+    /// The first four fields apply until the journal is longer than this.
     max_entry_count: u32,
 }
 
@@ -32,7 +36,7 @@ impl Reruns {
 
     pub fn expire(&mut self, entry_count: u32) {
         if entry_count > self.max_entry_count {
-            (self.history, self.conflict_count) = Default::default();
+            (self.history, self.conflict_count, self.reserved_bytes, self.preemption_count) = Default::default();
         }
     }
 }

@@ -1,13 +1,14 @@
 //! Commits a `transact` step: the application's SQL and the journal entry, in one transaction.
 
 use quirelog_engine::error::{Error, ErrorCode, Result};
-use quirelog_engine::session::{Ending, InteractiveTransaction, RunHistory, Step, StepError};
+use quirelog_engine::session::{RunHistory, Step, StepError};
 
 use super::{CONTINUE, Executor, Progress, STOP, build_entry};
 use crate::Run;
 use crate::entry::{Defect, MAX_VALUE_BYTES, Outcome};
 use crate::operations::{Exit, OperationId};
 use crate::runtime::worker_transaction::RESTART_COUNTER;
+use crate::runtime::writer::InteractiveCommit;
 use crate::runtime::{RETRY_BACKOFF, wait_for_retry};
 
 /// Where a step's SQL comes from.
@@ -15,8 +16,7 @@ pub(super) enum StepSql<'a> {
     InProcess,
     /// Without an `outcome`, the step's value is the list of the results of the last statements.
     Interactive {
-        transaction: &'a mut InteractiveTransaction,
-        ending: Ending<'a>,
+        commit: InteractiveCommit<'a>,
         outcome: Option<Outcome>,
     },
 }
@@ -60,7 +60,7 @@ impl Executor<'_> {
     pub(super) async fn transact(&mut self, id: OperationId, sql: StepSql<'_>) -> Result<Progress> {
         let (interactive, outcome) = match sql {
             StepSql::InProcess => (None, None),
-            StepSql::Interactive { transaction, ending, outcome } => (Some((transaction, ending)), Some(outcome)),
+            StepSql::Interactive { commit, outcome } => (Some(commit), Some(outcome)),
         };
         let (run, is_near_size_limit) = (&mut *self.run, self.reruns.is_near_size_limit);
         // A replay would drop the attempts in progress, including the suspended ones.
@@ -92,7 +92,7 @@ impl Executor<'_> {
             transaction.step.append_journal("workflow_step", &entry.step.name)?;
             Ok(entry)
         });
-        match write.await.0 {
+        match write.await {
             Ok(Some(entry)) => Ok(self.deliver(entry)),
             Ok(None) => Ok(STOP),
             Err(Rollback::DatabaseFull(_)) if self.writer.has_buffered_entries() => self.repeat_after_replay().await,

@@ -9,7 +9,7 @@ use super::{Executor, Progress};
 use crate::entry::Defect;
 use crate::operations::{Exit, OperationId};
 use crate::runtime::worker_transaction::serve_request;
-use crate::runtime::{RETRY_BACKOFF, wait_for_retry};
+use crate::runtime::writer::InteractiveCommit;
 use crate::workers::{Failure, WorkerInstance};
 
 impl Executor<'_> {
@@ -24,33 +24,43 @@ impl Executor<'_> {
     /// Serves the one call of the function in this execution.
     async fn serve_transaction_function(&mut self, id: OperationId) -> Result<Progress, Failure> {
         let step = self.run.get_operations().get(id).expect("the operation is pending").step.clone();
-        let deadline = Instant::now() + self.runtime.engine.config.limits.max_transaction_duration;
-        let mut open_transaction = None;
-        loop {
-            let message = self.get_worker_instance().receive_transaction_message(&step, deadline).await?;
-            let transaction = match &mut open_transaction {
-                Some(transaction) => transaction,
-                None => open_transaction.insert(self.begin_transaction().await),
-            };
-            let Some(end) = serve_request(self.get_worker_instance(), transaction, &step, &message).await? else {
-                continue;
-            };
-            let (ending, outcome) = (end.get_ending(), end.outcome.clone());
-            return Ok(self.transact(id, StepSql::Interactive { transaction, ending, outcome }).await?);
+        let max_duration = self.runtime.engine.config.limits.max_transaction_duration;
+        let mut message =
+            self.get_worker_instance().receive_transaction_message(&step, Instant::now() + max_duration).await?;
+        let mut transaction = self.begin_transaction().await;
+        let deadline = Instant::now() + max_duration;
+        let retry_limit = &self.get_worker_instance().create_retry_limit(deadline);
+        let result = loop {
+            match serve_request(self.get_worker_instance(), &mut transaction, &step, &message, retry_limit).await {
+                Ok(None) => {}
+                Ok(Some(end)) => {
+                    let (transaction, ending) = (&mut transaction, end.get_ending());
+                    let commit = InteractiveCommit { transaction, ending, retry_limit };
+                    let sql = StepSql::Interactive { commit, outcome: end.outcome.clone() };
+                    break self.transact(id, sql).await.map_err(Failure::from);
+                }
+                Err(failure) => break Err(failure),
+            }
+            drop(message);
+            message = self.get_worker_instance().receive_transaction_message(&step, deadline).await?;
+        };
+        if let Some(size_bytes) = transaction.get_refused_bytes() {
+            drop((transaction, message));
+            self.reruns.reserved_bytes = 2 * size_bytes;
+            return Ok(self.repeat_after_replay().await?);
         }
+        if matches!(result, Err(Failure::Infrastructure(_))) && retry_limit.is_reached() {
+            self.get_worker_instance().mark_failed();
+        }
+        result
     }
 
-    /// It retries a refusal, which would discard the buffered entries.
     async fn begin_transaction(&mut self) -> InteractiveTransaction {
-        let mut backoff = RETRY_BACKOFF;
-        loop {
-            let time_ms = Some(self.runtime.engine.clock.now_ms().max(self.writer.min_time_ms));
-            let access = TransactionAccess::Rerunnable { conflict_count: self.reruns.conflict_count };
-            match self.session.begin_transaction(TransactionOptions { access, time_ms, is_gated: false }) {
-                Ok(transaction) => return transaction.remove_duration_limit(),
-                Err(error) => wait_for_retry(&mut backoff, self.session, &error).await,
-            }
-        }
+        let memory = self.session.reserve_transaction_memory(self.reruns.reserved_bytes).await;
+        let time_ms = Some(self.runtime.engine.clock.now_ms().max(self.writer.min_time_ms));
+        let access = TransactionAccess::Rerunnable { conflict_count: self.reruns.conflict_count };
+        let options = TransactionOptions { access, time_ms, is_gated: false };
+        self.session.begin_reserved_transaction(options, memory).remove_duration_limit()
     }
 
     fn get_worker_instance(&mut self) -> &mut WorkerInstance {

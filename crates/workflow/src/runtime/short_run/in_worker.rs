@@ -134,10 +134,11 @@ impl TransactRunner for WorkerTransaction<'_> {
         let step = run.get_operations().get(id).ok_or(Rollback::NotShort)?.step.clone();
         let instance = run.as_worker_instance().ok_or(Rollback::NotShort)?;
         let mut transaction = session.begin_transaction(self.options)?;
+        let retry_limit = instance.create_retry_limit(self.deadline);
         loop {
             let message = instance.receive_transaction_message(&step, self.deadline + MAX_RUN_DURATION).await?;
             let Some(FunctionEnd { statements, outcome }) =
-                serve_request(instance, &mut transaction, &step, &message).await?
+                serve_request(instance, &mut transaction, &step, &message, &retry_limit).await?
             else {
                 continue;
             };
