@@ -59,6 +59,9 @@ also covers the views of several processes. With a share of 64 MiB, 25 open tran
 **Exports.** Limits in `Command::Pin` would need a new cluster version, and would refuse clones. `Command::Snapshot` has them in 0.4.0 already. The manual promises that an export works when the
 snapshots are at their limit, so each process has one exemption for each shard. Of 20 slow exports of a busy ledger, 2 now run and 18 get `overloaded`; they retain 17 MiB instead of 49.
 
+The first version also opened the snapshot as a query does. That pool has no share for each session, so slow exports of one ledger filled it, and every further export or large snapshot
+query waited 15 s for its refusal. An export's tail is now charged to the memory for replies, which has shares and refuses at once.
+
 ## What waits, and what ends it
 
 This covers the workflow runtime, the workers, interactive transactions and pins. It does not cover the bucket's queues, the backup or the store.
@@ -79,5 +82,5 @@ This covers the workflow runtime, the workers, interactive transactions and pins
 | Client's open transaction | Log, connection | 128 MiB | Open transactions | 60 s of silence, or 10 minutes |
 | Its lock | The session's writes | One ahead of a step | None | 10 to 750 ms of silence, or 5 s |
 | Its view | Tail, replaced packs | See above | Old states; the hot budget | Release after 1 s if over a limit |
-| Export | A pin, its tail, two chunks | Limits of snapshots | Snapshot tails, replies. The exempt export's tail has **none** | The minimum transfer rate |
+| Export | A pin, its tail, two chunks | Limits of snapshots | Replies | The minimum transfer rate |
 | Clone, restore of a session | A pin | 1,024 for each session | Work memory | The copy's end |

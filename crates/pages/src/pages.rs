@@ -117,6 +117,11 @@ impl Pages {
         pin::open_pin(&self.0, session, pin).await
     }
 
+    /// As `open_pin`, for a new pin with `ttl_ms`. The view is not shared, and the caller must charge its tail to a budget.
+    pub async fn open_uncharged_pin(&self, session: &SessionId, pin: PinId, ttl_ms: u64) -> Result<View> {
+        pin::open_uncharged_pin(&self.0, session, pin, ttl_ms).await
+    }
+
     /// Renews the hold `pin` on a past state, and returns the lease that keeps renewing it.
     pub async fn lease_hold(&self, pin: PinId) -> Result<PinLease> {
         Ok(PinLease::start(self.0.store.clone(), pin, pin::renew_pin(&self.0, pin).await?))

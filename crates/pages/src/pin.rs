@@ -111,20 +111,42 @@ fn count_blob_bytes(image: &SessionImage) -> u64 {
 }
 
 async fn load_pin(services: &Services, session: &SessionId, pin: PinId, ttl_ms: u64) -> Result<View> {
-    let (pools, preload_bytes) = (&services.memory_pools, services.config.preload_bytes);
-    let load_view = || async {
-        let load = services.store.query(pin.shard(), Query::LoadPin { pin, preload_bytes });
-        expect_reply!(Reply::Image(image) = load.await?);
-        if image.session != *session {
-            return Err(Error::PinExpired);
-        }
-        let lease = PinLease::start(services.store.clone(), pin, ttl_ms);
-        Ok((count_blob_bytes(&image), create_view(services, lease, *image)?))
-    };
-    let estimated_bytes = services.config.max_checkpoint_tail_bytes.saturating_add(preload_bytes.into());
-    let load_reservation =
-        pools.snapshot_loads.reserve(estimated_bytes.min(services.config.tail_memory_bytes / 8)).await?;
-    load_within_budget(services, Some(load_reservation), load_view).await
+    let load_view = || load_pinned_view(services, session, pin, ttl_ms, services.config.preload_bytes);
+    load_within_budget(services, Some(reserve_load(services).await?), load_view).await
+}
+
+pub(crate) async fn open_uncharged_pin(
+    services: &Services,
+    session: &SessionId,
+    pin: PinId,
+    ttl_ms: u64,
+) -> Result<View> {
+    let _lease = PinLease::start(services.store.clone(), pin, ttl_ms);
+    let _reservation = reserve_load(services).await?;
+    Ok(load_pinned_view(services, session, pin, ttl_ms, 0).await?.1)
+}
+
+async fn reserve_load(services: &Services) -> Result<OwnedSemaphorePermit> {
+    let estimated_bytes =
+        services.config.max_checkpoint_tail_bytes.saturating_add(services.config.preload_bytes.into());
+    services.memory_pools.snapshot_loads.reserve(estimated_bytes.min(services.config.tail_memory_bytes / 8)).await
+}
+
+/// Returns the size of the view's blobs too.
+async fn load_pinned_view(
+    services: &Services,
+    session: &SessionId,
+    pin: PinId,
+    ttl_ms: u64,
+    preload_bytes: u32,
+) -> Result<(u64, View)> {
+    let load = services.store.query(pin.shard(), Query::LoadPin { pin, preload_bytes });
+    expect_reply!(Reply::Image(image) = load.await?);
+    if image.session != *session {
+        return Err(Error::PinExpired);
+    }
+    let lease = PinLease::start(services.store.clone(), pin, ttl_ms);
+    Ok((count_blob_bytes(&image), create_view(services, lease, *image)?))
 }
 
 /// `load_view` returns the size of the view's blobs too. The size is known only after the load. If there is no room for it

@@ -209,7 +209,7 @@ impl TemporaryPin {
         Ok(Self { view, release: PinRelease { pin, engine: engine.clone() } })
     }
 
-    /// As `create`, with the limits and the memory budget of snapshots. Returns `None` if it would exceed those limits.
+    /// As `create`, with the limits of snapshots. Returns `None` if it would exceed them.
     pub async fn create_within_limits(engine: &Arc<Engine>, session: &SessionId) -> Result<Option<Self>> {
         wait_for_current_history(engine, session).await?;
         let pin = match engine.pages.create_snapshot(session.clone(), Duration::from_millis(DEFAULT_TTL_MS)).await {
@@ -218,7 +218,7 @@ impl TemporaryPin {
             Err(error) => return Err(convert_creation_error(error, session)),
         };
         let release = PinRelease { pin, engine: engine.clone() };
-        let view = engine.pages.open_pin(session, pin).await.map_err(Self::convert_error)?;
+        let view = engine.pages.open_uncharged_pin(session, pin, DEFAULT_TTL_MS).await.map_err(Self::convert_error)?;
         Ok(Some(Self { view, release }))
     }
 

@@ -167,3 +167,25 @@ async fn unread_exports_have_the_limit_of_snapshots_except_for_one() {
     drop(exempt_export);
     wait_until(async || start_export().await.status() == 200).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unread_exports_are_charged_for_their_tails() {
+    let cluster = Cluster::start_with(1, |config| {
+        // A session's share has room for the chunks of two exports, but for the tail of only one.
+        (config.limits.request_memory_bytes, config.limits.transfer_timeout) = (18 << 20, Duration::from_secs(3_600));
+    });
+    let cluster = cluster.await;
+    let api = cluster.api(0);
+    cluster.create_ledger("a", 0).await;
+    api.transact("a", &["INSERT INTO items VALUES (zeroblob(60000000))"]).await.expect_ok();
+    let url = format!("{}/v1/sessions/a/database", api.url);
+    let start_export = async || api.client.get(url.parse().unwrap()).await.unwrap();
+    api.run_maintenance("a", "checkpoint").await;
+    let exports = [start_export().await, start_export().await];
+    assert_eq!(exports.map(|export| export.status()), [200, 200]);
+    wait_until(async || api.get("/v1/sessions/a/snapshots").await.expect_ok()["snapshots"] == json!([])).await;
+
+    api.transact("a", &["INSERT INTO items VALUES (randomblob(400000))"]).await.expect_ok();
+    let exports = [start_export().await, start_export().await];
+    assert_eq!(exports.map(|export| export.status()), [200, 429]);
+}
