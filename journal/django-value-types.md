@@ -44,3 +44,8 @@ arithmetic on text, which Django skips on PostgreSQL, now get an error.
 ## Not done
 
 A sum or a difference of integers beyond 64 bits is refused when it is stored, but a query reads it as the nearest float. A check there would stop existing indexes on `F("a") + F("b")` from matching.
+
+## Cost
+
+The best of 25 timings of building and compiling a query, three times alternately on a loaded machine, for 0.4.0 and then this design with [the binding to sessions](bug-django-object-wrote-to-other-ledger.md):
+112 to 167 and 137 to 195 microseconds for a `SELECT` by id, and 153 to 175 and 211 to 237 for `update(amount=F("amount") + 1)`. A `bulk_update` of 2,000 rows took 0.66 to 0.72 s of the client's CPU, and takes 0.87 to 1.05 s.

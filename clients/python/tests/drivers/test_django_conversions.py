@@ -147,3 +147,22 @@ def test_calculations_with_a_quotient_are_rounded(invoice: Invoice) -> None:
     net_amount = F("amount") / Decimal("1.19")
     totals = Invoice.objects.aggregate(net=Round(Sum(net_amount), 2), all=Round(Sum(net_amount * F("quantity")), 2))
     assert totals == {"net": Decimal("105.03"), "all": Decimal("3054.56")}
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="SQLite continues with a float after an overflow")
+def test_sum_beyond_64_bits_is_not_read_as_a_float(invoice: Invoice) -> None:
+    with pytest.raises(DataError):
+        Invoice.objects.values_list(F("cents") + (2**63 - 1)).get()
+
+
+def test_schema_can_use_checked_arithmetic(invoice: Invoice) -> None:
+    expression = F("cents") * F("quantity") / F("quantity") % 1000 + Cast(F("cents") * 0.25, models.IntegerField())
+    field = models.GeneratedField(expression=expression, output_field=models.IntegerField(), db_persist=True)
+    assert add_field("added", field) == "313"
+    constraint = models.CheckConstraint(condition=Q(cents__gt=expression), name="exceeds_expression")
+    with connection.schema_editor() as editor:
+        editor.add_index(Invoice, models.Index(expression, name="by_expression"))
+        editor.execute(f"CREATE TABLE checked (cents, quantity, {constraint.constraint_sql(Invoice, editor)})", None)
+    connection.cursor().execute("INSERT INTO checked VALUES (1050, 30)")
+    with pytest.raises(DataError, match="division by zero"):
+        Invoice.objects.update(quantity=0)

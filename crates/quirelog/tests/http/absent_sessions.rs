@@ -78,3 +78,14 @@ async fn write_after_a_read_of_the_absent_session_conflicts_with_its_creator() {
         assert_eq!(api.query_value("a", COUNT).await, 2);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statement_for_update_reads_the_session_that_another_step_has_created() {
+    for cluster in start_clusters().await {
+        let api = cluster.api(0);
+        let mut transaction = Transaction::new(&api, "a", None);
+        assert_eq!(transaction.query_value("SELECT 7").await, 7);
+        api.transact("a", &[INSERT]).await.expect_ok();
+        assert_eq!(transaction.query_value(&format!("{COUNT} /* FOR UPDATE */")).await, 2);
+    }
+}

@@ -104,7 +104,7 @@ class _WindowFunction(FinalExpression):
 
 def compile_expression(node: Any, compiler: Any) -> Fragment | None:
     """Returns None for a node that needs no change."""
-    if isinstance(node, Col | Value | FinalExpression) or not isinstance(node, Expression | Subquery):
+    if isinstance(node, (Col, Value, FinalExpression)) or not isinstance(node, (Expression, Subquery)):
         return None
     result_type = infer_result_type(node)
     value_type = apply_declared_type(node, result_type)

@@ -26,6 +26,8 @@ impl InteractiveTransaction {
             self.update_guard = Some(self.acquire_update_lock().await?);
         }
         if self.is_overtaken() {
+            // That step has created the session, so a preview of its migrations is stale too.
+            self.commit_migrations().await?;
             // The log runs again on the new view, and fails with a conflict if one of its results has changed.
             self.discard_suspended();
             self.view = None;
