@@ -160,6 +160,9 @@ pub struct Signal {
     pub earlier_copies: Option<EarlierCopies>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lost_history: Option<LostHistory>,
+    /// Only if the release of a restored shard delivers it again. It then counts as having arrived at that time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sent_at_ms: Option<u64>,
 }
 
 impl Message {
@@ -249,6 +252,17 @@ pub struct MessageBatch {
     pub sender_history: Option<(ShardId, u64)>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub redelivery: Option<Redelivery>,
+    /// Only with `redelivery`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost_starts: Vec<LostStart>,
+}
+
+/// A `send` or a `call` that a lost step of the restored workflow `parent_id` made, and that another shard has received.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct LostStart {
+    pub parent_id: String,
+    pub name: String,
+    pub workflow_id: String,
 }
 
 /// Marks a batch that the release of a restored shard sends; see `shard_restore`. The target's workflows, with those that

@@ -879,11 +879,14 @@ async fn child_in_the_same_session_begins_when_its_parent_repeats_the_call() {
     fixture.start_workflow("a", "invoice", "issue", Value::Null, "waiting").await;
     fixture.send_signal("invoice", "approval", Value::Null).await;
     fixture.wait_for_status("a", "invoice", "completed").await;
-    fixture.restore(lsn).await;
-    let child_id = fixture.get_undone_work().await["workflows"][1]["id"].take();
-    fixture.release(json!({"requested": "rerun", "received": "rerun", "signals": "discard"})).await.expect_ok();
-    fixture.wait_for_status("a", "invoice", "waiting").await;
-    assert_eq!(fixture.get_workflow_status("a", child_id.as_str().unwrap()).await, "paused");
+    // The second restore replaces a state in which the child awaits its parent.
+    for _ in 0..2 {
+        fixture.restore(lsn).await;
+        let child_id = fixture.get_undone_work().await["workflows"][1]["id"].take();
+        fixture.release(json!({"requested": "rerun", "received": "rerun", "signals": "discard"})).await.expect_ok();
+        fixture.wait_for_status("a", "invoice", "waiting").await;
+        assert_eq!(fixture.get_workflow_status("a", child_id.as_str().unwrap()).await, "paused");
+    }
 
     fixture.backup.api.post("/v1/sessions/a/workflows/invoice/signals/approval", Value::Null).await.expect_ok();
     fixture.wait_for_status("a", "invoice", "completed").await;
@@ -1007,4 +1010,23 @@ async fn script_of_journal_version_1_binds_an_array_in_the_order_of_first_appear
         fixture.wait_for_status("a", id, "completed").await;
     }
     assert_eq!(fixture.list_items("a").await, "ab,7,ba");
+}
+
+/// The release of a restored shard sends such a message.
+#[tokio::test(flavor = "multi_thread")]
+async fn signal_with_its_first_time_precedes_a_timeout_that_has_passed_since() {
+    let fixture = Fixture::start().await;
+    fixture.start_workflow("a", "dunning", "dun", Value::Null, "waiting").await;
+    let sent_at_ms = fixture.backup.take_time_ms().await;
+    fixture.restore(fixture.get_lsn().await).await;
+    fixture.advance_clock(2 * HOUR_MS);
+    let signal = json!({
+        "id": "0194bc0e-0000-7000-8000-000000000000", "workflow_id": "dunning", "name": "paid", "payload": "\"paid\"",
+        "sender": {"session": "b", "workflow_key": 1}, "binding": {"after": 0}, "sent_at_ms": sent_at_ms,
+    });
+    let batch = json!({"origin": "sender", "messages": [[1, {"signal": signal}]]});
+    fixture.backup.api.post("/v1/sessions/a/workflow-messages", batch).await.expect_ok();
+    fixture.release(json!({})).await.expect_ok();
+    fixture.wait_for_status("a", "dunning", "completed").await;
+    assert_eq!(fixture.list_items("a").await, "paid");
 }

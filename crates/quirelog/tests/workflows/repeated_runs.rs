@@ -161,7 +161,7 @@ async fn callee_ids_differ_if_a_replay_omits_a_call_that_has_no_entry() -> Resul
     check_keys_across_deployment("remote").await
 }
 
-/// The limit of "A restored workflow repeats its steps" in `docs/guarantees.md`.
+/// So a restored workflow pauses before such a step. See `docs/restored-workflows.md`.
 #[tokio::test]
 async fn held_futures_that_began_at_one_index_get_their_keys_in_the_order_of_their_steps() -> Result<()> {
     async fn pay_held(context: Context, _: u32) -> quirelog::Result<Keys> {

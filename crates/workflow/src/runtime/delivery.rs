@@ -234,6 +234,7 @@ async fn apply_messages(
                 }
             }
             apply_redelivery(step, batch)?;
+            undone::record_lost_starts(step.get_engine_connection(), &batch.lost_starts)?;
             tables::update_summary(step)?;
         }
         wake_guard.tasks = tasks;

@@ -192,6 +192,7 @@ impl<'a> Recorder<'a> {
             binding,
             earlier_copies: None,
             lost_history: None,
+            sent_at_ms: None,
         });
         Ok((id, OutgoingMessage { target, message }))
     }

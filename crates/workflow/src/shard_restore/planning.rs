@@ -11,8 +11,9 @@ use quirelog_pages::ImageVerifier;
 use super::redelivery::{Queue, build_batches, list_started_ids};
 use super::state_reader::StateReader;
 use super::visitors::{ArrivalSearch, OtherSession, RestoredSession, RestoredShards};
-use super::{LostTarget, Settlement};
-use crate::message::{Binding, Message};
+use super::{LostTarget, Settlement, StartedWorkflow};
+use crate::message::{Binding, LostStart, Message, MessageBatch, Redelivery};
+use crate::tables::outbox::MAX_BATCH_MESSAGE_COUNT;
 use crate::tables::traffic::Positions;
 
 type RestoredSessions = BTreeMap<SessionId, (SessionUid, RestoredSession)>;
@@ -93,6 +94,7 @@ impl Settlement {
         for (target, queues) in queues_by_target {
             settlement.add_redeliveries(&target, queues, restored.get(&target));
         }
+        settlement.add_lost_starts();
         settlement.add_holds(&restored);
         Ok(settlement)
     }
@@ -212,6 +214,30 @@ impl Settlement {
         let batches = build_batches(queues);
         if !batches.is_empty() {
             self.repairs.entry(target.clone()).or_default().batches = batches;
+        }
+    }
+
+    /// Tells each restored sender what it has sent, so that it pauses before a changed message. Call it after `add_redeliveries`,
+    /// whose messages may start that sender.
+    fn add_lost_starts(&mut self) {
+        let mut starts_by_sender = BTreeMap::<_, Vec<_>>::new();
+        for (sender, send) in self.lost_sends.iter().filter_map(|send| Some((send.sender.as_ref()?, send))) {
+            for StartedWorkflow { id, name, parent, .. } in
+                send.started_workflows.iter().filter(|workflow| workflow.is_parent_restored)
+            {
+                let parent_id = parent.as_ref().and_then(|parent| parent.id.clone());
+                let start =
+                    parent_id.map(|parent_id| LostStart { parent_id, name: name.clone(), workflow_id: id.clone() });
+                starts_by_sender.entry(sender).or_default().extend(start);
+            }
+        }
+        for (sender, starts) in starts_by_sender {
+            let batches = starts.chunks(MAX_BATCH_MESSAGE_COUNT as usize).map(|starts| MessageBatch {
+                redelivery: Some(Redelivery { needs_hold: false }),
+                lost_starts: starts.to_vec(),
+                ..MessageBatch::default()
+            });
+            self.repairs.entry(sender.clone()).or_default().batches.extend(batches);
         }
     }
 

@@ -75,6 +75,13 @@ pub fn delete_rows(db: &Connection, key: i64, limit: u32) -> Result<u32> {
     Ok(execute(db, sql, (key, limit))? as u32)
 }
 
+/// The sequence number of the workflow's last signal or reply, or 0. The rows of a restore have no time of arrival.
+pub fn find_last_event_sequence(db: &Connection, key: i64) -> Result<i64> {
+    let sql = "SELECT coalesce(max(sequence), 0) FROM _quirelog_workflow_inbox \
+        WHERE key = ?1 AND name NOT GLOB 'sent:*' AND name NOT GLOB 'repeat:*'";
+    query_value(db, sql, [key])
+}
+
 /// Inserts a signal at the position of an earlier arrival, but after the row `previous_sequence`. Returns its sequence number.
 pub fn insert_past_row(
     db: &Connection,

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::journal::{self, MAX_ENTRY_COUNT, compute_position};
 use super::lifecycle::WorkflowRow;
-use super::{Json, Millis, execute, inbox, query_value};
+use super::{Json, Millis, execute, inbox, outbox, query_value};
 use crate::message::{LostHistory, MessageBatch};
 
 /// Release 0.4.0 keeps an inbox row with this prefix until it prunes the workflow, and ignores this name.
@@ -216,9 +216,7 @@ pub fn mark_batch(step: &Step<'_>, batch: &mut MessageBatch) -> Result<()> {
     let db = step.get_engine_connection();
     let last_sequence = if is_generation_recorded(step, db)? { read_value(db, "lost:messages")? } else { i64::MAX };
     for (sequence, message) in batch.messages.iter_mut().take_while(|(sequence, _)| *sequence <= last_sequence) {
-        let sql = "SELECT created_at_ms FROM _quirelog_workflow_outbox WHERE sequence = ?1";
-        let Millis(created_at_ms) = query_value(db, sql, [*sequence])?;
-        let duration_ms = step.now_ms().saturating_sub(created_at_ms);
+        let duration_ms = step.now_ms().saturating_sub(outbox::read_creation_time_ms(db, *sequence)?);
         message.add_lost_history(LostHistory { duration_ms, expires_at_ms: None });
     }
     Ok(())

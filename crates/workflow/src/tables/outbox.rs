@@ -141,6 +141,11 @@ pub(super) fn is_restored_key(db: &Connection, key: i64) -> Result<bool> {
     query_value(db, sql, [key])
 }
 
+pub(super) fn read_creation_time_ms(db: &Connection, sequence: i64) -> Result<u64> {
+    let sql = "SELECT created_at_ms FROM _quirelog_workflow_outbox WHERE sequence = ?1";
+    query_value(db, sql, [sequence]).map(|Millis(time_ms)| time_ms)
+}
+
 pub fn read_origin(db: &Connection) -> Result<String> {
     query_value(db, "SELECT origin FROM _quirelog_workflow_state", [])
 }

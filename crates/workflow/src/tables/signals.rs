@@ -27,6 +27,18 @@ const REFUSAL_HASH: u64 = !REQUEST_HASH;
 
 /// Adds a signal to the inbox of workflow `id`, and returns the task that must see it. A refusal changes nothing.
 pub fn buffer_signal(step: &Step<'_>, row: &WorkflowRow, id: &str, name: &str, payload: &str) -> Result<Option<Task>> {
+    buffer_signal_at(step, row, id, name, payload, None)
+}
+
+/// With `past_arrival_ms`, the signal precedes the timeouts that have passed since that time.
+fn buffer_signal_at(
+    step: &Step<'_>,
+    row: &WorkflowRow,
+    id: &str,
+    name: &str,
+    payload: &str,
+    past_arrival_ms: Option<u64>,
+) -> Result<Option<Task>> {
     if row.has_ended(step) {
         return Err(lifecycle::build_ended_error(id, row.status));
     }
@@ -35,7 +47,14 @@ pub fn buffer_signal(step: &Step<'_>, row: &WorkflowRow, id: &str, name: &str, p
         let detail = format!("workflow {id:?} has {MAX_BUFFERED_SIGNAL_COUNT} unconsumed signals");
         return Err(Error::new(ErrorCode::Overloaded, detail));
     }
-    inbox::insert_row(db, row.key, &format_signal_inbox_name(name), &Ok(payload.into()), step.now_ms())?;
+    let inbox_name = format_signal_inbox_name(name);
+    match past_arrival_ms {
+        Some(arrival_ms) => {
+            let last_sequence = inbox::find_last_event_sequence(db, row.key)?;
+            inbox::insert_past_row(db, row.key, &inbox_name, payload, arrival_ms.min(step.now_ms()), last_sequence)?;
+        }
+        None => inbox::insert_row(db, row.key, &inbox_name, &Ok(payload.into()), step.now_ms())?,
+    }
     row.wake(db, step.now_ms())
 }
 
@@ -89,7 +108,7 @@ fn decide_on_signal(step: &mut Step<'_>, signal: &Signal) -> Result<(Option<Task
     let Signal { id, workflow_id, name, payload, .. } = signal;
     let row = lifecycle::find_by_id(step.get_engine_connection(), workflow_id)?;
     let row = row.ok_or_else(|| Error::not_found(format!("workflow {workflow_id:?} does not exist")));
-    match row.and_then(|row| buffer_signal(step, &row, workflow_id, name, payload)) {
+    match row.and_then(|row| buffer_signal_at(step, &row, workflow_id, name, payload, signal.sent_at_ms)) {
         Ok(task) => {
             let hash = hash_contents(workflow_id, name, payload);
             step.append_keyed_journal(JOURNAL_KIND, id, REQUEST_HASH, &hash.to_le_bytes())?;

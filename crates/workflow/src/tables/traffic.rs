@@ -8,7 +8,7 @@ use quirelog_format::SessionId;
 use rusqlite::Connection;
 
 use super::{build_corruption_error, has_tables, lifecycle, lineage, outbox, query_value};
-use crate::message::MessageBatch;
+use crate::message::{Message, MessageBatch};
 use crate::{InboxMessage, StartedWorkflow};
 
 /// Sequence numbers, by the origin of an outbox.
@@ -58,12 +58,21 @@ pub fn list_next_batches(
                 match outbox::read_batch(db, &target) {
                     // No batch with that row has left the session.
                     Err(error) if error.code == ErrorCode::InvalidDatabase => {}
-                    batch => batches.push((target, batch?)),
+                    batch => batches.push((target, add_signal_times(db, batch?)?)),
                 }
             }
         }
     }
     Ok(batches)
+}
+
+fn add_signal_times(db: &Connection, mut batch: MessageBatch) -> Result<MessageBatch> {
+    for (sequence, message) in &mut batch.messages {
+        if let Message::Signal(signal) = message {
+            signal.sent_at_ms = Some(outbox::read_creation_time_ms(db, *sequence)?);
+        }
+    }
+    Ok(batch)
 }
 
 /// The sequence number of the last message from `origin`, or 0.

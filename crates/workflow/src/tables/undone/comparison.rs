@@ -12,6 +12,7 @@ use quirelog_format::Lsn;
 use rusqlite::types::Value;
 use rusqlite::{Connection, params_from_iter};
 
+use super::decisions::awaits_message;
 use super::identities::copy_steps;
 use super::messages::copy_messages;
 use super::repeats::{record_sent_messages, record_unacknowledged_messages};
@@ -153,7 +154,12 @@ impl Comparison<'_> {
         let is_newly_cancelled =
             row.cancellation == Cancellation::None && replaced_row.cancellation != Cancellation::None;
         let is_cancelling = is_newly_cancelled && !replaced_row.status.is_finished();
-        mark.replaced_status = Some(if is_cancelling { Status::Cancelled } else { replaced_row.status });
+        mark.replaced_status = Some(match replaced_row.status {
+            _ if is_cancelling => Status::Cancelled,
+            // An earlier release has decided on its rerun.
+            _ if awaits_message(self.replaced.connection, &replaced_row)? => Status::Waiting,
+            status => status,
+        });
         let has_progressed = mark.counts != StepCounts::default()
             || is_newly_cancelled
             || (!replaced_row.status.is_active() && replaced_row.status != row.status);
@@ -291,9 +297,7 @@ impl Comparison<'_> {
             signal.arrival_ms = *next_arrival_ms;
         }
         signals.sort_by_key(|signal| signal.arrival_ms);
-        let sql = "SELECT coalesce(max(sequence), 0) FROM _quirelog_workflow_inbox \
-            WHERE key = ?1 AND name NOT GLOB 'sent:*' AND name NOT GLOB 'repeat:*'";
-        let mut sequence = query_value(self.restored, sql, [row.key])?;
+        let mut sequence = inbox::find_last_event_sequence(self.restored, row.key)?;
         let insert_signal = |Signal { name, payload, arrival_ms }| {
             let inbox_name = format_signal_inbox_name(&name);
             sequence = inbox::insert_past_row(self.restored, row.key, &inbox_name, &payload, arrival_ms, sequence)?;

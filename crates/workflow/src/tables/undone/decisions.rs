@@ -97,11 +97,15 @@ fn merge_queues(db: &Connection) -> Result<()> {
     execute(db, sql, [RERUN_SENDER]).map(drop)
 }
 
+pub(super) fn awaits_message(db: &Connection, row: &WorkflowRow) -> Result<bool> {
+    Ok(row.status == Status::Paused && lifecycle::read_error(db, row.key)? == AWAITED_MESSAGE_REASON)
+}
+
 /// Call it when a message repeats the start of the workflow `row`. If the workflow has waited for that, it joins the queue of
 /// `sender`. Returns the task that runs it.
 pub fn start_awaiting_child(step: &Step<'_>, row: &WorkflowRow, sender: &str) -> Result<Option<Task>> {
     let db = step.get_engine_connection();
-    if row.status != Status::Paused || lifecycle::read_error(db, row.key)? != AWAITED_MESSAGE_REASON {
+    if !awaits_message(db, row)? {
         return Ok(None);
     }
     let (sender, is_first) = lifecycle::choose_queue(db, sender)?;

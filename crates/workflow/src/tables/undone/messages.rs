@@ -11,6 +11,7 @@ use rusqlite::Connection;
 
 use super::comparison::compute_journal_range;
 use crate::entry::{Defect, EntryKind, Outcome, StepId};
+use crate::message::LostStart;
 use crate::tables::{execute, inbox, lifecycle};
 
 const PAUSE_REASON_PREFIX: &str = "the workflow does not repeat its message";
@@ -44,6 +45,18 @@ pub(super) fn copy_messages(replaced: &Connection, restored: &Connection, key: i
     let known_messages = list_messages(restored, sql, key, journal_key)?;
     for (name, output) in list_messages(replaced, sql, key, journal_key)?.difference(&known_messages) {
         inbox::insert_row(restored, key, &format!("sent:{name}"), &Ok(output.clone()), 0)?;
+    }
+    Ok(())
+}
+
+/// Records messages that the lost steps of a restored shard have sent, as a session's restore does. A repeated row is harmless.
+pub fn record_lost_starts(db: &Connection, starts: &[LostStart]) -> Result<()> {
+    for LostStart { parent_id, name, workflow_id } in starts {
+        let Some(parent) = lifecycle::find_by_id(db, parent_id)? else { continue };
+        let output = serde_json::json!(workflow_id).to_string();
+        for inbox_name in [&format!("sent:{name}"), "repeat:id"] {
+            inbox::insert_row(db, parent.key, inbox_name, &Ok(output.clone()), 0)?;
+        }
     }
     Ok(())
 }
@@ -85,7 +98,7 @@ impl UnrepeatedMessages {
         let Some(outputs) = self.outputs_by_name.get_mut(&*step.name).filter(|_| is_message) else { return Ok(()) };
         match (outcome.as_ref().is_ok_and(|output| outputs.remove(output)), outputs.first()) {
             (false, Some(earlier_id)) => Err(Defect(format!(
-                "{PAUSE_REASON_PREFIX} {:?}: before the restore of its session it sent {earlier_id}, and now the target or the \
+                "{PAUSE_REASON_PREFIX} {:?}: before its restore it sent {earlier_id}, and now the target or the \
                  input differs, or the target is gone; resume it to continue although its earlier messages stay in effect, or \
                  cancel it by force",
                 step.name

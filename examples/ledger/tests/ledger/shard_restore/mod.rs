@@ -177,6 +177,26 @@ async fn report_names_the_workflow_and_the_value_of_each_message_and_holds_a_sen
 }
 
 #[tokio::test]
+async fn restored_sender_pauses_if_it_cannot_repeat_its_lost_message() -> Result<()> {
+    let mut fixture = Fixture::start(2, 1, false).await?;
+    let (sender, target) = (fixture.lost[0].clone(), fixture.healthy[0].clone());
+    start_large_transfer(&sender, "repeated", &target, None).await?;
+    fixture.stop_backup().await?;
+    approve_transfer(&sender, "repeated").await?;
+    wait_for_status(&sender, "repeated", "completed").await;
+    fixture.lose_nodes().await?;
+    fixture.replace_nodes().await?;
+    let report = fixture.restore_shards().await?;
+    target.delete().await?;
+    fixture.cluster.client.release_workflows().await?;
+    fixture.release_held_sessions(&report).await?;
+    approve_transfer(&sender, "repeated").await?;
+    let workflow = wait_for_status(&sender, "repeated", "paused").await;
+    assert!(workflow.error.as_str().is_some_and(|error| error.contains("does not repeat its message")), "{workflow:?}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn concurrent_commands_leave_a_shard_that_serves() -> Result<()> {
     let mut fixture = Fixture::start(2, 1, false).await?;
     commit_step(&fixture.lost[0], 0).await?;
