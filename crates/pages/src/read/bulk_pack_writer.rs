@@ -9,6 +9,7 @@ use quirelog_format::{
     EncodedBlock, FormatError, PackId, PackInfo, PackOptions, PackWriter, Page, SessionUid, StoredPage, Tier,
 };
 
+use super::local_copy::PageRanks;
 use super::{PackError, PackSet, PackStore};
 use crate::bulk::Upload;
 use crate::cache::DraftPack;
@@ -32,7 +33,7 @@ pub struct BulkPackWriter {
     upload: Upload,
     cached_pages: VecDeque<Page>,
     local_copy: Option<DraftPack>,
-    replaced_packs: Option<PackSet>,
+    page_ranks: PageRanks,
 }
 
 impl PackStore {
@@ -52,7 +53,7 @@ impl PackStore {
             upload: Upload::new(self.0.bulk.clone(), self.get_object_key(uid, pack)),
             cached_pages: VecDeque::new(),
             local_copy: self.0.disk.as_ref().map(|disk| disk.create_draft(uid, pack)),
-            replaced_packs: None,
+            page_ranks: PageRanks::default(),
         }
     }
 }
@@ -61,7 +62,7 @@ impl BulkPackWriter {
     /// Ranks each new block in the disk cache as high as the blocks of `packs` that its pages come from. Other blocks
     /// are cached only if there is room.
     pub fn inherit_use_counts(self, packs: Option<PackSet>) -> Self {
-        Self { replaced_packs: packs, ..self }
+        Self { page_ranks: packs.as_ref().map(PageRanks::new).unwrap_or_default(), ..self }
     }
 
     pub async fn add_page(&mut self, page: Page) -> Result<(), PackError> {
@@ -132,8 +133,10 @@ impl BulkPackWriter {
         {
             let blocks = batch.await?;
             if let Some(local_copy) = &mut self.local_copy {
-                let rank_block =
-                    |block: &EncodedBlock| (block.block().clone(), get_use_count(self.replaced_packs.as_ref(), block));
+                let rank_block = |block: &EncodedBlock| {
+                    let use_counts = block.iterate_page_numbers().map(|number| self.page_ranks.get_use_count(number));
+                    (block.block().clone(), use_counts.max().unwrap_or(0))
+                };
                 local_copy.append_blocks(&Vec::from_iter(blocks.iter().map(rank_block))).await;
             }
             for block in blocks {
@@ -145,14 +148,4 @@ impl BulkPackWriter {
         }
         Ok(())
     }
-}
-
-fn get_use_count(replaced_packs: Option<&PackSet>, block: &EncodedBlock) -> u8 {
-    let Some(packs) = replaced_packs else { return 0 };
-    let get_page_use_count = |number| {
-        // A step wrote this page recently.
-        let is_promoted = packs.find_page_tier(number) == Some(Tier::Hot);
-        packs.get_disk_use_count(number).unwrap_or(0).max(is_promoted.into())
-    };
-    block.iterate_page_numbers().map(get_page_use_count).max().unwrap_or(0)
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use quirelog_format::{Manifest, PackId, PackIndex, PackInfo, PageNumber, SessionUid, Tier};
 use quirelog_protocol::shard::{PackStatus, Query, Reply};
+use roaring::RoaringBitmap;
 
 use super::pack::Pack;
 use super::{PackError, PackSet, PackStore};
@@ -26,6 +27,10 @@ fn count_uncached_bulk_bytes(info: &PackInfo, local_copy: Option<&CachedPack>) -
 impl Pack {
     pub fn count_uncached_bulk_bytes(&self) -> u64 {
         count_uncached_bulk_bytes(&self.info, self.local_copy.as_ref())
+    }
+
+    fn get_disk_use_count(&self, number: PageNumber) -> Option<u8> {
+        self.local_copy.as_ref()?.get_use_count(self.get_loaded_index()?.locate_page(number)?.block_index)
     }
 
     pub fn is_block_on_disk(&self, block_index: u32) -> bool {
@@ -65,8 +70,40 @@ impl Pack {
 impl PackSet {
     /// The use count of the page's block in the disk cache, or `None` if it is not known to be there.
     pub(super) fn get_disk_use_count(&self, number: PageNumber) -> Option<u8> {
-        let pack = self.find_candidates(number).next()?;
-        pack.local_copy.as_ref()?.get_use_count(pack.get_loaded_index()?.locate_page(number)?.block_index)
+        self.find_candidates(number).next()?.get_disk_use_count(number)
+    }
+}
+
+/// How high the disk cache ranks the pages of a manifest. A lookup visits no hot pack, of which a backlog has thousands.
+#[derive(Default)]
+pub(super) struct PageRanks {
+    /// The pages whose newest version is in a hot pack with a loaded index.
+    hot_pages: RoaringBitmap,
+    /// Oldest first.
+    bulk_packs: Vec<Arc<Pack>>,
+}
+
+impl PageRanks {
+    pub fn new(set: &PackSet) -> Self {
+        let mut ranks = Self::default();
+        for (pack, index) in set.0.packs.iter().filter_map(|pack| Some((pack, pack.get_loaded_index()?))) {
+            if pack.info.tier.has_object() {
+                ranks.hot_pages -= index.pages();
+                ranks.bulk_packs.push(pack.clone());
+            } else {
+                ranks.hot_pages |= index.pages();
+            }
+        }
+        ranks
+    }
+
+    /// A step wrote a hot page recently, which counts as one use.
+    pub fn get_use_count(&self, number: PageNumber) -> u8 {
+        if self.hot_pages.contains(number.0) {
+            return 1;
+        }
+        let has_page = |pack: &&Arc<Pack>| pack.get_loaded_index().is_some_and(|index| index.contains(number));
+        self.bulk_packs.iter().rfind(has_page).and_then(|pack| pack.get_disk_use_count(number)).unwrap_or(0)
     }
 }
 

@@ -117,7 +117,6 @@ impl Backlog {
 
 #[tokio::test(start_paused = true)]
 async fn backlog_is_uploaded_in_bytes_proportional_to_its_steps() {
-    // Without increments, these take over 4 and 15 times their size.
     for (step_bytes, written_bytes, max_factor) in [(RECORD_STEP_BYTES, 96 * MIB, 2.3), (3 * MIB, 96 * MIB, 1.7)] {
         let mut backlog = Backlog::start(1, 86_400_000).await;
         for _ in 0..written_bytes / step_bytes {
