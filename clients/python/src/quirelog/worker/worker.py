@@ -159,7 +159,9 @@ class Worker:
             self.attempts.remove_old_successes()
             self._is_map_stale.clear()
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._is_map_stale.wait(), MAP_REFRESH_INTERVAL_S)
+                # Python 3.11's `wait_for` drops a cancellation that arrives as the event is set.
+                async with asyncio.timeout(MAP_REFRESH_INTERVAL_S):
+                    await self._is_map_stale.wait()
 
     async def _stay_connected(self, url: str) -> None:
         """A process that has left the map keeps its stream until it closes it, since it may still hold sessions."""
