@@ -52,5 +52,4 @@ A loser stops counting when it settles, or when `context.race` drops the branch 
 
 ## Limits
 
-No design can tell a race that is built from `new Promise` and `then` from a listener that sets a variable: both attach a callback, and JavaScript does not report that a call of `resolve` had no effect until
-the signal has been taken. While a losing function runs, the second check is off.
+This design could not see a race that is built from `new Promise` and `then`, and turned the second check off while a losing function ran. [A later one](unread-signals.md) does both.

@@ -12,7 +12,8 @@ from quirelog.workflow.instance import WorkflowInstance
 class FakeCore:
     def __init__(self, function: Callable[..., Any], input_json: str = "null", **activation: Any) -> None:
         install_guards()
-        self.instance = WorkflowInstance(WorkflowDefinition("main", function), "acme", "main", input_json)
+        definition = function if isinstance(function, WorkflowDefinition) else WorkflowDefinition("main", function)
+        self.instance = WorkflowInstance(definition, "acme", "main", input_json)
         self.commands: list[dict[str, Any]] = []
         self.pending_steps: list[dict[str, Any]] = []
         self.activate({"type": "start"}, **activation)

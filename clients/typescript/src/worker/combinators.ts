@@ -3,6 +3,7 @@
  * nothing when it loses, so the functions must be wrapped. Outside workflow code a wrapper only calls the original.
  */
 
+import { addRaceEnd, type RaceEnd } from "./promise-graph.js";
 import { type Branch, findBranch } from "./scope.js";
 import { Wait } from "./wait.js";
 
@@ -33,8 +34,11 @@ function combineWaits(
 ): Promise<unknown> {
   const end = (mayHaveLosers: boolean) => {
     wait?.drop();
-    for (const value of mayHaveLosers ? values : []) {
-      trackLoser(branch, value);
+    if (mayHaveLosers) {
+      const raceEnd = addRaceEnd();
+      for (const value of values) {
+        trackLoser(branch, value, raceEnd);
+      }
     }
   };
   const promise = combine(values.map((value) => (value instanceof Wait ? value.promise : value))).then(
@@ -52,18 +56,18 @@ function combineWaits(
 }
 
 /** Reports each promise in `value` that can make progress although nothing awaits it. */
-function trackLoser(branch: Branch, value: unknown): void {
+function trackLoser(branch: Branch, value: unknown, raceEnd: RaceEnd): void {
   if (value instanceof Promise) {
-    branch.run.trackLoser(branch, value);
+    branch.run.trackLoser(branch, value, raceEnd);
   } else if (value instanceof Wait && !value.isLoser) {
     value.isLoser = true;
     const { origin } = value;
     if (origin instanceof Wait) {
-      const trackCallback = () => trackLoser(branch, value.promise);
+      const trackCallback = () => trackLoser(branch, value.promise, raceEnd);
       origin.promise.then(trackCallback, trackCallback);
     }
     for (const member of origin instanceof Wait ? [origin] : origin) {
-      trackLoser(branch, member);
+      trackLoser(branch, member, raceEnd);
     }
   }
 }

@@ -1,5 +1,6 @@
 /** A step in progress. */
 
+import type { RaceEnd } from "./promise-graph.js";
 import type { Outcome, StepId } from "./protocol.js";
 import type { Branch, Droppable } from "./scope.js";
 import type { StepFunction } from "./variable-watch.js";
@@ -32,11 +33,14 @@ export class Step implements Droppable, WaitSource {
   isClaimed = true;
   /** Whether a combinator has settled without it. */
   isLoser = false;
+  /** The latest end of a combinator that the code which began it follows. */
+  raceEnd: RaceEnd | undefined;
   execution: Execution | undefined;
 
-  /** `body` is what a `transact` or `run` step executes. */
+  /** `ordinal` counts the run's earlier steps. `body` is what a `transact` or `run` step executes. */
   constructor(
     readonly id: StepId,
+    readonly ordinal: number,
     readonly branch: Branch,
     readonly end: (outcome: Outcome, step: Step) => void,
     readonly body: unknown,
@@ -50,6 +54,10 @@ export class Step implements Droppable, WaitSource {
 
   drop(): void {
     this.branch.run.dropStep(this);
+  }
+
+  awaitsSignal(): boolean {
+    return this.isPending && (this.id.kind === "signal" || this.id.kind === "signal_check");
   }
 
   claim(): void {

@@ -3,6 +3,7 @@
 import decimal
 from collections.abc import Iterable
 from contextvars import Context as Variables
+from inspect import unwrap
 from typing import Any
 
 from .context import Context
@@ -16,6 +17,8 @@ from .errors import (
 )
 from .steps import Command, Step, StepTable, get_step_key
 from .variable_watch import VariableWatch
+
+_WAIT_METHODS = (unwrap(Context.wait_for_signal).__code__, unwrap(Context.try_take_signal).__code__)
 
 
 class WorkflowInstance:
@@ -119,8 +122,19 @@ class WorkflowInstance:
         loop.run_until_idle()
         if reason := self._steps.awaits.find_dropped_call():
             loop.pause(reason)
-        if not self._steps.steps_by_key and loop.exit_command is None:
+        self._check_losers()
+        if loop.exit_command is None and all(step.is_suspended for step in reversed(self._steps.steps_by_key.values())):
             loop.pause("the code waits for something that is not a step, and no step is in progress")
+
+    def _check_losers(self) -> None:
+        steps, loop = self._steps, self._steps.loop
+        if loop.abandoned_tasks and loop.exit_command is None:
+            steps.suspend_abandoned_waits(_WAIT_METHODS)
+        exit_type = loop.exit_command and loop.exit_command["type"]
+        reason = loop.signal_check.end_turn(steps.steps_by_key.values(), exit_type == "continue_as_new")
+        # A journal that continues past a missed signal is one of 0.4.0, which must still replay.
+        if reason and not steps.is_replay and exit_type != "pause":
+            loop.exit_command = {"type": "pause", "reason": reason}
 
     async def _run_function(self) -> None:
         loop = self._steps.loop

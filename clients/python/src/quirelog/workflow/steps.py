@@ -4,11 +4,12 @@ import asyncio
 import decimal
 import json
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from contextvars import Context as Variables
 from contextvars import ContextVar, copy_context
 from dataclasses import dataclass
 from threading import get_ident
+from types import CodeType
 from typing import Any, TypeAlias
 
 from ..messages import EncodedStatement
@@ -17,6 +18,7 @@ from .argument_copy import copy_arguments
 from .await_check import AwaitCheck
 from .errors import Defect
 from .event_loop import WorkflowLoop
+from .signal_check import TakenSignal
 from .variable_watch import VariableWatch
 
 Command: TypeAlias = dict[str, Any]
@@ -26,6 +28,7 @@ StepKey: TypeAlias = tuple[str, str, int]
 # The SDK's own markers. A workflow that 0.4.0 began has none, and is replayed with the values that it had.
 _DECODING_MARKER = "quirelog:decoding"
 _DECIMAL_CONTEXT_MARKER = "quirelog:decimal_context"
+_SUSPENSION_MARKER = "quirelog:unread_waits"
 
 _UNCANCELLABLE_KINDS = ("time", "random")
 _CANCELLATION = {"Err": {"kind": "cancelled", "message": "the workflow was cancelled"}}
@@ -71,7 +74,13 @@ class Step:
     future: asyncio.Future[Any]
     """Its result is the outcome. Two steps share one if the first to end drops the other."""
     body: StepBody | list[EncodedStatement] | None
+    ordinal: int
+    """The count of the run's earlier steps."""
     is_ended: bool = False
+    is_suspended: bool = False
+
+    def takes_signal(self) -> bool:
+        return self.key[0] in ("signal", "signal_check")
 
     def encode_result(self, value: object) -> str:
         """Raises `Defect` for a result of the step's function that would come back as another."""
@@ -150,7 +159,8 @@ class StepTable:
         """The caller must call `drop_step` when it stops waiting."""
         key = self._create_key(kind, name)
         step_id = {"kind": kind, "name": name, "occurrence": key[2]}
-        step = self.steps_by_key[key] = Step(key, step_id, future or self.loop.create_step_future(), body)
+        ordinal = self.loop.signal_check.note_step_start(name)
+        step = self.steps_by_key[key] = Step(key, step_id, future or self.loop.create_step_future(), body, ordinal)
         command: Command = {"type": "start", "step": step_id, "request": request}
         if argument_hash is not None:
             command["argument_hash"] = argument_hash
@@ -173,8 +183,24 @@ class StepTable:
     def end_step(self, key: StepKey, outcome: dict[str, Any]) -> None:
         if step := self.steps_by_key.pop(key, None):
             step.is_ended = True
+            if step.takes_signal() and "Ok" in outcome and (key[0] == "signal" or outcome["Ok"].strip()[1:-1].strip()):
+                self.loop.signal_check.current_signal = TakenSignal(str(step), key[1])
             if not step.future.done():
                 step.future.set_result(outcome)
+
+    def suspend_abandoned_waits(self, wait_methods: Container[CodeType]) -> None:
+        """Suspends each wait that was passed directly to a `gather` that has failed, since no code can read its signal."""
+        if self.is_replay and _SUSPENSION_MARKER not in self._passed_sdk_markers:
+            return
+        for task in self.loop.abandoned_tasks:
+            coroutine: Any = task.get_coro()
+            if getattr(coroutine, "cr_code", None) in wait_methods and coroutine.cr_suspended:
+                step = coroutine.cr_frame.f_locals["step"]
+                if step.key in self.steps_by_key and not step.is_suspended:
+                    self._pass_sdk_marker(_SUSPENSION_MARKER)
+                    step.is_suspended = True
+                    self.commands.append({"type": "suspend", "step": step.id})
+        self.loop.abandoned_tasks.clear()
 
     def cancel_steps(self) -> None:
         self.withdrawn_run_steps += [step for key, step in self.steps_by_key.items() if key[0] == "run"]
@@ -187,6 +213,7 @@ class StepTable:
         self.transact_steps.clear()
         self.withdrawn_run_steps.clear()
         self.commands.clear()
+        self.loop.abandoned_tasks.clear()
 
     def pass_marker(self, name: str, current_version: int) -> int:
         key = self._create_key("version", name)
@@ -203,7 +230,7 @@ class StepTable:
 
     def pass_recorded_sdk_markers(self) -> None:
         """The code of a later build may no longer need them."""
-        for name in (_DECODING_MARKER, _DECIMAL_CONTEXT_MARKER):
+        for name in (_DECODING_MARKER, _DECIMAL_CONTEXT_MARKER, _SUSPENSION_MARKER):
             if ("version", name, 0) in self.recorded_versions:
                 self._pass_sdk_marker(name)
 
