@@ -18,11 +18,11 @@ an arrow function's `this`, and SQL text with the name of an iterator. They also
 | **Decide by type, with a budget** | Chosen. Only the last row was built |
 
 - **Data** is scalars, containers, functions and the public fields of records. In TypeScript an object with a method is an instance.
-- **The budget** of 512 values is shared equally among an object's members. One counter for the whole walk would let the order of a Python set decide what is read, and let one long list hide the variables after it.
+- **The budget** of 512 values is [spent breadth first](bug-capture-budget-skips-small-data.md), so data within it is read in full.
   A long container gives its length and first elements, so an append is always noticed. JavaScript cannot count an object's fields in constant time, so the worker remembers those with over 128 and skips them.
 - **Four functions** are watched at a time, and every transaction. Concurrent attempts usually run the same code, so the first ones show its mistake.
-- **`names`** covers the budget and whether anything was skipped. So hashes of 0.4.0, of tests and of production are never compared with each other.
-- **TypeScript's search for captured names** ignores strings, comments and keys.
+- **`names`** covers the mode and whether anything was skipped. So hashes of 0.4.0, of tests and of production are never compared with each other.
+- **TypeScript's search for captured names** ignores strings, comments and keys, [as V8 parses them](bug-regex-hides-captured-variable.md).
 
 ## Cost
 
@@ -34,7 +34,7 @@ These no longer pause in production. The test engines still report them, unless 
 
 In both, a choice between two SQLAlchemy statements is no longer noticed. Their text is now a name, so that a new column pauses nothing.
 
-| CPU time of the SDK alone, for a loop of n `run` steps that captures its n lines. Three alternating runs, at a load average of 42 | 0.4.0 | Now |
+| CPU time of the SDK alone, for a loop of n `run` steps that captures its n lines. Three alternating runs, at a load average of 42 | 0.4.0 | With the first budget |
 | --- | --- | --- |
 | Python, 250 | 0.17, 0.22, 0.14 s | 0.08, 0.13, 0.14 s |
 | Python, 1,000 | 2.52, 2.31, 2.98 s | 0.36, 0.37, 0.55 s |

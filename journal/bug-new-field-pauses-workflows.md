@@ -12,7 +12,7 @@
 | The build id as `names` | A changed amount passes in every deployment |
 | **The field names as `names`** | A changed amount pauses unless the same deployment changes the fields |
 
-In Python a dictionary's keys stay data, so its hash is that of 0.4.0. TypeScript has no other record than an object, so each key that is an identifier counts as a name there. Explicit arguments keep the `values` of 0.4.0.
+That missed dictionaries and some lists, so `names` has since become [the shape of the values](bug-hash-names-miss-fields-and-hide-keys.md). Explicit arguments keep the `values` of 0.4.0.
 
 **Test.** `test_deployment_may_add_a_field_but_not_change_an_amount` in `clients/python/tests/workflows/test_argument_hashes.py`, and `production-closures.test.ts` in `clients/typescript/test/worker`. Both have hashes that 0.4.0 computed.
 

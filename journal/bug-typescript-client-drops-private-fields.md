@@ -4,7 +4,7 @@
 
 **Cause.** `stringifyJson` refused only a `Map`, a `Set` and a number that is not finite.
 
-**Fix.** It also refuses an invalid `Date`, and an instance without `toJSON` that has no public field. One that has both kinds of field is still sent with its public ones, as by `JSON.stringify`.
+**Fix.** It also refuses an invalid `Date`, and an instance without `toJSON` that has no public field and is native, or has private fields or getters. The first version also refused an instance whose optional fields were all unset, and an empty `Uint8Array`. One that has both kinds of field is still sent with its public ones, as by `JSON.stringify`.
 
 **Test.** "a random value comes back equal from a worker or a client, or is refused" in `clients/typescript/test/worker/payloads.test.ts`.
 

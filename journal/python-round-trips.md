@@ -37,16 +37,20 @@ Pydantic parses a JSON number as a float, and keeps the scale only of a string.
 | --- | --- |
 | A string for every number with trailing zeros | A field of type `Any` gets a string, and a strict `float` fails |
 | Validate Python objects instead of JSON | A strict model refuses the strings of dates and UUIDs |
-| **A string where the model's core schema has a `decimal`** | It follows aliases, unions and references. In a union with `float` or `str` the number stays a number |
+| A string wherever the model's core schema has a `decimal` | The first version. It [gave strings to validators](bug-pydantic-decoding-regressions.md) |
+| **A string where only listed types of schema lead to a `decimal`** | It follows aliases, unions and references. Behind a validator that gets the input, and in a union with `float` or `str`, the number stays a number |
 
 ## What remains
 
 - Every field is encoded, so `model_fields_set` is not preserved. Omitting unset fields is the bug that turned 100 NOK into 100 EUR.
 - A number with more digits than a float still reaches a model's `Any` field as a string, which keeps its digits. A Python sender's check refuses it.
+- A `Decimal` behind a `before` or `wrap` validator is equal, but loses its trailing zeros, as in 0.4.0.
+- A private attribute that a factory or a validator sets is not compared, since a time of creation looks the same as a lost value.
+- An output that its annotation cannot decode is stored, as in 0.4.0, if its models come back equal. A typed caller pauses on it.
 - A subclass that is sent by name arrives as the class that the callee declares, since the sender does not know that.
 - TypeScript's worker refuses every value that is not plain JSON. It does not check that a `schema` with a transformation accepts its own output unchanged.
 - By reading, Rust has the same fault for `#[serde(skip)]`, and for a field with a default whose names for writing and reading differ. Its values need not implement `PartialEq`, and a message's not even `Deserialize`. Nothing was tried.
 
-**Test.** `clients/python/tests/workflows/test_round_trips.py` sends 200 seeded records, nested from dataclasses, models and Pydantic dataclasses, over seven paths.
+**Test.** `clients/python/tests/workflows/test_round_trips.py` sends 300 seeded records, nested from dataclasses, models, Pydantic dataclasses, structs, attrs classes and typed dictionaries, over seven paths.
 
 **Cost.** The SDK's CPU time for a one-step workflow with a dataclass, alone in a loop, was 18, 27 and 17 us in 0.4.0, and is 25, 36 and 36 us. The runs alternated, at a load average of 42. A whole worker took [about 650 us](closures-and-replay.md#cost).

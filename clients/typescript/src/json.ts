@@ -129,19 +129,36 @@ function restoreNumbers(value: unknown, numbers: unknown[]): unknown {
   return value;
 }
 
-/** Whether `value` is an instance of a class, and `JSON.stringify` would write it as `{}`. */
+/** Whether `JSON.stringify` would write `value` as `{}`, although it is native or its class has private fields or getters. */
 function hasOnlyHiddenContents(value: unknown): value is object {
   if (typeof value !== "object" || value === null || Array.isArray(value) || types.isBoxedPrimitive(value)) {
     return false;
   }
   const prototype = Object.getPrototypeOf(value);
-  return prototype !== null && Object.getPrototypeOf(prototype) !== null && Object.keys(value).length === 0;
+  if (isRootPrototype(prototype) || types.isTypedArray(value) || Object.keys(value).length > 0) {
+    return false;
+  }
+  return Object.prototype.toString.call(value) !== "[object Object]" || declaresHiddenFields(prototype);
+}
+
+function isRootPrototype(prototype: object | null): boolean {
+  return prototype === null || Object.getPrototypeOf(prototype) === null;
+}
+
+function declaresHiddenFields(prototype: object): boolean {
+  // A compiler can replace a private field with a `WeakMap`, which the constructor fills through such a helper.
+  const hasPrivateField = /#[\p{ID_Start}_$]|__privateAdd|__classPrivateField|\.set\(this\b/u.test(
+    String(prototype.constructor),
+  );
+  const hasGetter = Object.values(Object.getOwnPropertyDescriptors(prototype)).some(({ get }) => get !== undefined);
+  const base = Object.getPrototypeOf(prototype);
+  return hasPrivateField || hasGetter || (!isRootPrototype(base) && declaresHiddenFields(base));
 }
 
 /**
  * Writes a `bigint` or an `ExactNumber` with all its digits, and `undefined` as `null`. Throws for the values that
- * `JSON.stringify` would lose: NaN, an infinite number, an invalid `Date`, and an instance without `toJSON` that has no public
- * field, such as a `Map` or a promise. `encodeMember` may return a member's JSON.
+ * `JSON.stringify` would lose: NaN, an infinite number, an invalid `Date`, and an instance without `toJSON` that has only hidden
+ * contents, such as a `Map` or a promise. `encodeMember` may return a member's JSON.
  */
 export function stringifyJson(
   value: unknown,

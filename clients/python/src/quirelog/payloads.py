@@ -4,16 +4,16 @@ A value is stored or sent only if its reader would decode an equal one. Where th
 each record in the value must come back equal as its own class.
 """
 
-import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from decimal import Decimal
-from functools import cached_property, lru_cache, partial
+from functools import lru_cache, partial
 from typing import Any
 
 import msgspec
 import msgspec.inspect
 
-from .pydantic_json import DecimalQuoter, convert_to_json_value
+from .pydantic_dataclasses import DataclassDecoder, is_pydantic_dataclass, list_type_nodes
+from .pydantic_json import DecimalQuoter, SchemaNode, convert_to_json_value
 from .records import COLLECTION_TYPES, JSON_SCALAR_TYPES, complete_records, is_model_type, list_field_names
 from .round_trip import Comparison, get_children
 
@@ -37,9 +37,14 @@ def _encode_model(value: Any) -> msgspec.Raw:
 def _decode_model(quoter: DecimalQuoter, model_type: Any, value: Any) -> Any:
     if not is_model_type(model_type):
         raise TypeError(f"{format_type(model_type)} has no JSON form")
+    return model_type.model_validate_json(quoter.encode_json(_get_schema_node(model_type), value))
+
+
+@lru_cache(maxsize=4096)
+def _get_schema_node(model_type: Any) -> SchemaNode:
     if not model_type.__pydantic_complete__:
         model_type.model_rebuild()
-    return model_type.model_validate_json(quoter.encode_json(model_type.__pydantic_core_schema__, value))
+    return SchemaNode([model_type.__pydantic_core_schema__])
 
 
 def _parse_recorded_real(quoter: DecimalQuoter, text: str) -> float | Decimal:
@@ -82,7 +87,9 @@ def _find_record_change(value: Any) -> str | None:
         try:
             return _OUTPUT_COMPARISON.find_change(value, codec.convert(value))
         except Exception as error:  # noqa: BLE001 - a validator can raise any
-            return f" would not come back: {error}"
+            # The JSON of any other record has all its fields, and a reader that declares its class gets the error.
+            if is_model_type(value_type):
+                return f" would not come back: {error}"
     children = dict(enumerate(value)) if isinstance(value, COLLECTION_TYPES) else get_children(value)
     for key, child in (children or {}).items():
         if change := _find_record_change(child):
@@ -103,20 +110,8 @@ _INPUT_COMPARISON = Comparison(True, accepts_typed_reader=True, find_record_chan
 _OUTPUT_COMPARISON = Comparison(True, True, is_json_form=_is_json_form, find_record_change=_find_record_change)
 
 
-def _list_type_nodes(root: msgspec.inspect.Type) -> Iterator[msgspec.inspect.Type]:
-    """Returns `root` and the types in it. A Pydantic model is a `CustomType` without any."""
-    pending_nodes: list[Any] = [root]
-    visited_ids: set[int] = set()
-    while pending_nodes:
-        node = pending_nodes.pop()
-        if isinstance(node, tuple):
-            pending_nodes += node
-        elif isinstance(node, msgspec.inspect.Field):
-            pending_nodes.append(node.type)
-        elif isinstance(node, msgspec.inspect.Type) and id(node) not in visited_ids:
-            visited_ids.add(id(node))
-            yield node
-            pending_nodes += msgspec.structs.astuple(node)
+def _check_constraints(record_type: Any, record: Any) -> None:
+    get_codec(record_type).decode(encode_unchecked(record), uses_current_rules=lambda: False)
 
 
 class PayloadCodec:
@@ -126,49 +121,42 @@ class PayloadCodec:
         self._value_type = value_type
         try:
             self._decoder = msgspec.json.Decoder(value_type, float_hook=parse_real)
-            nodes = list(_list_type_nodes(msgspec.inspect.type_info(value_type)))
+            root = msgspec.inspect.type_info(value_type)
         except (TypeError, NameError) as error:
             raise PayloadError(f"{format_type(value_type)} has no JSON form: {error}") from error
+        nodes = list(list_type_nodes(root))
         dataclass_nodes = [node for node in nodes if isinstance(node, msgspec.inspect.DataclassType)]
         self._has_defaults = any(not field.required for node in dataclass_nodes for field in node.fields)
-        self._has_pydantic_dataclass = any(hasattr(node.cls, "__pydantic_validator__") for node in dataclass_nodes)
+        has_pydantic_dataclass = any(map(is_pydantic_dataclass, dataclass_nodes))
+        self._dataclass_decoder = (
+            DataclassDecoder(value_type, root, _check_constraints) if has_pydantic_dataclass else None
+        )
         custom_types = [node.cls for node in nodes if isinstance(node, msgspec.inspect.CustomType)]
         self._has_custom_type = bool(custom_types)
         self.has_declared_type = value_type is not Any and all(map(is_model_type, custom_types))
         """False for `Any`, and for a type that contains one that cannot be decoded, such as `object` or a protocol."""
-        self._has_bytes = any(isinstance(node, _BYTES_NODE_TYPES) for node in nodes)
 
     def decode(self, text: str | bytes, uses_current_rules: Callable[[], bool] = lambda: True) -> Any:
         """It calls `uses_current_rules` only where release 0.4.0 would decode another value, and returns that one for False."""
         try:
-            if self._has_pydantic_dataclass and uses_current_rules():
-                return self._validate_with_pydantic(text)
-            decoder = self._decoder
-            if self._has_custom_type:
+            if self._dataclass_decoder and uses_current_rules():
+                quoter = DecimalQuoter(lambda: True)
+                json_value = msgspec.json.Decoder(float_hook=partial(_parse_recorded_real, quoter)).decode(text)
+                value = self._dataclass_decoder.convert_value(json_value, quoter, partial(_decode_model, quoter))
+            elif self._has_custom_type:
                 quoter = DecimalQuoter(uses_current_rules)
-                decoder = msgspec.json.Decoder(
+                value = msgspec.json.Decoder(
                     self._value_type,
                     dec_hook=partial(_decode_model, quoter),
                     float_hook=partial(_parse_recorded_real, quoter),
-                )
-            value = decoder.decode(text)
+                ).decode(text)
+            else:
+                value = self._decoder.decode(text)
             if self._has_defaults:
                 complete_records((value,), set())
             return value
         except (ValueError, msgspec.DecodeError, RecursionError) as error:
             raise PayloadError(f"it is not a valid {format_type(self._value_type)}: {error}") from error
-
-    def _validate_with_pydantic(self, text: str | bytes) -> Any:
-        """msgspec has no hook for a dataclass. It encodes the fields of one by their names, and not their aliases."""
-        adapter, quoter = self._type_adapter, DecimalQuoter(lambda: True)
-        value = msgspec.json.Decoder(float_hook=partial(_parse_recorded_real, quoter)).decode(text)
-        return adapter.validate_json(quoter.encode_json(adapter.core_schema, value), by_name=True)
-
-    @cached_property
-    def _type_adapter(self) -> Any:
-        if self._has_bytes:
-            raise TypeError("a Pydantic dataclass would read the base64 text of bytes as UTF-8; use a BaseModel")
-        return sys.modules["pydantic"].TypeAdapter(self._value_type)
 
     def convert(self, value: Any) -> Any:
         """Decodes the JSON form of `value`."""
@@ -191,16 +179,23 @@ class PayloadCodec:
         """As `encode_input`, but clients read its JSON too, so a part whose type is `Any` may have any JSON form."""
         if not self.has_declared_type:
             return encode_payload(value)
-        return self._encode_checked(value, _OUTPUT_COMPARISON, "value{}")
+        text = encode_unchecked(value)
+        try:
+            decoded = self.decode(text)
+        except PayloadError:
+            # A caller that uses the annotation gets this error, and no other value. Clients still read the JSON.
+            change = _find_record_change(value)
+        else:
+            change = _OUTPUT_COMPARISON.find_change(value, decoded)
+        if change:
+            raise PayloadError(f"value{change}")
+        return text
 
     def _encode_checked(self, value: Any, comparison: Comparison, message_format: str) -> bytes:
         text = encode_unchecked(value)
         if change := comparison.find_change(value, self.decode(text)):
             raise PayloadError(message_format.format(change))
         return text
-
-
-_BYTES_NODE_TYPES = (msgspec.inspect.BytesType, msgspec.inspect.ByteArrayType, msgspec.inspect.MemoryViewType)
 
 
 @lru_cache(maxsize=4096)

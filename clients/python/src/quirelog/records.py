@@ -19,6 +19,9 @@ COLLECTION_TYPES = (list, tuple, set, frozenset)
 
 
 def is_model_type(value_type: object) -> bool:
+    # The metaclass of a model is never `type`, and `issubclass` is slow for an abstract base class.
+    if type(value_type) is type:
+        return False
     pydantic = sys.modules.get("pydantic")
     return pydantic is not None and isinstance(value_type, type) and issubclass(value_type, pydantic.BaseModel)
 

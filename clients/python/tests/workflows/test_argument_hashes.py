@@ -1,5 +1,7 @@
 """Which differences between a step's recorded values and those of a replay pause the workflow."""
 
+import itertools
+import random
 from dataclasses import dataclass, field, make_dataclass
 from typing import Any
 
@@ -48,6 +50,60 @@ def test_field_that_a_model_omits_or_masks_is_hashed() -> None:
 
     hashes = {compute_hash(Mandate(cents=cents, iban=iban)) for cents in (1, 2) for iban in ("NO1", "NO2")}
     assert len(hashes) == 4 and len({names for names, _ in hashes}) == 1
+
+
+@pytest.mark.parametrize("amounts", [5, [5]])
+def test_private_attribute_of_a_model_is_not_hashed(amounts: Any) -> None:
+    class Payment(pydantic.BaseModel):
+        amounts: Any
+        _serial: int = pydantic.PrivateAttr(default_factory=itertools.count().__next__)
+
+    names, values = compute_hash(Payment(amounts=amounts))
+    assert (names, values) == compute_hash(Payment(amounts=amounts)) and names >> 20
+    assert compute_hash(Payment(amounts=6))[0] == names and compute_hash(Payment(amounts=6))[1] != values
+
+
+def generate_value(seed: int, change: str | None = None) -> Any:
+    """Returns nested records whose classes share names. `change` applies to one of them."""
+    generator, indexes = random.Random(seed), itertools.count()
+    changed_index = generator.randrange(3)
+
+    def generate_record(depth: int) -> Any:
+        index, kind = next(indexes), generator.choice(["dictionary", "dataclass", "model"])
+        fields: dict[str, Any] = {"cents": 1, "note": ""} if generator.random() < 0.5 else {"cents": 1}
+        if depth:
+            fields["lines"] = [generate_record(depth - 1) for _ in range(generator.randint(2, 4))]
+        if index == changed_index and change == "field":
+            fields["currency" if "note" in fields else "note"] = ""
+        if index == changed_index and change == "amount":
+            fields["cents"] = 2
+        if kind == "model":
+            return pydantic.create_model("Record", **dict.fromkeys(fields, Any))(**fields)
+        return fields if kind == "dictionary" else make_dataclass("Record", fields)(**fields)
+
+    return generate_record(generator.randint(1, 2))
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_new_field_anywhere_changes_the_names_and_a_new_amount_only_the_values(seed: int) -> None:
+    names, values = compute_hash(generate_value(seed))
+    assert compute_hash(generate_value(seed, "field"))[0] != names
+    changed_names, changed_values = compute_hash(generate_value(seed, "amount"))
+    assert changed_names == names and changed_values != values
+
+
+@pytest.mark.parametrize(
+    ("value", "other_value"),
+    [
+        ({"cash": 100}, {"bank": 100}),
+        ({1: 100}, {1: 100, 2: 100}),
+        ([Charge(1)], [Charge(1)] * 2),
+        ({"line": Charge(1), "tags": None}, {"line": Charge(1), "tags": ["a"]}),
+    ],
+)
+def test_other_key_or_length_is_compared(value: Any, other_value: Any) -> None:
+    (names, values), (other_names, other_values) = compute_hash(value), compute_hash(other_value)
+    assert names == other_names and values != other_values
 
 
 RECORD_FACTORIES = {

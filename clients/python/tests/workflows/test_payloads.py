@@ -122,9 +122,10 @@ def test_number_that_is_not_finite_is_refused(value: Any) -> None:
 
 def test_argument_hash_is_stable_and_ignores_only_the_order_of_sets() -> None:
     def compute_hash(*arguments: object) -> int:
-        return hash_arguments(arguments)
+        """Returns `values`."""
+        return hash_arguments(arguments) % (1 << 32)
 
-    assert compute_hash("debit", "credit") == 790_508_661 != compute_hash("credit", "debit")
+    assert hash_arguments(("debit", "credit")) == 790_508_661 != compute_hash("credit", "debit")
     stored_hash = 1_488_818_261
     assert compute_hash({"tags": [None, 1.5, "a"], "ids": {0, 8}}) == stored_hash
     # Those integers collide, so a set keeps them in the order of their insertion.

@@ -9,7 +9,8 @@ import uuid
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field, make_dataclass
-from functools import cache, cached_property
+from decimal import Decimal
+from functools import cache, cached_property, partial
 from typing import Any
 
 import pydantic
@@ -21,6 +22,9 @@ from quirelog import App, Context
 from quirelog.aio import AsyncClient
 from quirelog.testing import TestEngine
 from quirelog.workflow import capture_limits
+from quirelog.workflow.argument_hash import ValueHasher
+from quirelog.workflow.members import OuterValues
+from quirelog.workflow.variable_watch import VariableWatch
 
 # A client or a cache that is created in a run looks the same, so only a test engine's replay checks report these.
 INSTANCE_CHANGES = ["instance", "attribute that is no field", "native object", "generator of random numbers"]
@@ -175,7 +179,67 @@ def test_loop_that_captures_its_list_reads_a_linear_number_of_values(
         for line_count in (100, 600):
             engine.start_workflow("acme", str(line_count), "main", line_count)
             engine.get_output("acme", str(line_count))
-            assert 0 < read_counts[line_count] <= 2 * capture_limits.FUNCTION_BUDGET * line_count
+            # The hash, the baseline and the comparison each read the budget.
+            assert 0 < read_counts[line_count] <= 3 * capture_limits.FUNCTION_BUDGET * line_count
+
+
+NO_OUTER_VALUES = OuterValues([])
+
+
+def generate_tree(generator: random.Random, value_count: int, lists: list[list[Any]]) -> Any:
+    """Returns a value with `value_count` members in all, in uneven branches. It adds its innermost lists to `lists`."""
+    if value_count < 4 or generator.random() < 0.1:
+        lists.append([Decimal(1)] * value_count)
+        return lists[-1]
+    width = generator.randint(1, min(value_count // 2, generator.choice([3, 60])))
+    counts = [0] * width
+    for _ in range(value_count - width):
+        counts[generator.choice([-1, generator.randrange(width)])] += 1
+    members = {f"field_{index}": generate_tree(generator, count, lists) for index, count in enumerate(counts)}
+    return generator.choice([members, list(members.values()), make_dataclass("Record", members)(**members)])
+
+
+def is_change_noticed(function: Callable[[], object], change: Callable[[], object]) -> bool:
+    """By the check for changes and by the hash, which must agree."""
+
+    def compute_hash() -> int | None:
+        return ValueHasher(NO_OUTER_VALUES).hash_function(function, None, is_thorough=False)
+
+    watch, old_hash = VariableWatch(NO_OUTER_VALUES, may_be_replayed=True), compute_hash()
+    watch.begin_call("step", function)
+    change()
+    watch.begin_turn()
+    assert (watch.mistake is not None) == (compute_hash() != old_hash)
+    return watch.mistake is not None
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_any_change_to_random_data_within_the_budget_is_noticed(seed: int) -> None:
+    generator, lists = random.Random(seed), []
+    tree, country, tags = generate_tree(generator, generator.choice([50, 450]), lists), "NO", {(1, 2), (3, 4)}
+    for changed_list in generator.sample(lists, min(len(lists), 10)):
+        assert is_change_noticed(lambda: (tree, country, tags), partial(changed_list.append, 1))
+
+
+@pytest.mark.parametrize("line_count", [14, 200, 500, 511, 5_000])
+def test_long_list_hides_neither_its_first_element_nor_another_variable(line_count: int) -> None:
+    lines = [LINE_TYPE(1) for _ in range(line_count)]
+    invoice, other = (
+        {"lines": lines, "ids": [[1] for _ in lines], **{f"part {index}": [] for index in range(9)}},
+        [[[[[LINE_TYPE(1)]]]]],
+    )
+    for line in (lines[0], other[0][0][0][0][0]):
+        assert is_change_noticed(lambda: (invoice, other), partial(setattr, line, "cents", 2))
+
+
+@pytest.mark.parametrize("element_count", [5, 100, 400])
+def test_order_of_a_set_does_not_change_the_hash(element_count: int) -> None:
+    def compute_hash(elements: list[Any]) -> int | None:
+        keys, lines = set(elements), [[1]] * 100
+        return ValueHasher(NO_OUTER_VALUES).hash_function(lambda: (keys, lines), None, is_thorough=False)
+
+    elements = [tuple(range(index, index + index % 4 + 1)) for index in range(element_count)]
+    assert len({compute_hash(random.Random(seed).sample(elements, element_count)) for seed in range(10)}) == 1
 
 
 def test_hash_says_whether_a_captured_value_was_skipped() -> None:

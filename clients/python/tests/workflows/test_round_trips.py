@@ -8,14 +8,16 @@ from collections.abc import Set as AbstractSet
 from dataclasses import dataclass, field
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
-from typing import Annotated, Any, Generic, Literal, NamedTuple, Optional, TypeVar
+from typing import Annotated, Any, Generic, Literal, NamedTuple, Optional, TypedDict, TypeVar
 from uuid import UUID
 
+import attrs
+import msgspec
 import pydantic
 import pytest
 from fake_core import FakeCore
 
-from quirelog import App, Context
+from quirelog import App, Context, pydantic_json
 from quirelog.payloads import PayloadError, encode_payload, get_codec
 from quirelog.testing import TestEngine
 from quirelog.workflow.definition import WorkflowDefinition
@@ -68,12 +70,27 @@ class Mandate(pydantic.BaseModel):
     iban: pydantic.SecretStr
 
 
+class Payment(pydantic.BaseModel):
+    cents: int = 1
+    _fee_cents: int = 0
+    _created_at: datetime = pydantic.PrivateAttr(default_factory=datetime.now)
+    _token: object
+
+    def model_post_init(self, context: Any) -> None:
+        self._token = random.random()
+
+    def add_fee(self) -> "Payment":
+        self._fee_cents = 7
+        return self
+
+
 LOSSY_VALUES = [
     Discount(amount=Decimal(5)),
     Cost(amount=Decimal(5)),
     Mandate(iban="NO93"),
     Posting(CreditNote(1)),
     Lines([1]),
+    Payment().add_fee(),
 ]
 PATHS = ["result", "typed message", "message", "signal", "continue_as_new", "typed output", "output"]
 
@@ -149,6 +166,32 @@ def test_plain_json_may_stand_for_the_declared_type(path: str) -> None:
     assert store_value(path, dict[int, Document], {"7": {"cents": 1}}) == '{"7":{"cents":1}}'
 
 
+class AliasedPosting(pydantic.BaseModel):
+    document: Document = pydantic.Field(alias="source")
+
+
+@pytest.mark.parametrize("path", ["typed message", "continue_as_new", "typed output"])
+@pytest.mark.parametrize(("value_type", "key"), [(Posting, "document"), (AliasedPosting, "source")])
+def test_subclass_inside_plain_json_pauses(path: str, value_type: Any, key: str) -> None:
+    assert store_value(path, dict[int, list[value_type]], {"7": [{key: Document(1)}]}) is not None
+    assert store_value(path, dict[int, list[value_type]], {"7": [{key: CreditNote(1)}]}) is None
+
+
+@pytest.mark.parametrize(
+    ("value_type", "value", "expected_text"),
+    [
+        (int, True, "true"),
+        (date, datetime(2030, 1, 1, tzinfo=UTC), '"2030-01-01T00:00:00Z"'),
+        (Document, Document(None), '{"cents":null}'),
+        (int, Mandate(iban="NO93"), None),
+    ],
+)
+def test_output_that_its_annotation_cannot_read_needs_only_a_full_json_form(
+    value_type: Any, value: Any, expected_text: str | None
+) -> None:
+    assert store_value("typed output", value_type, value) == expected_text
+
+
 @pytest.mark.parametrize("value_type", [Document | Posting, object, "UndefinedName"])
 def test_output_may_have_an_annotation_without_a_json_form(value_type: Any) -> None:
     assert store_value("typed output", value_type, Document(1)) == '{"cents":1}'
@@ -200,6 +243,8 @@ class Invoice(pydantic.BaseModel, use_enum_values=True):
     [
         (Page[Decimal], Page(items=[Decimal("1.10")])),
         (str, Status.OPEN),
+        (Payment, Payment()),
+        (bytes, bytearray(b"a")),
         (Invoice, Invoice()),
         (tuple[str, Decimal], Range("a", Decimal(1))),
         (Range, ("a", Decimal(1))),
@@ -235,13 +280,95 @@ def test_pydantic_dataclass_is_validated_wherever_it_is() -> None:
         get_codec(Batch).decode('{"transfers": [{"amount": -5}]}')
 
 
-def test_pydantic_dataclass_with_bytes_is_refused() -> None:
-    @pydantic.dataclasses.dataclass
-    class Attachment:
-        content: bytes
+@pydantic.dataclasses.dataclass(config=pydantic.ConfigDict(extra="forbid"))
+class Attachment:
+    content: bytes
+    page_count: Annotated[int, msgspec.Meta(gt=0)]
+    price: Decimal
+    size_bytes: int = field(init=False, default=0)
 
-    with pytest.raises(TypeError, match="use a BaseModel"):
-        get_codec(Attachment).decode('{"content": "AA=="}')
+    def __post_init__(self) -> None:
+        self.size_bytes = len(self.content)
+
+
+@pytest.mark.parametrize("path", PATHS)
+def test_pydantic_dataclass_may_have_bytes_and_derived_fields(path: str) -> None:
+    attachment = Attachment(b"\xff\x00", 1, Decimal("1.50"))
+    assert repr(get_codec(Attachment).decode(store_value(path, Attachment, attachment))) == repr(attachment)
+
+
+def test_constraint_of_msgspec_holds_beside_and_inside_a_pydantic_dataclass() -> None:
+    codec = get_codec(tuple[Annotated[int, msgspec.Meta(gt=0)], Attachment])
+    template = '[%d, {"content": "", "page_count": %d, "price": 1}]'
+    assert codec.decode(template % (1, 1)) == (1, Attachment(b"", 1, Decimal(1)))
+    for numbers in [(-500, 1), (1, -500)]:
+        with pytest.raises(PayloadError, match="Expected `int` >= 1"):
+            codec.decode(template % numbers)
+
+
+def test_raw_json_may_be_beside_a_pydantic_dataclass() -> None:
+    assert bytes(get_codec(tuple[Transfer, msgspec.Raw]).decode('[{"amount": 1}, [2.5]]')[1]) == b"[2.5]"
+
+
+def test_generic_pydantic_dataclass_is_validated_in_a_tagged_struct() -> None:
+    @pydantic.dataclasses.dataclass
+    class Box(Generic[T]):
+        item: T
+        count: int = pydantic.Field(default=1, gt=0)
+
+    first_type = msgspec.defstruct("First", [("box", int)], tag=True, array_like=True)
+    second_type = msgspec.defstruct("Second", [("box", Box[Decimal] | None)], tag=True, array_like=True)
+    codec = get_codec(first_type | second_type)
+    assert str(codec.decode('["Second", {"item": 1.50}]').box.item) == "1.50"
+    with pytest.raises(PayloadError, match="greater than 0"):
+        codec.decode('["Second", {"item": 1, "count": 0}]')
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_code_that_gets_the_input_of_a_model_gets_a_number_for_a_number(seed: int) -> None:
+    generator, inputs = random.Random(seed), []
+
+    def record_input(value: Any) -> Any:
+        inputs.append(json.dumps(value))
+        return value
+
+    class Initialized(pydantic.BaseModel):
+        def __init__(self, **fields: Any) -> None:
+            super().__init__(**record_input(fields))
+
+    value_type, text, observed_depth = Decimal, "100.50", generator.randrange(3)
+    for depth in range(3):
+        if depth == observed_depth:
+            kind = generator.choice(["before", "wrap", "discriminator", "__init__"])
+            if kind == "__init__":
+                value_type = pydantic.create_model("Record", __base__=Initialized, value=value_type)
+                text = f'{{"value": {text}}}'
+            elif kind == "discriminator":
+                choices = Annotated[value_type, pydantic.Tag("a")] | Annotated[date, pydantic.Tag("b")]
+                value_type = Annotated[choices, pydantic.Discriminator(lambda value: record_input(value) and "a")]
+            elif kind == "wrap":
+                value_type = Annotated[
+                    value_type, pydantic.WrapValidator(lambda value, handler: handler(record_input(value)))
+                ]
+            else:
+                value_type = Annotated[value_type, pydantic.BeforeValidator(record_input)]
+        if generator.random() < 0.5:
+            value_type, text = list[value_type], f"[{text}]"
+        else:
+            value_type, text = pydantic.create_model("Record", value=value_type), f'{{"value": {text}}}'
+    model_type = pydantic.create_model("Root", value=value_type, total=Decimal)
+    assert str(get_codec(model_type).decode(f'{{"value": {text}, "total": 1.50}}').total) == "1.50"
+    assert inputs and all("100.5" in text and '"100.5' not in text for text in inputs)
+
+
+def test_schema_of_a_model_is_searched_once_for_all_rows(monkeypatch: pytest.MonkeyPatch) -> None:
+    searched_schemas, list_fields = [], pydantic_json._list_fields
+    monkeypatch.setattr(
+        pydantic_json, "_list_fields", lambda schema: searched_schemas.append(schema) or list_fields(schema)
+    )
+    codec = get_codec(list[pydantic.create_model("Row", amount=Decimal, rates=dict[str, Decimal])])
+    rows = codec.decode("[" + ",".join(f'{{"amount": 1.0, "rates": {{"{index}": 2.0}}}}' for index in range(100)) + "]")
+    assert str(rows[99].rates["99"]) == "2.0" and 0 < len(searched_schemas) < 20
 
 
 class Fee(pydantic.BaseModel):
@@ -387,9 +514,30 @@ def describe_value(value: Any) -> str:
     return repr(value).replace("TzInfo(0)", "UTC").replace("TzInfo(UTC)", "UTC").replace("datetime.timezone.utc", "UTC")
 
 
-@pytest.mark.parametrize("seed", range(200))
+def wrap_sample(generator: random.Random, sample: Sample) -> Sample:
+    """Returns a record that only msgspec can decode, with `sample` beside another value."""
+    other = generator.choice([generate_scalar(generator), Sample(bytes, b"\xff", "/w==")])
+    types, values = (
+        {"record": sample.value_type, "other": other.value_type},
+        {"record": sample.value, "other": other.value},
+    )
+    record_type = generator.choice(
+        [
+            TypedDict("Record", types),
+            msgspec.defstruct("Record", list(types.items())),
+            attrs.define(type("Record", (), {"__annotations__": types})),
+        ]
+    )
+    json_value = {"record": sample.json_value, "other": other.json_value}
+    return Sample(record_type, record_type(**values), json_value, sample.is_lossy)
+
+
+@pytest.mark.parametrize("seed", range(300))
 def test_random_record_comes_back_equal_on_every_path_or_pauses_on_every_path(seed: int) -> None:
-    sample = generate_record(random.Random(seed), 4)
+    generator = random.Random(seed)
+    sample = generate_record(generator, 4)
+    if seed >= 200:
+        sample = wrap_sample(generator, sample)
     codec = get_codec(sample.value_type)
     if sample.is_lossy:
         assert [store_value(path, sample.value_type, sample.value) for path in PATHS] == [None] * len(PATHS)

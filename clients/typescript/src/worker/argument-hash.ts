@@ -1,7 +1,7 @@
 /**
- * The hash of a step's arguments: `names * 2^32 + values`. A replay compares only hashes with equal `names`, which cover the
- * names of fields and captured variables, since a deployment may change those. Journals store it, so other `values` for the same
- * data need other `names`.
+ * The hash of a step's arguments: `names * 2^32 + values`. A replay compares only hashes with equal `names`, which are the shape of
+ * the values: what a deployment may change. Any added field or captured variable changes it. A changed primitive, a replaced key
+ * and the length of an array of like elements do not. Journals store it, so other `values` for the same data need other `names`.
  */
 
 import { ExactNumber } from "../json.js";
@@ -10,41 +10,44 @@ const FNV_OFFSET = 0x811c9dc5;
 const FNV_PRIME = 0x01000193;
 /** The bit of `names` which says that different values can have this hash. With it, the whole hash stays below 2^53. */
 const IS_INCOMPLETE = 2 ** 20;
-/** Any other key, such as a number or a UUID, is a value. */
-const FIELD_NAME_PATTERN = /^[\p{ID_Start}_$#][\p{ID_Continue}$]*$/u;
+/** Such a key is never the name of a field. */
+const NUMERIC_KEY_PATTERN = /^\d+$/;
 
-/** Returns the whole hash. Each element of `nameLists` is a result of `formatNames`. */
-export function joinHash(nameLists: ReadonlySet<string>, valuesHash: number, isComplete = true): number {
-  const namesHash = nameLists.size === 0 ? 0 : 1 + (hashArguments([...nameLists].sort()) % (IS_INCOMPLETE - 1));
+/** Returns the whole hash. `shape` is a result of `joinShapes`. */
+export function joinHash(shape: number, valuesHash: number, isComplete = true): number {
+  const namesHash = shape === 0 ? 0 : 1 + (shape % (IS_INCOMPLETE - 1));
   return (namesHash + (isComplete ? 0 : IS_INCOMPLETE)) * 2 ** 32 + valuesHash;
 }
 
-/** Returns an empty string if no key of an object is a name. */
-export function formatNames(keys: readonly string[]): string {
-  return keys
-    .filter((key) => FIELD_NAME_PATTERN.test(key))
-    .sort()
-    .join();
+/** Returns 0 for a value that contains no object. Members that all have one shape count as one. */
+export function joinShapes(ownShape: string | number | undefined, memberShapes: readonly number[]): number {
+  const shapes = memberShapes.filter((shape) => shape !== 0);
+  if (ownShape === undefined && shapes.length === 0) {
+    return 0;
+  }
+  const isUniform = shapes.every((shape) => shape === shapes[0]);
+  return hashArguments([ownShape, isUniform ? shapes.slice(0, 1) : shapes.sort((left, right) => left - right)]) || 1;
+}
+
+/** The keys of an object can be data or the names of fields, so only their number is in its shape. */
+export function countFields(keys: readonly string[]): number {
+  return keys.reduce((count, key) => count + Number(!NUMERIC_KEY_PATTERN.test(key)), 0);
 }
 
 /** Returns the whole hash of a message's target and payload. */
 export function hashPayload(value: unknown): number {
-  const nameLists = new Set<string>();
-  addNameLists(value, nameLists);
-  nameLists.delete("");
-  return joinHash(nameLists, hashArguments(value));
+  return joinHash(computeShape(value), hashArguments(value));
 }
 
-function addNameLists(value: unknown, nameLists: Set<string>): void {
-  if (typeof value !== "object" || value === null) {
-    return;
+function computeShape(value: unknown): number {
+  if (typeof value !== "object" || value === null || value instanceof ExactNumber) {
+    return 0;
   }
-  if (!Array.isArray(value) && !(value instanceof ExactNumber)) {
-    nameLists.add(formatNames(Object.entries(value).flatMap(([key, member]) => (member === undefined ? [] : [key]))));
+  if (Array.isArray(value)) {
+    return joinShapes(undefined, value.map(computeShape));
   }
-  for (const member of Object.values(value)) {
-    addNameLists(member, nameLists);
-  }
+  const keys = Object.entries(value).flatMap(([key, member]) => (member === undefined ? [] : [key]));
+  return joinShapes(countFields(keys), Object.values(value).map(computeShape));
 }
 
 /**

@@ -6,6 +6,7 @@
 import { EventEmitter } from "node:events";
 import { type Runtime, Session } from "node:inspector";
 import { types } from "node:util";
+import { Script } from "node:vm";
 
 /** A name with its value. */
 export type Binding = [name: string, value: unknown];
@@ -21,6 +22,8 @@ interface SourceSummary {
   words: Set<string>;
   /** Those that an assignment can have as its target. */
   assignedWords: Set<string>;
+  /** The results of `isUsedInCode`. */
+  usesByWord: Map<string, boolean>;
 }
 
 interface Properties extends Runtime.GetPropertiesReturnType {
@@ -29,11 +32,10 @@ interface Properties extends Runtime.GetPropertiesReturnType {
 
 const OBJECT_GROUP = "quirelog";
 const WORD_PATTERN = /(?<!\p{ID_Continue}|\$|[^.]\.)[\p{ID_Start}_$][\p{ID_Continue}$]*/gu;
-/** A string, a comment, the key of an object literal, the start of a template, or a brace. */
-const TOKEN_PATTERN =
-  /"(?:[^"\\\n]|\\.)*"|'(?:[^'\\\n]|\\.)*'|\/\/.*|\/\*[\s\S]*?\*\/|(?<=[{,]\s*)[\p{ID_Continue}$]+(?=\s*:)|\\.|[`{}]/gu;
-/** The text of a template up to its end or its next expression. */
-const TEMPLATE_TEXT_PATTERN = /(?:[^`\\$]|\\[\s\S]|\$(?!\{))*(?:`|\$\{)/y;
+/** The syntax that needs the class, the module or the function around a source. */
+const CONTEXTUAL_SYNTAX_PATTERN = /\bimport\.meta\b|\bnew\.target\b|\bsuper\b|#(?=[\p{ID_Start}_$])/gu;
+/** A syntax error in code, and an ordinary character in a string, a comment or a regular expression. */
+const INVALID_TOKEN = "\u00ac";
 /** What can follow a target: an assignment operator, `++`, `--`, or the `of` or `in` of a loop. */
 const ASSIGNMENT_PATTERN = /[\s)]*(?:(?:[-+*/%&|^?]{0,2}|<<|>>>?)=(?![=>])|\+\+|--|(?:of|in)\b)/y;
 /** A prefix operator, or a destructuring pattern outside a declaration, can have any word as its target. */
@@ -137,45 +139,33 @@ function readScopes(call: object): Scope[] {
   return Array.from((scopes ?? []) as Scope[]).filter(({ description }) => !/^(Global|Script)$/.test(description));
 }
 
-/** Removes the text of the strings, comments and keys in `source`. It takes a quote in a regular expression for a string's. */
-function removeText(source: string): string {
-  let code = "";
-  let index = 0;
-  // For each open brace, whether it began an expression of a template.
-  const openBraces: boolean[] = [];
-  for (;;) {
-    TOKEN_PATTERN.lastIndex = index;
-    const match = TOKEN_PATTERN.exec(source);
-    if (match === null) {
-      return code + source.slice(index);
+/** It runs no code. The source of a method is no expression. */
+function isValidFunction(source: string): boolean {
+  return [`(${source}\n)`, `({${source}\n})`].some((expression) => {
+    try {
+      return Boolean(new Script(expression));
+    } catch {
+      return false;
     }
-    const [token] = match;
-    code += source.slice(index, match.index);
-    index = match.index + token.length;
-    if (token === "`" || (token === "}" && openBraces.pop())) {
-      TEMPLATE_TEXT_PATTERN.lastIndex = index;
-      const text = TEMPLATE_TEXT_PATTERN.exec(source)?.[0] ?? "";
-      index += text.length;
-      if (text.endsWith("{")) {
-        openBraces.push(true);
-      }
-      code += ";0;";
-    } else if (token === "{" || token === "}") {
-      if (token === "{") {
-        openBraces.push(false);
-      }
-      code += token;
-    } else {
-      code += token.startsWith("/") ? " " : "0";
-    }
-  }
+  });
 }
 
-function summarizeSource(wholeSource: string): SourceSummary {
-  let summary = summariesBySource.get(wholeSource);
+/** Returns false only if V8's parser shows that each `word` in `source` is text, a property or a key. */
+function isUsedInCode(source: string, word: string): boolean {
+  const markedSource = source.replace(WORD_PATTERN, (match, index: number) => {
+    const isKey =
+      match === word &&
+      /[{,]\s*$/.test(source.slice(Math.max(index - 200, 0), index)) &&
+      source[index + word.length] === ":";
+    return match === word && !isKey ? match + INVALID_TOKEN : match;
+  });
+  return !isValidFunction(markedSource.replace(CONTEXTUAL_SYNTAX_PATTERN, "_"));
+}
+
+function summarizeSource(source: string): SourceSummary {
+  let summary = summariesBySource.get(source);
   if (summary === undefined) {
-    const source = removeText(wholeSource);
-    summary = { words: new Set(), assignedWords: new Set() };
+    summary = { words: new Set(), assignedWords: new Set(), usesByWord: new Map() };
     const hasIndirectAssignment = INDIRECT_ASSIGNMENT_PATTERN.test(source.replace(DECLARED_PATTERN, "let _"));
     for (const { 0: word, index } of source.matchAll(WORD_PATTERN)) {
       summary.words.add(word);
@@ -184,9 +174,16 @@ function summarizeSource(wholeSource: string): SourceSummary {
         summary.assignedWords.add(word);
       }
     }
-    summariesBySource.set(wholeSource, summary);
+    summariesBySource.set(source, summary);
   }
   return summary;
+}
+
+function usesVariable(source: string, { words, usesByWord }: SourceSummary, name: string): boolean {
+  if (words.has(name) && !usesByWord.has(name)) {
+    usesByWord.set(name, isUsedInCode(source, name));
+  }
+  return usesByWord.get(name) ?? false;
 }
 
 export function isObject(value: unknown): value is object {
@@ -340,15 +337,15 @@ export class ClosureReader {
       const bindings = readHiddenProperties(call, ["[[TargetFunction]]", "[[BoundThis]]", "[[BoundArgs]]"]);
       return { bindings, mayAssign: false };
     }
-    const { words, assignedWords } = summarizeSource(source);
+    const summary = summarizeSource(source);
     // An inner scope's variable replaces an outer one's.
     const entries = this.#listRunScopes(call, source).flatMap(({ object }) => Object.entries(object));
-    const bindings = [...new Map(entries.filter(([name]) => words.has(name)))];
+    const bindings = [...new Map(entries.filter(([name]) => usesVariable(source, summary, name)))];
     if (bindings.length === 0 && !this.hasHiddenThis(call)) {
       this.#outerValues.add(call);
     }
     bindings.sort(([name], [otherName]) => (name < otherName ? -1 : 1));
-    return { bindings, mayAssign: bindings.some(([name]) => assignedWords.has(name)) };
+    return { bindings, mayAssign: bindings.some(([name]) => summary.assignedWords.has(name)) };
   }
 
   /** Outermost first. */

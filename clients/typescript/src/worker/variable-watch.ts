@@ -10,7 +10,7 @@ import { EventEmitter } from "node:events";
 import { types } from "node:util";
 
 import { ExactNumber } from "../json.js";
-import { formatNames, hashArguments, hashMembers, joinHash } from "./argument-hash.js";
+import { countFields, hashArguments, hashMembers, joinHash, joinShapes } from "./argument-hash.js";
 import {
   type Binding,
   type Captures,
@@ -25,9 +25,9 @@ import { formatStep, type StepId } from "./protocol.js";
 /** The property of the SDK's own classes whose instances are not variables. */
 export const IS_OPAQUE = Symbol("isOpaque");
 
-/** About the number of captured values that are read for one function. It is shared equally among an object's members. */
+/** About the number of captured values that are read for one function. Data within it is read in full. */
 const FUNCTION_BUDGET = 512;
-const MIN_ELEMENT_LIMIT = 16;
+const FIRST_ELEMENT_LIMIT = 16;
 const MAX_FIELD_COUNT = 128;
 const MAX_TEXT_LENGTH = 4096;
 /** An attempt that begins beside this many watched functions is not watched. Each turn reads those that are. */
@@ -44,7 +44,7 @@ export interface StepFunction {
 
 /** The members that an object had, and who reaches it. */
 interface Baseline {
-  budget: number;
+  elementLimit: number;
   /** Undefined for a function that assigns no variable. */
   members: Binding[] | undefined;
   variableName: string;
@@ -56,12 +56,17 @@ interface Reading {
   isComplete: boolean;
 }
 
+/** An object that the budget of a function covers. */
+interface Capture extends Reading {
+  elementLimit: number;
+  variableName: string;
+}
+
 interface Digest {
-  budget: number;
-  hash: number;
-  /** Those of each object and function in the value. */
-  nameLists: Set<string>;
-  skippedCount: number;
+  /** What stands for the value in the hash of its parent. */
+  hash: unknown;
+  shape: number;
+  isComplete: boolean;
 }
 
 const SKIPPED_READING: Reading = { members: [], isComplete: false };
@@ -109,61 +114,109 @@ class ObjectGraph {
     private readonly isThorough: boolean,
   ) {}
 
-  /** Returns what stands for `value` in the hash of `parent`, to which it adds its names. */
-  hashValue(value: unknown, budget: number, parent: Pick<Digest, "nameLists" | "skippedCount">): unknown {
-    if (!isObject(value)) {
-      if (typeof value === "string" && value.length > MAX_TEXT_LENGTH && Number.isFinite(budget)) {
-        parent.skippedCount++;
-        return `${value.length} ${value.slice(0, MAX_TEXT_LENGTH)}`;
+  /**
+   * Reads the nearest values first. A long collection is read again with twice the limit when nothing else is left, so it hides
+   * no other value.
+   */
+  readCaptures(call: object): Map<object, Capture> {
+    const captures = new Map<object, Capture>();
+    const queue = [{ value: call, variableName: "", elementLimit: FIRST_ELEMENT_LIMIT, oldCount: 0 }];
+    const queuedValues = new Set([call]);
+    let budget = FUNCTION_BUDGET;
+    const continuations: typeof queue = [];
+    for (let next = queue.shift(); next !== undefined; next = queue.shift() ?? continuations.shift()) {
+      const { value, variableName, oldCount, elementLimit: plannedLimit } = next;
+      if (budget <= 0 && oldCount > 0) {
+        continue;
       }
-      return typeof value === "symbol" ? null : value;
+      const elementLimit = budget > 0 ? plannedLimit : 0;
+      const { members, isComplete } = this.readValue(value, elementLimit);
+      captures.set(value, { members, isComplete, elementLimit, variableName });
+      budget -= members.length - oldCount;
+      // The order of an object's fields must not decide where the budget ends.
+      const children = members.filter(([, member]) => isObject(member)) as [string, object][];
+      for (const [name, child] of children.sort(([left], [right]) => Number(left > right) - Number(left < right))) {
+        if (!queuedValues.has(child)) {
+          queuedValues.add(child);
+          const childName = typeof value === "function" ? name : variableName;
+          queue.push({ value: child, variableName: childName, elementLimit: FIRST_ELEMENT_LIMIT, oldCount: 0 });
+        }
+      }
+      const unreadCount = isComplete ? 0 : getSize(value) - elementLimit;
+      if (unreadCount > 0 && unreadCount <= budget) {
+        continuations.push({ value, variableName, elementLimit: 2 * elementLimit, oldCount: members.length });
+      }
     }
-    let digest = this.#digests.get(value);
-    if (digest?.budget !== budget) {
-      const { members, isComplete } = this.readValue(value, budget);
-      const nameLists = new Set([formatNames(members.map(([name]) => name))]);
-      // A cycle ends here, or with the budget.
-      const newDigest = { budget, hash: 0, nameLists, skippedCount: isComplete ? 0 : 1 };
-      this.#digests.set(value, newDigest);
-      const memberBudget = shareBudget(budget, members);
-      newDigest.hash = hashMembers(members, (member) => this.hashValue(member, memberBudget, newDigest));
-      digest = newDigest;
-    }
-    for (const names of digest.nameLists) {
-      parent.nameLists.add(names);
-    }
-    parent.skippedCount += digest.skippedCount;
-    return digest.hash;
+    return captures;
   }
 
-  addBaseline(value: unknown, budget: number, id: StepId, variableName?: string): void {
-    if (!isObject(value) || (this.#baselines.get(value)?.budget ?? Number.NEGATIVE_INFINITY) >= budget) {
+  /** It reads only `captures` if they are given. `digests` has those that are known. */
+  computeDigest(value: unknown, captures?: ReadonlyMap<object, Capture>, digests = this.#digests): Digest {
+    if (!isObject(value)) {
+      if (typeof value === "string" && value.length > MAX_TEXT_LENGTH && captures !== undefined) {
+        return { hash: `${value.length} ${value.slice(0, MAX_TEXT_LENGTH)}`, shape: 0, isComplete: false };
+      }
+      return { hash: typeof value === "symbol" ? null : value, shape: 0, isComplete: true };
+    }
+    let digest = digests.get(value);
+    if (digest === undefined) {
+      const reading = captures
+        ? (captures.get(value) ?? SKIPPED_READING)
+        : this.readValue(value, Number.POSITIVE_INFINITY);
+      // A cycle ends here.
+      digests.set(value, { hash: 0, shape: 0, isComplete: true });
+      const shapes: number[] = [];
+      let { isComplete } = reading;
+      const hash = hashMembers(reading.members, (member) => {
+        const memberDigest = this.computeDigest(member, captures, digests);
+        shapes.push(memberDigest.shape);
+        isComplete &&= memberDigest.isComplete;
+        return memberDigest.hash;
+      });
+      digest = { hash, shape: joinShapes(getOwnShape(value, reading), shapes), isComplete };
+      digests.set(value, digest);
+    }
+    return digest;
+  }
+
+  addCaptureBaselines(call: object, id: StepId): void {
+    for (const [value, capture] of this.readCaptures(call)) {
+      if ((this.#baselines.get(value)?.elementLimit ?? -1) < capture.elementLimit) {
+        this.#setBaseline(value, capture, id);
+      }
+    }
+  }
+
+  /** Adds all that `value` reaches. */
+  addBaseline(value: unknown, id: StepId, variableName = ""): void {
+    const elementLimit = Number.POSITIVE_INFINITY;
+    if (!isObject(value) || this.#baselines.get(value)?.elementLimit === elementLimit) {
       return;
     }
-    const { members, isComplete } = this.readValue(value, budget);
-    const isFunction = typeof value === "function";
-    const isIgnored = isFunction
-      ? members.length === 0 || !this.getCaptures(value).mayAssign
-      : !isComplete && members.length === 0;
-    this.#baselines.set(value, {
-      budget,
-      members: isIgnored ? undefined : members,
-      variableName: variableName ?? "",
-      id,
-    });
-    const memberBudget = shareBudget(budget, members);
+    const { members, isComplete } = this.readValue(value, elementLimit);
+    this.#setBaseline(value, { members, isComplete, elementLimit, variableName }, id);
     for (const [name, member] of members) {
-      this.addBaseline(member, memberBudget, id, isFunction ? name : variableName);
+      this.addBaseline(member, id, typeof value === "function" ? name : variableName);
     }
+  }
+
+  #setBaseline(value: object, { members, isComplete, elementLimit, variableName }: Capture, id: StepId): void {
+    const isIgnored =
+      typeof value === "function"
+        ? members.length === 0 || !this.getCaptures(value).mayAssign
+        : !isComplete && members.length === 0;
+    this.#baselines.set(value, { elementLimit, members: isIgnored ? undefined : members, variableName, id });
   }
 
   describeChange(): string | undefined {
-    for (const [value, { budget, members: oldMembers, variableName, id }] of this.#baselines) {
+    for (const [value, { elementLimit, members: oldMembers, variableName, id }] of this.#baselines) {
       if (oldMembers === undefined) {
         continue;
       }
       const isFunction = typeof value === "function";
-      const members = isFunction ? this.reader.readCaptures(value).bindings : this.readValue(value, budget).members;
+      const members = isFunction
+        ? this.reader.readCaptures(value).bindings
+        : this.readValue(value, elementLimit).members;
       const changedMember = oldMembers.find(
         ([name, member], index) => name !== members[index]?.[0] || !Object.is(member, members[index][1]),
       );
@@ -178,25 +231,25 @@ class ObjectGraph {
     return undefined;
   }
 
-  /** `budget` is infinite for a step's arguments, and in a thorough watch. */
-  readValue(value: object, budget: number): Reading {
+  /** `elementLimit` is infinite for a step's arguments, and in a thorough watch. With 0, it reads only a collection's size. */
+  readValue(value: object, elementLimit: number): Reading {
     const isKnown = this.reader.isOuterValue(value) || isService(value) || IS_OPAQUE in value;
     if (this.isThorough || isKnown || this.reader.findKey(value) !== undefined) {
       return { members: this.#listMembers(value), isComplete: true };
     }
-    if (budget <= 0) {
+    if (elementLimit === 0 && !isCollection(value)) {
       return SKIPPED_READING;
     }
     if (typeof value === "function") {
       return { members: this.#listMembers(value), isComplete: !this.reader.hasHiddenThis(value) };
     }
-    const firstElements = listFirstElements(value, Math.max(Math.floor(budget / 4), MIN_ELEMENT_LIMIT));
+    const firstElements = listFirstElements(value, elementLimit);
     if (firstElements !== undefined) {
       return { members: firstElements.map((element) => ["", element]), isComplete: false };
     }
     if (isPlainObject(value)) {
-      const fields = largeObjects.has(value) && Number.isFinite(budget) ? undefined : listFields(value);
-      if (Number.isFinite(budget) && (fields === undefined || fields.length > MAX_FIELD_COUNT)) {
+      const fields = largeObjects.has(value) && Number.isFinite(elementLimit) ? undefined : listFields(value);
+      if (Number.isFinite(elementLimit) && (fields === undefined || fields.length > MAX_FIELD_COUNT)) {
         largeObjects.add(value);
         return SKIPPED_READING;
       }
@@ -252,9 +305,30 @@ class ObjectGraph {
   }
 }
 
-function shareBudget(budget: number, members: readonly Binding[]): number {
-  const objectCount = members.reduce((count, [, member]) => count + Number(isObject(member)), 0);
-  return Math.floor((budget - members.length) / Math.max(objectCount, 1));
+function getOwnShape(value: object, { members, isComplete }: Reading): string | number | undefined {
+  const names = members.flatMap(([name]) => (name === "" ? [] : [name]));
+  if (members.length === 0 && !isComplete) {
+    return "skipped";
+  }
+  if (typeof value === "function") {
+    return names.join();
+  }
+  return names.length > 0 || isPlainObject(value) ? countFields(names) : undefined;
+}
+
+/** Whether the budget has ended the reading of a value. */
+function isTruncated(captures: ReadonlyMap<object, Capture>): boolean {
+  return [...captures].some(
+    ([value, { isComplete, elementLimit }]) => !isComplete && (elementLimit === 0 || isCollection(value)),
+  );
+}
+
+function isCollection(value: object): value is unknown[] | Map<unknown, unknown> | Set<unknown> {
+  return Array.isArray(value) || types.isMap(value) || types.isSet(value);
+}
+
+function getSize(value: object): number {
+  return !isCollection(value) ? 0 : Array.isArray(value) ? value.length : value.size;
 }
 
 function isPlainObject(value: object): boolean {
@@ -278,15 +352,16 @@ function listFirstElements(value: object, elementLimit: number): unknown[] | und
     const [buffer, offset] = ArrayBuffer.isView(value) ? [value.buffer, value.byteOffset] : [value, 0];
     return isLarge ? [value.byteLength, Buffer.from(buffer, offset, MAX_TEXT_LENGTH).toString("latin1")] : undefined;
   }
-  const size = Array.isArray(value) ? value.length : types.isMap(value) || types.isSet(value) ? value.size : 0;
+  const size = getSize(value);
   if (size <= elementLimit) {
     return undefined;
   }
   const elements: unknown[] = [size];
   for (const element of value as Iterable<unknown>) {
-    if (elements.push(...(types.isMap(value) ? (element as unknown[]) : [element])) > elementLimit) {
+    if (elements.length > elementLimit * (types.isMap(value) ? 2 : 1)) {
       break;
     }
+    elements.push(...(types.isMap(value) ? (element as unknown[]) : [element]));
   }
   return elements;
 }
@@ -355,14 +430,10 @@ export class VariableWatch {
   #earlierCaptures: WeakMap<object, Captures> | undefined;
   #usesEarlierCaptures = false;
 
-  /** For the variables that a function captures. */
-  readonly #budget: number;
-
   constructor(
     workflow: object,
     private readonly isThorough: boolean,
   ) {
-    this.#budget = isThorough ? Number.POSITIVE_INFINITY : FUNCTION_BUDGET;
     this.#reader = ClosureReader.getReader(workflow);
   }
 
@@ -390,20 +461,29 @@ export class VariableWatch {
           "this, which cannot be checked in an arrow function; assign it to a variable first, or pass a bound method",
         );
       }
-      const { members, isComplete } = graph.readValue(call, this.#budget);
+      const { members, isComplete } = graph.readValue(call, FIRST_ELEMENT_LIMIT);
       if (members.length === 0 && isComplete && parameters.length === 0) {
         return undefined;
       }
-      const digest = { nameLists: new Set<string>(), skippedCount: 0 };
-      const values = [
-        graph.hashValue(call, this.#budget, digest),
-        ...parameters.map((parameter) => graph.hashValue(parameter, Number.POSITIVE_INFINITY, digest)),
-      ];
-      digest.nameLists.delete("");
-      if (members.length > 0 || digest.skippedCount > 0) {
-        digest.nameLists.add(`${this.#budget} ${digest.skippedCount}`);
+      const captures = this.isThorough ? undefined : graph.readCaptures(call);
+      const callDigest = graph.computeDigest(call, captures, captures && new Map());
+      const argumentDigests = parameters.map((parameter) => graph.computeDigest(parameter));
+      const digests = [callDigest, ...argumentDigests];
+      let shape = joinShapes(
+        undefined,
+        argumentDigests.map(({ shape }) => shape),
+      );
+      if (members.length > 0 || !isComplete) {
+        // Where the budget ends depends on which of the objects are shared.
+        const extent = captures && isTruncated(captures) ? captures.size : 0;
+        shape = joinShapes(`${this.isThorough} ${extent} ${callDigest.shape}`, [shape]);
       }
-      return joinHash(digest.nameLists, hashArguments(values), digest.skippedCount === 0);
+      const valuesHash = hashArguments(digests.map(({ hash }) => hash));
+      return joinHash(
+        shape,
+        valuesHash,
+        digests.every((digest) => digest.isComplete),
+      );
     });
   }
 
@@ -468,9 +548,13 @@ export class VariableWatch {
 
   #addBaseline({ id, call, parameters }: StepFunction): void {
     this.#readGraph(id, (graph) => {
-      graph.addBaseline(call, this.#budget, id);
+      if (this.isThorough) {
+        graph.addBaseline(call, id);
+      } else {
+        graph.addCaptureBaselines(call, id);
+      }
       for (const parameter of parameters) {
-        graph.addBaseline(parameter, Number.POSITIVE_INFINITY, id, "an argument");
+        graph.addBaseline(parameter, id, "an argument");
       }
     });
   }

@@ -110,6 +110,13 @@ function generateValue(random: Random, leaf: unknown, depth: number): unknown {
   return keys ? Object.fromEntries(members.map((member, index) => [keys[index], member])) : members;
 }
 
+test("a client sends an instance that has no contents", () => {
+  class Filter {
+    declare account?: string;
+  }
+  assert.equal(stringifyJson([new Filter(), new Uint8Array()]), "[{},{}]");
+});
+
 test("a random value comes back equal from a worker or a client, or is refused", () => {
   for (let seed = 0; seed < 500; seed++) {
     const random = new Random(seed);

@@ -5,11 +5,13 @@ import { type TestContext, test } from "node:test";
 
 import { App, type Context, type WorkflowFunction } from "../../src/index.js";
 import { ValueCodec } from "../../src/values.js";
+import { hashPayload } from "../../src/worker/argument-hash.js";
 import { Assignment } from "../../src/worker/assignment.js";
 import { AttemptTable } from "../../src/worker/attempt.js";
 import { callWorkflow } from "../../src/worker/definition.js";
 import { installGuards } from "../../src/worker/guards.js";
 import type { Activation } from "../../src/worker/protocol.js";
+import { VariableWatch } from "../../src/worker/variable-watch.js";
 import { CHANGES } from "./changes.js";
 import { createApp, startEngine } from "./engine.js";
 import { Random } from "./random.js";
@@ -174,6 +176,139 @@ test("a word of a string, a comment or a key is no captured variable, but one in
     }).start();
   assert.deepEqual(await startRun(0), ["start run charge"]);
   assertPause(await startRun(1), /uses an instance of Array Iterator/);
+});
+
+const STEP_ID = { kind: "run", name: "charge", occurrence: 0 } as const;
+
+function createWatch(): VariableWatch {
+  return new VariableWatch(startProductionEngine, false);
+}
+
+function computeHash(call: object, ...parameters: unknown[]): number {
+  return createWatch().hashVariables({ id: STEP_ID, call, parameters }) ?? 0;
+}
+
+function isChangeNoticed(call: object, change: () => unknown): boolean {
+  const watch = createWatch();
+  const endCall = watch.beginCall({ id: STEP_ID, call, parameters: [] });
+  change();
+  endCall();
+  return watch.mistake !== undefined;
+}
+
+test("a variable is found in a one-line function after any mix of literals, and never inside them", () => {
+  const fragments = [
+    '/"/g',
+    "/'lines[/\"]/",
+    "/`{/",
+    "4 / 2",
+    "(4) / 2 /* ' lines */",
+    '"it\'s lines //"',
+    '`lines "$' + "{/'/}`",
+    "({ lines: 1 }).lines",
+    "if (1) /\"/.test('lines')",
+  ];
+  for (let seed = 0; seed < 100; seed++) {
+    const random = new Random(seed);
+    const generateCode = () => Array.from({ length: 3 }, () => random.choose(fragments)).join(";");
+    const isUsed = seed % 2 === 0;
+    const body = `${generateCode()};${isUsed ? "lines.push(1)" : ""};${generateCode()}`;
+    const source = random.choose([`() => {${body}}`, `({ call() {${body}} }).call`]);
+    const lines: number[] = [];
+    const call = new Function(`return function create(lines) { (() => lines); return ${source} }`)()(lines);
+    assert.equal(
+      isChangeNoticed(call, () => lines.push(1)),
+      isUsed,
+      source,
+    );
+  }
+});
+
+/** Returns a value with `valueCount` members in all, in uneven branches. It adds its innermost arrays to `arrays`. */
+function generateTree(random: Random, valueCount: number, arrays: number[][]): unknown {
+  if (valueCount < 4 || random.drawInteger(10) === 0) {
+    arrays.push(new Array(valueCount).fill(1));
+    return arrays.at(-1);
+  }
+  const width = 1 + random.drawInteger(Math.min(valueCount >> 1, random.choose([3, 60])));
+  const counts = new Array(width).fill(0);
+  for (let index = width; index < valueCount; index++) {
+    counts[random.choose([width - 1, random.drawInteger(width)])]++;
+  }
+  const members = counts.map((count) => generateTree(random, count, arrays));
+  return random.choose([
+    members,
+    new Set(members),
+    Object.fromEntries(members.map((member, index) => [`field${index}`, member])),
+  ]);
+}
+
+test("any change to random data within the budget is noticed", () => {
+  for (let seed = 0; seed < 30; seed++) {
+    const [random, arrays] = [new Random(seed), [] as number[][]];
+    const [tree, rates] = [generateTree(random, random.choose([50, 450]), arrays), { NO: 25 }];
+    const call = () => [tree, rates];
+    for (let index = 0; index < 10; index++) {
+      const oldHash = computeHash(call);
+      assert.ok(
+        isChangeNoticed(call, () => random.choose(arrays).push(1)),
+        `seed ${seed}`,
+      );
+      assert.notEqual(computeHash(call), oldHash, `seed ${seed}`);
+    }
+  }
+});
+
+test("a long array hides neither its first element nor another variable, in any order of fields", () => {
+  for (const length of [14, 200, 500, 511, 5_000]) {
+    const createLines = () => Array.from({ length }, () => ({ cents: 1 }));
+    const [lines, otherLine] = [createLines(), { cents: 1 }];
+    const parts = { credits: createLines(), other: [[[[otherLine]]]] };
+    const capture = (invoice: object) => () => invoice;
+    assert.equal(computeHash(capture({ lines, ...parts })), computeHash(capture({ ...parts, lines })));
+    for (const line of [lines[0] ?? assert.fail(), otherLine]) {
+      assert.ok(
+        isChangeNoticed(capture({ lines, ...parts }), () => line.cents++),
+        `${length} lines`,
+      );
+    }
+  }
+});
+
+test("a new field anywhere changes the names of a hash, and another amount or key only its values", () => {
+  const generateValue = (seed: number, change?: string) => {
+    const random = new Random(seed);
+    let remainingCount = random.drawInteger(3);
+    const generateRecord = (depth: number): object => {
+      const ownChange = remainingCount-- === 0 ? change : undefined;
+      const fields = ["note", "cost-center", "currency"].slice(
+        0,
+        random.drawInteger(3) + Number(ownChange === "field"),
+      );
+      return {
+        [ownChange === "key" ? "bank" : "cash"]: ownChange === "amount" ? 2 : 1,
+        ...Object.fromEntries(fields.map((name) => [name, ""])),
+        lines: Array.from({ length: depth && 2 + random.drawInteger(3) }, () => generateRecord(depth - 1)),
+      };
+    };
+    return generateRecord(1 + random.drawInteger(2));
+  };
+  const hashFunctions = [
+    hashPayload,
+    (value: unknown) => computeHash(String, value),
+    (value: unknown) => computeHash(() => value),
+  ];
+  for (let seed = 0; seed < 60; seed++) {
+    for (const hashValue of hashFunctions) {
+      const oldHash = hashValue(generateValue(seed));
+      for (const change of ["field", "amount", "key"]) {
+        const hash = hashValue(generateValue(seed, change));
+        assert.notEqual(hash, oldHash);
+        const isCompared = Math.floor(hash / 2 ** 32) === Math.floor(oldHash / 2 ** 32);
+        assert.equal(isCompared, change !== "field", `seed ${seed}, ${change}`);
+      }
+    }
+  }
 });
 
 for (const isConcurrent of [false, true]) {

@@ -13,7 +13,7 @@ from types import FunctionType
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from .argument_hash import ValueHasher
-from .capture_limits import FUNCTION_BUDGET, read_value
+from .capture_limits import read_captures, read_value
 from .change_filter import ChangeFilter
 from .errors import Defect
 from .members import SCALAR_TYPES, SERVICE_ADVICE, Members, OuterValues, RefusedValueError, is_atomic_type, is_record
@@ -30,7 +30,7 @@ _MAX_WATCHED_FUNCTION_COUNT = 4
 
 class _Baseline(NamedTuple):
     value: object
-    budget: int | None
+    element_limit: int | None
     members: Members
     variable_name: str
     step: "Step"
@@ -60,7 +60,7 @@ def _is_same_member(member: tuple[Any, Any], other: tuple[Any, Any]) -> bool:
 
 class VariableWatch:
     def __init__(self, outer_values: OuterValues, may_be_replayed: bool, is_thorough: bool = False) -> None:
-        self._budget = None if is_thorough else FUNCTION_BUDGET
+        self._is_thorough = is_thorough
         self._may_be_replayed = may_be_replayed
         self.mistake: str | None = None
         """The reason to pause."""
@@ -94,11 +94,17 @@ class VariableWatch:
         hasher = ValueHasher(self._outer_values)
         for step, function, command in self._unhashed_starts:
             with self._catch_errors(step):
-                command["argument_hash"] = hasher.hash_function(function, command.get("argument_hash"), self._budget)
+                command["argument_hash"] = hasher.hash_function(
+                    function, command.get("argument_hash"), self._is_thorough
+                )
         self._unhashed_starts.clear()
 
     def begin_call(self, step: "Step", function: object) -> None:
-        if self._budget and len(self._running_functions) >= _MAX_WATCHED_FUNCTION_COUNT and step.key[0] == "run":
+        if (
+            not self._is_thorough
+            and len(self._running_functions) >= _MAX_WATCHED_FUNCTION_COUNT
+            and step.key[0] == "run"
+        ):
             return
         if self._may_be_replayed and function not in self._outer_values:
             self._running_functions[step] = function
@@ -144,29 +150,32 @@ class VariableWatch:
         return self._filter is None or self._filter.has_changed() or bool(self._find_change(self._unfiltered_baselines))
 
     def _add_value(self, step: "Step", root: object, root_name: str = "an attribute") -> None:
-        pending_values = [(root, root_name, self._budget)]
         with self._catch_errors(step):
-            while pending_values:
-                value, variable_name, budget = pending_values.pop()
-                if is_atomic_type(type(value)) or value is None:  # type: ignore[arg-type]
-                    continue
-                if (known := self._baselines.get(id(value))) and (known.budget or 0) >= (budget or 0):
-                    continue
-                members, member_budget, _ = read_value(value, self._outer_values, budget)
-                cache_names = _list_cached_properties(type(value)) if budget is None else frozenset()  # type: ignore[arg-type]
-                if cache_names:
-                    is_inspected = is_record(value, self._outer_values)
-                    cache_names = cache_names - vars(value).keys() if is_inspected else frozenset()
-                baseline = self._baselines[id(value)] = _Baseline(
-                    value, budget, members, variable_name, step, cache_names
-                )
-                self._add_to_filter(baseline)
-                has_variables = type(value) is FunctionType or value is root
-                pending_values += [
-                    (member, name if has_variables else variable_name, member_budget)
-                    for name, member in members
-                    if type(member) not in SCALAR_TYPES
-                ]
+            if self._is_thorough:
+                return self._add_all_members(step, root, root_name)
+            for key, (value, name, element_limit, reading) in read_captures(root, self._outer_values).items():
+                if (known := self._baselines.get(key)) is None or (known.element_limit or 0) < element_limit:
+                    self._baselines[key] = _Baseline(value, element_limit, reading.members, name, step, frozenset())
+                    self._add_to_filter(self._baselines[key])
+
+    def _add_all_members(self, step: "Step", root: object, root_name: str) -> None:
+        pending_values = [(root, root_name)]
+        while pending_values:
+            value, variable_name = pending_values.pop()
+            if is_atomic_type(type(value)) or value is None or id(value) in self._baselines:  # type: ignore[arg-type]
+                continue
+            members = read_value(value, self._outer_values, None).members
+            if cache_names := _list_cached_properties(type(value)):  # type: ignore[arg-type]
+                is_inspected = is_record(value, self._outer_values)
+                cache_names = cache_names - vars(value).keys() if is_inspected else frozenset()
+            baseline = self._baselines[id(value)] = _Baseline(value, None, members, variable_name, step, cache_names)
+            self._add_to_filter(baseline)
+            has_variables = type(value) is FunctionType or value is root
+            pending_values += [
+                (member, name if has_variables else variable_name)
+                for name, member in members
+                if type(member) not in SCALAR_TYPES
+            ]
 
     def _check_variables(self) -> None:
         if self._may_have_changed():
@@ -181,7 +190,7 @@ class VariableWatch:
     def _find_change(self, baselines: Iterable[_Baseline]) -> _Baseline | None:
         for baseline in baselines:
             try:
-                members = read_value(baseline.value, self._outer_values, baseline.budget).members
+                members = read_value(baseline.value, self._outer_values, baseline.element_limit).members
             except Exception:  # noqa: BLE001 - it could be read before the change
                 return baseline
             if len(members) != len(baseline.members) or not all(map(_is_same_member, baseline.members, members)):
@@ -197,7 +206,7 @@ class VariableWatch:
         for baseline, name, value in entries:
             with self._catch_errors(baseline.step):
                 new_value, hasher = getattr(baseline.value, name), ValueHasher(self._outer_values)
-                if hasher.format_value(value) != hasher.format_value(new_value):
+                if hasher.compute_digest(value).text != hasher.compute_digest(new_value).text:
                     self._report_change(baseline)
         self._pop_cached_values()
         for baseline, _, value in entries:
