@@ -10,6 +10,8 @@
 
 Pausing in the turn of the exception, as TypeScript does, would leave a corrected release nothing to catch up on. It was rejected because it stops a correct program: `for task in tasks: try: await task ... except ValueError` retrieves a later task's exception some steps after it was raised. A `WorkflowError` that nothing retrieves still does not pause, since the loser of `asyncio.wait` ends so in correct programs.
 
+On Python 3.12 and 3.13 a failed task was at first not freed in its turn, since its traceback reached the frame of the loop, which held the task. The loop now releases each callback after the call.
+
 **Test.** `test_background_tasks.py`.
 
 **Cost.** While the code holds the failed task, its other steps continue and are recorded. A sleeping workflow whose task has already failed pauses at its next wake.

@@ -212,6 +212,8 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
                 variables.run(callback, *arguments)
             except BaseException as error:  # noqa: BLE001 - `sys.exit` in one workflow must not end the worker
                 self.pause(describe_exception(error))
+            # From Python 3.12 on, the traceback of a failed task refers to this frame, which must not keep the task alive.
+            del callback, arguments
         self._competitors_by_callback.clear()
 
     def set_exit(self, command: dict[str, Any]) -> None:
