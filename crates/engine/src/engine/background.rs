@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use quirelog_format::{PageSource, SLOT_COUNT, ShardId, get_generation};
+use quirelog_pages::View;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -22,6 +23,7 @@ const MAX_IDLE_TICKS: u64 = 30;
 const MAX_IDLE_TICKS_IF_ABSENT: u64 = 2;
 /// Free memory is returned to the system once half of the open sessions, with databases of this size, close together.
 const MIN_RELEASED_BYTES: u64 = 16 << 20;
+const CLOSE_BATCH_TIMEOUT: Duration = Duration::from_secs(5);
 const WORKER_HOLD_TIME: Duration = Duration::from_millis(5);
 pub const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -92,12 +94,32 @@ pub async fn close_unused_sessions(engine: Arc<Engine>) {
     }
 }
 
+async fn close_sessions(engine: Arc<Engine>, sessions: Vec<Arc<Session>>) {
+    let close_session = |session: Arc<Session>| {
+        let view = session.pages().find_resident_view();
+        async move {
+            session.close().await;
+            (view, session)
+        }
+    };
+    let closes = sessions.into_iter().map(close_session).collect();
+    handle_in_batches(closes, |closed| free_sessions(&engine, closed.into_iter().unzip())).await;
+}
+
+/// Calls `handle_batch` once, unless some of `futures` take longer than `CLOSE_BATCH_TIMEOUT`. A close waits for the session's
+/// lock, which a hung transaction keeps for good.
+async fn handle_in_batches<F: Future>(mut futures: FuturesUnordered<F>, mut handle_batch: impl FnMut(Vec<F::Output>)) {
+    while let Some(output) = futures.next().await {
+        let mut batch = vec![output];
+        let outputs = futures.by_ref().take_until(sleep(CLOSE_BATCH_TIMEOUT));
+        batch.extend(outputs.collect::<Vec<_>>().await);
+        handle_batch(batch);
+    }
+}
+
 /// The pages are freed on a blocking thread. A worker would adopt the allocator's pages that it had filled, and keep
 /// them for as long as it is idle. See journal/workflow-eviction.md.
-async fn close_sessions(engine: Arc<Engine>, sessions: Vec<Arc<Session>>) {
-    let views: Vec<_> = sessions.iter().map(|session| session.pages().find_resident_view()).collect();
-    let closes: FuturesUnordered<_> = sessions.iter().map(|session| session.close()).collect();
-    closes.count().await;
+fn free_sessions(engine: &Engine, (views, sessions): (Vec<Option<View>>, Vec<Arc<Session>>)) {
     // A process that stays busy reuses the memory.
     let closed_bytes: u64 = views.iter().flatten().map(|view| view.state().size_bytes()).sum();
     let should_release_memory =
@@ -121,5 +143,22 @@ fn release_worker_memory(runtime: &Handle) {
             quirelog_sqlite::release_free_memory();
             std::thread::sleep(WORKER_HOLD_TIME);
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn close_that_hangs_keeps_no_other_session_in_memory() {
+        let closes = [0, 1, 60, 1_000_000].map(|duration_s| async move {
+            sleep(Duration::from_secs(duration_s)).await;
+            duration_s
+        });
+        let mut batches = Vec::new();
+        let handling = handle_in_batches(closes.into_iter().collect(), |batch| batches.push(batch));
+        assert!(timeout(Duration::from_secs(3_600), handling).await.is_err());
+        assert_eq!(batches, [vec![0, 1], vec![60]]);
     }
 }
