@@ -60,7 +60,7 @@ also covers the views of several processes. With a share of 64 MiB, 25 open tran
 snapshots are at their limit, so each process has one exemption for each shard. Of 20 slow exports of a busy ledger, 2 now run and 18 get `overloaded`; they retain 17 MiB instead of 49.
 
 The first version also opened the snapshot as a query does. That pool has no share for each session, so slow exports of one ledger filled it, and every further export or large snapshot
-query waited 15 s for its refusal. An export's tail is now charged to the memory for replies, which has shares and refuses at once.
+query waited 15 s for its refusal. An export's tail is now charged to the memory for replies, which has shares and refuses at once. Of 120 slow exports with `--memory 1GiB`, 12 run, in 265 MiB instead of 1,420.
 
 ## What waits, and what ends it
 
@@ -79,8 +79,19 @@ This covers the workflow runtime, the workers, interactive transactions and pins
 | Awaited attempt | The same | Three quarters of a worker | The same | The attempt's timeout |
 | Suspended attempt | The same | 60 s | The same | That time, or 2 s under contention |
 | Suspect's turn | One of 32 permits, or an isolation lock | 5 s, quadrupled with each loss | None | That time |
-| Client's open transaction | Log, connection | 128 MiB | Open transactions | 60 s of silence, or 10 minutes |
+| A callee's retry without a worker | All messages from the caller's session | 3 s | None | A refusal |
+| A dry run's wait for a full worker | The same, and the session's retry lock | One for each session | None | Rules 1 to 3 |
+| A worker's function that keeps conflicting | The session's lock | 750 ms of silence, a sixth of the time | None | Its commit. **Nothing**, if it always pauses for longer |
+| A round of closing sessions | Their pages | The open sessions | Tails, until the close | The round's end, or 5 s |
+| An idle stream | The WebSocket library's buffers | Its largest frame each way | **None** | The stream's end |
+| Temporary files of an open transaction | Disk space | Twice the database limit each | **None**; open transactions once they are in memory | The transaction's end |
+| Client's open transaction | Log, connection, parsed schema | 128 MiB | Open transactions | 60 s of silence, or 10 minutes |
 | Its lock | The session's writes | One ahead of a step | None | 10 to 750 ms of silence, or 5 s |
 | Its view | Tail, replaced packs | See above | Old states; the hot budget | Release after 1 s if over a limit |
 | Export | A pin, its tail, two chunks | Limits of snapshots | Replies | The minimum transfer rate |
 | Clone, restore of a session | A pin | 1,024 for each session | Work memory | The copy's end |
+
+## Not done
+
+- Idle streams keep their buffers. The WebSocket library neither shrinks them nor says whether it holds part of a frame, so a socket cannot be replaced safely. A frame codec of our own would end that.
+- Temporary disk space has no share for each session. When open transactions fill the disk, other sessions' large steps continue in memory, within `--sql-memory`.

@@ -256,7 +256,10 @@ pub fn encode_segment(text: &str) -> String {
 }
 
 /// Whether the SQL of a request for `path` stops when its client leaves: a query, or the trial of a registration. A step does
-/// not, since its client may come back for the result, under the same idempotency key.
+/// not, since its client may come back for the result, under the same idempotency key. A libSQL request can have both.
 pub(crate) fn is_cancellable(path: &str) -> bool {
-    path.ends_with("/query") || path == "/v1/migrations"
+    path.ends_with("/query")
+        || path.ends_with("/query/interactive")
+        || path.starts_with(LIBSQL_PREFIX)
+        || path == "/v1/migrations"
 }

@@ -5,6 +5,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use quirelog_format::{Checksum, PageSource, WriteSet};
 
@@ -145,6 +146,10 @@ impl PooledConnection {
 
     pub fn get_context(&self) -> &Context {
         self.handle.context()
+    }
+
+    pub fn get_overhead_bytes(&self) -> usize {
+        (self.initial_bytes + self.get_context().spill_memory_bytes.load(Ordering::Relaxed)).max(0) as usize
     }
 
     pub fn add_retained_bytes(&mut self, size_bytes: i64) {

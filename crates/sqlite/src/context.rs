@@ -7,6 +7,7 @@ use std::any::Any;
 use std::cell::{Cell, RefCell, RefMut};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
 use std::time::{Duration, Instant};
 
 use quirelog_format::{Page, PageNumber, PageReadError, PageSource};
@@ -15,6 +16,7 @@ use crate::error::Failure;
 use crate::execution_timer::ExecutionTimer;
 use crate::failure_mode::{FailedStatementCounter, FailureMode};
 use crate::ffi::{postpone_allocation_check, take_long_pattern_flag};
+use crate::memory_budget::ProcessReservation;
 use crate::memory_budget::get_exceeded_memory_limit;
 use crate::overlay::Overlay;
 use crate::random::RandomSource;
@@ -28,6 +30,8 @@ pub(crate) struct Context {
     pub options: Arc<PoolOptions>,
     pub sandbox: Sandbox,
     pub limits: Cell<Limits>,
+    /// The size of the connection's temporary files that have continued in memory.
+    pub spill_memory_bytes: Arc<AtomicI64>,
     /// Set while a query runs. `PRAGMA query_only` would expire every statement, so the VFS refuses the write lock instead.
     pub is_read_only: Cell<bool>,
     /// Set only while the engine commits. The commit hook turns any other commit into a rollback.
@@ -64,6 +68,7 @@ impl Context {
             options,
             sandbox: Sandbox::default(),
             limits: Cell::default(),
+            spill_memory_bytes: Arc::default(),
             is_read_only: Cell::new(false),
             may_commit: Cell::new(false),
             is_rolled_back: Cell::new(false),
@@ -178,8 +183,9 @@ impl Context {
             return Err(Failure::InlineBudgetExceeded);
         }
         metrics::counter!("quirelog_sqlite_temporary_files_total").increment(1);
-        SpillFile::create(&self.options.temporary_directory, self.limits.get().max_process_memory_bytes)
-            .map_err(Failure::Io)
+        let reservation =
+            ProcessReservation::new(self.limits.get().max_process_memory_bytes, self.spill_memory_bytes.clone());
+        SpillFile::create(&self.options.temporary_directory, reservation).map_err(Failure::Io)
     }
 
     pub fn record_failure(&self, failure: Failure) {

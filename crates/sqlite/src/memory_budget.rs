@@ -4,6 +4,7 @@
 //! bytes are its own, so large transactions never make a small one fail. It borrows the rest from the process.
 
 use std::cell::Cell;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use crate::LimitExceeded;
@@ -62,11 +63,13 @@ fn borrow_from_process(size_bytes: i64, limit_bytes: i64) -> Result<(), LimitExc
 pub(crate) struct ProcessReservation {
     size_bytes: i64,
     limit_bytes: i64,
+    /// The sum of the reservations of its connection.
+    connection_bytes: Arc<AtomicI64>,
 }
 
 impl ProcessReservation {
-    pub fn new(limit_bytes: u64) -> Self {
-        Self { size_bytes: 0, limit_bytes: limit_bytes.min(UNLIMITED_BYTES as u64) as i64 }
+    pub fn new(limit_bytes: u64, connection_bytes: Arc<AtomicI64>) -> Self {
+        Self { size_bytes: 0, limit_bytes: limit_bytes.min(UNLIMITED_BYTES as u64) as i64, connection_bytes }
     }
 
     pub fn grow_to(&mut self, size_bytes: u64) -> Result<(), LimitExceeded> {
@@ -74,6 +77,7 @@ impl ProcessReservation {
         if growth_bytes > 0 {
             borrow_from_process(growth_bytes, self.limit_bytes)?;
             self.size_bytes += growth_bytes;
+            self.connection_bytes.fetch_add(growth_bytes, Ordering::Relaxed);
         }
         Ok(())
     }
@@ -82,6 +86,7 @@ impl ProcessReservation {
 impl Drop for ProcessReservation {
     fn drop(&mut self) {
         PROCESS_BORROWED_BYTES.fetch_sub(self.size_bytes, Ordering::Relaxed);
+        self.connection_bytes.fetch_sub(self.size_bytes, Ordering::Relaxed);
     }
 }
 

@@ -31,7 +31,7 @@ pub(crate) struct SpillFile {
 }
 
 impl SpillFile {
-    pub fn create(directory: &Path, max_process_memory_bytes: u64) -> io::Result<Self> {
+    pub fn create(directory: &Path, reservation: ProcessReservation) -> io::Result<Self> {
         let result = match tempfile::tempfile_in(directory) {
             // It may be inside a cache directory, which can be deleted at any time.
             Err(error) if error.kind() == ErrorKind::NotFound => (DirBuilder::new().recursive(true).mode(0o700))
@@ -41,7 +41,6 @@ impl SpillFile {
         };
         let is_in_memory = result.is_err();
         let file = result.or_else(|error| create_memory_file(&error))?;
-        let reservation = ProcessReservation::new(max_process_memory_bytes);
         Ok(Self { file, written_blocks: RoaringTreemap::new(), checksums: BTreeMap::new(), is_in_memory, reservation })
     }
 
@@ -158,7 +157,8 @@ mod tests {
     const UNREACHED_MEMORY_LIMIT_BYTES: u64 = 2 << 20;
 
     fn create_file(max_process_memory_bytes: u64) -> SpillFile {
-        SpillFile::create(&std::env::temp_dir(), max_process_memory_bytes).unwrap()
+        SpillFile::create(&std::env::temp_dir(), ProcessReservation::new(max_process_memory_bytes, Default::default()))
+            .unwrap()
     }
 
     #[test]

@@ -142,6 +142,12 @@ impl SuspendedTransaction {
         self.memory_bytes.max(0) as usize + self.connection.as_deref().map_or(0, get_record_bytes)
     }
 
+    /// The rest of its memory, which depends on the session and the machine: the parsed schema, and the temporary files that
+    /// their disk has refused.
+    pub fn get_overhead_bytes(&self) -> usize {
+        self.connection.as_deref().map_or(0, PooledConnection::get_overhead_bytes)
+    }
+
     fn take_connection(&mut self) -> Box<PooledConnection> {
         self.connection.take().expect("a transaction is not used after a failed call")
     }

@@ -154,9 +154,7 @@ impl SessionExecutor {
             execution.inline_budget /= BUSY_SESSION_BUDGET_DIVISOR;
         }
         loop {
-            if execution.history.is_blocking {
-                execution.cancellation = prepare_cancellation().await;
-            }
+            execution.prepare_cancellation().await;
             let permit = execution.acquire_thread(threads).await;
             let attempt = execution.run(view, None, |source, limits| {
                 self.database.read(source, limits, |transaction| {
@@ -241,6 +239,13 @@ impl<'a> TransactionRetryState<'a> {
         step.initial_size_bytes = view.state().size_bytes();
         step.run_history = self.history;
         step
+    }
+
+    /// Makes the next run stop when its client leaves. Only a query may call it.
+    pub async fn prepare_cancellation(&mut self) {
+        if self.history.is_blocking {
+            self.cancellation = prepare_cancellation().await;
+        }
     }
 
     pub async fn acquire_thread(&mut self, threads: &Pool) -> Option<Permit> {

@@ -643,3 +643,43 @@ async fn old_states_that_would_fill_the_hot_tier_are_released_except_the_oldest(
     }
     assert!(released_count > 0);
 }
+
+/// Returns how many transactions of session `a` run `sql` before one is refused, up to 32.
+async fn count_admitted_transactions(api: &Api, sql: &str) -> usize {
+    for count in 0..32 {
+        let reply = Transaction::new(api, "a", Some(0)).send(build_statements(&[sql])).await;
+        if reply.status != 200 {
+            let refusal = reply.expect_error(429, "overloaded");
+            assert!(refusal["detail"].as_str().unwrap().ends_with("memory for open transactions"), "{refusal}");
+            return count;
+        }
+    }
+    32
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn open_transactions_are_charged_for_their_parsed_schemas() {
+    let (_cluster, api) = start_cluster_with(|limits| {
+        (limits.transaction_memory_bytes, limits.transaction_idle_timeout) = (16 << 20, Duration::from_secs(3_600));
+    })
+    .await;
+    let columns = Vec::from_iter((0..100).map(|index| format!("column_{index} DEFAULT ''"))).join(", ");
+    let tables = Vec::from_iter((0..100).map(|index| format!("CREATE TABLE table_{index}({columns})")));
+    api.transact("a", &Vec::from_iter(tables.iter().map(String::as_str))).await.expect_ok();
+    let count = count_admitted_transactions(&api, COUNT).await;
+    assert!((1..16).contains(&count), "{count} transactions");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn open_transactions_are_charged_for_temporary_files_in_memory() {
+    let cluster = Cluster::start_with(1, |config| {
+        config.pool.temporary_directory = "/dev/null/unusable".into();
+        config.limits.transaction_memory_bytes = 256 << 20;
+        config.limits.transaction_idle_timeout = Duration::from_secs(3_600);
+    });
+    let cluster = cluster.await;
+    cluster.create_ledger("a", 0).await;
+    let sql = "CREATE TEMP TABLE report AS WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 500) \
+               SELECT zeroblob(100000) FROM n";
+    assert_eq!(count_admitted_transactions(&cluster.api(0), sql).await, 2);
+}

@@ -8,7 +8,7 @@ use quirelog::{App, Context, Result};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
-use crate::harness::{Api, Cluster, build_bulk_insert, wait_until};
+use crate::harness::{Api, Cluster, build_bulk_insert, build_statements, wait_until};
 
 const INSERT: &str = "INSERT INTO items VALUES (1)";
 const ENDLESS_QUERY: &str = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n";
@@ -300,13 +300,17 @@ async fn start_cluster_with_stalled_storage(sessions: &[String], max_blocking_st
 
 /// `sql` takes the only thread for queries. It is sent to the owner, and through a process that forwards it.
 async fn check_query_is_cancelled(sql: &str) {
+    check_request_is_cancelled("/v1/sessions/stuck/query", build_statements(&[sql])).await;
+}
+
+async fn check_request_is_cancelled(path: &str, body: Value) {
     let cluster = start_cluster_with_stalled_storage(&["stuck".into()], Some(1)).await;
     let owner = cluster.api(1);
     for api in [cluster.api(1), cluster.api(0)] {
         let is_thread_taken =
             async || tokio::time::timeout(Duration::from_secs(1), owner.query("other", SLOW_QUERY)).await.is_err();
         tokio::select! {
-            reply = api.query("stuck", sql) => panic!("the query ended: {reply:?}"),
+            reply = api.post(path, body.clone()) => panic!("the query ended: {reply:?}"),
             () = wait_until(is_thread_taken) => {}
         }
         assert_eq!(owner.query_value("other", SLOW_QUERY).await, 200_000);
@@ -316,6 +320,17 @@ async fn check_query_is_cancelled(sql: &str) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn running_query_is_cancelled_when_its_client_leaves() {
     check_query_is_cancelled(ENDLESS_QUERY).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn statement_of_a_read_only_transaction_is_cancelled_when_its_client_leaves() {
+    check_request_is_cancelled("/v1/sessions/stuck/query/interactive", build_statements(&[ENDLESS_QUERY])).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn libsql_query_is_cancelled_when_its_client_leaves() {
+    let body = json!({"requests": [{"type": "execute", "stmt": {"sql": ENDLESS_QUERY}}]});
+    check_request_is_cancelled("/libsql/stuck/db/v2/pipeline", body).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

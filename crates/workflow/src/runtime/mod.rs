@@ -16,6 +16,7 @@ mod import_pause;
 mod inbox_index;
 mod indexer;
 mod loader;
+mod long_locks;
 mod recorder;
 mod resumption;
 mod retry;
@@ -35,6 +36,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 pub use hang::HangGuard;
 use hang::HungWorkflows;
+use long_locks::LongLocks;
 use parking_lot::Mutex;
 use quirelog_admission::Class;
 use quirelog_engine::error::{Error, Result};
@@ -183,6 +185,7 @@ pub struct SessionState {
     has_current_tables: AtomicBool,
     /// Whether a task was refused for lack of room.
     has_backlog: AtomicBool,
+    long_locks: LongLocks,
     /// By workflow key, with the number of watchers. Unlike a `watch` channel, `Notify` wakes them in a fixed order.
     watchers: Mutex<FxHashMap<i64, (Arc<Notify>, usize)>>,
 }
@@ -215,6 +218,7 @@ impl Default for SessionState {
             refusals: Default::default(),
             has_current_tables: AtomicBool::new(false),
             has_backlog: AtomicBool::new(false),
+            long_locks: LongLocks::default(),
             watchers: Mutex::default(),
         }
     }

@@ -6,14 +6,17 @@
 //! sends a message that retries the called workflow in the same way.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_engine::session::{Session, Step};
 use rustc_hash::FxHashMap;
+use tokio::time::{Instant, sleep};
 
 use super::binding::fetch_binding;
 use super::crashes::run_monitored;
 use super::dry_run::replay_journal;
+use super::loader::needs_worker;
 use super::{Runtime, Task};
 use crate::Status;
 use crate::entry::Defect;
@@ -26,6 +29,10 @@ use crate::work::SentCall;
 
 const REFUSAL_ADVICE: &str = "read the workflow's journal and start a new workflow for the steps that have not committed; \
     its `run` steps get new idempotency keys, so first check the effect of each `run` and `call` that began and did not succeed";
+
+/// For a worker that is reconnecting. Every later message from the caller's session waits meanwhile.
+const CALLEE_WORKER_TIMEOUT: Duration = Duration::from_secs(3);
+const CALLEE_WORKER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Valid only for the failure that it was made for, so `SessionState::retry_lock` is held until it is applied.
 pub struct RetryPlan {
@@ -89,7 +96,7 @@ impl Runtime {
         session: &Arc<Session>,
         callee_ids: Vec<&String>,
     ) -> Result<CalleePlans> {
-        let mut plans = CalleePlans::default();
+        let (mut plans, worker_deadline) = (CalleePlans::default(), Instant::now() + CALLEE_WORKER_TIMEOUT);
         for id in callee_ids.into_iter().filter(|_| session.exists()) {
             let read = session.read_ungated(|step| match tables::has_tables(step.get_engine_connection())? {
                 true => lifecycle::find_by_id(step.get_engine_connection(), id),
@@ -97,13 +104,29 @@ impl Runtime {
             });
             if let Some(row) = read.await?.filter(|row| row.status == Status::Failed) {
                 match self.plan_retry(session, &row).await {
-                    Err(error) if error.is_retryable() => return Err(error),
+                    Err(error)
+                        if error.is_retryable() && self.wait_for_code(session, row.key, worker_deadline).await? =>
+                    {
+                        return Err(error);
+                    }
                     // Returning any other error would block every later message from the caller's session.
                     plan => plans.insert(id.clone(), plan),
                 };
             }
         }
         Ok(plans)
+    }
+
+    /// Returns false if the workflow `key` needs a worker, and none has connected by `deadline`.
+    async fn wait_for_code(&self, session: &Session, key: i64, deadline: Instant) -> Result<bool> {
+        let source = session.read_ungated(|step| lifecycle::read_source(step.get_engine_connection(), key)).await?;
+        while needs_worker(self, &source) && !self.workers.has_worker(session.id().as_str(), &source.name, &[]) {
+            if Instant::now() >= deadline {
+                return Ok(false);
+            }
+            sleep(CALLEE_WORKER_POLL_INTERVAL).await;
+        }
+        Ok(true)
     }
 }
 

@@ -57,7 +57,7 @@ pub async fn serve_request<'a>(
             let execution = loop {
                 match transaction.execute(&statements, deferred_count).await {
                     Ok(execution) => break execution,
-                    Err(error) if transaction.get_refused_bytes().is_some() || retry_limit.is_reached() => {
+                    Err(error) if transaction.get_next_reservation_bytes().is_some() || retry_limit.is_reached() => {
                         return Err(error.into());
                     }
                     Err(error) => wait_for_retry(&mut backoff, transaction.get_session(), &error).await,

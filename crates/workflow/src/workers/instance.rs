@@ -177,7 +177,7 @@ impl WorkerInstance {
         self.has_failed
     }
 
-    /// Call it if a transaction has reached its `RetryLimit`.
+    /// Call it if a transaction has given up on an error of the infrastructure.
     pub(crate) fn mark_failed(&mut self) {
         self.has_failed = true;
     }

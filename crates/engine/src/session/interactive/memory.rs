@@ -9,40 +9,47 @@ use crate::error::Result;
 use crate::session::Session;
 
 /// For the connection. It also bounds the number of open transactions.
-const MIN_CHARGED_BYTES: usize = 128 << 10;
+const MIN_OVERHEAD_BYTES: usize = 128 << 10;
 
 pub struct TransactionMemory {
     permit: Permit,
     /// The permit does not shrink below it.
     reserved_bytes: usize,
-    /// The size that the last `resize` could not get.
-    refused_bytes: Option<usize>,
+    max_transaction_bytes: usize,
+    /// `None` unless the last `resize` has failed.
+    next_reservation_bytes: Option<usize>,
 }
 
 impl Session {
-    /// Waits until a transaction may grow to `size_bytes`, or to the limit of its size if that is less. The caller must have
-    /// no open transaction.
+    /// Waits until a transaction has `size_bytes`, or the least that one needs. The caller must have no open transaction.
     pub async fn reserve_transaction_memory(&self, size_bytes: usize) -> TransactionMemory {
-        let resources = &self.executor.resources;
-        let reserved_bytes = size_bytes.min(resources.limits.max_transaction_bytes);
-        let permit = resources.transaction_memory.acquire(self.get_key(), MIN_CHARGED_BYTES + reserved_bytes).await;
-        TransactionMemory { permit, reserved_bytes, refused_bytes: None }
+        let pool = &self.executor.resources.transaction_memory;
+        TransactionMemory::new(self, pool.acquire(self.get_key(), size_bytes.max(MIN_OVERHEAD_BYTES)).await)
     }
 }
 
 impl TransactionMemory {
-    pub(super) fn try_acquire(session: &Session) -> Result<Self> {
-        let permit = session.executor.resources.transaction_memory.try_acquire(session.get_key(), MIN_CHARGED_BYTES)?;
-        Ok(Self { permit, reserved_bytes: 0, refused_bytes: None })
+    fn new(session: &Session, permit: Permit) -> Self {
+        let max_transaction_bytes = session.executor.resources.limits.max_transaction_bytes;
+        Self { reserved_bytes: permit.amount(), permit, max_transaction_bytes, next_reservation_bytes: None }
     }
 
-    pub(super) fn resize(&mut self, size_bytes: usize) -> Result<()> {
-        let result = self.permit.try_resize(MIN_CHARGED_BYTES + size_bytes.max(self.reserved_bytes));
-        self.refused_bytes = result.is_err().then_some(size_bytes);
+    pub(super) fn try_acquire(session: &Session) -> Result<Self> {
+        let pool = &session.executor.resources.transaction_memory;
+        Ok(Self::new(session, pool.try_acquire(session.get_key(), MIN_OVERHEAD_BYTES)?))
+    }
+
+    /// `overhead_bytes` is what does not count toward the transaction's own limit.
+    pub(super) fn resize(&mut self, size_bytes: usize, overhead_bytes: usize) -> Result<()> {
+        let overhead_bytes = overhead_bytes.max(MIN_OVERHEAD_BYTES);
+        let result = self.permit.try_resize((size_bytes + overhead_bytes).max(self.reserved_bytes));
+        // A larger reservation could wait for the whole pool, and others would wait behind it.
+        let double_size = |size_bytes: usize| (2 * size_bytes).min(self.max_transaction_bytes.max(MIN_OVERHEAD_BYTES));
+        self.next_reservation_bytes = result.is_err().then(|| double_size(size_bytes) + double_size(overhead_bytes));
         Ok(result?)
     }
 
-    pub(super) fn get_refused_bytes(&self) -> Option<usize> {
-        self.refused_bytes
+    pub(super) fn get_next_reservation_bytes(&self) -> Option<usize> {
+        self.next_reservation_bytes
     }
 }

@@ -157,10 +157,10 @@ impl InteractiveTransaction {
         self.lock.is_some()
     }
 
-    /// The size that the transaction needed, if `execute` has failed for lack of memory. A caller that retries without a
-    /// timeout must drop the transaction first.
-    pub fn get_refused_bytes(&self) -> Option<usize> {
-        self.memory.get_refused_bytes()
+    /// What another run should reserve, if `execute` has failed for lack of memory. A caller that retries without a timeout
+    /// must drop the transaction first.
+    pub fn get_next_reservation_bytes(&self) -> Option<usize> {
+        self.memory.get_next_reservation_bytes()
     }
 
     /// For a caller that records the transaction's errors, since an outage can use up `max_transaction_duration`.
@@ -185,7 +185,7 @@ impl InteractiveTransaction {
         if let Err(error) = self.check_usable(batch) {
             return Ok(self.roll_back(error, b"[]".into()));
         }
-        self.memory.resize(self.estimate_size_bytes(batch))?;
+        self.resize_memory(self.estimate_size_bytes(batch))?;
         self.lock_for_update(statements).await?;
         // Any proof of the epoch that follows the request's arrival will do, so it overlaps the wait for the lock.
         let epoch_check = match self.options.is_gated && self.view.is_none() {
@@ -222,6 +222,10 @@ impl InteractiveTransaction {
             return Err(Error::limit_exceeded(format!("the transaction has been open for more than {max_duration:?}")));
         }
         self.check_size(self.estimate_size_bytes(batch))
+    }
+
+    fn resize_memory(&mut self, size_bytes: usize) -> Result<()> {
+        self.memory.resize(size_bytes, self.suspended.as_ref().map_or(0, SuspendedTransaction::get_overhead_bytes))
     }
 
     /// The transaction's memory once `batch` is in its log.
@@ -334,6 +338,9 @@ impl InteractiveTransaction {
         };
         let mut execution = TransactionRetryState::new(&session.executor, None).with_history(self.history);
         loop {
+            if self.options.access == TransactionAccess::ReadOnly {
+                execution.prepare_cancellation().await;
+            }
             let permit = execution.acquire_thread(threads).await;
             // A large transaction stays in the blocking mode for its temporary files. An ORM then sends one row in each request,
             // and replacing the worker would cost more than the row.
@@ -402,7 +409,7 @@ impl InteractiveTransaction {
         if let Err(error) = self.check_size(size_bytes) {
             return Ok(self.roll_back(error, b"[]".into()));
         }
-        self.memory.resize(size_bytes).inspect_err(|_| self.discard_suspended())?;
+        self.resize_memory(size_bytes).inspect_err(|_| self.discard_suspended())?;
         self.log.append_batch(batch, &run);
         self.validated_lsn = self.view.as_ref().map(|view| view.lsn);
         Ok(match run.failure {

@@ -216,3 +216,62 @@ async fn random_waiters_delay_no_hot_workflow_without_bound() {
     };
     futures::future::join_all((0..4).map(run_seed)).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_of_a_callee_without_a_worker_is_refused_instead_of_blocking_its_callers_messages() {
+    let call = async |context: quirelog::Context, (): ()| context.call::<()>(SESSION, WORKFLOW_NAME, &7).await;
+    let cluster = Cluster::start_app(1, || quirelog::App::new().workflow("caller", call), |_| {}).await;
+    cluster.create_ledger(SESSION, 0).await;
+    let (api, path) = (cluster.api(0), "/v1/sessions/shop/workflows/order");
+    let mut worker = ScriptedWorker::connect(&api, "w", "1").await;
+    api.send("PUT", path, None, r#"{"name": "caller"}"#).await.expect_ok();
+    worker
+        .answer_start(json!([{"type": "finish", "outcome": {"Err": {"kind": "terminal", "message": "declined"}}}]))
+        .await;
+    let wait_for_caller = async || api.get(&format!("{path}?wait_ms=50000")).await.expect_ok();
+    assert_eq!(wait_for_caller().await["status"], "failed");
+    // The cluster records the worker's names in the background.
+    let probe = json!({"name": WORKFLOW_NAME}).to_string();
+    loop {
+        drop(worker);
+        wait_until(async || api.get("/v1/workers").await.expect_ok()["workers"] == json!([])).await;
+        if api.send("PUT", &format_path("probe"), None, probe.clone()).await.status == 200 {
+            break;
+        }
+        worker = ScriptedWorker::connect(&api, "w", "1").await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    for _ in 0..2 {
+        api.post(&format!("{path}/retry"), json!({})).await.expect_ok();
+        let caller = wait_for_caller().await;
+        assert_eq!(caller["status"], "failed");
+        assert!(caller["error"].to_string().contains("refused the retry: no worker"), "{caller}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn function_that_outlasts_the_rerun_lock_timeout_commits_on_a_busy_row() {
+    let (_cluster, api) = start_cluster(1).await;
+    let (mut worker, step) = (ScriptedWorker::connect(&api, "w", "1").await, build_step("transact", "post"));
+    start_workflow(&api, "x").await;
+    let run_until_commit = async {
+        for insert_count in 0.. {
+            let run_id = worker.answer_start(json!([start_transact(&step)])).await;
+            assert_eq!(worker.query_count(&run_id, &step).await, json!([[insert_count]]));
+            let client_api = api.clone();
+            let mut insert = tokio::spawn(async move { client_api.transact(SESSION, &[INSERT]).await.expect_ok() });
+            let is_overtaken = timeout(Duration::from_millis(400), &mut insert).await.is_ok();
+            worker.commit_insert(&run_id, &step, "null");
+            let message = worker.receive().await;
+            if !is_overtaken {
+                insert.await.unwrap();
+            }
+            if message["type"] == "activate" {
+                return insert_count + 2;
+            }
+        }
+        unreachable!("the loop has no end")
+    };
+    let expected_count: u32 = timeout(TIMEOUT, run_until_commit).await.expect("the function commits");
+    assert_eq!(api.query_value(SESSION, COUNT).await, expected_count);
+}

@@ -1,13 +1,14 @@
 //! Runs a `transact` step whose function is in a worker, as an interactive transaction.
 
 use quirelog_engine::error::Result;
-use quirelog_engine::session::{InteractiveTransaction, TransactionAccess, TransactionOptions};
+use quirelog_engine::session::{InteractiveTransaction, TransactionAccess, TransactionMemory, TransactionOptions};
 use tokio::time::Instant;
 
 use super::transact::StepSql;
 use super::{Executor, Progress};
 use crate::entry::Defect;
 use crate::operations::{Exit, OperationId};
+use crate::runtime::WorkflowSession;
 use crate::runtime::worker_transaction::serve_request;
 use crate::runtime::writer::InteractiveCommit;
 use crate::workers::{Failure, WorkerInstance};
@@ -27,7 +28,9 @@ impl Executor<'_> {
         let max_duration = self.runtime.engine.config.limits.max_transaction_duration;
         let mut message =
             self.get_worker_instance().receive_transaction_message(&step, Instant::now() + max_duration).await?;
-        let mut transaction = self.begin_transaction().await;
+        let memory = self.session.reserve_transaction_memory(self.reruns.reserved_bytes).await;
+        let long_lock = self.session.workflows().long_locks.try_grant(self.reruns.conflict_count);
+        let mut transaction = self.begin_transaction(memory, long_lock.is_some());
         let deadline = Instant::now() + max_duration;
         let retry_limit = &self.get_worker_instance().create_retry_limit(deadline);
         let result = loop {
@@ -44,21 +47,26 @@ impl Executor<'_> {
             drop(message);
             message = self.get_worker_instance().receive_transaction_message(&step, deadline).await?;
         };
-        if let Some(size_bytes) = transaction.get_refused_bytes() {
-            drop((transaction, message));
-            self.reruns.reserved_bytes = 2 * size_bytes;
+        let next_reservation_bytes = transaction.get_next_reservation_bytes();
+        if let Some(size_bytes) = next_reservation_bytes.filter(|&size_bytes| size_bytes > self.reruns.reserved_bytes) {
+            drop((transaction, message, long_lock));
+            self.reruns.reserved_bytes = size_bytes;
             return Ok(self.repeat_after_replay().await?);
         }
-        if matches!(result, Err(Failure::Infrastructure(_))) && retry_limit.is_reached() {
+        if matches!(result, Err(Failure::Infrastructure(_)))
+            && (next_reservation_bytes.is_some() || retry_limit.is_reached())
+        {
             self.get_worker_instance().mark_failed();
         }
         result
     }
 
-    async fn begin_transaction(&mut self) -> InteractiveTransaction {
-        let memory = self.session.reserve_transaction_memory(self.reruns.reserved_bytes).await;
+    fn begin_transaction(&self, memory: TransactionMemory, has_long_lock: bool) -> InteractiveTransaction {
         let time_ms = Some(self.runtime.engine.clock.now_ms().max(self.writer.min_time_ms));
-        let access = TransactionAccess::Rerunnable { conflict_count: self.reruns.conflict_count };
+        let access = match has_long_lock {
+            true => TransactionAccess::Locking,
+            false => TransactionAccess::Rerunnable { conflict_count: self.reruns.conflict_count },
+        };
         let options = TransactionOptions { access, time_ms, is_gated: false };
         self.session.begin_reserved_transaction(options, memory).remove_duration_limit()
     }
