@@ -220,7 +220,8 @@ mod tests {
                 open_session(class).await - initial_count
             };
             let (_, earlier_count) = tokio::join!(backlog, count_earlier_opens);
-            assert!(earlier_count <= 12, "{earlier_count} opens preceded one of class {}", class as usize);
+            // A window of 4 opens can start during the query for the class, and 9 hold a turn after it.
+            assert!(earlier_count <= 4 + 9, "{earlier_count} opens preceded one of class {}", class as usize);
         }
     }
 }

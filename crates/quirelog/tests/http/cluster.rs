@@ -116,9 +116,10 @@ async fn owner_serves_forwarded_requests_only_from_adjacent_releases() {
     let reply = cluster.nodes[0].link.call_control(ControlRequest::WatchMap { known_version: 0 }).await;
     let Ok(ControlReply::Map(map)) = reply else { panic!("expected a map: {reply:?}") };
     for (versions, expected_status, expected_text) in [
-        ("5-5", 200, "rows"),
+        ("5-5", 503, "the cluster version is 6"),
         ("5-6", 200, "rows"),
-        ("6-7", 503, "too new"),
+        ("6-7", 200, "rows"),
+        ("7-8", 503, "too new"),
         ("3-4", 503, "too old"),
         ("4-3", 400, "not a range"),
     ] {
