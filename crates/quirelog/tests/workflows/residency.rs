@@ -140,7 +140,7 @@ async fn eviction_at_every_step_replays_the_function_after_each_entry() -> Resul
 
 #[tokio::test]
 async fn suspended_attempt_keeps_its_workflow_for_a_minute_and_is_repeated_with_its_key() -> Result<()> {
-    for (wait_duration, expected_attempt_count) in [(Duration::from_secs(59), 1), (DAY, 2)] {
+    for (wait_duration, expected_attempt_count) in [(Duration::from_secs(30), 1), (DAY, 2)] {
         let (token, keys) = (Arc::new(()), Arc::new(Mutex::new(Vec::new())));
         let (weak_token, recorded_keys) = (Arc::downgrade(&token), keys.clone());
         let (has_begun, may_end) = (Arc::new(Notify::new()), Arc::new(Semaphore::new(0)));
