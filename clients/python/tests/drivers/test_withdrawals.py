@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
+from itertools import count
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +27,8 @@ WITHDRAWALS_PER_CLIENT = 12
 # It covers about 80% of the withdrawals.
 OPENING_BALANCE = 1_300
 KILL_AFTER_COMMIT_COUNTS = [30, 90]
+MAX_EXTRA_KILL_COUNT = 20
+COMMITS_BETWEEN_EXTRA_KILLS = 60
 LOCK_TIMEOUT_S = 0.75
 ERROR_TYPES = (dbapi.OperationalError, sa.exc.OperationalError, OperationalError)
 
@@ -109,10 +112,13 @@ def test_balance_is_exact(servers: Servers, ledger: None, open_driver: Any, has_
     replies: dict[str, tuple[int, int]] = {}
     failures: list[tuple[str, float]] = []
     progress = threading.Condition()
+    is_killing = has_faults
 
     def run_client(client_index: int) -> None:
         with open_driver(servers[0]["url"], session_id) as withdraw:
-            for index in range(WITHDRAWALS_PER_CLIENT):
+            for index in count():
+                if index >= WITHDRAWALS_PER_CLIENT and not is_killing:
+                    break
                 name, amount = f"{client_index}-{index}", 1 + (client_index + index) % CLIENT_COUNT
                 while name not in replies:
                     start_time = time.monotonic()
@@ -125,17 +131,35 @@ def test_balance_is_exact(servers: Servers, ledger: None, open_driver: Any, has_
                 with progress:
                     progress.notify()
 
+    def has_lost_transaction() -> bool:
+        return any("transaction_lost" in message for message, _ in failures)
+
+    def wait_for_commits(commit_count: int) -> None:
+        with progress:
+            assert progress.wait_for(lambda: len(replies) >= commit_count, timeout=120)
+
+    def kill_under_load(client: Client) -> None:
+        """A kill may fall between transactions, so the load and the kills continue until one has hit."""
+        for commit_count in KILL_AFTER_COMMIT_COUNTS:
+            wait_for_commits(commit_count)
+            kill_owner(client, session_id, servers)
+        for _ in range(MAX_EXTRA_KILL_COUNT):
+            wait_for_commits(len(replies) + COMMITS_BETWEEN_EXTRA_KILLS)
+            if has_lost_transaction():
+                break
+            kill_owner(client, session_id, servers)
+
     with ThreadPoolExecutor(CLIENT_COUNT) as threads, Client([server["url"] for server in servers]) as client:
         if has_faults:
-            # The later kills may fall between transactions.
             with open_driver(servers[0]["url"], session_id) as withdraw, pytest.raises(ERROR_TYPES, match="_lost"):
                 withdraw("lost", 1, lambda: kill_owner(client, session_id, servers))
         results = threads.map(run_client, range(CLIENT_COUNT))
-        for commit_count in KILL_AFTER_COMMIT_COUNTS if has_faults else []:
-            with progress:
-                assert progress.wait_for(lambda count=commit_count: len(replies) >= count, timeout=120)
-            kill_owner(client, session_id, servers)
-        list(results)
+        try:
+            if has_faults:
+                kill_under_load(client)
+        finally:
+            is_killing = False
+            list(results)
 
     # The receipts' order is a serial history, in which each withdrawal has read what the one before it left.
     (_, final_balance), *receipts = Account.objects.order_by("id").values_list("name", "balance")
@@ -145,6 +169,8 @@ def test_balance_is_exact(servers: Servers, ledger: None, open_driver: Any, has_
         balances.append(balances[-1] - amount)
     assert final_balance == balances[-1] >= 0
     assert replies and all(amount > balance and balance in balances for amount, balance in replies.values())
-    if not has_faults:
+    if has_faults:
+        assert has_lost_transaction()
+    else:
         # Only a client that the machine has starved loses the lock.
         assert not [failure for failure in failures if failure[1] < LOCK_TIMEOUT_S]
