@@ -15,7 +15,7 @@ import sqlalchemy as sa
 
 from quirelog import Client, QuirelogError, dbapi
 from quirelog.client_transaction import ClientTransaction
-from quirelog.sqlalchemy import open_connection
+from quirelog.sqlalchemy import open_connection, open_session
 
 
 @pytest.fixture
@@ -225,6 +225,77 @@ def test_failed_block_discards_its_workflow_starts(servers: list[dict[str, Any]]
             with open_connection(transaction):
                 start_payout(transaction, "kept")
         assert sorted(workflow.id for workflow in session.list_workflows()) == ["before", "kept"]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_workflow_starts_follow_the_rows_through_orm_blocks(servers: list[dict[str, Any]], seed: int) -> None:
+    """Each start precedes its row, so it can be the first thing in a savepoint."""
+    generator, payout_ids = random.Random(seed), map(str, range(1000))
+
+    def create_payout(execute: Any) -> None:
+        start_payout(transaction, payout_id := next(payout_ids))
+        execute(f"INSERT INTO payout VALUES ('{payout_id}')")
+
+    def run_block(orm: Any, begin: Any, depth: int) -> None:
+        with suppress(ZeroDivisionError), begin():
+            for _ in range(generator.randrange(3)):
+                if depth and generator.random() < 0.5:
+                    run_block(orm, orm.begin_nested, depth - 1)
+                else:
+                    create_payout(lambda sql: orm.execute(sa.text(sql)))
+            if generator.random() < 0.5:
+                raise ZeroDivisionError
+
+    with Client(servers[0]["url"]) as client:
+        session = client.get_session(f"orm-blocks-{seed}")
+        with session.begin() as transaction:
+            transaction.execute("CREATE TABLE payout (id)")
+            with open_session(transaction) as orm:
+                for _ in range(15):
+                    run_block(orm, orm.begin, 2)
+                    create_payout(lambda sql: orm.execute(sa.text(sql)))
+                    run_block(orm, orm.begin_nested, 1)
+                    generator.choice([orm.commit, orm.rollback])()
+            with open_connection(transaction) as connection:
+                for _ in range(10):
+                    run_block(connection, connection.begin, 2)
+            for _ in range(10):
+                with dbapi.NestedConnection(transaction) as nested_connection:
+                    create_payout(nested_connection.execute)
+                    generator.choice([nested_connection.commit, nested_connection.rollback])()
+        expected_ids = {payout_id for (payout_id,) in session.query("SELECT id FROM payout").results[0].rows}
+        assert {workflow.id for workflow in session.list_workflows()} == expected_ids
+        assert 0 < len(expected_ids) < int(next(payout_ids))
+
+
+def test_orm_keeps_the_workflow_starts_outside_a_rolled_back_block(servers: list[dict[str, Any]]) -> None:
+    with Client(servers[0]["url"]) as client:
+        session = client.get_session("kept-starts")
+        with session.begin() as transaction, open_session(transaction) as orm:
+            start_payout(transaction, "before-block")
+            with pytest.raises(sa.exc.OperationalError), orm.begin():
+                orm.execute(sa.text("SELECT * FROM absent"))
+            start_payout(transaction, "committed")
+            orm.commit()
+            orm.execute(sa.text("SELECT 1"))
+            orm.rollback()
+            sa.event.listen(orm, "after_commit", lambda _: start_payout(transaction, "from-hook"))
+            start_payout(transaction, "last")
+        expected_ids = {"before-block", "committed", "from-hook", "last"}
+        assert {workflow.id for workflow in session.list_workflows()} == expected_ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Core begins its transaction only at its first statement")
+def test_core_rollback_discards_a_start_before_its_first_statement(servers: list[dict[str, Any]]) -> None:
+    with Client(servers[0]["url"]) as client:
+        session = client.get_session("core-rollback")
+        with session.begin() as transaction:
+            transaction.execute("CREATE TABLE payout (id)")
+            with open_connection(transaction) as connection:
+                start_payout(transaction, "discarded")
+                connection.exec_driver_sql("INSERT INTO payout VALUES (1)")
+                connection.rollback()
+        assert not list(session.list_workflows())
 
 
 @pytest.mark.parametrize("seed", range(5))
