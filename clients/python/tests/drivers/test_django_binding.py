@@ -10,7 +10,8 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from books.models import Account, Entry
+from books.models import Account, Entry, Note, Voucher
+from django.contrib.contenttypes.models import ContentType
 from django.db import ProgrammingError, connection
 from django.db.models import Subquery, prefetch_related_objects
 
@@ -40,6 +41,10 @@ QUERYSET_USES: dict[str, Callable[[Any], Any]] = {
     "derived delete": lambda entries: entries.filter(is_final=False).delete(),
     "subquery": lambda entries: Entry.objects.filter(id__in=entries).delete(),
     "scalar subquery": lambda entries: Entry.objects.update(amount=Subquery(entries.values("id"))),
+    "create": lambda entries: entries.create(),
+    "bulk create": lambda entries: entries.bulk_create([Entry()]),
+    "bulk update": lambda entries: entries.bulk_update([Entry(id=1, is_final=True)], ["is_final"]),
+    "right operand": lambda entries: (Entry.objects.filter(id=9) | entries).delete(),
     "union": lambda entries: list(Entry.objects.union(entries)),
 }
 
@@ -58,8 +63,8 @@ def list_rows() -> list[Any]:
 def tables(django_url: str) -> None:
     for session_id in SESSION_IDS:
         with use_session(session_id), connection.schema_editor() as editor:
-            editor.create_model(Account)
-            editor.create_model(Entry)
+            for model in (Account, Entry, ContentType, Note, Voucher):
+                editor.create_model(model)
 
 
 @pytest.fixture(autouse=True)
@@ -101,6 +106,48 @@ def test_lazy_attributes_and_raw_queries_stay_in_their_session() -> None:
         with pytest.raises(ProgrammingError, match="belongs to session 'acme'"):
             related_entries.all().count()
         assert entries.all().get().account.name == "globex"
+
+
+@pytest.mark.parametrize(
+    ("load", "use"),
+    [
+        (lambda: Entry.objects.get(), lambda entry: Account.objects.get().entry_set.remove(entry)),
+        (lambda: Entry.objects.get(), lambda entry: Account.objects.get().entry_set.set(iter([entry]))),
+        (lambda: Note.objects.get(), lambda note: Voucher.objects.get().notes.add(note)),
+        (lambda: Note.objects.get(), lambda note: Voucher.objects.get().notes.remove(note)),
+        (lambda: Note.objects.get(), lambda note: Voucher.objects.get().notes.set(objs=[note])),
+        (lambda: Voucher.objects.get(), lambda voucher: Note.objects.create(target=voucher)),
+        (lambda: Voucher.objects.get().notes.all(), lambda notes: notes.all().delete()),
+    ],
+)
+def test_relations_refuse_objects_of_another_session(load: Callable[[], Any], use: Callable[[Any], Any]) -> None:
+    for session_id in SESSION_IDS:
+        with use_session(session_id):
+            Voucher.objects.all().delete()
+            Voucher.objects.create(id=1).notes.create(id=1)
+    with use_session("acme"):
+        value = load()
+    with use_session("globex"):
+        expected_rows = list_rows(), list(Note.objects.values_list())
+        with pytest.raises(ProgrammingError, match="belongs to session 'acme'"):
+            use(value)
+        assert (list_rows(), list(Note.objects.values_list())) == expected_rows
+    with use_session("acme"):
+        use(value)
+
+
+@pytest.mark.parametrize("is_raw", [False, True])
+def test_rows_of_an_iterator_belong_to_the_session_of_its_query(is_raw: bool) -> None:
+    with use_session("acme"):
+        Entry.objects.create()
+        entries = (Entry.objects.raw("SELECT * FROM books_entry") if is_raw else Entry.objects).iterator()
+        next(entries)
+    with use_session("globex"):
+        entry = next(entries)
+        with pytest.raises(ProgrammingError, match="belongs to session 'acme'"):
+            entry.save()
+    with use_session("acme"):
+        entry.save()
 
 
 def test_thread_cannot_save_to_the_default_session(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -3,17 +3,19 @@
 Django binds them to a database alias, which all sessions share. It has no hook for more, so this module wraps its methods.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import cache, wraps
 from typing import Any, NamedTuple
 
 from django.db import ProgrammingError, connections
 from django.db.models import ForeignObject, Model, QuerySet
 from django.db.models.base import ModelState
+from django.db.models.manager import BaseManager
+from django.db.models.query import ModelIterable, RawModelIterable
 from django.db.models.sql import Query, RawQuery
 from django.db.utils import ConnectionRouter
 
-from .scope import get_scope_session_id, is_importing_in_scope
+from .scope import get_scope_session_id, is_importing_in_scope, iterate_in_scope
 
 _BINDING_ATTRIBUTE = "quirelog_binding"
 
@@ -57,6 +59,7 @@ def _check_instances(*values: Any) -> None:
 
 def _check_saved_instance(instance: Any, *_: Any, **__: Any) -> None:
     fields = [field for field in instance._meta.concrete_fields if field.is_relation]
+    fields += [field for field in instance._meta.private_fields if field.is_relation and field.many_to_one]
     _check_instances(instance, *(field.get_cached_value(instance, None) for field in fields))
 
 
@@ -72,6 +75,53 @@ def _bind_query(query: Any) -> None:
     # A module's `QuerySet` serves all sessions, although Django imports the views during the first request.
     if session_id is not None and _BINDING_ATTRIBUTE not in query.__dict__ and not is_importing_in_scope():
         query.__dict__[_BINDING_ATTRIBUTE] = Binding(session_id)
+
+
+def _check_queryset(queryset: Any, /, *_: Any, **__: Any) -> None:
+    """For the methods that write with another `Query` than that of `queryset`."""
+    binding = queryset._query.__dict__.get(_BINDING_ATTRIBUTE)
+    if binding and binding.session_id != get_scope_session_id():
+        check_query_session(queryset._query, connections[queryset.db])
+
+
+def _combine_bindings(query: Any, other_query: Any, *_: Any, **__: Any) -> None:
+    """The result of `|`, `&` or `^` keeps the more restrictive binding."""
+    if bindings := [binding for part in (query, other_query) if (binding := part.__dict__.get(_BINDING_ATTRIBUTE))]:
+        query.__dict__[_BINDING_ATTRIBUTE] = max(
+            bindings, key=lambda binding: (binding.session_id != get_scope_session_id(), binding.has_instance)
+        )
+
+
+def _bind_related_manager(manager: Any, *_: Any, **__: Any) -> None:
+    """These managers read the keys of instances directly. Django creates a class for each relation, on first use."""
+    manager_class = type(manager)
+    if not hasattr(manager_class, "_apply_rel_filters") or hasattr(manager_class, _BINDING_ATTRIBUTE):
+        return
+    apply_filters, replace_instances = manager_class._apply_rel_filters, manager_class.set
+
+    @wraps(apply_filters)
+    def apply_bound_filters(manager: Any, queryset: Any) -> Any:
+        result = apply_filters(manager, queryset)
+        _bind_filter(result._query, manager.instance)
+        return result
+
+    @wraps(replace_instances)
+    def replace_checked_instances(manager: Any, objs: Iterable[Any], **options: Any) -> Any:
+        instances = tuple(objs)
+        _check_instances(*instances)
+        return replace_instances(manager, instances, **options)
+
+    manager_class._apply_rel_filters, manager_class.set = apply_bound_filters, replace_checked_instances
+    for name in ("add", "remove"):
+        if hasattr(manager_class, name):
+            _run_before(manager_class, name, lambda _, *instances, **__: _check_instances(*instances))
+    setattr(manager_class, _BINDING_ATTRIBUTE, True)
+
+
+def _bind_rows_to_their_query(iterable_class: Any) -> None:
+    """An iterator builds each instance on demand, perhaps after another session has been selected."""
+    iterate = iterable_class.__iter__
+    iterable_class.__iter__ = wraps(iterate)(lambda iterable: iterate_in_scope(iterate(iterable)))
 
 
 class _DatabaseAlias:
@@ -110,6 +160,13 @@ def bind_objects_to_sessions() -> None:
         _run_before(Model, name, lambda instance, *_, **__: _check_instances(instance))
     _run_before(Model, "_prepare_related_fields_for_save", _check_saved_instance)
 
+    _run_before(BaseManager, "__init__", _bind_related_manager)
+    for iterable_class in (ModelIterable, RawModelIterable):
+        _bind_rows_to_their_query(iterable_class)
+
+    for name in ("bulk_create", "bulk_update", "create"):
+        _run_before(QuerySet, name, _check_queryset)
+    _run_before(Query, "combine", _combine_bindings)
     _run_before(Query, "check_query_object_type", _bind_filter)
     _run_before(RawQuery, "__init__", lambda query, *_, **__: _bind_query(query))
     _run_before(RawQuery, "_execute_query", lambda query: check_query_session(query, connections[query.using]))

@@ -7,9 +7,11 @@ from contextvars import Context, ContextVar, copy_context
 from dataclasses import dataclass, field
 from functools import cache
 from types import FrameType
-from typing import Any
+from typing import Any, TypeVar
 
 from django.apps import apps
+
+T = TypeVar("T")
 
 
 @dataclass(frozen=True)
@@ -41,6 +43,20 @@ def _count_running_imports() -> int:
         import_count += frame.f_code.co_name == "_find_and_load"
         frame = frame.f_back
     return import_count
+
+
+def iterate_in_scope(iterator: Iterator[T]) -> Iterator[T]:
+    """Produces each item in the session that was selected for the first."""
+    scope = _current_scope.get()
+    while True:
+        token = _current_scope.set(scope)
+        try:
+            item = next(iterator)
+        except StopIteration:
+            return
+        finally:
+            _current_scope.reset(token)
+        yield item
 
 
 def create_context_getter() -> Callable[[], Context]:

@@ -1,3 +1,5 @@
+from django.contrib.contenttypes.fields import GenericForeignKey, GenericRelation
+from django.contrib.contenttypes.models import ContentType
 from django.db import models
 
 
@@ -41,3 +43,13 @@ class Invoice(Document):
     opens_at = models.TimeField(null=True)
     is_paid = models.BooleanField(null=True)
     note = models.TextField(null=True)
+
+
+class Note(models.Model):
+    content_type = models.ForeignKey(ContentType, models.DO_NOTHING, db_constraint=False)
+    object_id = models.IntegerField()
+    target = GenericForeignKey()
+
+
+class Voucher(models.Model):
+    notes = GenericRelation(Note)
