@@ -24,7 +24,7 @@ Only the chosen options were built.
 | A migration | The rebuild's copy reads from a query that converts | An `UPDATE` after the copy. The new column's affinity had rounded the text by then, and defaults were converted as if they were old values |
 | `F("worked") / 3.6e9` as a number | The operands become microseconds before the division | Refusing it as PostgreSQL does. It is the usual way on SQLite |
 
-SQL has no variables, so a check repeats its operand: twice for a product of integers or a divisor that is not a constant, four times for a scaled duration. A stored value is evaluated once, in a subquery.
+SQL has no variables, so a check repeats its operand: twice for a divisor that is not a constant, four times for a scaled duration, and [no longer for a product](bug-django-product-sql-grew-exponentially.md). A stored value is evaluated [once for each row](bug-django-update-stored-one-random-value.md), in a subquery.
 
 ## The comparison with PostgreSQL
 

@@ -111,6 +111,18 @@ class ExpressionGenerator:
         divisor_type = "integer" if type_name == "duration" else self.random.choice(["integer", "decimal", type_name])
         return self.generate_expression(type_name, 1) / self._generate_divisor(divisor_type, 0), type_name
 
+    def generate_chain(self, type_name: str, operator: str, length: int) -> Any:
+        """Applies `operator` `length` times, as a loop over rates does. The factors keep the result in range."""
+        expression = F(COLUMNS_BY_TYPE[type_name][0])
+        for _ in range(length):
+            sign = Case(When(is_paid=True, then=Value(-1)), default=Value(1))
+            expression = _OPERATORS[operator](
+                expression, self.random.choice([sign, sign, Value(2 if operator == "*" else -1)])
+            )
+            if operator == "*" and self.random.random() < 0.3:
+                expression = Coalesce(expression, F(COLUMNS_BY_TYPE[type_name][0]))
+        return declare_type(expression, type_name)
+
     def generate_condition(self, depth: int) -> Any:
         left_type = self.choose_type()
         right_type = self.choose_related_type(left_type)

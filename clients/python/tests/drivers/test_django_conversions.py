@@ -26,6 +26,10 @@ def invoice(ledger: None) -> Invoice:
     return Invoice.objects.create(cents=1050, quantity=30, rate=Decimal("80.50"), note="1,234.50", **dates)
 
 
+def build_generated_field(expression: Any, output_field: Any) -> Any:
+    return models.GeneratedField(expression=expression, output_field=output_field, db_persist=True)
+
+
 def add_field(name: str, field: Any) -> Any:
     """Returns the stored value of the new column."""
     field.set_attributes_from_name(name)
@@ -117,6 +121,14 @@ def test_subquery_of_an_update_reads_the_old_rows(invoice: Invoice) -> None:
         (models.DateField(db_default=Value(POSTING_TIME, models.DateTimeField())), "'2027-01-05'"),
         (models.DecimalField(max_digits=5, decimal_places=2, db_default=Decimal("1.005")), "1.01"),
         (models.IntegerField(db_default=Value(7) * 0.5), "4"),
+        (models.TimeField(db_default=Value("9:00")), "'09:00:00'"),
+        (models.DateTimeField(db_default=Value("2024-01-01")), "'2024-01-01 00:00:00'"),
+        (build_generated_field(Round(F("cents") / 100), models.IntegerField()), "10"),
+        (build_generated_field(Round(F("cents"), 1) / 4, models.FloatField()), "262.5"),
+        (build_generated_field(HOURS, models.FloatField()), "1.5"),
+        (build_generated_field(F("term") / timedelta(hours=1), models.FloatField()), "1.5"),
+        (build_generated_field(ExpressionWrapper(F("rate"), models.FloatField()) * 2, models.FloatField()), "161.0"),
+        (build_generated_field(Value("2024-01-01T10:00:00.5"), models.DateTimeField()), "'2024-01-01 10:00:00.500000'"),
         (
             models.GeneratedField(
                 expression=Abs("rate"),
@@ -166,3 +178,42 @@ def test_schema_can_use_checked_arithmetic(invoice: Invoice) -> None:
     connection.cursor().execute("INSERT INTO checked VALUES (1050, 30)")
     with pytest.raises(DataError, match="division by zero"):
         Invoice.objects.update(quantity=0)
+
+
+def test_default_and_constraint_parse_text_without_the_servers_functions(invoice: Invoice) -> None:
+    add_field("added", models.DateTimeField(db_default=Func(template="CURRENT_TIMESTAMP")))
+    constraint = models.CheckConstraint(condition=Q(posted_at__gte=Value("2020-01-01")), name="is_recent")
+    with connection.schema_editor() as editor:
+        editor.execute(f"CREATE TABLE checked (posted_at, {constraint.constraint_sql(Invoice, editor)})", None)
+    cursor = connection.cursor()
+    cursor.execute("INSERT INTO checked VALUES ('2020-01-01 00:00:00')")
+    cursor.execute("INSERT INTO books_invoice (document_ptr_id) VALUES (%s)", [Document.objects.create().pk])
+    assert cursor.execute("SELECT count(added) FROM books_invoice").fetchone() == (2,)
+
+
+@pytest.mark.parametrize("text", ["soon", "2027-02-29", "2027-01-01 24:00", "2027-01-01 09:00+02:00", "2027-01-01 x"])
+def test_generated_timestamp_refuses_invalid_text(invoice: Invoice, text: str) -> None:
+    Invoice.objects.update(note=None)
+    assert add_field("added", build_generated_field(F("note"), models.DateTimeField(null=True))) == "NULL"
+    with pytest.raises(DataError, match="must be a date or a time"):
+        Invoice.objects.update(note=text)
+
+
+def test_generated_decimal_stays_within_max_digits(invoice: Invoice) -> None:
+    field = build_generated_field(F("cents") * F("quantity"), models.DecimalField(max_digits=8, decimal_places=2))
+    assert add_field("added", field) == "31500"
+    with pytest.raises(DataError, match="within max_digits=8, not -1050000"):
+        Invoice.objects.update(quantity=-1000)
+
+
+def test_volatile_update_of_a_parents_column_differs_in_each_row(invoice: Invoice) -> None:
+    for _ in range(20):
+        Invoice.objects.create()
+    Invoice.objects.update(due_on=RawSQL("date(2460000 + abs(random() %% 1000000))", [], models.DateField()))
+    assert Document.objects.values("due_on").distinct().count() > 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each rounding repeats its operand four times")
+def test_sql_of_a_repeatedly_scaled_duration_grows_linearly(invoice: Invoice) -> None:
+    expression = F("term") * 1.5 * 1.5 * 1.5 * 1.5 * 1.5 * 1.5
+    assert len(str(Invoice.objects.values_list(ExpressionWrapper(expression, models.DurationField())).query)) < 12_000

@@ -19,8 +19,9 @@ import pytest
 from books.models import Document, Invoice
 from django.db import DatabaseError, ProgrammingError, connections, migrations, models, transaction
 from django.db.migrations.state import ProjectState
-from django.db.models import Avg, Max, Min, Sum, Window
-from django.db.models.functions import Abs, Cast, Lag
+from django.db.models import Avg, F, Func, Max, Min, Sum, Window
+from django.db.models.expressions import RawSQL
+from django.db.models.functions import Abs, Cast, Lag, Random
 from postgresql_server import find_program_directory, run_postgresql
 from random_expressions import COLUMNS_BY_TYPE, FIELDS_BY_TYPE, ExpressionGenerator, declare_type
 
@@ -28,6 +29,7 @@ from quirelog.django import use_session
 
 SEED = int(os.environ.get("QUIRELOG_TEST_SEED", "1"))
 ROW_COUNT = 16
+MAX_SQL_LENGTH_PER_OPERATOR = 2_000
 # PostgreSQL skips some operands that do not affect the result, and so their errors.
 _REFUSAL_PATTERN = "15 digits|division by zero"
 ALIASES = ["postgresql", "default"]
@@ -209,6 +211,51 @@ def test_updates_match(databases: None) -> None:
             expression = generator.generate_expression(type_name, index % 4)
             column = generator.random.choice(COLUMNS_BY_TYPE[generator.choose_related_type(type_name)])
             comparison.run_case((column, expression), partial(update_column, column, expression))
+
+
+def test_volatile_updates_give_each_row_its_own_value(databases: None) -> None:
+    def count_distinct_values(column: str, expressions: list[Any], alias: str) -> Any:
+        values, _ = update_column(column, expressions[ALIASES.index(alias)], alias)
+        return len(set(values))
+
+    integer, duration = Cast(Random() * 10**13, models.BigIntegerField()), timedelta(microseconds=1)
+    # As a float, PostgreSQL's `random` is below 1. SQLite's is an integer.
+    raw_integers = ["(random() * 1e13)::bigint", "random()"]
+    cases = [
+        ("weight", [Random()] * 2),
+        ("weight", [Func(function="random", output_field=models.FloatField())] * 2),
+        ("weight", [Func(function="random")] * 2),
+        ("cents", [integer] * 2),
+        ("cents", [integer * 3 + 1] * 2),
+        ("cents", [RawSQL(sql, []) for sql in raw_integers]),
+        ("cents", [RawSQL(sql, [], models.BigIntegerField()) for sql in raw_integers]),
+        ("cents", [Cast(RawSQL(sql, []), models.BigIntegerField()) for sql in raw_integers]),
+        ("amount", [Random() * 10**12] * 2),
+        ("term", [integer * duration] * 2),
+        ("posted_at", [datetime(2028, 1, 1, tzinfo=UTC) + integer * duration] * 2),
+        ("note", [Cast(integer, models.TextField())] * 2),
+    ]
+    with compare_databases(1) as comparison:
+        for column, expressions in cases:
+            comparison.run_case((column, expressions), partial(count_distinct_values, column, expressions))
+
+
+def test_long_chains_match(databases: None) -> None:
+    generator = ExpressionGenerator(SEED)
+    with compare_databases(1) as comparison:
+        for length, type_name, operator in product([6, 12, 24], ["integer", "decimal", "float"], "+-*/"):
+            expression = generator.generate_chain(type_name, operator, length)
+            assert len(str(Invoice.objects.values_list(expression).query)) < MAX_SQL_LENGTH_PER_OPERATOR * length
+            comparison.run_case(expression, partial(select_values, expression))
+            column = COLUMNS_BY_TYPE[type_name][0]
+            comparison.run_case((column, expression), partial(update_column, column, expression))
+
+
+def test_products_near_64_bits_match(databases: None) -> None:
+    with compare_databases(0.2) as comparison:
+        for value, factor, last_factor in product([2**63 - 1, 1 - 2**63, 2**62 - 1, 0, None], [1, -1, 2, 3], [0, 1]):
+            expression = Cast(models.Value(value), models.BigIntegerField()) * factor * last_factor + F("cents") * 0
+            comparison.run_case(expression, partial(select_values, expression))
 
 
 def test_text_is_parsed_or_refused(databases: None) -> None:

@@ -71,3 +71,19 @@ def test_wait_for_the_lock_ends_with_an_error(ledger: None, django_url: str) -> 
             waiter.rollback()
     with transaction.atomic():
         assert Account.objects.select_for_update().get().name == "invoice"
+
+
+def test_lock_outside_a_block_is_refused(ledger: None) -> None:
+    with pytest.raises(transaction.TransactionManagementError, match="outside of a transaction"):
+        Account.objects.select_for_update().first()
+
+
+@pytest.mark.xfail(strict=True, raises=OperationalError, reason="the other insert takes the id that the block has read")
+def test_block_that_inserts_survives_an_unrelated_insert(ledger: None, django_url: str) -> None:
+    Account.objects.create(name="invoice")
+    with transaction.atomic():
+        invoice = Account.objects.select_for_update().get()
+        invoice.entry_set.create()
+        commit_other_step(django_url)
+        invoice.save()
+    assert invoice.entry_set.count() == 1

@@ -9,6 +9,7 @@ from django.db import DataError
 from django.db.models import Q, QuerySet, Subquery
 from django.db.models.expressions import ColPairs, RawSQL
 from django.db.models.sql import Query, compiler
+from django.db.transaction import TransactionManagementError
 
 from ..dbapi.client_connection import FOR_UPDATE_COMMENT
 from .binding import check_query_session
@@ -53,7 +54,11 @@ class SQLCompiler(compiler.SQLCompiler):
 
     def as_sql(self, *arguments: Any, **options: Any) -> Any:
         sql, parameters = super().as_sql(*arguments, **options)
-        return f"{sql} {FOR_UPDATE_COMMENT}" if self.query.select_for_update else sql, parameters
+        if not self.query.select_for_update:
+            return sql, parameters
+        if self.connection.get_autocommit():
+            raise TransactionManagementError("select_for_update cannot be used outside of a transaction.")
+        return f"{sql} {FOR_UPDATE_COMMENT}", parameters
 
     def get_select(self, with_col_aliases: bool = False) -> Any:
         columns, *details = super().get_select(with_col_aliases)

@@ -41,8 +41,15 @@ def _build_check(condition: str, result: str, description: str) -> str:
 
 
 _OVERFLOW = build_failure("the integer result exceeds 64 bits")
-CHECK_OVERFLOW = f"CASE WHEN typeof({{0}}) = 'real' AND abs({{0}}) >= {2**63}.0 THEN {_OVERFLOW} ELSE {{0}} END"
-"""SQLite continues with a float after an integer has overflowed."""
+_BOUND = f"{2**63}.0"
+CHECK_OVERFLOW = (
+    f"nullif(coalesce(nullif(nullif(ifnull(max(min({{0}}, {_BOUND}), -{_BOUND}), ''), {_BOUND}), -{_BOUND}), "
+    f"{_OVERFLOW}), '')"
+)
+"""SQLite continues with a float after an integer has overflowed. This clamps the value, and fails at either bound.
+
+It has its operand once, so that nested products grow linearly. Inside it, '' represents NULL.
+"""
 
 # A float of this magnitude has no fraction, so the addition rounds halves to even.
 _ROUNDING_OFFSET = f"{3 * 2**51}.0"
@@ -79,6 +86,16 @@ _PARSERS_BY_TYPE = {
     TIME: _build_check("instr({0}, ':')", f"substr(quirelog_add_microseconds({_TIME}, 0), 12)", "a time"),
     UUID: _build_check(f"length(unhex({_HEX_DIGITS})) = 16", _HEX_DIGITS, "a UUID"),
 }
+_PORTABLE_TIMESTAMP = _build_check(
+    f"date({_DATE}, '+0 days') = {_DATE} AND {_DATE} >= '0001' AND substr({{0}}, 12, 2) < '24' "
+    "AND substr({0}, 12) NOT GLOB '*[^0-9:.]*' AND datetime({0}) IS NOT NULL",
+    "datetime(substr({0}, 1, 19)) || replace('.' || substr(substr({0}, 21) || '000000', 1, 6), '.000000', '')",
+    "a date or a time in ISO 8601 without an offset",
+)
+_SCHEMA_TEMPLATES = {
+    _PARSERS_BY_TYPE[TIMESTAMP]: _PORTABLE_TIMESTAMP,
+    _PARSERS_BY_TYPE[TIME]: f"substr({_PORTABLE_TIMESTAMP.format(f'({_TIME})')}, 12)",
+}
 _TEMPLATES_BY_TYPES: dict[tuple[ValueType | None, ValueType], str] = {
     **{(source, target): parser for source in (None, TEXT, JSON) for target, parser in _PARSERS_BY_TYPE.items()},
     **{(source, target): IDENTITY for source in NUMBER_TYPES for target in (DECIMAL, FLOAT)},
@@ -110,7 +127,15 @@ def get_conversion(source_type: ValueType | None, target_type: ValueType | None,
     return IDENTITY
 
 
-def build_decimal_limit_check(field: Any) -> str:
+def get_schema_template(template: str) -> str:
+    """Returns the equivalent of a conversion that calls none of the server's functions, which a schema may not."""
+    return _SCHEMA_TEMPLATES.get(template, template)
+
+
+def build_decimal_limit_check(field: Any, *, is_in_schema: bool = False) -> str:
     """Django could not read a row whose value exceeds `max_digits`."""
     exponent = min(field.max_digits - field.decimal_places, sys.float_info.max_10_exp)
+    if is_in_schema:
+        rounded = f"round({{0}}, {field.decimal_places})"
+        return _build_check(f"abs({rounded}) < 1e{exponent}", rounded, f"within max_digits={field.max_digits}")
     return f"quirelog_decimal({{0}}, 'round', {field.decimal_places}, 'below', 1e{exponent})"

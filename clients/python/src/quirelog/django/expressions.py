@@ -21,6 +21,7 @@ from django.db.models import (
 )
 from django.db.models.expressions import Col, CombinedExpression, DatabaseDefault, ExpressionList, SQLiteNumericMixin
 from django.db.models.functions import Abs, Cast, Ceil, ConcatPair, Floor, Mod, Now, Random, Round
+from django.db.models.sql import InsertQuery, UpdateQuery
 from django.db.models.sql.where import WhereNode
 
 from .conversions import (
@@ -31,6 +32,7 @@ from .conversions import (
     build_decimal_limit_check,
     build_failure,
     get_conversion,
+    get_schema_template,
 )
 from .operations import Fragment, fill_template
 from .value_types import (
@@ -91,8 +93,7 @@ class StoredValue(FinalExpression):
         if infer_value_type(node) is not column_type or _is_copied_value(node):
             return compile_as_type(compiler, node, column_type)
         # A function can return another type than it declares, and an integer can overflow.
-        check, fragment = get_conversion(None, column_type), compiler.compile(node)
-        return fragment if check == IDENTITY else _convert_rows(check, fill_template("(SELECT {0})", fragment))
+        return _convert_once(compiler, get_conversion(None, column_type), compiler.compile(node))
 
 
 class _WindowFunction(FinalExpression):
@@ -113,7 +114,7 @@ def compile_expression(node: Any, compiler: Any) -> Fragment | None:
     fragment = _compile_operation(node, compiler)
     if is_plain_subquery(node):
         return _convert_rows(_get_result_conversion(node, result_type), fragment)
-    return fill_template(_get_result_conversion(node, result_type), fragment)
+    return _convert_value(compiler, _get_result_conversion(node, result_type), fragment)
 
 
 def compile_as_type(compiler: Any, node: Any, target_type: ValueType | None) -> Fragment:
@@ -127,7 +128,35 @@ def compile_as_type(compiler: Any, node: Any, target_type: ValueType | None) -> 
     else:
         template = get_conversion(source_type, target_type, node.output_field if isinstance(node, Col | Cast) else None)
     fragment = compiler.compile(node)
-    return _convert_rows(template, fragment) if is_plain_subquery(node) else fill_template(template, fragment)
+    if is_plain_subquery(node):
+        return _convert_rows(template, fragment)
+    # A parser compares its operand with itself, and a function such as `random` would differ.
+    is_parsed_function = source_type in (None, TEXT) and not isinstance(node, Col | Value)
+    if is_parsed_function and isinstance(compiler.query, InsertQuery | UpdateQuery):
+        return _convert_once(compiler, template, fragment)
+    return _convert_value(compiler, template, fragment)
+
+
+def _is_in_schema(compiler: Any) -> bool:
+    """A default, a generated column, an index and a constraint may not call the server's functions."""
+    return not compiler.query.alias_cols
+
+
+def _convert_value(compiler: Any, template: str, fragment: Fragment) -> Fragment:
+    return fill_template(get_schema_template(template) if _is_in_schema(compiler) else template, fragment)
+
+
+def _convert_once(compiler: Any, template: str, fragment: Fragment) -> Fragment:
+    """Evaluates `fragment` once for each row that is written. SQLite caches a subquery unless it reads that row."""
+    if template == IDENTITY:
+        return fragment
+    query, row_column = compiler.query, "NULL"
+    if isinstance(query, UpdateQuery):
+        options = query.get_meta().concrete_model._meta
+        row_column, _ = compiler.compile(Col(options.db_table, options.local_concrete_fields[0]))
+    return fill_template(
+        f"(SELECT {template.format('value')} FROM (SELECT {{0}} AS value, {{1}}))", fragment, (row_column, [])
+    )
 
 
 def _get_result_conversion(node: Any, result_type: ValueType | None) -> str:
@@ -238,7 +267,7 @@ def _compile_arithmetic(node: Any, compiler: Any) -> Fragment:
         return _apply_decimal_operator(compiler, node.lhs, operator, node.rhs)
     left, right = compile_as_type(compiler, node.lhs, left_type), compile_as_type(compiler, node.rhs, right_type)
     if operator in ("/", "%%"):
-        right = _check_divisor(node.rhs, right, left)
+        right = _check_divisor(compiler, node.rhs, right, [node.lhs])
     if result_type in (*DATE_TYPES, TIME):
         is_offset_first = left_type in (DURATION, INTEGER)
         return _add_offset(result_type, operator, *((right, left) if is_offset_first else (left, right)))
@@ -257,12 +286,22 @@ def _compile_arithmetic(node: Any, compiler: Any) -> Fragment:
     return fill_template(CHECK_OVERFLOW, result) if is_integral and operator == "*" else result
 
 
-def _check_divisor(node: Any, divisor: Fragment, dividend: Fragment) -> Fragment:
+def _list_arithmetic_operands(node: Any) -> list[Any]:
+    """`node` is NULL if one of these is."""
+    if isinstance(node, CombinedExpression | Round) or type(node) is ExpressionWrapper:
+        return [operand for source in node.get_source_expressions() for operand in _list_arithmetic_operands(source)]
+    return [node]
+
+
+def _check_divisor(compiler: Any, node: Any, divisor: Fragment, dividend_parts: list[Any]) -> Fragment:
     """SQLite's quotient would be NULL, which an update would store."""
     if isinstance(node, Value) and node.value and not is_text_literal(node):
         return divisor
-    template = f"CASE WHEN ({{0}}) = 0 AND ({{1}}) IS NOT NULL THEN {build_failure('division by zero')} ELSE {{0}} END"
-    return fill_template(template, divisor, dividend)
+    # A copy of the dividend itself would double the SQL with each division.
+    operands = [compiler.compile(operand) for part in dividend_parts for operand in _list_arithmetic_operands(part)]
+    conditions = "".join(f" AND ({{{index + 1}}}) IS NOT NULL" for index in range(len(operands)))
+    template = f"CASE WHEN ({{0}}) = 0{conditions} THEN {build_failure('division by zero')} ELSE {{0}} END"
+    return fill_template(template, divisor, *operands)
 
 
 def _add_offset(result_type: ValueType, operator: str, base: Fragment, offset: Fragment) -> Fragment:
@@ -289,8 +328,25 @@ def _has_rounded_quotient(node: Any) -> bool:
     return isinstance(node, Avg) or any(map(_has_rounded_quotient, operands))
 
 
+def _declares_decimal(node: Any) -> bool:
+    """False for what only PostgreSQL's rules make a decimal, such as a rounded integer or a quotient of durations."""
+    if isinstance(node, CombinedExpression | Conversion):
+        return any(map(_declares_decimal, node.get_source_expressions()))
+    return get_declared_type(node) is DECIMAL
+
+
+def _apply_float_operator(compiler: Any, left: Any, operator: str, right: Any) -> Fragment:
+    first, second = compile_as_type(compiler, left, DECIMAL), compile_as_type(compiler, right, DECIMAL)
+    if operator in ("/", "%%"):
+        second = _check_divisor(compiler, right, second, [left])
+    templates = {"round": "round({0}, {1})", "%%": "MOD({0}, {1})"}
+    return fill_template(templates.get(operator, f"(CAST({{0}} AS REAL) {operator} {{1}})"), first, second)
+
+
 def _apply_decimal_operator(compiler: Any, left: Any, operator: str, right: Any) -> Fragment:
     """Takes the operators of `left` into the same call, where intermediate results may have any number of digits."""
+    if _is_in_schema(compiler) and not (_declares_decimal(left) or _declares_decimal(right)):
+        return _apply_float_operator(compiler, left, operator, right)
     steps = [(operator, right)]
     if operator in ("+", "-", "*") and (_has_rounded_quotient(left) or _has_rounded_quotient(right)):
         # The result is no more exact than the quotient, and a division rounds it likewise.
@@ -306,14 +362,11 @@ def _apply_decimal_operator(compiler: Any, left: Any, operator: str, right: Any)
             left = _replace_durations(left)
         else:
             break
-    operands = [compile_as_type(compiler, left, DECIMAL)]
-    arguments = operands[0]
-    for name, node in steps:
-        operands.append(operand := compile_as_type(compiler, node, DECIMAL))
+    arguments = compile_as_type(compiler, left, DECIMAL)
+    for index, (name, node) in enumerate(steps):
+        operand = compile_as_type(compiler, node, DECIMAL)
         if name in ("/", "%%"):
-            # The dividend is NULL if any of its operands is.
-            dividend = fill_template(" + ".join(f"({{{index}}})" for index in range(len(operands) - 1)), *operands[:-1])
-            operand = _check_divisor(node, operand, dividend)
+            operand = _check_divisor(compiler, node, operand, [left, *(part for _, part in steps[:index])])
         arguments = fill_template(f"{{0}}, '{name}', {{1}}", arguments, operand)
     # The CAST gives the result an affinity, so that it compares as a number with a parameter's text.
     return fill_template("CAST(quirelog_decimal({0}) AS NUMERIC)", arguments)
@@ -334,6 +387,8 @@ def _compile_round(node: Any, compiler: Any) -> Fragment:
     number, precision = node.source_expressions
     if infer_result_type(node) is FLOAT:
         return _compile_with_django(node, compiler)
+    if _is_in_schema(compiler) and not _declares_decimal(node):
+        return _compile_with_django(_convert_operands(node, DECIMAL), compiler)
     return _apply_decimal_operator(compiler, number, "round", precision)
 
 

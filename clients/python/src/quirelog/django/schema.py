@@ -22,9 +22,11 @@ class _SchemaValue(FinalExpression):
 
     def as_sql(self, compiler: Any, connection: Any) -> Fragment:
         field, node = self.output_field, self.expression
+        # Django sets this in all other queries of a schema, but not in that of a default.
+        compiler.query.alias_cols = False
         fragment = compile_as_type(compiler, node, get_field_type(field))
-        if get_field_type(field) is DECIMAL and field.decimal_places is not None:
-            return fill_template(f"round({{0}}, {field.decimal_places})", fragment)
+        if get_field_type(field) is DECIMAL and None not in (field.max_digits, field.decimal_places):
+            return fill_template(build_decimal_limit_check(field, is_in_schema=True), fragment)
         return fragment
 
 

@@ -1,0 +1,16 @@
+# The SQL of a Django product grew exponentially
+
+**Found by** an independent model tester, who tested the preceding fixes of the drivers.
+
+**Symptom.** 9 multiplications of an integer were 1.9 MB of SQL, and 10 failed. No release had this bug.
+
+**Cause.** The check for an overflow had its operand three times. The check for a division by zero had the dividend twice.
+
+**Fix.** The first clamps the product with `min` and `max`, and turns either bound into the failure with `nullif` and `coalesce`, so it has its operand once: 10 multiplications are 2.4 kB. The second tests only the dividend's leaves for NULL, which is quadratic.
+A subquery would bind any operand once, but a schema may not have one, and an aggregate cannot move into one. Checking only the outermost product would still be exponential through `Coalesce`.
+
+Still open: other conversions repeat their operand, so their nesting is exponential. Each scaling of a duration by a fraction multiplies the SQL by four. I found no form of rounding halves to even that has its operand once.
+
+**Tests.** `test_long_chains_match` and `test_products_near_64_bits_match` in the comparison with PostgreSQL, whose expressions had a depth of at most 3. `test_sql_of_a_repeatedly_scaled_duration_grows_linearly` is an expected failure.
+
+**Cost.** A product of exactly -2**63 is refused, since it equals the float that an overflow can give.
