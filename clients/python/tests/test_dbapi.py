@@ -3,6 +3,7 @@
 import os
 import random
 import signal
+from collections import deque
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
@@ -202,6 +203,10 @@ def test_dates_and_buffers_are_parameters(connection: Any) -> None:
     assert connection.execute("SELECT ?, ?, ?, ?", values).fetchone() == expected
     connection.cursor().executemany("INSERT INTO account (name) VALUES (:name)", [{"name": value} for value in values])
     assert list_names(connection) == list(expected)
+
+
+def test_parameters_may_be_a_sequence_without_slices(connection: Any) -> None:
+    assert connection.execute("SELECT ?, ?", deque([1, date(2027, 1, 15)])).fetchone() == (1, "2027-01-15")
 
 
 def test_closed_connection_refuses_a_rollback(connection: dbapi.Connection) -> None:

@@ -3,13 +3,14 @@
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from typing import Any
+from uuid import UUID
 
 import pytest
 from books.models import Document, Invoice
 from django.db import DataError, NotSupportedError, connection, models
 from django.db.models import Avg, ExpressionWrapper, F, Func, Max, OuterRef, Q, Subquery, Sum, Value, Window
 from django.db.models.expressions import RawSQL
-from django.db.models.functions import Abs, Cast, Coalesce, Concat, Now, Replace, Round
+from django.db.models.functions import Abs, Cast, Coalesce, Concat, Now, Replace, Round, Sqrt
 
 MICROSECONDS_PER_HOUR = 3_600_000_000
 HOURS = F("term") / MICROSECONDS_PER_HOUR
@@ -217,3 +218,18 @@ def test_volatile_update_of_a_parents_column_differs_in_each_row(invoice: Invoic
 def test_sql_of_a_repeatedly_scaled_duration_grows_linearly(invoice: Invoice) -> None:
     expression = F("term") * 1.5 * 1.5 * 1.5 * 1.5 * 1.5 * 1.5
     assert len(str(Invoice.objects.values_list(ExpressionWrapper(expression, models.DurationField())).query)) < 12_000
+
+
+def test_text_literal_takes_the_type_that_it_is_compared_with(invoice: Invoice) -> None:
+    Invoice.objects.update(is_paid=True)
+    invoices = Invoice.objects.annotate(next_cents=F("cents") + 1, token=Value(UUID(int=7)))
+    for condition in (Q(is_paid=Value("true")), Q(next_cents__gt=Value("5")), Q(token=Value(str(UUID(int=7))))):
+        assert invoices.filter(condition).count() == 1, condition
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="SQLite gives NULL, or the first row")
+@pytest.mark.parametrize("expression", [Sqrt(-F("quantity")), Subquery(Invoice.objects.values("cents"))])
+def test_update_without_a_defined_value_is_refused(invoice: Invoice, expression: Any) -> None:
+    Invoice.objects.create(cents=1)
+    with pytest.raises(DataError):
+        Invoice.objects.update(weight=expression)

@@ -29,7 +29,9 @@ def _copy_parameters(parameters: Parameters) -> Parameters:
         return [adapt(value) if (adapt := _ADAPTERS_BY_TYPE.get(type(value))) else value for value in parameters]
     if isinstance(parameters, Mapping):
         return dict(zip(parameters, _copy_parameters(list(parameters.values())), strict=True))
-    return parameters[:] if isinstance(parameters, Sequence) else parameters
+    if isinstance(parameters, Sequence) and not isinstance(parameters, str | bytes | bytearray | memoryview):
+        return _copy_parameters(list(parameters))
+    return parameters
 
 
 def _split_into_batches(sql: str, parameter_sets: Iterable[Parameters]) -> Iterator[list[Statement]]:

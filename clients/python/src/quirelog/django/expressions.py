@@ -48,6 +48,7 @@ from .value_types import (
     TEXT,
     TIME,
     TIMESTAMP,
+    UUID,
     Conversion,
     ValueType,
     apply_declared_type,
@@ -435,6 +436,14 @@ def _compile_window(node: Any, compiler: Any) -> Fragment:
     return fill_template(_get_result_conversion(function, result_type), window.as_sql(compiler, compiler.connection))
 
 
+def _infer_literal_type(operands: list[Any]) -> ValueType | None:
+    """Returns the type of the text literals among `operands`. A numeric column's affinity converts them by itself."""
+    common_type = infer_common_type(operands)
+    if common_type in (BOOLEAN, UUID):
+        return common_type
+    return common_type if common_type in NUMBER_TYPES and not isinstance(operands[0], Col) else None
+
+
 @_compile_operation.register(Lookup)
 def _compile_lookup(node: Any, compiler: Any) -> Fragment:
     """Gives the operands one type. As text, a date is less than its own midnight, and greater than every number."""
@@ -447,11 +456,14 @@ def _compile_lookup(node: Any, compiler: Any) -> Fragment:
         common_type = DECIMAL if DURATION in ordered_types and len(ordered_types) > 1 else None
     elif (common_type := infer_common_type(operands)) is None and len(ordered_types) > 1:
         raise NotSupportedError(f"cannot compare values of the types {' and '.join(sorted(ordered_types))}")
+    is_converted = [infer_value_type(operand) is not common_type for operand in operands]
+    if common_type is None and any(map(is_text_literal, operands)):
+        common_type, is_converted = _infer_literal_type(operands), list(map(is_text_literal, operands))
     if common_type is not None:
         node = copy(node)
         left, *right = [
-            operand if infer_value_type(operand) is common_type else Conversion(operand, common_type)
-            for operand in operands
+            Conversion(operand, common_type) if needs_conversion else operand
+            for operand, needs_conversion in zip(operands, is_converted, strict=True)
         ]
         node.lhs, node.rhs = left, ExpressionList(*right) if is_list else right[0]
     return _compile_with_django(node, compiler)
