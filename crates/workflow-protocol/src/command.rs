@@ -16,9 +16,6 @@ pub enum Command {
         /// The journal keeps it, and a replay with one that conflicts pauses the workflow. `None` matches any.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         argument_hash: Option<ArgumentHash>,
-        /// Whether the step has begun inside a deferral of cancellation, and not in a branch beside one.
-        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-        defers_cancellation: bool,
     },
     /// The code holds `step` without awaiting it. Its timer does not expire, its signal stays buffered, and its transaction,
     /// message or attempt does not begin.
@@ -146,12 +143,7 @@ mod tests {
         let message = MessageRequest { session_id: "acme".into(), input: input.clone(), create_session: true };
         let request = Request::Call { message, deadline: Some(Timestamp::UNIX_EPOCH) };
         let commands = [
-            Command::Start {
-                step,
-                request,
-                argument_hash: Some(ArgumentHash { values: 7, names: 1 }),
-                defers_cancellation: true,
-            },
+            Command::Start { step, request, argument_hash: Some(ArgumentHash { values: 7, names: 1 }) },
             Command::Finish { outcome: Err(crate::Error::terminal("declined")) },
         ];
         let expected_json = json!([
@@ -164,7 +156,6 @@ mod tests {
                     "deadline": "1970-01-01T00:00:00Z",
                 },
                 "argument_hash": (1_u64 << 32) + 7,
-                "defers_cancellation": true,
             },
             {"type": "finish", "outcome": {"Err": {"kind": "terminal", "message": "declined"}}},
         ]);

@@ -94,9 +94,6 @@ pub enum ServerMessage<'a> {
         activations: &'a [Activation],
         /// Whether the worker runs the function of the oldest `transact` step after it has answered.
         is_live: bool,
-        /// With `is_live`, the step whose function it runs instead.
-        #[serde(skip_serializing_if = "Option::is_none")]
-        transaction_step: Option<&'a StepId>,
     },
     StatementResults {
         run_id: RunId,

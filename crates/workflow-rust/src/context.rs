@@ -252,11 +252,10 @@ impl Context {
     }
 
     /// Runs `steps` to their end. A cancellation that arrives meanwhile is delivered afterwards, if the workflow takes
-    /// a step outside such a scope. Meanwhile the steps of other branches wait for it.
+    /// another step.
     pub async fn defer_cancellation<F: Future>(&self, steps: F) -> F::Output {
-        let deferral = CancellationDeferral::new(&self.shared.run);
-        let mut steps = std::pin::pin!(steps);
-        std::future::poll_fn(|context| deferral.poll_steps(|| steps.as_mut().poll(context))).await
+        let _deferral = CancellationDeferral::new(&self.shared.run);
+        steps.await
     }
 
     /// Restarts this workflow with `input` and an empty journal. Its id and buffered signals are kept.

@@ -42,8 +42,6 @@ struct Steps {
     transaction_node: Option<NodeId>,
     transaction_result: Option<Result<Outcome, Defect>>,
     deferral_count: i32,
-    /// The deferrals whose futures are being polled.
-    polled_deferral_count: i32,
     wake_flag: Arc<WakeFlag>,
     is_replay: bool,
     /// Those of the current activation.
@@ -228,8 +226,7 @@ impl StepTable for Steps {
     fn start_step(&mut self, node: NodeId, step: &StepId, request: Request, argument_hash: Option<ArgumentHash>) {
         self.states.insert(node, StepState::new(step, None));
         self.nodes_by_step.insert(step.clone(), node);
-        let defers_cancellation = self.polled_deferral_count > 0;
-        self.commands.push(Command::Start { step: step.clone(), request, argument_hash, defers_cancellation });
+        self.commands.push(Command::Start { step: step.clone(), request, argument_hash });
     }
 
     fn start_marker(&mut self, node: NodeId, step: &StepId, current_version: u32) {
@@ -289,10 +286,6 @@ impl StepTable for Steps {
     fn add_cancellation_deferrals(&mut self, count: i32) {
         self.deferral_count += count;
         self.commands.push(Command::DeferCancellation { is_deferred: self.deferral_count > 0 });
-    }
-
-    fn add_polled_deferrals(&mut self, count: i32) {
-        self.polled_deferral_count += count;
     }
 
     fn request_poll(&mut self, node: NodeId) {

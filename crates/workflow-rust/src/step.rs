@@ -60,9 +60,6 @@ pub trait StepTable: Send {
     /// Call it with 1 when a `defer_cancellation` scope begins, and with -1 when it ends.
     fn add_cancellation_deferrals(&mut self, count: i32);
 
-    /// Call it with 1 before each poll of such a scope, and with -1 after it.
-    fn add_polled_deferrals(&mut self, _count: i32) {}
-
     /// Call it when `node` has begun outside the function, so that the violation is reported without an activation.
     fn request_poll(&mut self, _node: NodeId) {}
 
@@ -232,14 +229,6 @@ impl<'a> CancellationDeferral<'a> {
     pub fn new(run: &'a RunState) -> Self {
         run.steps.lock().add_cancellation_deferrals(1);
         Self(run)
-    }
-
-    /// The steps that begin during `poll` belong to this deferral.
-    pub fn poll_steps<T>(&self, poll: impl FnOnce() -> T) -> T {
-        self.0.steps.lock().add_polled_deferrals(1);
-        let result = poll();
-        self.0.steps.lock().add_polled_deferrals(-1);
-        result
     }
 }
 

@@ -32,23 +32,12 @@ pub struct Operation {
     pub is_suspended: bool,
     /// Whether its key or id depends on steps that have not begun yet. See `RestoreCheck`.
     is_blocked: bool,
-    /// Whether its step has begun inside a deferral of cancellation.
-    pub defers_cancellation: bool,
 }
 
 impl Operation {
     /// A timer runs from its start, so its deadline is recorded even while it is suspended.
     pub fn is_queued(&self) -> bool {
         !(self.is_suspended || self.is_blocked) || matches!(self.work, Work::StartTimer(_))
-    }
-
-    fn is_awaited_in_deferral(&self) -> bool {
-        self.defers_cancellation && !self.is_suspended
-    }
-
-    /// An attempt that has begun, and an entry that has no effect, are not delayed.
-    fn waits_for_cancellation(&self) -> bool {
-        !self.defers_cancellation && !matches!(self.work.get_queue().0, Queue::Version | Queue::Record | Queue::Attempt)
     }
 
     fn is_begun_attempt(&self) -> bool {
@@ -74,10 +63,6 @@ pub struct Operations {
     /// It includes the suspended ones, which are in no queue.
     begun_attempt_count: usize,
     is_cancellation_deferred: bool,
-    /// The operations for which `is_awaited_in_deferral` holds.
-    deferral_operation_count: usize,
-    /// While it holds, the operations for which `waits_for_cancellation` holds are in no queue.
-    is_withholding: bool,
     pub exit: Option<Exit>,
     /// The latest deadline of an expired timer. The workflow's time is never earlier, even if the owner's clock is set
     /// back or a new owner's is behind. Replay restores it.
@@ -110,15 +95,7 @@ impl Operations {
         self.next_id += 1;
         self.ids_by_step.insert(step.clone(), id);
         let origin_index = self.last_replayed_index;
-        let operation = Operation {
-            step,
-            work,
-            argument_hash,
-            origin_index,
-            is_suspended: false,
-            is_blocked: false,
-            defers_cancellation: false,
-        };
+        let operation = Operation { step, work, argument_hash, origin_index, is_suspended: false, is_blocked: false };
         self.pending.insert(id, operation);
         self.enqueue(id);
         id
@@ -213,8 +190,7 @@ impl Operations {
         let Some(operation) = self.pending.get(&id) else { return };
         self.step_order.iter_mut().for_each(|order| order.add_operation(id, operation));
         self.begun_attempt_count += usize::from(operation.is_begun_attempt());
-        self.deferral_operation_count += usize::from(operation.is_awaited_in_deferral());
-        if !operation.is_queued() || (self.is_withholding && operation.waits_for_cancellation()) {
+        if !operation.is_queued() {
             return;
         }
         let (queue, due_ms) = operation.work.get_queue();
@@ -229,7 +205,6 @@ impl Operations {
         let Some(operation) = self.pending.get(&id) else { return };
         self.step_order.iter_mut().for_each(|order| order.remove_operation(id, operation));
         self.begun_attempt_count -= usize::from(operation.is_begun_attempt());
-        self.deferral_operation_count -= usize::from(operation.is_awaited_in_deferral());
         let (queue, due_ms) = operation.work.get_queue();
         self.queues.remove(&(queue, due_ms, id));
         if let Work::Receive { inbox_name, .. } = &operation.work {
@@ -240,24 +215,6 @@ impl Operations {
     pub fn defer_cancellation(&mut self, is_deferred: bool) {
         self.has_ended_deferral |= !is_deferred;
         self.is_cancellation_deferred = is_deferred;
-    }
-
-    pub(crate) fn add_to_deferral(&mut self, id: OperationId) {
-        self.update(id, |operation| operation.defers_cancellation = true);
-    }
-
-    /// Call it while a cancellation is pending. The steps that it will interrupt are withheld while it waits for the steps of a
-    /// deferral, since they could begin further deferrals without end. A deferral without a step of its own may await them, so
-    /// then they continue. Returns whether the queues have changed.
-    pub(crate) fn update_withholding(&mut self) -> bool {
-        let is_withholding = self.is_cancellation_deferred && self.deferral_operation_count > 0;
-        let has_changed = std::mem::replace(&mut self.is_withholding, is_withholding) != is_withholding;
-        if has_changed {
-            for id in Vec::from_iter(self.pending.keys().copied()) {
-                self.update(id, |_| {});
-            }
-        }
-        has_changed
     }
 
     pub(crate) fn is_cancellable(&self) -> bool {

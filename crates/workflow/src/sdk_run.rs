@@ -10,7 +10,7 @@ use rusqlite::Connection;
 use rustc_hash::FxHashMap;
 
 use crate::entry::{Defect, Entry, EntryKind, Outcome, StepId};
-use crate::operations::{Exit, Operation, OperationId, Operations};
+use crate::operations::{Exit, OperationId, Operations};
 use crate::run::{ReplayEnd, Run};
 use crate::tables::journal::StoredEntry;
 use crate::work::{AttemptStage, Continuation, Queue, Work};
@@ -82,9 +82,7 @@ impl SdkRun {
 
     fn apply_command(&mut self, command: Command) -> Option<Exit> {
         match command {
-            Command::Start { step, request, argument_hash, defers_cancellation } => {
-                return self.start_step(step, request, argument_hash, defers_cancellation);
-            }
+            Command::Start { step, request, argument_hash } => return self.start_step(step, request, argument_hash),
             Command::Suspend { step } => self.operations.suspend(self.find_operation(&step)?),
             Command::Resume { step } => _ = self.operations.resume(self.find_operation(&step)?),
             Command::Drop { step } => _ = self.operations.remove(self.find_operation(&step)?),
@@ -111,22 +109,13 @@ impl SdkRun {
         None
     }
 
-    fn start_step(
-        &mut self,
-        step: StepId,
-        request: Request,
-        argument_hash: Option<ArgumentHash>,
-        defers_cancellation: bool,
-    ) -> Option<Exit> {
+    fn start_step(&mut self, step: StepId, request: Request, argument_hash: Option<ArgumentHash>) -> Option<Exit> {
         if step.kind != request.get_kind() || self.find_operation(&step).is_some() {
             let reason = format!("the SDK started {step} twice, or with a request of kind {}", request.get_kind());
             return Some(Exit::Paused(Defect(reason)));
         }
         let work = Work::from_request(&step.name, request);
-        let id = self.operations.insert(StepId { kind: work.get_kind(), ..step }, work, argument_hash);
-        if defers_cancellation {
-            self.operations.add_to_deferral(id);
-        }
+        self.operations.insert(StepId { kind: work.get_kind(), ..step }, work, argument_hash);
         None
     }
 
@@ -239,15 +228,12 @@ impl Run for SdkRun {
             return self.cancel_operations();
         }
         let Some(id) = self.operations.find(&step) else { return };
-        let Some(&Operation { is_suspended, defers_cancellation, .. }) = self.operations.get(id) else { return };
+        let is_suspended = self.operations.get(id).is_some_and(|operation| operation.is_suspended);
         match self.operations.complete(id, outcome) {
             Some(Continuation::Next(work)) => {
                 let next_id = self.operations.insert(StepId { kind: work.get_kind(), ..step }, work, None);
                 if is_suspended {
                     self.operations.suspend(next_id);
-                }
-                if defers_cancellation {
-                    self.operations.add_to_deferral(next_id);
                 }
             }
             // The code has passed a marker before its entry.

@@ -41,7 +41,7 @@ export class Assignment {
   handleMessage(message: RunMessage): void {
     switch (message.type) {
       case "activate":
-        void this.#answerActivations(message.activations, message.is_live, message.transaction_step);
+        void this.#answerActivations(message.activations, message.is_live);
         break;
       case "statement_results":
         this.#findTransaction(message.step)?.handleResults(message);
@@ -73,12 +73,7 @@ export class Assignment {
   }
 
   /** `sendCommit` is called before the answers are sent, so that one write carries both. */
-  async #answerActivations(
-    activations: Activation[],
-    isLive: boolean,
-    transactionStep?: StepId,
-    sendCommit?: () => void,
-  ): Promise<void> {
+  async #answerActivations(activations: Activation[], isLive: boolean, sendCommit?: () => void): Promise<void> {
     const run = this.#run;
     let answers = "";
     let exit: Command | undefined;
@@ -117,7 +112,7 @@ export class Assignment {
     if (run.isEnded) {
       this.evict(false, exit?.type === "pause" ? exit.reason : undefined);
     } else if (isLive) {
-      const step = transactionStep === undefined ? run.findOldestTransaction() : run.findStep(transactionStep);
+      const step = run.findOldestTransaction();
       if (step !== undefined && step.execution === undefined) {
         this.#startTransaction(step);
       }
@@ -160,7 +155,7 @@ export class Assignment {
     } else if (this.#run.isShort && output !== undefined) {
       const job = { type: "deliver", step: step.id, outcome: { Ok: output } } as const;
       const activation = { job, is_replay: false, time_ms: this.#run.timeMs };
-      void this.#answerActivations([activation], false, undefined, () => this.host.sendMessage(body, statements));
+      void this.#answerActivations([activation], false, () => this.host.sendMessage(body, statements));
     } else {
       this.host.sendMessage(body, statements);
     }

@@ -351,13 +351,15 @@ export class Context {
     }
     const deferral = {
       drop: () => {
-        branch.members?.delete(deferral);
-        this.#run.endDeferral(deferral);
+        if (branch.members?.delete(deferral) ?? true) {
+          this.#run.addDeferrals(-1);
+        }
       },
     };
+    this.#run.addDeferrals(1);
     branch.members?.add(deferral);
     try {
-      return await this.#run.beginDeferral(deferral, body);
+      return await body();
     } finally {
       deferral.drop();
     }

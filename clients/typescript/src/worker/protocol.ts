@@ -74,7 +74,7 @@ export type ExitCommand =
   { type: "finish"; outcome: Outcome } | { type: "continue_as_new"; input: string } | { type: "pause"; reason: string };
 
 export type Command =
-  | { type: "start"; step: StepId; request: Request; argument_hash: number | undefined; defers_cancellation?: true }
+  | { type: "start"; step: StepId; request: Request; argument_hash: number | undefined }
   | { type: "suspend" | "resume" | "drop" | "reject_signal"; step: StepId }
   | ({ type: "pass_marker" } & Marker)
   | { type: "defer_cancellation"; is_deferred: boolean }
@@ -88,14 +88,7 @@ export interface StatementResults {
 }
 
 export type RunMessage = { run_id: number } & (
-  | {
-      type: "activate";
-      run?: RunInput;
-      is_short?: boolean;
-      activations: Activation[];
-      is_live: boolean;
-      transaction_step?: StepId;
-    }
+  | { type: "activate"; run?: RunInput; is_short?: boolean; activations: Activation[]; is_live: boolean }
   | ({ type: "statement_results" } & StatementResults)
   | { type: "start_attempt"; step: StepId; number: number; idempotency_key: string; restore_id?: string }
   | { type: "evict"; keeps_attempts: boolean }

@@ -17,7 +17,7 @@ import {
   type StepId,
   type StepKind,
 } from "./protocol.js";
-import { Branch, type Droppable, enclosingDeferrals, runInScope, StepScope, scopes } from "./scope.js";
+import { Branch, type Droppable, runInScope, StepScope, scopes } from "./scope.js";
 import { SignalCheck } from "./signal-check.js";
 import { STEP, Step, type StepPromise } from "./step.js";
 import { StepTable } from "./step-table.js";
@@ -50,7 +50,7 @@ export class WorkflowRun {
   #stepsWithChangedClaims: Step[] = [];
   readonly #unreadableWaits: Wait<unknown>[] = [];
   #suspendedStepCount = 0;
-  #openDeferrals: Set<Droppable> | undefined;
+  #deferralCount = 0;
   /** The pending losers of combinators that are not the promise of a step. */
   readonly #losingFunctions = new Set<Droppable>();
   #markers: VersionMarkers | undefined;
@@ -163,10 +163,7 @@ export class WorkflowRun {
     this.signalCheck.noteStepStart();
     this.#table.addStep(step);
     branch.members?.add(step);
-    const command: Command = { type: "start", step: id, request, argument_hash: argumentHash };
-    if (this.#openDeferrals?.size && this.#listEnclosingDeferrals().length > 0) {
-      command.defers_cancellation = true;
-    }
+    const command = { type: "start" as const, step: id, request, argument_hash: argumentHash };
     this.#commands.push(command);
     if (step.getFunction() !== undefined) {
       this.#unhashedSteps.push([step, command]);
@@ -216,19 +213,10 @@ export class WorkflowRun {
     return this.#getMarkers().passMarker(step, currentVersion, this.isReplay, this.#commands);
   }
 
-  /** Defers a cancellation until `endDeferral`, and calls `body`, whose steps belong to `deferral`. */
-  beginDeferral<T>(deferral: Droppable, body: () => T): T {
-    this.#openDeferrals ??= new Set();
-    this.#openDeferrals.add(deferral);
-    this.#commands.push({ type: "defer_cancellation", is_deferred: true });
-    return enclosingDeferrals.run([...this.#listEnclosingDeferrals(), deferral], body);
-  }
-
-  /** Only the first call counts. */
-  endDeferral(deferral: Droppable): void {
-    if (this.#openDeferrals?.delete(deferral)) {
-      this.#commands.push({ type: "defer_cancellation", is_deferred: this.#openDeferrals.size > 0 });
-    }
+  /** `count` is 1 when a deferral of cancellation begins, and -1 when it ends. */
+  addDeferrals(count: number): void {
+    this.#deferralCount += count;
+    this.#commands.push({ type: "defer_cancellation", is_deferred: this.#deferralCount > 0 });
   }
 
   /** A combinator in `branch` no longer awaits `promise`. Unless that is a step's own, it is unknown which steps it stands for. */
@@ -309,10 +297,6 @@ export class WorkflowRun {
     }
     this.#commands = [];
     return commands;
-  }
-
-  #listEnclosingDeferrals(): Droppable[] {
-    return enclosingDeferrals.getStore()?.filter((deferral) => this.#openDeferrals?.has(deferral)) ?? [];
   }
 
   #getMarkers(): VersionMarkers {

@@ -59,9 +59,6 @@ export function runInScope<T>(scope: Branch | StepScope, call: () => T): T {
   }
 }
 
-/** The deferrals of cancellation whose functions have started the running code. Some may have ended. */
-export const enclosingDeferrals = new AsyncLocalStorage<readonly Droppable[]>();
-
 export function findBranch(): Branch | undefined {
   const scope = scopes.getStore();
   return scope instanceof Branch ? scope : undefined;

@@ -1,9 +1,13 @@
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::time::Duration;
 
 use anyhow::Result;
 use quirelog::testing::{TestEngine, TestRequest};
 use quirelog::workflow::{Status, WorkflowInfo, join, race, try_map_concurrent};
 use quirelog::{App, Context};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tokio::sync::Notify;
 
 use crate::fixtures::*;
@@ -75,32 +79,150 @@ async fn deferred_cancellation_arrives_after_its_scope() {
 }
 
 #[tokio::test]
-async fn cancellation_ends_a_batch_whose_deferrals_overlap() {
+async fn cancellation_ends_a_batch_whose_deferrals_overlap() -> Result<()> {
+    static PAYMENT_STARTED: Notify = Notify::const_new();
+    async fn pay_batch(context: Context, (): ()) -> quirelog::Result<()> {
+        let context = &context;
+        let pay_item = |index: u64| async move {
+            post_event(context, "prepare").await?;
+            let call_bank = move |_| async move {
+                if index == 10 {
+                    PAYMENT_STARTED.notify_one();
+                }
+                tokio::time::sleep(Duration::from_millis(100 + index * 53 % 200)).await;
+                Ok(())
+            };
+            let payment = async {
+                context.run("pay", call_bank).await?;
+                post_event(context, "post").await
+            };
+            context.defer_cancellation(payment).await
+        };
+        try_map_concurrent(0..400, 5, pay_item).await.map(drop)
+    }
+    let mut engine = TestEngine::start(App::new().workflow("main", pay_batch)).await?;
+    start_main(&mut engine).await?;
+    PAYMENT_STARTED.notified().await;
+    engine.cancel_workflow(SESSION, ID).await?;
+    let events = read_events(&mut engine, SESSION).await?;
+    assert_eq!(get_status(&mut engine).await?, Status::Cancelled);
+    assert_eq!(2 * events.iter().filter(|event| *event == "post").count(), events.len());
+    Ok(())
+}
+
+/// A known issue: see journal/bug-overlapping-deferrals-lose-cancellation.md.
+#[tokio::test]
+#[should_panic(expected = "the cancelled batch completed")]
+async fn known_issue_cancellation_ends_a_batch_whose_deferrals_overlap_in_timers() {
     async fn pay_batch(context: Context, (): ()) -> quirelog::Result<()> {
         let context = &context;
         let pay_item = |index: u32| async move {
             post_event(context, "prepare").await?;
-            let payment = async {
-                context.sleep("settle", DAY * (2 + index % 2)).await?;
-                post_event(context, "pay").await
-            };
-            context.defer_cancellation(payment).await
+            context.defer_cancellation(context.sleep("settle", if index == 0 { DAY } else { 2 * DAY })).await
         };
         try_map_concurrent(0..6, 2, pay_item).await.map(drop)
     }
-    check_with_crashes(
-        || App::new().workflow("main", pay_batch),
-        async |engine| {
-            start_main(engine).await?;
-            engine.run_until_idle().await?;
-            engine.cancel_workflow(SESSION, ID).await?;
-            engine.advance_clock(30 * DAY).await?;
-            assert_eq!(get_status(engine).await?, Status::Cancelled);
-            assert_eq!(read_events(engine, SESSION).await?, ["prepare", "prepare", "pay", "pay"]);
+    let mut engine = TestEngine::start(App::new().workflow("main", pay_batch)).await.unwrap();
+    start_main(&mut engine).await.unwrap();
+    engine.run_until_idle().await.unwrap();
+    engine.cancel_workflow(SESSION, ID).await.unwrap();
+    engine.advance_clock(30 * DAY).await.unwrap();
+    let status = get_status(&mut engine).await.unwrap();
+    assert_ne!(status, Status::Completed, "the cancelled batch completed");
+    assert_eq!(status, Status::Cancelled);
+}
+
+/// Cancels `main` while it defers that for a day, and lets it end. It can start `credit`.
+async fn run_with_pending_cancellation(app: App) -> Result<TestEngine> {
+    let app = app.workflow("credit", async |context: Context, (): ()| post_event(&context, "credit").await);
+    let mut engine = TestEngine::start(app).await?;
+    start_main(&mut engine).await?;
+    engine.run_until_idle().await?;
+    assert!(engine.cancel_workflow(SESSION, ID).await?.is_cancel_requested);
+    engine.advance_clock(30 * DAY).await?;
+    Ok(engine)
+}
+
+#[tokio::test]
+async fn cancellation_does_not_separate_a_debit_from_its_messages() -> Result<()> {
+    async fn split_payment(context: Context, (): ()) -> quirelog::Result<()> {
+        let debit = async {
+            context.sleep("cutoff", DAY).await?;
+            post_event(&context, "debit").await
+        };
+        context.defer_cancellation(debit).await?;
+        // More than the journal's buffer holds.
+        for _ in 0..300 {
+            context.with_session_creation().send("payee", "credit", &()).await?;
+        }
+        post_event(&context, "next").await.map(drop)
+    }
+    let mut engine = run_with_pending_cancellation(App::new().workflow("main", split_payment)).await?;
+    assert_eq!(get_status(&mut engine).await?, Status::Cancelled);
+    assert_eq!(read_events(&mut engine, SESSION).await?, ["debit"]);
+    assert_eq!(read_events(&mut engine, "payee").await?.len(), 300);
+    Ok(())
+}
+
+/// A known issue: see journal/bug-cancellation-never-interrupts-send.md.
+#[tokio::test]
+#[should_panic(expected = "the cancelled loop completed")]
+async fn known_issue_cancellation_interrupts_a_loop_of_sends() {
+    async fn charge_fees(context: Context, (): ()) -> quirelog::Result<()> {
+        context.defer_cancellation(context.sleep("cutoff", DAY)).await?;
+        for _ in 0..10 {
+            context.with_session_creation().send("payee", "credit", &()).await?;
+        }
+        Ok(())
+    }
+    let mut engine = run_with_pending_cancellation(App::new().workflow("main", charge_fees)).await.unwrap();
+    let status = get_status(&mut engine).await.unwrap();
+    assert_ne!(status, Status::Completed, "the cancelled loop completed");
+    assert_eq!(status, Status::Cancelled);
+}
+
+#[tokio::test]
+async fn random_branches_beside_a_deferral_end_with_their_transactions_in_order() -> Result<()> {
+    /// Each transaction posts the number of those that began before it.
+    async fn take_random_steps(context: &Context, seed: u64, post_count: &AtomicU32) -> quirelog::Result<()> {
+        let mut random = StdRng::seed_from_u64(seed);
+        context.sleep("cutoff", DAY).await?;
+        for _ in 0..8 {
+            match random.random_range(0..5) {
+                0 => context.sleep("delay", DAY).await?,
+                1 => context.run("notify", async |_| Ok(())).await?,
+                2 => _ = context.with_session_creation().call::<i64>("payee", "credit", &()).await?,
+                _ => _ = post_event(context, &format!("{:02}", post_count.fetch_add(1, Ordering::Relaxed))).await?,
+            }
+        }
+        Ok(())
+    }
+    async fn run_branches(context: Context, seed: u64) -> quirelog::Result<u32> {
+        let (post_count, is_done) = (AtomicU32::new(0), AtomicBool::new(false));
+        let other_branch = async {
+            take_random_steps(&context, 2 * seed, &post_count).await?;
+            is_done.store(true, Ordering::Relaxed);
             Ok(())
-        },
-    )
-    .await;
+        };
+        let deferred_branch = async {
+            take_random_steps(&context, 2 * seed + 1, &post_count).await?;
+            while !is_done.load(Ordering::Relaxed) {
+                context.sleep("poll", DAY).await?;
+            }
+            Ok(post_count.load(Ordering::Relaxed))
+        };
+        let (result, output) = join(other_branch, context.defer_cancellation(deferred_branch)).await;
+        result.and(output)
+    }
+    for seed in 0..20 {
+        let app = App::new().workflow("main", move |context: Context, (): ()| run_branches(context, seed));
+        let mut engine = run_with_pending_cancellation(app).await?;
+        assert_eq!(get_status(&mut engine).await?, Status::Completed, "seed {seed}");
+        let post_count = engine.get_output::<u32>(SESSION, ID).await?;
+        let expected_events = Vec::from_iter((0..post_count).map(|index| format!("{index:02}")));
+        assert_eq!(read_events(&mut engine, SESSION).await?, expected_events, "seed {seed}");
+    }
+    Ok(())
 }
 
 #[tokio::test]

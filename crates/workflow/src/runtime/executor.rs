@@ -6,6 +6,7 @@ mod inbox;
 mod reruns;
 mod residency;
 mod transact;
+mod transaction_delay;
 mod worker_transact;
 
 use std::collections::BTreeSet;
@@ -23,6 +24,7 @@ use self::inbox::InboxReader;
 use self::reruns::Reruns;
 use self::residency::{Residency, WaitPlan};
 use self::transact::StepSql;
+use self::transaction_delay::TransactionDelay;
 use super::loader::{LoadedWorkflow, load_workflow};
 use super::recorder::Recorder;
 use super::writer::Writer;
@@ -54,7 +56,7 @@ struct Executor<'a> {
     inbox: InboxReader,
     /// Whether the tables may hold a signal, reply or cancellation that the executor has not looked at.
     has_unread_events: bool,
-    /// As `has_unread_events`, but without cancellations.
+    /// As `has_unread_events`, but without cancellations, which wait until all messages are recorded.
     has_unread_rows: bool,
     /// The inbox name of the reply to the call that was recorded last. It cannot arrive without a notification.
     last_reply_name: Option<String>,
@@ -69,6 +71,7 @@ struct Executor<'a> {
     /// See `Registry::evicts_at_every_step`.
     is_eviction_due: bool,
     residency: Residency,
+    transaction_delay: TransactionDelay,
     reruns: &'a mut Reruns,
     /// The builds of workers whose code would have paused the workflow.
     excluded_builds: &'a mut Vec<String>,
@@ -88,7 +91,7 @@ enum Action {
     StartAttempts,
     Transact(OperationId),
     LeaveWorker,
-    RestartFunction,
+    DelayTransactions { until_ms: u64 },
     Wait,
     Exit(Exit),
 }
@@ -132,6 +135,7 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
             attempt_token: None,
             is_eviction_due: false,
             residency: Residency::new(runtime.engine.clock.now_ms(), entry_count),
+            transaction_delay: TransactionDelay::default(),
             reruns: &mut reruns,
             excluded_builds: &mut excluded_builds,
             needs_replay: false,
@@ -177,7 +181,7 @@ impl Executor<'_> {
                 }
                 Action::Transact(id) => self.transact(id, StepSql::InProcess).await?,
                 Action::LeaveWorker => Box::pin(self.stop_for_replay()).await?,
-                Action::RestartFunction => Box::pin(self.repeat_after_replay()).await?,
+                Action::DelayTransactions { until_ms } => Box::pin(self.wait_until(until_ms, CONTINUE)).await?,
                 Action::Wait => self.wait().await?,
                 Action::Exit(exit) => self.exit(&exit).await?,
             };
@@ -227,8 +231,8 @@ impl Executor<'_> {
 
     /// Markers come first, which replay relies on. Events precede timers, so that a signal that arrived in time wins
     /// against its timeout however late the workflow wakes. One that arrived later waits for the timer. Timers
-    /// precede transactions, which could starve them. Cancellations, events and timers precede messages and attempts,
-    /// which they may drop. See journal/retry-as-crash-recovery.md.
+    /// precede transactions, which could starve them. Events and timers precede messages and attempts, which they may
+    /// drop. See journal/retry-as-crash-recovery.md.
     fn choose_action(&mut self) -> Action {
         let operations = self.run.get_operations();
         self.writer.min_time_ms = operations.min_time_ms;
@@ -249,12 +253,10 @@ impl Executor<'_> {
             return Action::Exit(Exit::Paused(Defect(reason)));
         }
         let now_ms = self.runtime.engine.clock.now_ms();
-        if self.writer.is_cancel_pending && !self.withhold_steps() {
-            return Action::RestartFunction;
-        }
         self.collect_new_events();
         let is_draining = self.is_worker_draining();
         let operations = &*self.run.get_operations();
+        let delay_end_ms = self.transaction_delay.update_end_time(operations, self.writer.is_cancel_pending, now_ms);
         let find_due = |queue| operations.find_due(queue, now_ms);
         let find_due_wait = || {
             let expiry = find_due(Queue::Sleep).map(Action::ExpireTimer);
@@ -268,9 +270,7 @@ impl Executor<'_> {
             let is_message = find_due(Queue::Message) == Some(id)
                 && !operations.version_1.is_poll_deferred
                 && !has_defect(quirelog_faults::Defect::MessagePrecedesDueWait);
-            let may_be_cancelled =
-                self.writer.is_notified || (self.writer.is_cancel_pending && operations.is_cancellable());
-            if is_message && (may_be_cancelled || (self.has_unread_rows && operations.has_queued(Queue::Receive))) {
+            if is_message && self.has_unread_rows && operations.has_queued(Queue::Receive) {
                 Action::ReadInbox
             } else if is_message && let Some(action) = find_due_wait() {
                 action
@@ -291,6 +291,8 @@ impl Executor<'_> {
             action
         } else if find_due(Queue::StartAttempt).is_some() {
             Action::StartAttempts
+        } else if let Some(until_ms) = delay_end_ms {
+            if self.is_synchronized { Action::DelayTransactions { until_ms } } else { Action::Synchronize }
         } else if let Some(id) = find_due(Queue::Transact) {
             Action::Transact(id)
         } else if has_awaited_retry(operations, &self.unsent_retries) {
@@ -307,24 +309,9 @@ impl Executor<'_> {
         }
     }
 
-    /// Call it while a cancellation is pending. Returns false if a worker may have begun the function of a withheld step.
-    fn withhold_steps(&mut self) -> bool {
-        let operations = self.run.get_operations();
-        let has_transaction = operations.has_queued(Queue::Transact);
-        // A replay must not separate markers that were reached together.
-        if operations.has_queued(Queue::Version) || !operations.update_withholding() {
-            return true;
-        }
-        self.is_synchronized = false;
-        self.release_late_events();
-        let has_stopped = self.run.as_worker_instance().is_some_and(|instance| instance.stop_automatic_functions());
-        !(has_stopped && has_transaction)
-    }
-
     /// Notes what may have made an event deliverable: a notification, or a new receiver.
     fn collect_new_events(&mut self) {
         let mut has_new_events = take_notification(self.notify);
-        self.writer.is_notified |= has_new_events;
         let operations = self.run.get_operations();
         self.has_unread_events |= std::mem::take(&mut operations.has_ended_deferral);
         for name in operations.new_receiver_names.drain(..) {
@@ -345,14 +332,10 @@ impl Executor<'_> {
         self.mark_events_unread(has_late_events);
     }
 
-    /// Takes a cancellation, or else the next signal or reply. Only messages may be unrecorded: a replay of journal version 1
-    /// expects every other record before a cancellation.
+    /// Takes the next signal or reply, but no cancellation: a message may be the credit of a debit that has committed.
     async fn read_inbox(&mut self) -> Result<Progress> {
         let now_ms = self.runtime.engine.clock.now_ms();
         let write = self.writer.write(|transaction| {
-            if let Some(entry) = transaction.take_cancellation(self.run.get_operations().is_cancellable())? {
-                return Ok(Some(entry));
-            }
             transaction.mark_running()?;
             self.inbox.take_awaited_row(transaction, &mut *self.run, now_ms)
         });
@@ -504,7 +487,7 @@ impl Executor<'_> {
             || wake_at_ms.is_some_and(|deadline| deadline <= now_ms);
         let (is_cancellable, (waits, last_error)) = (operations.is_cancellable(), operations.describe_waits());
         let has_backoffs = operations.list_queue(Queue::StartAttempt).any(|(due_ms, _)| due_ms > now_ms);
-        let (mut ended_backoffs, was_cancel_pending) = (BTreeSet::new(), self.writer.is_cancel_pending);
+        let mut ended_backoffs = BTreeSet::new();
         let write = self.writer.write(|transaction| {
             if let Some(entry) = transaction.take_cancellation(is_cancellable)? {
                 return Ok(Some(entry));
@@ -541,8 +524,7 @@ impl Executor<'_> {
             self.run.get_operations().end_backoffs(&ended_backoffs);
             self.is_synchronized = false;
         }
-        // The attempts may have to be withheld.
-        if starts_attempts && self.writer.is_cancel_pending == was_cancel_pending {
+        if starts_attempts {
             // The gate proves the epoch too: by the acceptance of the commit, or by a check if nothing was written.
             gate.wait().await?;
             quirelog_faults::reach("workflow.before_attempt");
@@ -603,14 +585,16 @@ impl Executor<'_> {
         else {
             return Ok(STOP);
         };
+        self.wait_until(timeout_ms, if evicts_at_timeout { STOP } else { CONTINUE }).await
+    }
+
+    /// Waits for an event or an attempt. Returns `timeout_progress` if there is none before `timeout_ms`.
+    async fn wait_until(&mut self, timeout_ms: u64, timeout_progress: Progress) -> Result<Progress> {
         tokio::select! {
             biased;
-            () = self.notify.notified() => {
-                self.writer.is_notified = true;
-                self.mark_events_unread(true);
-            }
+            () = self.notify.notified() => self.mark_events_unread(true),
             result = self.run.wait_for_attempts() => result?,
-            () = self.runtime.engine.clock.sleep_until(timeout_ms) => if evicts_at_timeout { return Ok(STOP) },
+            () = self.runtime.engine.clock.sleep_until(timeout_ms) => return Ok(timeout_progress),
         }
         Ok(CONTINUE)
     }

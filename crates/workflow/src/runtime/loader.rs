@@ -131,10 +131,6 @@ pub async fn load_workflow(
             return defer_workflow(session, key, &error.detail, wait).await.map(|()| None);
         }
         fallback.prepare_run(&mut *run);
-        // Steps may be withheld for the cancellation.
-        if let Some(instance) = run.as_worker_instance().filter(|_| stored.is_cancel_requested) {
-            instance.stop_automatic_functions();
-        }
         if let Some(check) = &stored.restore_check {
             run.track_step_order(check.create_step_order(stored.source.journal.key));
             run.as_worker_instance()

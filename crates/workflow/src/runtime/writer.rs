@@ -37,8 +37,6 @@ pub struct Writer<'a> {
     pub last_entry_time_ms: u64,
     /// Whether the workflow had an undelivered cancellation at the end of its last transaction.
     pub is_cancel_pending: bool,
-    /// Whether the workflow was notified since then, which may be of a cancellation.
-    pub is_notified: bool,
     /// A copy of `Operations::min_time_ms`.
     pub min_time_ms: u64,
     /// A copy of `version_1::Report::has_name_collision`.
@@ -95,7 +93,6 @@ impl<'a> Writer<'a> {
             buffered_bytes: 0,
             last_entry_time_ms: 0,
             is_cancel_pending,
-            is_notified: false,
             min_time_ms: 0,
             has_name_collision: false,
             unsaved_mark: None,
@@ -187,7 +184,7 @@ impl<'a> Writer<'a> {
         let value = result.map(|written| {
             let Written { value, entry_count, last_entry_time_ms, is_cancel_pending, tasks } = written?;
             (self.stored_entry_count, self.last_entry_time_ms) = (entry_count, last_entry_time_ms);
-            (self.is_cancel_pending, self.is_notified, self.buffered_bytes) = (is_cancel_pending, false, 0);
+            (self.is_cancel_pending, self.buffered_bytes) = (is_cancel_pending, 0);
             self.unsaved_mark = None;
             let targets = self.buffer.drain(..).filter_map(|(_, _, outgoing)| Some(Task::Deliver(outgoing?.target)));
             targets.chain(tasks).for_each(|task| wake_task(self.runtime, self.session, task));

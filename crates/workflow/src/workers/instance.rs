@@ -47,8 +47,6 @@ pub struct WorkerInstance {
     kept_request_bytes: usize,
     /// Whether the worker runs the transaction functions.
     is_live: bool,
-    /// Whether the worker begins them by itself, oldest first. Otherwise each takes an `Activate` that names its step.
-    has_automatic_functions: bool,
     /// Whether the worker has answered with a command that ends the run.
     is_ended: bool,
     /// Whether the infrastructure has failed, so that another execution follows.
@@ -133,7 +131,6 @@ impl WorkerInstance {
             has_predicted_answer: false,
             kept_request_bytes: 0,
             is_live: false,
-            has_automatic_functions: true,
             is_ended: false,
             has_failed: false,
             is_replaced: false,
@@ -224,12 +221,6 @@ impl WorkerInstance {
         self.assignment.worker.sink.expedite_messages();
     }
 
-    /// Returns whether the worker has begun transaction functions by itself until now.
-    pub(crate) fn stop_automatic_functions(&mut self) -> bool {
-        self.is_live = false;
-        std::mem::replace(&mut self.has_automatic_functions, false)
-    }
-
     /// The caller holds a permit of `size_bytes` for this run's replay, which the run's messages may use.
     pub(crate) fn set_prepaid_bytes(&self, size_bytes: usize) {
         self.assignment.mailbox.set_prepaid_bytes(size_bytes);
@@ -255,7 +246,7 @@ impl WorkerInstance {
             return Ok(());
         }
         self.is_prefetching = true;
-        let answers = match self.exchange_activations(&activations, None).await {
+        let answers = match self.exchange_activations(&activations).await {
             Ok(answers) => answers,
             Err(failure) => vec![convert_to_commands(Err(failure))?],
         };
@@ -274,7 +265,7 @@ impl WorkerInstance {
             return Err(self.handle_interruption(Interruption::TimedOut, Some(Awaited::TransactionRequest(step))));
         }
         if !std::mem::replace(&mut self.is_live, true) {
-            self.exchange_activations(&[], Some(step).filter(|_| !self.has_automatic_functions)).await?;
+            self.exchange_activations(&[]).await?;
         }
         let message = self
             .receive_message(Channel::TransactionRequests, Awaited::TransactionRequest(step), Instant::now())
@@ -306,8 +297,8 @@ impl WorkerInstance {
             Some(_) => return Err(Failure::Defect("replay mismatch in the stages of a step".into())),
             None => {
                 let may_precede_entry = activation.is_replay && self.planner.is_none();
-                self.is_live = self.mode != RunMode::Dry && self.has_automatic_functions && !may_precede_entry;
-                self.exchange_activations(std::slice::from_ref(&activation), None).await?.remove(0)
+                self.is_live = self.mode != RunMode::Dry && !may_precede_entry;
+                self.exchange_activations(std::slice::from_ref(&activation)).await?.remove(0)
             }
         };
         if self.prefetched_answers.is_empty() {
@@ -329,22 +320,11 @@ impl WorkerInstance {
     }
 
     /// Returns one answer for each of `activations`.
-    async fn exchange_activations(
-        &mut self,
-        activations: &[Activation],
-        transaction_step: Option<&StepId>,
-    ) -> Result<Vec<Vec<Command>>, Failure> {
+    async fn exchange_activations(&mut self, activations: &[Activation]) -> Result<Vec<Vec<Command>>, Failure> {
         let (run, is_live, start_time) = (self.input.take(), self.is_live, Instant::now());
         if !std::mem::take(&mut self.has_predicted_answer) {
             let is_short = self.mode == RunMode::Short && run.is_some();
-            self.send_message(|run_id| ServerMessage::Activate {
-                run_id,
-                run,
-                is_short,
-                activations,
-                is_live,
-                transaction_step,
-            });
+            self.send_message(|run_id| ServerMessage::Activate { run_id, run, is_short, activations, is_live });
         }
         let mut answers = Vec::new();
         loop {

@@ -85,7 +85,7 @@ class Connection:
             run = self.runs[run_id] = Run(self, run_id, instance)
         match message.type:
             case "activate":
-                run.activate(message.activations, message.is_live, message.transaction_step)
+                run.activate(message.activations, message.is_live)
             case "statement_results":
                 run.handle_statement_results(message)
             case "start_attempt":

@@ -21,7 +21,6 @@ class ServerMessage(msgspec.Struct, gc=False):
     is_short: bool = False
     activations: list[dict[str, Any]] = []
     is_live: bool = False
-    transaction_step: Any = None
     step: Any = None
     results: msgspec.Raw = msgspec.Raw()
     error: Any = None

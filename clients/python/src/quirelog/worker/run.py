@@ -29,9 +29,7 @@ class Run:
         self._calls = CallCounter()
         self._is_evicted = False
 
-    def activate(
-        self, activations: list[dict[str, Any]], is_live: bool, transaction_step: dict[str, Any] | None = None
-    ) -> None:
+    def activate(self, activations: list[dict[str, Any]], is_live: bool) -> None:
         instance = self._instance
         self._send_answers(
             instance.activate(self._connection.ping_between(activations) if len(activations) > 1 else activations)
@@ -45,12 +43,8 @@ class Run:
         if self._transaction and not instance.is_in_progress(self._transaction.step):
             self._transaction.abandon()
             self._transaction = None
-        if is_live and self._transaction is None:
-            next_step = (
-                instance.get_step(transaction_step) if transaction_step else instance.find_oldest_transact_step()
-            )
-            if next_step:
-                self._transaction = TransactionCall(self, next_step, self._connection.threads)
+        if is_live and self._transaction is None and (next_step := instance.find_oldest_transact_step()):
+            self._transaction = TransactionCall(self, next_step, self._connection.threads)
 
     def handle_statement_results(self, message: ServerMessage) -> None:
         if transaction := self._find_transaction(message):

@@ -321,11 +321,11 @@ class Context:
     def defer_cancellation(self) -> Iterator[None]:
         """A cancellation of the workflow that arrives during the `with` block interrupts the first step after it."""
         self._steps.check_caller("defer_cancellation")
-        deferral = self._steps.begin_deferral()
+        self._steps.add_cancellation_deferrals(1)
         try:
             yield
         finally:
-            self._steps.end_deferral(deferral)
+            self._steps.add_cancellation_deferrals(-1)
 
     @check_awaited
     async def continue_as_new(self, workflow_input: object = None) -> NoReturn:

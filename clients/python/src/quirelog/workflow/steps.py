@@ -99,9 +99,6 @@ class Step:
 enclosing_step: ContextVar[Step] = ContextVar("enclosing_step")
 """Set while a `StepBody` runs."""
 
-_enclosing_deferrals: ContextVar[tuple[object, ...]] = ContextVar("enclosing_deferrals", default=())
-"""Those that the current task, or one that created it, has begun. Some may have ended."""
-
 
 def get_step_key(step_id: dict[str, Any]) -> StepKey:
     return step_id["kind"], step_id["name"], step_id["occurrence"]
@@ -126,7 +123,7 @@ class StepTable:
         self._step_decimal_context: decimal.Context | None = None
         """Replaces the workflow's own."""
         self._occurrence_counts: dict[tuple[str, str], int] = {}
-        self._open_deferrals: set[object] = set()
+        self._deferral_count = 0
         self.awaits = AwaitCheck()
 
     def check_caller(self, description: str) -> None:
@@ -164,8 +161,6 @@ class StepTable:
         command: Command = {"type": "start", "step": step_id, "request": request}
         if argument_hash is not None:
             command["argument_hash"] = argument_hash
-        if self._open_deferrals and not self._open_deferrals.isdisjoint(_enclosing_deferrals.get()):
-            command["defers_cancellation"] = True
         self.commands.append(command)
         if isinstance(body, StepBody):
             self.variables.add_step(step, body.function, command)
@@ -261,14 +256,6 @@ class StepTable:
         """For a step that the current task begins."""
         return (self._step_decimal_context or decimal.getcontext()).copy()
 
-    def begin_deferral(self) -> object:
-        """Returns the argument for `end_deferral`."""
-        deferral = object()
-        _enclosing_deferrals.set((*self._open_deferrals.intersection(_enclosing_deferrals.get()), deferral))
-        self._open_deferrals.add(deferral)
-        self.commands.append({"type": "defer_cancellation", "is_deferred": True})
-        return deferral
-
-    def end_deferral(self, deferral: object) -> None:
-        self._open_deferrals.remove(deferral)
-        self.commands.append({"type": "defer_cancellation", "is_deferred": bool(self._open_deferrals)})
+    def add_cancellation_deferrals(self, count: int) -> None:
+        self._deferral_count += count
+        self.commands.append({"type": "defer_cancellation", "is_deferred": self._deferral_count > 0})
