@@ -6,8 +6,8 @@
 
 **Cause.** An eviction keeps a running attempt for the next run, but it unwound the old run's coroutines at once. Their `finally` blocks changed what the attempt was reading, and its success was kept under the idempotency key.
 
-**Fix.** A run counts the calls of its `run` functions, and is unwound when the last has returned. That includes a thread whose attempt was cancelled or has timed out, since it can still send a request under the step's key. Cancelling the attempt instead would repeat every external call at each conflict, and cannot stop a thread. TypeScript runs no code at an eviction, and Rust drops the attempt with the function.
+**Fix.** A run is unwound when the last of its attempts has ended, timed out or [been cancelled](bug-python-finally-never-stops-thread.md). Cancelling the attempt instead would repeat every external call at each conflict, and cannot stop a thread. TypeScript runs no code at an eviction, and Rust drops the attempt with the function.
 
-**Test.** `test_eviction.py`, for threads and coroutines, and for an attempt that is kept, taken over or cancelled.
+**Test.** `test_eviction.py`, for threads and coroutines, and for an attempt that is kept or taken over.
 
-**Cost.** A function that never returns keeps the memory of its whole run, and not only of its closure.
+**Cost.** An attempt keeps the memory of its whole run, and not only of its closure.

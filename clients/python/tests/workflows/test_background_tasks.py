@@ -15,7 +15,12 @@ DAY = timedelta(days=1)
 
 async def post_payment(context: Context) -> None:
     await context.wait_for_signal("payment")
-    raise KeyError("NOK")
+    {"EUR": 1}["NOK"]
+
+
+async def decline_payment(context: Context) -> None:
+    await context.wait_for_signal("payment")
+    raise ValueError("declined")
 
 
 def assert_pause(core: FakeCore) -> None:
@@ -69,6 +74,41 @@ def test_exception_of_a_task_may_be_handled_after_later_steps(start_task: Callab
     assert core.get_output() == "handled"
 
 
+@pytest.mark.parametrize("start_task", [asyncio.create_task, asyncio.shield])
+def test_cancel_discards_an_exception_that_a_task_raised_explicitly(start_task: Callable[[Any], Any]) -> None:
+    async def use_primary(context: Context) -> str:
+        fallback = start_task(decline_payment(context))
+        await context.wait_for_signal("close")
+        fallback.cancel()
+        return "primary"
+
+    core = FakeCore(use_primary)
+    core.deliver(index=1)
+    core.deliver()
+    assert core.get_output() == "primary"
+
+
+def test_explicit_exception_of_a_task_that_is_not_cancelled_pauses() -> None:
+    async def collect_payments(context: Context) -> None:
+        asyncio.create_task(decline_payment(context))
+        await context.wait_for_signal("close")
+
+    core = FakeCore(collect_payments)
+    core.deliver(index=1)
+    assert core.get_pause_reason().startswith("nothing awaits a task that raised ValueError")
+
+
+def test_exception_that_the_code_sets_on_a_future_does_not_pause() -> None:
+    async def share_failure(context: Context) -> str:
+        asyncio.get_running_loop().create_future().set_exception(ValueError("declined"))
+        await context.wait_for_signal("close")
+        return "closed"
+
+    core = FakeCore(share_failure)
+    core.deliver()
+    assert core.get_output() == "closed"
+
+
 def test_exceptions_that_gather_returns_are_retrieved() -> None:
     async def collect_payments(context: Context) -> int:
         return len(await asyncio.gather(post_payment(context), post_payment(context), return_exceptions=True))
@@ -89,3 +129,13 @@ def test_failed_step_of_a_task_that_nothing_awaits_does_not_pause() -> None:
     core.deliver_error("failure", index=1)
     core.deliver()
     assert core.get_output() == "closed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-python-handled-failure-pauses.md")
+def test_known_issue_bug_in_a_task_pauses_after_first_exception() -> None:
+    async def collect_payments(context: Context) -> None:
+        await asyncio.wait([asyncio.create_task(post_payment(context))], return_when=asyncio.FIRST_EXCEPTION)
+
+    core = FakeCore(collect_payments)
+    core.deliver()
+    assert_pause(core)

@@ -46,7 +46,7 @@ async def wait_until(condition: Callable[[], object]) -> None:
 
 
 @pytest.mark.parametrize("is_async", [False, True], ids=["thread", "async"])
-@pytest.mark.parametrize("eviction", ["keeps_attempt", "after_next_run", "cancels_attempt"])
+@pytest.mark.parametrize("eviction", ["keeps_attempt", "after_next_run"])
 def test_finally_blocks_wait_for_the_attempt(is_async: bool, eviction: str) -> None:
     has_started, may_continue = threading.Event(), threading.Event()
     sent_batches: list[list[int]] = []
@@ -94,4 +94,38 @@ def test_finally_blocks_wait_for_the_attempt(is_async: bool, eviction: str) -> N
 
     outcomes = asyncio.run(evict_during_attempt())
     assert sent_batches == [PAYMENTS]
-    assert outcomes == ([] if eviction == "cancels_attempt" else [{"Ok": json.dumps(len(PAYMENTS))}])
+    assert outcomes == [{"Ok": json.dumps(len(PAYMENTS))}]
+
+
+@pytest.mark.parametrize("takeover_count", [0, 1, 2])
+def test_finally_block_stops_the_thread_of_a_cancelled_attempt(takeover_count: int) -> None:
+    has_started = threading.Event()
+    stop_results: list[bool] = []
+
+    async def pay_until_stopped(context: Context) -> None:
+        stop_event = threading.Event()
+
+        def send_payments(attempt: Attempt) -> None:
+            has_started.set()
+            stop_results.append(stop_event.wait(WAIT_TIMEOUT_S))
+
+        try:
+            await context.run("pay", send_payments)
+        finally:
+            stop_event.set()
+
+    async def cancel_during_attempt() -> None:
+        connection, definition = FakeConnection(), WorkflowDefinition[Any, Any]("main", pay_until_stopped)
+        WorkflowDefinition.record_outer_values([definition])
+        run = connection.start_attempt(0, definition)
+        await wait_until(has_started.is_set)
+        for index in range(takeover_count):
+            run.evict(keeps_attempts=True)
+            run = connection.start_attempt(index + 1, definition)
+        run.evict()
+        await wait_until(lambda: stop_results)
+        connection.threads.close()
+        assert connection.outcomes == []
+
+    asyncio.run(cancel_during_attempt())
+    assert stop_results == [True]

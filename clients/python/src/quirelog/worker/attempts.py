@@ -13,7 +13,6 @@ from ..workflow.annotations import is_async_function
 from ..workflow.errors import Defect, WorkflowError, describe_exception, encode_error, select_error
 from ..workflow.options import Attempt
 from ..workflow.steps import Step, StepBody
-from .call_counter import CallCounter
 from .threads import Completion, ThreadPool
 
 AttemptEnd: TypeAlias = dict[str, Any] | Defect
@@ -47,11 +46,11 @@ class AttemptTable:
         self._success_bytes = 0
 
     def start_attempt(
-        self, key: str, step: Step, attempt: Attempt, listener: Callable[[AttemptEnd], None], calls: CallCounter
-    ) -> None:
+        self, key: str, step: Step, attempt: Attempt, listener: Callable[[AttemptEnd], None]
+    ) -> asyncio.Task[None] | None:
         """`key` is the `restore_id` followed by the idempotency key, since a restored step may have other arguments.
 
-        `calls` counts the attempt for as long as it can use the function of `step`.
+        If it calls the function of `step`, it returns a task that ends once no run can use the result of that call.
         """
         if success := self._successes.get(key):
             listener({"Ok": success[1]})
@@ -60,9 +59,10 @@ class AttemptTable:
         else:
             assert isinstance(step.body, StepBody)
             variables = step.body.create_call_variables(step)
-            task = asyncio.create_task(self._run_attempt(key, step, attempt, calls), context=variables)
-            calls.count_task(task)
+            task = asyncio.create_task(self._run_attempt(key, step, attempt), context=variables)
             self._attempts[key] = _RunningAttempt(task, [listener])
+            return task
+        return None
 
     def remove_listener(self, key: str, listener: Callable[[AttemptEnd], None], keeps_attempt: bool) -> None:
         if (running := self._attempts.get(key)) and listener in running.listeners:
@@ -82,10 +82,10 @@ class AttemptTable:
     def list_tasks(self) -> list[asyncio.Task[None]]:
         return [running.task for running in self._attempts.values()]
 
-    async def _run_attempt(self, key: str, step: Step, attempt: Attempt, calls: CallCounter) -> None:
+    async def _run_attempt(self, key: str, step: Step, attempt: Attempt) -> None:
         end: AttemptEnd
         try:
-            end = await self._call_with_timeout(step, attempt, calls)
+            end = await self._call_with_timeout(step, attempt)
         except Defect as defect:
             end = defect
         if self._keeps_attempts and isinstance(end, dict) and "Ok" in end:
@@ -95,12 +95,11 @@ class AttemptTable:
         for listener in self._attempts.pop(key).listeners:
             listener(end)
 
-    async def _call_with_timeout(self, step: Step, attempt: Attempt, calls: CallCounter) -> dict[str, Any]:
+    async def _call_with_timeout(self, step: Step, attempt: Attempt) -> dict[str, Any]:
         body = step.body
         assert isinstance(body, StepBody)
         body.variables.begin_call(step, body.function)
-        call = asyncio.create_task(self._call_function(body, attempt, calls))
-        calls.count_task(call)
+        call = asyncio.create_task(self._call_function(body, attempt))
         try:
             for _ in range(TIMEOUT_INTERVAL_COUNT):
                 await asyncio.wait([call], timeout=body.timeout_s / TIMEOUT_INTERVAL_COUNT)
@@ -123,16 +122,13 @@ class AttemptTable:
             cause = WorkflowError(describe_exception(cause))
         return encode_error(cause)
 
-    async def _call_function(self, body: StepBody, attempt: Attempt, calls: CallCounter) -> Completion:
+    async def _call_function(self, body: StepBody, attempt: Attempt) -> Completion:
         """Returns an exception as a value, because asyncio stops its loop for a task's `SystemExit`."""
         try:
             if is_async_function(body.function):
                 value, error = body.call_with_copies(attempt), None
             else:
-                calls.begin_call()
-                value, error = await self._threads.start_function(
-                    body.call_with_copies, attempt, end_callback=calls.end_call
-                )
+                value, error = await self._threads.start_function(body.call_with_copies, attempt)
             # A lambda can return the coroutine of an async function.
             return await value if inspect.isawaitable(value) else value, error
         except BaseException as raised_error:  # noqa: BLE001 - it becomes the attempt's outcome

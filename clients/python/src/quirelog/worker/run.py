@@ -1,5 +1,6 @@
 """A run that a serving process has given to this worker: its instance, its transaction function and its attempts."""
 
+import asyncio
 from collections.abc import Callable
 from functools import partial
 from typing import TYPE_CHECKING, Any
@@ -10,7 +11,6 @@ from ..workflow.instance import WorkflowInstance
 from ..workflow.options import Attempt
 from ..workflow.steps import Command, Step, get_step_key
 from .attempts import AttemptEnd
-from .call_counter import CallCounter
 from .protocol import ServerMessage
 from .transaction import TransactionCall
 
@@ -26,7 +26,8 @@ class Run:
         self._transaction: TransactionCall | None = None
         # The idempotency key and the listener of each attempt in progress, by its step.
         self._attempts: dict[Step, tuple[str, Callable[[AttemptEnd], None]]] = {}
-        self._calls = CallCounter()
+        # The attempts that call this run's functions. Another run may be listening to them.
+        self._attempt_tasks: set[asyncio.Task[None]] = set()
         self._is_evicted = False
 
     def activate(self, activations: list[dict[str, Any]], is_live: bool) -> None:
@@ -55,7 +56,9 @@ class Run:
             key, listener = message.restore_id + message.idempotency_key, partial(self._end_attempt, step)
             self._attempts[step] = key, listener
             attempt = Attempt(message.idempotency_key, message.number)
-            self._connection.attempts.start_attempt(key, step, attempt, listener, self._calls)
+            if task := self._connection.attempts.start_attempt(key, step, attempt, listener):
+                self._attempt_tasks.add(task)
+                task.add_done_callback(self._remove_attempt_task)
 
     def send_step_message(
         self, step: Step, message: dict[str, Any], statements: list[EncodedStatement] | None = None
@@ -90,8 +93,16 @@ class Run:
             self._transaction = None
         while self._attempts:
             self._connection.attempts.remove_listener(*self._attempts.popitem()[1], keeps_attempt=keeps_attempts)
-        # The workflow's `finally` blocks can change the variables that an attempt is reading.
-        self._calls.call_when_idle(self._instance.evict)
+        self._unwind_after_attempts()
+
+    def _remove_attempt_task(self, task: asyncio.Task[None]) -> None:
+        self._attempt_tasks.remove(task)
+        self._unwind_after_attempts()
+
+    def _unwind_after_attempts(self) -> None:
+        """`finally` blocks can change what an attempt is reading. They can also stop a thread whose result is not needed."""
+        if self._is_evicted and not self._attempt_tasks:
+            self._instance.evict()
 
     def _send_answers(self, answers: list[list[Command]]) -> None:
         try:

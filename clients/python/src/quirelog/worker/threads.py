@@ -37,16 +37,11 @@ class ThreadPool:
         self._callbacks: deque[Callable[[], None]] = deque()
         self._is_loop_woken = False
 
-    def start_function(
-        self, function: Callable[..., Any], *arguments: object, end_callback: Callable[[], None] | None = None
-    ) -> asyncio.Future[Completion]:
-        """The function gets the caller's context variables. It does not start once the result has been cancelled.
-
-        `end_callback` runs on the event loop when the thread has left the function, also after a cancellation.
-        """
+    def start_function(self, function: Callable[..., Any], *arguments: object) -> asyncio.Future[Completion]:
+        """The function gets the caller's context variables. It does not start once the result has been cancelled."""
         future: asyncio.Future[Completion] = self._loop.create_future()
         self._unfinished_job_count += 1
-        self._jobs.put(partial(copy_context().run, self._run_job, future, function, arguments, end_callback))
+        self._jobs.put(partial(copy_context().run, self._run_job, future, function, arguments))
         if self._thread_count < min(self._unfinished_job_count, MAX_THREAD_COUNT):
             # At the system's limit, the job waits for one of the existing threads.
             with suppress(RuntimeError):
@@ -78,17 +73,9 @@ class ThreadPool:
             # An idle thread must not keep the variables of an evicted workflow.
             del job
 
-    def _run_job(
-        self,
-        future: asyncio.Future[Completion],
-        function: Callable[..., Any],
-        arguments: Any,
-        end_callback: Callable[[], None] | None,
-    ) -> None:
+    def _run_job(self, future: asyncio.Future[Completion], function: Callable[..., Any], arguments: Any) -> None:
         completion = (None, None) if future.cancelled() else call_function(function, *arguments)
         self.call_on_loop(partial(self._finish_job, future, completion))
-        if end_callback:
-            self.call_on_loop(end_callback)
 
     def _finish_job(self, future: asyncio.Future[Completion], completion: Completion) -> None:
         self._unfinished_job_count -= 1

@@ -5,6 +5,7 @@ instead of their addresses, so those sets have the same order in every process.
 """
 
 import asyncio
+import dis
 import logging
 import sys
 import traceback
@@ -36,16 +37,31 @@ class Evicted(BaseException):
     """Unwinds the coroutines of a workflow that leaves the worker's memory."""
 
 
+def _has_implicit_error(future: asyncio.Future[Any]) -> bool:
+    """Whether `future` has an unretrieved exception of a failed operation or assertion, and not of a `raise` statement."""
+    if not future._log_traceback or future._exception is None:
+        return False
+    error = select_error(future._exception)
+    entry = error.__traceback__
+    while entry and entry.tb_next:
+        entry = entry.tb_next
+    return isinstance(error, AssertionError | Defect) or (
+        entry is not None and dis.opname[entry.tb_frame.f_code.co_code[entry.tb_lasti]] != "RAISE_VARARGS"
+    )
+
+
 class _Future(asyncio.Future[Any]):
-    __slots__ = ("ordinal",)
+    __slots__ = ("is_task_proxy", "ordinal")
     ordinal: int
+    is_task_proxy: bool
+    """Set if `shield` has passed the exception of a task to it."""
 
     def __hash__(self) -> int:
         return self.ordinal
 
     def cancel(self, msg: Any = None) -> bool:
-        """asyncio's would count as a retrieval of the exception of a future that has failed."""
-        return not self.done() and super().cancel(msg)
+        """Unlike asyncio's, it discards only an explicit exception of a future that has failed."""
+        return not _has_implicit_error(self) and super().cancel(msg)
 
 
 class _Task(asyncio.Task[Any]):
@@ -76,7 +92,7 @@ class _Task(asyncio.Task[Any]):
 
     def cancel(self, msg: Any = None) -> bool:
         """As that of `_Future`."""
-        return not super().done() and super().cancel(msg)
+        return not _has_implicit_error(self) and super().cancel(msg)
 
     def exception(self) -> BaseException | None:
         error = super().exception()
@@ -344,6 +360,8 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
         if self._watched_futures is None:
             self._watched_futures = weakref.WeakValueDictionary()
         self._watched_futures[id(future)] = future
+        if isinstance(future, _Future):
+            future.is_task_proxy = True
 
     def find_unretrieved_bug(self) -> str | None:
         """Describes an exception of a task that the code still holds and has not retrieved, unless it is a `WorkflowError`."""
@@ -373,7 +391,9 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
         """asyncio calls it when it frees a future whose exception nothing has retrieved."""
         error = context.get("exception")
         if (reason := _describe_unretrieved_bug(error)) and not isinstance(error, Defect):
-            self.pause(reason)
+            # The code has set the exception of any other plain future, so it has seen it.
+            if not isinstance(future := context.get("future"), _Future) or hasattr(future, "is_task_proxy"):
+                self.pause(reason)
             _logger.error("%s", context["message"], exc_info=error)
 
     def get_debug(self) -> bool:

@@ -98,7 +98,7 @@ class WorkflowInstance:
         return exit_command and exit_command.get("reason")  # type: ignore[return-value]
 
     def evict(self) -> None:
-        """Frees the coroutines. Their `finally` blocks run, but take no step. No attempt may be using their variables."""
+        """Frees the coroutines. Their `finally` blocks run, but take no step. No attempt whose result counts may be running."""
         self._steps.loop.pause("the workflow was evicted")
         self._steps.is_replay = True
         self._steps.loop.evict()
