@@ -6,8 +6,8 @@
 
 **Cause.** The step kept references, and its function runs after the turn.
 
-**Fix.** `ArgumentSnapshot` copies the arguments at the call. `structuredClone` would lose classes and refuse functions. A copy of every instance would break those with state in a `WeakMap` or in private fields, so an instance is passed itself unless it has changed. The hash still reads the originals at the end of the turn, so the journals of sleeping workflows match.
+**Fix.** `ArgumentSnapshot` copies the arguments at the call. `structuredClone` would lose classes and refuse functions. A copy of every instance would break those with state in a `WeakMap` or in private fields, and a copy of plain data [loses its identity](bug-typescript-argument-copies-lose-identity.md), so every object is passed itself unless it has changed. The hash still reads the originals at the end of the turn, so the journals of sleeping workflows match.
 
 **Test.** `arguments.test.ts`.
 
-**Cost.** 1.5 us of CPU time for the benchmark's invoice of six fields, measured alone in a loop. A plain object that is nested in a module's constant, and is not frozen, is no longer identical to the function's argument. A change of only a private field still reaches the function, as does a change of an instance while the function is running.
+**Cost.** Two passes over the arguments. A change of an instance with private state still reaches the function, as does any change while the function is running.

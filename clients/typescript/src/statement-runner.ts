@@ -1,6 +1,11 @@
 import { QuirelogError } from "./errors.js";
 import type { EncodedStatement, Result, SqlParameters, SqlValue, Statement, ValueCodec } from "./values.js";
 
+/** The key of a method for drivers. */
+export const ROLL_BACK_SAVEPOINT = Symbol("rollBackSavepoint");
+
+const SELECT_PATTERN = /^\s*select\b/i;
+
 /** The statements of an interactive transaction, in a client or in a workflow's step. */
 export abstract class StatementRunner {
   #deferredStatements: EncodedStatement[] = [];
@@ -8,6 +13,9 @@ export abstract class StatementRunner {
   #lastRequest: Promise<Result[]> | undefined;
   #pendingCount = 0;
   #isSealed = false;
+  /** The latest rollback of a driver's savepoint, while it is in progress. */
+  #rollback: Promise<void> | undefined;
+  #rollbackReadCount = 0;
 
   constructor(protected readonly codec: ValueCodec) {}
 
@@ -37,8 +45,23 @@ export abstract class StatementRunner {
    */
   deferStatement(sql: string, parameters?: SqlParameters, { expectChanges }: { expectChanges?: number } = {}): void {
     this.checkNotSealed();
+    this.#checkRollback([sql]);
     this.#deferredStatements.push(this.codec.encodeStatement({ sql, parameters, expectChanges }));
     this.trackStatements([sql]);
+  }
+
+  /**
+   * Runs `statements`, and refuses writes until every branch that awaits a statement has ended. The code that began the savepoint
+   * awaits this call, so such a write is from a branch that has outlasted it, and would commit without the rest.
+   */
+  [ROLL_BACK_SAVEPOINT](statements: readonly string[]): Promise<void> {
+    const rollback = this.#rollBackAndDrain(statements, this.#rollback).finally(() => {
+      if (this.#rollback === rollback) {
+        this.#rollback = undefined;
+      }
+    });
+    this.#rollback = rollback;
+    return rollback;
   }
 
   /** Gets the statements that have succeeded, and the deferred ones. */
@@ -66,9 +89,39 @@ export abstract class StatementRunner {
     }
   }
 
+  /** Requests run in order, so the branches that await an earlier one continue before a later one has ended. */
+  async #rollBackAndDrain(statements: readonly string[], innerRollback: Promise<void> | undefined): Promise<void> {
+    let readCount = innerRollback === undefined ? this.#rollbackReadCount : -1;
+    await this.#runStatements(statements, getFirstResult, true);
+    await innerRollback?.catch(() => {});
+    while (readCount !== this.#rollbackReadCount) {
+      readCount = this.#rollbackReadCount;
+      await this.#runStatements(["SELECT 1"], getFirstResult, true);
+    }
+  }
+
+  #checkRollback(statements: readonly Statement[]): void {
+    for (const statement of this.#rollback === undefined ? [] : statements) {
+      const sql = typeof statement === "string" ? statement : "sql" in statement ? statement.sql : statement[0];
+      if (!SELECT_PATTERN.test(sql)) {
+        throw new Error(
+          `a Drizzle transaction on the same db has failed, so the statement ${JSON.stringify(sql)} is refused`,
+        );
+      }
+      this.#rollbackReadCount++;
+    }
+  }
+
   /** It creates few promises, since each passes through a worker's async hooks. */
-  async #runStatements<T>(statements: readonly Statement[], convert: (results: Result[]) => T): Promise<T> {
+  async #runStatements<T>(
+    statements: readonly Statement[],
+    convert: (results: Result[]) => T,
+    isRollback = false,
+  ): Promise<T> {
     this.checkNotSealed();
+    if (!isRollback) {
+      this.#checkRollback(statements);
+    }
     const encoded = statements.map((statement) => this.codec.encodeStatement(statement));
     const deferred = this.#deferredStatements.splice(0);
     const send = () => this.sendStatements(deferred.concat(encoded), deferred.length);

@@ -1,8 +1,8 @@
 /**
  * Keeps the arguments of a step as they were at its call. Its function runs later, when the workflow may have changed them.
  *
- * The function gets copies of plain data. A class instance may have state that no copy has, and a frozen object may be compared
- * by identity, so the function gets such an object itself unless it has changed.
+ * Invariant: the function gets an object itself, with its identity, unless that object or one that it reaches has changed. Then it
+ * gets a copy of the earlier state, provided that a copy can have all of it.
  */
 
 import { EventEmitter } from "node:events";
@@ -12,12 +12,13 @@ import { isObject } from "./closure-inspector.js";
 
 type Fields = Record<PropertyKey, unknown>;
 
-const DATA_PROTOTYPES = new Set([null, Object.prototype, Array.prototype, Map.prototype, Set.prototype]);
+/** In the source of a class: the use of a private member, or of the `WeakMap` that a compiler has put in its place. */
+const PRIVATE_STATE_PATTERN = /\.#[\p{ID_Start}_$]|\.[gs]et\(this[,)]|__(?:classP|p)rivate|\[native code\]/u;
+const COPYABLE_PROTOTYPES = new Set<object>([Object, Array, Map, Set, Date, Error].map((type) => type.prototype));
 
 export class ArgumentSnapshot {
   /** By each object that the arguments reached, its shallow copy. */
   readonly #copies = new Map<object, object>();
-  #hasKeptObjects = false;
 
   /** The objects for which `isShared` holds are not the workflow's, and are passed as they are. */
   constructor(
@@ -29,7 +30,6 @@ export class ArgumentSnapshot {
       if (!this.#copies.has(value) && !isOpaque(value) && !isShared(value)) {
         const copy = copyShallowly(value);
         this.#copies.set(value, copy);
-        this.#hasKeptObjects ||= !isPlainData(value);
         for (const member of listMembers(copy)) {
           if (isObject(member)) {
             pendingValues.push(member);
@@ -41,23 +41,33 @@ export class ArgumentSnapshot {
 
   /** Call it once. */
   takeArguments(): unknown[] {
-    if (this.#hasKeptObjects) {
-      this.#removeUnchangedKeptObjects();
+    const copies = new Map<unknown, object>();
+    for (const value of this.#findChangedValues()) {
+      const copy = this.#copies.get(value) as object;
+      if (Object.getPrototypeOf(value) === Array.prototype) {
+        copyNamedFields(value, copy);
+      }
+      if (!hasPrivateState(value)) {
+        copies.set(value, copy);
+      }
     }
-    const getCopy = (value: unknown) => (isObject(value) && this.#copies.get(value)) || value;
-    for (const copy of this.#copies.values()) {
+    const getCopy = (value: unknown) => copies.get(value) ?? value;
+    for (const copy of copies.values()) {
       replaceMembers(copy, getCopy);
     }
     return this.parameters.map(getCopy);
   }
 
-  #removeUnchangedKeptObjects(): void {
+  /** It includes the objects that reached a changed one. */
+  #findChangedValues(): Set<object> {
     const changedValues = new Set<object>();
-    const parentsByValue = new Map<unknown, object[]>();
     for (const [value, copy] of this.#copies) {
       if (!isSameContent(value, copy)) {
         changedValues.add(value);
       }
+    }
+    const parentsByValue = new Map<unknown, object[]>();
+    for (const [value, copy] of changedValues.size > 0 ? this.#copies : []) {
       for (const member of listMembers(copy).filter(isObject)) {
         parentsByValue.get(member)?.push(value) ?? parentsByValue.set(member, [value]);
       }
@@ -67,11 +77,7 @@ export class ArgumentSnapshot {
         changedValues.add(parent);
       }
     }
-    for (const value of this.#copies.keys()) {
-      if (!isPlainData(value) && !changedValues.has(value)) {
-        this.#copies.delete(value);
-      }
-    }
+    return changedValues;
   }
 }
 
@@ -79,9 +85,29 @@ function isOpaque(value: object): boolean {
   return typeof value === "function" || types.isProxy(value) || types.isPromise(value) || value instanceof EventEmitter;
 }
 
-function isPlainData(value: object): boolean {
-  const isData = DATA_PROTOTYPES.has(Object.getPrototypeOf(value)) || readBytes(value) !== undefined;
-  return (isData || Object.getPrototypeOf(value) === Date.prototype) && Object.isExtensible(value);
+/** Whether a class of `value` may keep state outside its fields, so that its methods would fail on a copy. */
+function hasPrivateState(value: object): boolean {
+  let prototype = readBytes(value) === undefined ? Object.getPrototypeOf(value) : null;
+  for (; prototype !== null && !COPYABLE_PROTOTYPES.has(prototype); prototype = Object.getPrototypeOf(prototype)) {
+    if (Object.hasOwn(prototype, "constructor") && PRIVATE_STATE_PATTERN.test(String(prototype.constructor))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/** `slice` omits them, such as the `groups` of a match. */
+function copyNamedFields(array: object, copy: object): void {
+  for (const key of Reflect.ownKeys(array)) {
+    if (typeof key === "symbol" || (key !== "length" && !/^\d+$/.test(key))) {
+      Object.defineProperty(copy, key, Object.getOwnPropertyDescriptor(array, key) as PropertyDescriptor);
+    }
+  }
+}
+
+function isOrdinaryField(value: object, key: PropertyKey): boolean {
+  const descriptor = Object.getOwnPropertyDescriptor(value, key) as PropertyDescriptor;
+  return descriptor.enumerable === true && "value" in descriptor;
 }
 
 function readBytes(value: object): Uint8Array | undefined {
@@ -93,7 +119,7 @@ function readBytes(value: object): Uint8Array | undefined {
 
 function copyShallowly(value: object): object {
   const prototype = Object.getPrototypeOf(value);
-  if (prototype === Object.prototype) {
+  if (prototype === Object.prototype && Reflect.ownKeys(value).every((key) => isOrdinaryField(value, key))) {
     return { ...value };
   }
   if (prototype === Array.prototype) {
@@ -146,7 +172,10 @@ function isSameContent(value: object, copy: object): boolean {
   if (bytes !== undefined) {
     return Buffer.compare(bytes, readBytes(copy) as Uint8Array) === 0;
   }
-  const listContent = (object: object) => [...Reflect.ownKeys(object), ...listMembers(object)];
+  const listContent = (object: object) =>
+    Object.getPrototypeOf(object) === Array.prototype
+      ? Array.from(object as unknown[])
+      : [...Reflect.ownKeys(object), ...listMembers(object)];
   const [content, copiedContent] = [listContent(value), listContent(copy)];
   return (
     content.length === copiedContent.length && content.every((member, index) => Object.is(member, copiedContent[index]))

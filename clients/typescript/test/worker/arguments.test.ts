@@ -105,12 +105,83 @@ test("a snapshot keeps the contents, types and shared references of every kind o
   assert.equal(copy.cycle, copy);
 });
 
-test("a class instance or a frozen object that has not changed is passed itself", () => {
-  const values = [new URL("http://localhost/"), new Invoice([1]), Object.freeze({ name: "open" })];
-  const [copy] = new ArgumentSnapshot([values], () => false).takeArguments() as [unknown[]];
-  assert.notEqual(copy, values);
-  assert.deepEqual(
-    copy.map((value, index) => value === values[index]),
-    [true, true, true],
-  );
+test("an object that has not changed is passed itself", () => {
+  const invoice = new Invoice([1]);
+  const values = [
+    { sign: -1 },
+    new Map([[1, {}]]),
+    new Date(5),
+    Buffer.from("ab"),
+    /(?<cents>\d+)/.exec("EUR 100"),
+    new URL("http://localhost/"),
+    invoice,
+    invoice.lines,
+    Object.freeze({ name: "open" }),
+    Object.defineProperty({}, "total", { get: () => 1, enumerable: true }),
+    Object.defineProperty({}, "hidden", { value: 1 }),
+  ];
+  new ArgumentSnapshot(values, () => false).takeArguments().forEach((argument, index) => {
+    assert.equal(argument, values[index]);
+  });
+});
+
+test("the copy of a changed array has its named fields", () => {
+  const match = /(?<cents>\d+)/.exec("EUR 100") as RegExpExecArray;
+  const snapshot = new ArgumentSnapshot([match], () => false);
+  match.shift();
+  assert.deepEqual(snapshot.takeArguments(), [/(?<cents>\d+)/.exec("EUR 100")]);
+});
+
+test("a changed instance with private state is passed itself", () => {
+  const rates = new WeakMap<object, number>();
+  class Batch {
+    readonly #rate = 2;
+    count = 1;
+    getRate = () => this.#rate;
+  }
+  class CompiledBatch {
+    count = 1;
+    getRate = () => rates.get(this);
+  }
+  for (const batch of [new Batch(), new (class extends Batch {})(), new CompiledBatch()]) {
+    const snapshot = new ArgumentSnapshot([batch], () => false);
+    batch.count++;
+    assert.equal(snapshot.takeArguments()[0], batch);
+  }
+});
+
+test("random graphs keep their earlier contents, and the identity of each node that reaches no change", () => {
+  interface Node {
+    cents: number;
+    children: Node[];
+  }
+  for (let seed = 1; seed <= 200; seed++) {
+    let state = seed;
+    const drawIndex = (count: number) => {
+      state = (state * 48_271) % 2_147_483_647;
+      return state % count;
+    };
+    const nodes = Array.from({ length: 12 }, (_, cents): Node => ({ cents, children: [] }));
+    const drawNode = () => nodes[drawIndex(nodes.length)] as Node;
+    for (let count = drawIndex(16); count > 0; count--) {
+      drawNode().children.push(drawNode());
+    }
+    const [expectedNodes, snapshot] = [structuredClone(nodes), new ArgumentSnapshot(nodes, () => false)];
+    const changedNodes = new Set(Array.from({ length: drawIndex(3) }, drawNode));
+    for (const node of changedNodes) {
+      node.cents += 100;
+    }
+    for (const node of changedNodes) {
+      for (const parent of nodes.filter(({ children }) => children.includes(node))) {
+        changedNodes.add(parent);
+      }
+    }
+    const actualNodes = snapshot.takeArguments();
+    assert.deepEqual(actualNodes, expectedNodes, `seed ${seed}`);
+    assert.deepEqual(
+      nodes.map((node, index) => node !== actualNodes[index]),
+      nodes.map((node) => changedNodes.has(node)),
+      `seed ${seed}`,
+    );
+  }
 });

@@ -269,6 +269,60 @@ describe("a transact step", { concurrency: 4 }, () => {
     });
   }
 
+  test("keeps nothing of random branches of a failed Drizzle transaction, and serves reads beside it", async (test) => {
+    type Orm = Pick<SqliteRemoteDatabase, "transaction" | "insert" | "select">;
+    const SEED_COUNT = 150;
+    const { status, error, balances } = await runWorkflow(test, async (context) => {
+      for (let index = 1; index <= SEED_COUNT; index++) {
+        await context.transact(
+          "post",
+          async (db, seed) => {
+            let state = seed;
+            const drawIndex = (count: number) => {
+              state = (state * 48_271) % 2_147_483_647;
+              return state % count;
+            };
+            const runStatements = async (orm: Orm, mayNest: boolean): Promise<void> => {
+              const actions = [
+                () => orm.insert(accounts).values({ cents: -1 }),
+                () => db.execute("INSERT INTO account (cents) VALUES (-2)"),
+                () => db.deferStatement("INSERT INTO account (cents) VALUES (-3)"),
+                () => orm.select().from(accounts).limit(1),
+                () => db.query("SELECT 1"),
+                () => orm.transaction((nested) => runStatements(nested, false)).catch(() => {}),
+                () => orm.transaction((nested) => failAfterStatements(nested)).catch(() => {}),
+              ];
+              for (let count = drawIndex(6); count > 0; count--) {
+                await actions[drawIndex(mayNest ? 7 : 5)]?.();
+              }
+            };
+            const failAfterStatements = async (orm: Orm) => {
+              await runStatements(orm, false);
+              await orm.insert(accounts).values({ id: 1, cents: 0 });
+            };
+            const orm = drizzle(createDrizzleDriver(db));
+            const readBeside = async () => {
+              for (let count = drawIndex(10); count > 0; count--) {
+                await orm.select().from(accounts).limit(1);
+              }
+            };
+            const postOrReject = async () => {
+              await orm
+                .transaction((transaction) =>
+                  Promise.all([failAfterStatements(transaction), runStatements(transaction, true)]),
+                )
+                .catch(() => orm.insert(accounts).values({ cents: 7 }));
+            };
+            await Promise.all([postOrReject(), readBeside()]);
+          },
+          index,
+        );
+      }
+    });
+    assert.equal(status, "completed", String(error));
+    assert.deepEqual(balances, [100, ...Array(SEED_COUNT).fill(7)]);
+  });
+
   /** It asserts the wrong result of an entry in docs/known-issues.md, so it fails once that is fixed. */
   test("known_issue_late_drizzle_branch: a branch that awaits no statement during the rollback writes after it", async (test) => {
     const { balances } = await runWorkflow(test, (context) =>
