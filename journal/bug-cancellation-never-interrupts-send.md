@@ -6,8 +6,8 @@
 
 **Cause.** The executor recorded a queued message before it looked for a cancellation, and each record let the code queue the next.
 
-**Fix.** Before a message, the executor takes a pending cancellation. It reads the tables for that only if it has been notified since its last transaction.
+**Open.** A fix took a pending cancellation before each message. It [lost money](bug-cancellation-separates-debit-from-message.md), and was undone. No rule that sees only the steps so far can do both:
+the same loop, followed by one `send` that credits the total, conserves money only if nothing interrupts it. That rules out a count of consecutive messages, and an exception for journals without a transaction.
+The code must name the points at which it may stop, and any step other than a message is one.
 
-**Test.** `workers::cancellation::cancellation_interrupts_the_next_message_of_a_loop`, and the corpus's "a cancellation interrupts a send".
-
-**Cost.** A cancellation can now fall between a transaction and the message that follows it, as it could between two transactions. Such a pair needs `defer_cancellation`.
+**Test.** `cancellation::known_issue_cancellation_interrupts_a_loop_of_sends`, an expected failure.

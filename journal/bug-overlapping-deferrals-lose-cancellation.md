@@ -6,8 +6,10 @@
 
 **Cause.** The core knew only whether any branch was inside a deferral. The other branches kept taking steps and began new deferrals, so at no time was none open.
 
-**Fix.** An SDK marks the steps that begin inside a deferral. While a cancellation waits for such a step, the core withholds all others ([the options](cancellation-and-branches.md)).
+**Fix.** While a cancellation waits, transactions wait for the running attempts and then commit in order, so the deferrals end together ([the options](cancellation-and-branches.md)). It needs nothing of an SDK.
 
-**Test.** `cancellation::cancellation_ends_a_batch_whose_deferrals_overlap`, two cases of the workflow corpus in all three SDKs, and `workers::cancellation::function_of_a_withheld_transaction_gives_way_to_that_of_a_deferral`.
+**Still open:** deferrals that overlap in timers, calls or signals, that have several attempts each and are out of phase, or whose attempts outlast the delay.
 
-**Cost.** While a cancellation is pending, a worker's transaction takes one more round trip, and the workflow may be replayed once. Workers of 0.4.0 mark no steps and keep the old behaviour, as do runs of journal version 1.
+**Test.** `cancellation::cancellation_ends_a_batch_whose_deferrals_overlap`, and `known_issue_cancellation_ends_a_batch_whose_deferrals_overlap_in_timers` for the open case.
+
+**Cost.** Up to 5 s of delay for each execution of a workflow whose cancellation is deferred.
