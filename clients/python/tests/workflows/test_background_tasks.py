@@ -134,7 +134,8 @@ def test_failed_step_of_a_task_that_nothing_awaits_does_not_pause() -> None:
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-python-handled-failure-pauses.md")
 def test_known_issue_bug_in_a_task_pauses_after_first_exception() -> None:
     async def collect_payments(context: Context) -> None:
-        await asyncio.wait([asyncio.create_task(post_payment(context))], return_when=asyncio.FIRST_EXCEPTION)
+        tasks = [asyncio.create_task(post_payment(context)), asyncio.create_task(context.sleep("rest", DAY))]
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
 
     core = FakeCore(collect_payments)
     core.deliver()
