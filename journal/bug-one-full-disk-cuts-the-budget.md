@@ -15,6 +15,9 @@
 | That, or for a node whose replica count has just risen | Built. The property test refuted it: a shrinking disk swaps one large replica for several small ones |
 | **That, unless the command is a disk report** | Chosen. A repair, a drain, a removal and the switch to the automatic budget still respect every disk |
 
+An independent model tester then added a small disk through the route, before its node ran. It got its replicas at its first report, and the budget stayed. A node's first report now counts as a change of the nodes.
+A smaller disk under the same node id reports exactly what a disk with other files does, so the operator supplies that fact by asking for the automatic budget again.
+
 **Cost.** The control group's replicas derive the budget themselves, so two releases would store different maps. The rule therefore waits for `cluster set-version 6`.
 A disk that other files fill gradually now fills up, where the budget used to shrink around it. It then stalls like any full disk, and the others commit without it.
 

@@ -21,8 +21,9 @@ const QUORUM_LIMIT_VERSION: u32 = 6;
 /// The command after which the budget is derived.
 #[derive(Clone, Copy)]
 pub enum BudgetCause<'a> {
-    /// It has made the budget automatic.
-    Activation,
+    /// An operator has asked for the automatic budget.
+    Request,
+    /// Of nodes that have reported before.
     DiskReport,
     /// Any other, with the map that it was applied to.
     Change(&'a ClusterMap),
@@ -54,7 +55,7 @@ fn compute_limit_bytes(map: &ClusterMap, cause: BudgetCause, usage: &DiskUsage) 
     });
     let is_limiting = |node: NodeId| match cause {
         _ if map.cluster_version < QUORUM_LIMIT_VERSION => true,
-        BudgetCause::Activation => true,
+        BudgetCause::Request => true,
         BudgetCause::DiskReport => false,
         BudgetCause::Change(previous_map) => count_replicas(map, node) > count_replicas(previous_map, node),
     };

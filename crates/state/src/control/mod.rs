@@ -279,15 +279,18 @@ impl ControlMachine {
         );
         let is_identity_command = matches!(command, ControlCommand::RecordIdentity(_));
         let is_location_command = matches!(command, ControlCommand::RecordLocation { .. });
-        let is_disk_report = matches!(command, ControlCommand::RecordDiskUsage(_));
-        let was_budget_automatic = self.is_budget_automatic;
+        let previous_map = self.map.clone();
+        let is_measured = |node| self.disk_usage.capacity_bytes.contains_key(node);
+        let cause = match &command {
+            ControlCommand::SetHotBudget { .. } => BudgetCause::Request,
+            // A node's first report can give it replicas, as its addition would.
+            ControlCommand::RecordDiskUsage(usage) if usage.capacity_bytes.keys().all(is_measured) => {
+                BudgetCause::DiskReport
+            }
+            _ => BudgetCause::Change(&previous_map),
+        };
         self.change_map(&mut map, command)?;
         if self.is_budget_automatic {
-            let cause = match (was_budget_automatic, is_disk_report) {
-                (false, _) => BudgetCause::Activation,
-                (true, true) => BudgetCause::DiskReport,
-                (true, false) => BudgetCause::Change(&self.map),
-            };
             derive_hot_budget(&mut map, cause, &self.lost_stores, &self.disk_usage);
         }
         self.is_dirty = true;

@@ -215,6 +215,25 @@ fn automatic_budget_falls_for_most_disks_of_a_shard_and_not_for_one() {
 }
 
 #[test]
+fn small_disk_that_gets_replicas_at_its_first_report_lowers_the_automatic_budget() {
+    let mut machine = create_machine_with_automatic_budget();
+    record_usage(&mut machine, &[300; 3], []);
+    set_lost(&mut machine, &[3], true);
+    add_store(&mut machine, 4);
+    record_usage(&mut machine, &[300, 300, 300, 100], []);
+    assert_eq!((list_counts(&machine), get_budget_gib(&machine)), (vec![24, 24, 0, 24], 44));
+}
+
+#[test]
+fn repeated_request_for_the_automatic_budget_fits_a_disk_that_has_become_smaller() {
+    let mut machine = create_machine_with_automatic_budget();
+    record_usage(&mut machine, &[300; 3], []);
+    record_usage(&mut machine, &[100], []);
+    machine.apply(ControlCommand::SetHotBudget { hot_budget_bytes: AUTOMATIC_HOT_BUDGET }).unwrap();
+    assert_eq!(get_budget_gib(&machine), 44);
+}
+
+#[test]
 fn change_from_a_fixed_budget_to_the_automatic_one_fits_every_disk() {
     let mut machine = create_machine(3, 3);
     machine.apply(ControlCommand::SetHotBudget { hot_budget_bytes: 500 * GIB }).unwrap();
