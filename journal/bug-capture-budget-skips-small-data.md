@@ -9,6 +9,8 @@
 - A container gives 16 elements at first, and twice as many whenever nothing else is left. The first version continued at the end of the same queue, and two lists of 200 lines hid a value at depth 6.
 - A container that the budget cannot finish keeps its length and its first elements.
 - The selection must be equal in every process. So a Python set is read last, in full or not at all, unless it is small and flat. TypeScript visits fields in the order of their names.
+- A second tester then hid `state.totals` behind 20 rows of 35 fields at the same depth. The order is now by share: each object divides its share among its members, and the largest is read first.
+  Unlike in the first version, a share only orders the reads, so none is lost (`test_wide_rows_hide_no_small_value_beside_them`).
 
 **Tests.** `test_any_change_to_random_data_within_the_budget_is_noticed` in `test_production_closures.py` and its twin in `production-closures.test.ts`, and the tests of long lists and of order beside them.
 

@@ -12,3 +12,6 @@
 **Tests.** In `test_round_trips.py`: `test_value_that_would_change_pauses`, `test_subclass_inside_plain_json_pauses` and `test_output_that_its_annotation_cannot_read_needs_only_a_full_json_form`.
 
 **Cost.** A private attribute that caches a result looks like a lost value, and pauses. A `cached_property` does not. The check of an output of 40,000 dataclasses takes 0.3 s of CPU time.
+
+**Open.** The contents of a private attribute with a `default_factory`, such as a list, are still lost without a pause. A cache looks the same, and must not pause.
+The expected failure is `test_known_issue_lost_contents_of_a_private_list_are_refused`.

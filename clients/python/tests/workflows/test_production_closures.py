@@ -232,6 +232,15 @@ def test_long_list_hides_neither_its_first_element_nor_another_variable(line_cou
         assert is_change_noticed(lambda: (invoice, other), partial(setattr, line, "cents", 2))
 
 
+def test_wide_rows_hide_no_small_value_beside_them() -> None:
+    row_type = make_dataclass("Row", [(f"field_{index}", int, 0) for index in range(35)])
+    rows, line = [row_type() for _ in range(20)], LINE_TYPE(1)
+    state = {"totals": [line]}
+    report = {"rows": rows, "state": state}
+    for function in (lambda: (rows, state), lambda: report):
+        assert is_change_noticed(function, partial(setattr, line, "cents", line.cents + 1))
+
+
 @pytest.mark.parametrize("element_count", [5, 100, 400])
 def test_order_of_a_set_does_not_change_the_hash(element_count: int) -> None:
     def compute_hash(elements: list[Any]) -> int | None:

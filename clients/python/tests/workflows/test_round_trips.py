@@ -291,6 +291,36 @@ class Attachment:
         self.size_bytes = len(self.content)
 
 
+@pydantic.dataclasses.dataclass
+class Order:
+    status: str = field(init=False, default="new")
+    paid_amount: Decimal = field(init=False, default=Decimal(0))
+
+
+@pydantic.dataclasses.dataclass
+class OrderBatch:
+    orders: dict[str, list[Order]]
+
+
+@pytest.mark.parametrize("path", PATHS)
+def test_pydantic_dataclass_keeps_a_field_that_its_constructor_does_not_take(path: str) -> None:
+    order = Order()
+    order.status, order.paid_amount = "paid", Decimal("1.50")
+    for value in (order, OrderBatch({"open": [Order(), order]})):
+        assert repr(get_codec(type(value)).decode(store_value(path, type(value), value))) == repr(value)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-round-trip-check-misses-values.md")
+def test_known_issue_lost_contents_of_a_private_list_are_refused() -> None:
+    class Cart(pydantic.BaseModel):
+        _fees: list[int] = pydantic.PrivateAttr(default_factory=list)
+
+    cart = Cart()
+    cart._fees.append(7)
+    with pytest.raises(PayloadError):
+        get_codec(Cart).encode_result(cart)
+
+
 @pytest.mark.parametrize("path", PATHS)
 def test_pydantic_dataclass_may_have_bytes_and_derived_fields(path: str) -> None:
     attachment = Attachment(b"\xff\x00", 1, Decimal("1.50"))

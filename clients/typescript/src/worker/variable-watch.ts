@@ -115,12 +115,12 @@ class ObjectGraph {
   ) {}
 
   /**
-   * Reads the nearest values first. A long collection is read again with twice the limit when nothing else is left, so it hides
-   * no other value.
+   * The members of a value divide its share of the budget, and the largest share is read first. A long collection is read again
+   * with twice the limit when nothing else is left. So a large value hides no small one.
    */
   readCaptures(call: object): Map<object, Capture> {
     const captures = new Map<object, Capture>();
-    const queue = [{ value: call, variableName: "", elementLimit: FIRST_ELEMENT_LIMIT, oldCount: 0 }];
+    const queue = [{ value: call, variableName: "", elementLimit: FIRST_ELEMENT_LIMIT, oldCount: 0, share: 1 }];
     const queuedValues = new Set([call]);
     let budget = FUNCTION_BUDGET;
     const continuations: typeof queue = [];
@@ -135,16 +135,25 @@ class ObjectGraph {
       budget -= members.length - oldCount;
       // The order of an object's fields must not decide where the budget ends.
       const children = members.filter(([, member]) => isObject(member)) as [string, object][];
+      const share = next.share / children.length;
+      let index = queue.findLastIndex((entry) => entry.share >= share) + 1;
       for (const [name, child] of children.sort(([left], [right]) => Number(left > right) - Number(left < right))) {
         if (!queuedValues.has(child)) {
           queuedValues.add(child);
           const childName = typeof value === "function" ? name : variableName;
-          queue.push({ value: child, variableName: childName, elementLimit: FIRST_ELEMENT_LIMIT, oldCount: 0 });
+          const entry = {
+            value: child,
+            variableName: childName,
+            elementLimit: FIRST_ELEMENT_LIMIT,
+            oldCount: 0,
+            share,
+          };
+          queue.splice(index++, 0, entry);
         }
       }
       const unreadCount = isComplete ? 0 : getSize(value) - elementLimit;
       if (unreadCount > 0 && unreadCount <= budget) {
-        continuations.push({ value, variableName, elementLimit: 2 * elementLimit, oldCount: members.length });
+        continuations.push({ ...next, elementLimit: 2 * elementLimit, oldCount: members.length });
       }
     }
     return captures;

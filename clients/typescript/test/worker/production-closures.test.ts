@@ -259,6 +259,15 @@ test("any change to random data within the budget is noticed", () => {
   }
 });
 
+test("wide rows hide no small value beside them", () => {
+  const createRow = () => Object.fromEntries(Array.from({ length: 35 }, (_, index) => [`field${index}`, index]));
+  const [rows, state] = [Array.from({ length: 20 }, createRow), { totals: { cents: 0 } }];
+  const report = { rows, state };
+  for (const call of [() => [rows, state], () => report]) {
+    assert.ok(isChangeNoticed(call, () => state.totals.cents++));
+  }
+});
+
 test("a long array hides neither its first element nor another variable, in any order of fields", () => {
   for (const length of [14, 200, 500, 511, 5_000]) {
     const createLines = () => Array.from({ length }, () => ({ cents: 1 }));

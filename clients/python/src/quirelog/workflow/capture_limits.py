@@ -2,10 +2,11 @@
 
 It reads only data: containers, the declared fields of records, and functions. Any other instance may be a client or a
 cache, so it is neither read nor refused. A budget bounds the values that it reads. Data within it is read in full. Of larger
-data it reads the nearest values first, and the selection never depends on the order of a set.
+data each member of a value has an equal share, so a large one hides no small one, and the selection never depends on the order of a set.
 """
 
 import dataclasses
+import heapq
 from collections import deque
 from collections.abc import ItemsView
 from functools import lru_cache
@@ -48,18 +49,18 @@ def read_captures(function: object, outer_values: OuterValues) -> dict[int, Capt
     """Returns the objects that the budget covers, by their id."""
     captures: dict[int, Capture] = {}
     sets: list[tuple[Any, str]] = []
-    budget = _read_breadth_first(function, "an attribute", outer_values, FUNCTION_BUDGET, captures, sets)
+    budget = _read_by_share(function, "an attribute", outer_values, FUNCTION_BUDGET, captures, sets)
     # A set is read in full or not at all, so its order selects nothing.
     for value, variable_name in sets:
         if len(value) <= budget:
             set_captures = captures.copy()
-            budget = _read_breadth_first(value, variable_name, outer_values, budget, set_captures, None)
+            budget = _read_by_share(value, variable_name, outer_values, budget, set_captures, None)
             if budget > 0:
                 captures = set_captures
     return captures
 
 
-def _read_breadth_first(
+def _read_by_share(
     root: object,
     root_name: str,
     outer_values: OuterValues,
@@ -73,11 +74,14 @@ def _read_breadth_first(
     `deferred_sets`, it reads each container at once, and a positive result means that it has read them all.
     """
     first_limit = _FIRST_ELEMENT_LIMIT if deferred_sets is not None else budget
-    queue = deque([(root, root_name, first_limit, 0)])
+    # The value with the largest share of the budget is next. An entry starts with that share's divisor, and its arrival index.
+    queue = [(1, 0, root, root_name, first_limit, 0)]
     queued_ids = {id(root)}
-    continuations: deque[tuple[object, str, int, int]] = deque()
+    continuations: deque[tuple[int, int, object, str, int, int]] = deque()
     while queue or continuations:
-        value, variable_name, element_limit, old_count = (queue or continuations).popleft()
+        divisor, _, value, variable_name, element_limit, old_count = (
+            heapq.heappop(queue) if queue else continuations.popleft()
+        )
         if budget <= 0:
             if old_count or deferred_sets is None:
                 continue
@@ -89,17 +93,20 @@ def _read_breadth_first(
         captures[id(value)] = Capture(value, variable_name, element_limit, reading)
         budget -= len(reading.members) - old_count
         has_variables = type(value) is FunctionType or (value is root and deferred_sets is not None)
+        children = []
         for name, member in reading.members:
             for child in (name, member):
                 if type(child) in SCALAR_TYPES or id(child) in queued_ids or is_atomic_type(type(child)):  # type: ignore[arg-type]
                     continue
                 queued_ids.add(id(child))
-                queue.append((child, name if has_variables else variable_name, first_limit, 0))
+                children.append((len(queued_ids), child, name if has_variables else variable_name))
+        for index, child, child_name in children:
+            heapq.heappush(queue, (divisor * len(children), index, child, child_name, first_limit, 0))
         if not reading.is_complete and element_limit and isinstance(value, _COLLECTION_TYPES):
             if deferred_sets is None:
                 return 0
             if len(value) - element_limit <= budget:
-                continuations.append((value, variable_name, 2 * element_limit, len(reading.members)))
+                continuations.append((divisor, 0, value, variable_name, 2 * element_limit, len(reading.members)))
     return budget
 
 
