@@ -5,7 +5,8 @@
 The sandbox protects the engine's tables by name. A file in which a user's table shares a page with an engine table, or with the freelist, defeats that: a plain `INSERT` wrote
 an outbox row, and the engine delivered it to another tenant ([the bug](bug-imported-file-reached-other-tenants.md)). Release 0.4.0 has accepted such files, so checking new imports is not enough.
 
-**Invariant.** Every page has at most one owner, and every B-tree has exactly the schema row that a `DROP` deletes with it. No message leaves a session for which that is unknown.
+**Invariant.** Every page has at most one owner. Schema rows and parsed objects correspond one to one, and each row is the one that a `DROP` deletes with its object. No object that a
+file supplied has a reserved name or is attached to an engine table, unless a token without a prefix passed `keep`. No message leaves a session for which that is unknown.
 
 ## What checks a file
 
@@ -18,10 +19,27 @@ an outbox row, and the engine delivered it to another tenant ([the bug](bug-impo
 `quick_check` is the oracle of the walk's random test. The walk accepts pages without an owner unless the file has auto-vacuum, since they are only wasted.
 
 **A file that passes `integrity_check` can still become malformed.** SQLite loads a schema row whose `tbl_name` differs from its SQL in letter case, is a blob or has a NUL, and it never compares the `tbl_name` of an automatic index.
-`DROP TABLE` deletes rows by exact comparison, so it frees the pages and leaves the row. Each row with a root page is therefore compared with the parsed schema. With auto-vacuum, the roots must also be consecutive,
+`DROP TABLE` deletes rows by exact comparison, so it frees the pages and leaves the row. Every row is therefore compared with the parsed schema (see below). With auto-vacuum, the roots must also be consecutive,
 because a `DROP` moves the last of those pages as a root.
 
 The walk has no timeout, since its work is linear in a size that `--max-database-size` limits. The step's timeout and memory limit apply to the schema.
+
+## Schema rows
+
+The first check compared only rows with a root page, and refused any difference. Both were wrong: [views replaced the engine's tables](bug-imported-views-replaced-engine-tables.md), and
+[valid files were refused](bug-valid-file-was-refused-for-letter-case.md).
+
+| Option | Result |
+| --- | --- |
+| Refuse differing rows of views and triggers too | Refuses more of Turso's files, and leaves each check dependent on columns that SQLite reads loosely |
+| Accept differing rows, and check after each DDL step | A step can drop a table, reload the schema and write through the stale row before the check |
+| **List the parsed objects, match each with one row, and rewrite the rows that differ** | Chosen. After it, the sandbox's queries of `sqlite_schema` and SQLite's `DROP` mean what they say |
+
+An import rewrites the rows before it drops the reserved objects, and then requires that none is left. A clone requires the same. In a session of an earlier release, the schema is checked before the first write
+at any size, since a `DROP` during the background check would leave a stale row. There, whatever is reserved or attached to a reserved table must have an exact row and be of a kind that the engine creates:
+an ordinary table without generated columns or foreign keys, its index, or the view `_quirelog_version` with the engine's text. The rewrite is a commit of its own, in the few sessions that need it.
+
+An ordinary table of the file cannot outlive the import's `DROP` with its pages. One that was planted through shared pages, in a file that was then repaired under 0.4.0, passes for the engine's, as its rows do.
 
 ## Files that 0.4.0 has imported
 

@@ -295,17 +295,20 @@ pub fn list_entries(connection: &Connection, after_lsn: i64, limit: u32) -> Resu
 /// Drops the journal and every other `_quirelog_*` object that describes the session, for a database that starts a new one.
 pub fn drop_engine_tables(connection: &Connection) -> Result<()> {
     quirelog_sqlite::set_user_actions_enabled(connection, false)?;
-    let objects: Vec<(String, String)> = connection
-        .prepare("SELECT lower(type), name FROM sqlite_schema WHERE name LIKE '\\_quirelog\\_%' ESCAPE '\\'")?
-        .query_map([], |row| row.try_into())?
-        .collect::<rusqlite::Result<_>>()?;
-    for (object_type, name) in objects {
+    let list_objects = || -> rusqlite::Result<Vec<(String, String)>> {
+        let sql = r"SELECT lower(type), name FROM sqlite_schema WHERE name LIKE '\_quirelog\_%' ESCAPE '\'";
+        connection.prepare(sql)?.query_map([], |row| row.try_into())?.collect()
+    };
+    for (object_type, name) in list_objects()? {
         // The file is untrusted, so its `type` column is never used as SQL.
         let keyword = ["view", "index", "trigger"].into_iter().find(|&keyword| keyword == object_type);
         let name = name.replace('"', "\"\"");
         connection.execute(&format!("DROP {} IF EXISTS \"{name}\"", keyword.unwrap_or("table")), [])?;
     }
-    Ok(())
+    // A `DROP` leaves a row that disagrees with its SQL, which the unchecked source of a clone may have.
+    list_objects()?.first().map_or(Ok(()), |(_, name)| {
+        Err(Error::new(ErrorCode::InvalidDatabase, format!("the schema row of {name:?} contradicts its SQL")))
+    })
 }
 
 /// In earlier releases, `ANALYZE` covered the engine's tables. If they were small then, SQLite scans them ever after.

@@ -12,6 +12,7 @@ use crate::foreign_keys::DROP_ORPHAN_LIST_SQL;
 use crate::pool::is_valid_page_size;
 use crate::sandbox::{check_engine_table_dependents, count_reserved_objects, get_lossy_text, quote_identifier};
 use crate::schema::{HEADER_SIZE_BYTES, decode_integer};
+use crate::structure::SchemaRows;
 use crate::{ConnectionPool, Error, LimitExceeded, Limits, StructureMark, Transaction};
 
 const MAGIC: &[u8] = b"SQLite format 3\0";
@@ -43,6 +44,8 @@ impl ConnectionPool {
             let check_tables = |transaction: &Transaction<'_>| {
                 transaction.inspect_schema(timeout, check_user_tables).map_err(Error::Sqlite)
             };
+            let read_rows = |transaction: &Transaction<'_>| SchemaRows::read(transaction.get_engine_connection());
+            read_rows(transaction).and_then(|rows| transaction.rewrite_schema_rows(rows)).map_err(Error::Sqlite)?;
             check_engine_table_dependents(transaction.get_engine_connection()).map_err(Error::Sqlite)?;
             let is_export = has_engine_objects(transaction)?;
             if !is_export {
@@ -51,6 +54,9 @@ impl ConnectionPool {
             set_user_actions_enabled(transaction.get_engine_connection(), false).map_err(Error::Sqlite)?;
             transaction.get_engine_connection().execute_batch(DROP_ORPHAN_LIST_SQL).map_err(Error::Sqlite)?;
             let value = body(transaction).map_err(Error::Body)?;
+            read_rows(transaction)
+                .and_then(|rows| rows.check_engine_objects(transaction.get_engine_connection()))
+                .map_err(Error::Sqlite)?;
             // The export of a session can always be restored with its engine tables.
             if is_export && !has_engine_objects(transaction)? {
                 set_user_actions_enabled(transaction.get_engine_connection(), true).map_err(Error::Sqlite)?;

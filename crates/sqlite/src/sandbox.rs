@@ -91,6 +91,8 @@ pub(crate) struct Sandbox {
     /// Set once this connection has compiled a statement that changes a schema, TEMP included. It is never cleared:
     /// such a connection does not return to the pool, so the statement cannot run unnoticed from a cache.
     pub has_compiled_ddl: Cell<bool>,
+    /// Set while the engine updates `sqlite_schema` itself. No user code runs meanwhile.
+    pub is_rewriting_schema: Cell<bool>,
     /// Set once it has compiled an assignment to one of `CONNECTION_PRAGMAS`, which applies even if it never runs.
     pub has_set_pragma: Cell<bool>,
     /// Set once user code has registered a function, a collation or a module, which no other step may find.

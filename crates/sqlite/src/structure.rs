@@ -1,23 +1,22 @@
 //! The check of a file that Quirelog did not write, and the mark that records its result.
 //!
-//! The sandbox protects the engine's tables by name. That suffices only while every page has at most one owner, and
-//! every B-tree has exactly the schema row that a `DROP` deletes with it. SQLite preserves both, but verifies neither.
+//! The sandbox protects the engine's tables by name. That suffices only while every page has at most one owner, every
+//! object has exactly the schema row that a `DROP` deletes with it, and only the engine's own objects have its names or are
+//! attached to its tables. SQLite and the sandbox preserve all three, but do not verify them.
 //! See `journal/imported-file-structure.md`.
 
 mod page_graph;
+mod schema_rows;
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use page_graph::PageGraph;
 use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource, PageWrite, WriteSet, WrittenPages};
-use rusqlite::types::ValueRef;
-use rusqlite::{ffi, params_from_iter};
+pub(crate) use schema_rows::SchemaRows;
 
 use crate::context::Context;
-use crate::error::{Failure, create_sql_error};
-use crate::ffi::Handle;
-use crate::sandbox::get_lossy_text;
+use crate::error::Failure;
 use crate::{ConnectionPool, Error, Limits};
 
 /// The header's write version. SQLite treats 0, 1 and 2 alike, and changes it only with the journal mode. The import of
@@ -87,40 +86,43 @@ impl ConnectionPool {
     pub fn check_structure(&self, source: Arc<dyn PageSource>, limits: &Limits) -> Result<(), Error<Infallible>> {
         let mut graph = PageGraph::new(&*source)?;
         graph.check_trees(&[1])?;
-        let roots = self.create_database().read(source.clone(), limits, |transaction| transaction.list_root_pages());
-        let roots = roots.map_err(|error| match error.replace_body(Failure::Sqlite) {
-            Failure::Sqlite(error) => Failure::InvalidDatabase(error.to_string()),
-            failure => failure,
-        })?;
+        let roots = self.create_database().read(source.clone(), limits, |transaction| {
+            SchemaRows::read(transaction.get_engine_connection()).map(|rows| rows.list_root_pages())
+        });
+        let roots = roots.map_err(convert_schema_error)?;
         graph.check_trees(&roots)?;
         graph.check_remaining_pages(&roots)
     }
+
+    /// Fails with `Error::InvalidDatabase` if, in the session `source`, an object that the engine does not create has a reserved
+    /// name or is attached to an engine table. It reads only the schema. Returns the transaction that must commit before any
+    /// other, if another program wrote schema rows that a `DROP` would leave.
+    pub fn check_session_schema(
+        &self,
+        source: Arc<dyn PageSource>,
+        limits: &Limits,
+    ) -> Result<Option<WriteSet>, Error<Infallible>> {
+        PageGraph::new(&*source)?.check_trees(&[1])?;
+        let database = self.create_database();
+        let rows = database.read(source.clone(), limits, |transaction| {
+            let connection = transaction.get_engine_connection();
+            let rows = SchemaRows::read(connection)?;
+            rows.check_engine_objects(connection).map(|()| rows)
+        });
+        let rows = rows.map_err(convert_schema_error)?;
+        if rows.is_canonical() {
+            return Ok(None);
+        }
+        // A longer row may need a page.
+        let limits = Limits { max_database_size_bytes: u64::MAX, ..*limits };
+        let result = database.write(source, &limits, |transaction| transaction.rewrite_schema_rows(rows));
+        result.map(|((), write_set)| write_set).map_err(convert_schema_error)
+    }
 }
 
-/// Fails unless each row of `sqlite_schema` with a root page is exactly what SQLite would have written for its B-tree.
-/// SQLite loads a row whose names differ in letter case or type, but a `DROP` frees its pages and leaves it.
-pub(crate) fn list_root_pages(handle: &Handle) -> rusqlite::Result<Vec<u32>> {
-    let connection = handle.get_engine_connection();
-    let mut listing = connection.prepare(
-        "SELECT type, name, tbl_name, rootpage, rowid, quote(name) AS quoted_name FROM sqlite_schema WHERE rootpage != 0",
-    )?;
-    // In UTF-16, text may differ from what its UTF-8 form converts back to.
-    let mut lookup = connection
-        .prepare("SELECT 1 FROM sqlite_schema WHERE (type, name, tbl_name, rootpage, rowid) = (?, ?, ?, ?, ?)")?;
-    let (mut rows, mut roots) = (listing.query([])?, Vec::new());
-    while let Some(row) = rows.next()? {
-        let values = [row.get_ref(0)?, row.get_ref(1)?, row.get_ref(2)?, row.get_ref(3)?, row.get_ref(4)?];
-        if let [ValueRef::Text(kind), ValueRef::Text(name), ValueRef::Text(table), ValueRef::Integer(root), _] = values
-            && let Ok(root) = u32::try_from(root)
-            && handle.has_btree(kind, name, table, root)
-            && lookup.exists(params_from_iter(values))?
-        {
-            roots.push(root);
-        } else {
-            let name = get_lossy_text(row, "quoted_name")?;
-            let message = format!("the type, name, tbl_name or root page of schema row {name} contradicts its SQL");
-            return Err(create_sql_error(ffi::SQLITE_CORRUPT, message));
-        }
+fn convert_schema_error(error: Error<rusqlite::Error>) -> Failure {
+    match error.replace_body(Failure::Sqlite) {
+        Failure::Sqlite(error) => Failure::InvalidDatabase(error.to_string()),
+        failure => failure,
     }
-    Ok(roots)
 }

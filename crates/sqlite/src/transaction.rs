@@ -41,8 +41,8 @@ impl<'a> Transaction<'a> {
         run_restricted(self.handle, || inspection(self.handle.get_application_connection()))
     }
 
-    pub(crate) fn list_root_pages(&self) -> rusqlite::Result<Vec<u32>> {
-        crate::structure::list_root_pages(self.handle)
+    pub(crate) fn rewrite_schema_rows(&self, rows: crate::structure::SchemaRows) -> rusqlite::Result<()> {
+        rows.rewrite_rows(self.handle)
     }
 
     /// Must run in autocommit mode. A plain `VACUUM` would copy its output back page by page, through a rollback journal.

@@ -49,7 +49,7 @@ pub use step::Step;
 pub use step_error::{BodyError, StepError};
 use step_error::{Rerun, WriteAttempt};
 use step_queue::StepQueue;
-use structure_check::StructureCheck;
+use structure_check::{CheckProgress, StructureCheck};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
@@ -220,11 +220,18 @@ impl Session {
             timer.end_stage(Stage::SessionLock);
             if !self.structure_check.admits_writes() {
                 let progress = Box::pin(self.advance_structure_check(&view)).await;
-                if let Some(page) = progress.map_err(|error| self.convert_early_error(error))? {
-                    held_lock = keeps_lock.then_some(lock);
-                    let fetch = Box::pin(execution.prepare_rerun(Rerun::PageMiss(page), view));
-                    fetch.await.map_err(|error| self.convert_early_error(error))?;
-                    continue;
+                match progress.map_err(|error| self.convert_early_error(error))? {
+                    CheckProgress::Run => {}
+                    CheckProgress::Restart => {
+                        held_lock = Some(lock);
+                        continue;
+                    }
+                    CheckProgress::FetchPage(page) => {
+                        held_lock = keeps_lock.then_some(lock);
+                        let fetch = Box::pin(execution.prepare_rerun(Rerun::PageMiss(page), view));
+                        fetch.await.map_err(|error| self.convert_early_error(error))?;
+                        continue;
+                    }
                 }
             }
             let attempt;

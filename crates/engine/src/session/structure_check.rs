@@ -3,14 +3,16 @@
 //! The check reads the state before this epoch's first write, since SQL on a malformed file could forge an engine row and then
 //! repair the file. The result is recorded as the `StructureMark`. A small session's first write waits for it, and carries the
 //! mark. A large session's steps continue, only its messages wait, and the mark is a commit of its own.
+//! The schema is checked before the first write at any size, and rows that another program spelled differently are rewritten.
 
+use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use quirelog_format::{PageNumber, PageReadError, PageSource, WriteSet};
 use quirelog_pages::View;
-use quirelog_sqlite::{Limits, StructureMark};
+use quirelog_sqlite::{ConnectionPool, Error as SqliteError, Limits, StructureMark};
 use tokio::sync::{Notify, watch};
 
 use super::Session;
@@ -32,6 +34,14 @@ pub(super) struct StructureCheck {
     /// `Unchecked` until this epoch knows the result.
     mark: watch::Sender<StructureMark>,
     waiter_arrival: Notify,
+}
+
+/// What a write does after `Session::advance_structure_check`.
+pub(super) enum CheckProgress {
+    Run,
+    FetchPage(PageNumber),
+    /// The check has committed, so the view is outdated.
+    Restart,
 }
 
 impl StructureCheck {
@@ -86,38 +96,45 @@ impl Session {
         }
     }
 
-    /// The caller holds the write lock, and `view` is current. Returns a page to fetch before the next call, or `None` if the
-    /// write may run.
-    pub(super) async fn advance_structure_check(&self, view: &View) -> Result<Option<PageNumber>> {
+    /// The caller holds the write lock, and `view` is current.
+    pub(super) async fn advance_structure_check(&self, view: &View) -> Result<CheckProgress> {
         let check = &self.structure_check;
         if *check.mark.borrow() == StructureMark::Malformed {
             return Err(self.describe_malformed_database());
         }
         // A clone of an unchecked session may still create this one.
         if view.state().page_count == 0 {
-            return Ok(None);
+            return Ok(CheckProgress::Run);
         }
-        let mark = match view.to_source().read_page(PageNumber(1)) {
+        let mut mark = match view.to_source().read_page(PageNumber(1)) {
             Ok(page) => StructureMark::read(&page.to_bytes()),
-            Err(PageReadError::Miss(page)) => return Ok(Some(page)),
+            Err(PageReadError::Miss(page)) => return Ok(CheckProgress::FetchPage(page)),
             Err(error) => return Err(Error::unavailable(error.to_string())),
         };
         let session = check.session.upgrade().ok_or_else(|| Error::ownership_lost("the session's epoch has ended"))?;
+        let is_unmarked = mark == StructureMark::Unchecked;
+        if is_unmarked && (!self.owned.has_bulk_packs() || view.state().size_bytes() <= MAX_SMALL_DATABASE_BYTES) {
+            mark = session.check_structure(view).await?;
+        }
+        if is_unmarked && mark != StructureMark::Malformed {
+            match session.run_check(view, ConnectionPool::check_session_schema).await? {
+                None => mark = StructureMark::Malformed,
+                Some(None) => {}
+                Some(Some(write_set)) => {
+                    // The gate of any later reply or message covers this commit.
+                    drop(self.owned.commit(view.clone(), write_set, self.summary()).await?);
+                    return Ok(CheckProgress::Restart);
+                }
+            }
+        }
         match mark {
             StructureMark::Malformed => {
                 check.set_result(mark);
                 return Err(self.describe_malformed_database());
             }
-            StructureMark::WellFormed => check.set_result(mark),
-            StructureMark::Unchecked
-                if !self.owned.has_bulk_packs() || view.state().size_bytes() <= MAX_SMALL_DATABASE_BYTES =>
-            {
-                let mark = session.check_structure(view).await?;
+            StructureMark::WellFormed => {
                 check.set_result(mark);
-                if mark == StructureMark::Malformed {
-                    return Err(self.describe_malformed_database());
-                }
-                check.needs_mark.store(true, Ordering::Relaxed);
+                check.needs_mark.store(is_unmarked, Ordering::Relaxed);
             }
             StructureMark::Unchecked => {
                 check.admits_writes.store(true, Ordering::Release);
@@ -125,7 +142,7 @@ impl Session {
                 tokio::spawn(async move { session.run_until_closed(session.check_in_background(view)).await });
             }
         }
-        Ok(None)
+        Ok(CheckProgress::Run)
     }
 
     async fn check_in_background(self: &Arc<Self>, view: View) {
@@ -153,18 +170,30 @@ impl Session {
     }
 
     async fn check_structure(self: &Arc<Self>, view: &View) -> Result<StructureMark> {
+        let result = self.run_check(view, ConnectionPool::check_structure).await?;
+        Ok(result.map_or(StructureMark::Malformed, |()| StructureMark::WellFormed))
+    }
+
+    /// Returns `None` if `check` finds `view` malformed.
+    async fn run_check<T: Send + 'static>(
+        self: &Arc<Self>,
+        view: &View,
+        check: impl FnOnce(&ConnectionPool, Arc<dyn PageSource>, &Limits) -> Result<T, SqliteError<Infallible>>
+        + Send
+        + 'static,
+    ) -> Result<Option<T>> {
         let source = view.create_blocking_source();
         let pages = Arc::new(BlockingPages::new(source.clone(), Some(self.closed.clone())));
         let check = move |session: &Self, _: &Limits| {
             let resources = &session.executor.resources;
-            resources.pool.check_structure(pages, &resources.limits.sqlite)
+            check(&resources.pool, pages, &resources.limits.sqlite)
         };
         match self.run_blocking(&source, check).await {
-            Ok(()) => Ok(StructureMark::WellFormed),
+            Ok(value) => Ok(Some(value)),
             Err(error) if error.code == ErrorCode::InvalidDatabase => {
                 tracing::error!(session = %self.id(), %error, "the session's database file is malformed");
                 metrics::counter!("quirelog_malformed_databases_total").increment(1);
-                Ok(StructureMark::Malformed)
+                Ok(None)
             }
             Err(error) => Err(error),
         }

@@ -86,6 +86,45 @@ async fn import_refuses_a_table_that_shares_pages() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn view_with_the_name_of_the_outbox_survives_no_import_clone_or_upgrade() {
+    let sql = "DROP TABLE _quirelog_workflow_outbox;
+        CREATE TABLE outbox(sequence INTEGER PRIMARY KEY, target, created_at_ms, message);
+        CREATE VIEW _quirelog_workflow_outbox AS SELECT * FROM outbox; PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET tbl_name = upper(tbl_name) WHERE name = '_quirelog_workflow_outbox'";
+    for row_count in [1, LARGE_ROW_COUNT] {
+        let file = edit_file(&create_export(row_count).await, sql);
+        let cluster = start_cluster_with_unchecked_file(&file).await;
+        let api = cluster.api(0);
+        api.post("/v1/sessions/tenant/clone", json!({"target": "clone"})).await.expect_error(400, "invalid_database");
+        api.transact("tenant", &["DELETE FROM outbox"]).await.expect_error(400, "invalid_database");
+        import_session(&api, "kept", "?engine_state=keep", file.clone()).await.expect_error(400, "invalid_database");
+        import_session(&api, "dropped", "?engine_state=drop", file).await.expect_ok();
+        assert_eq!(api.query_value("dropped", "SELECT count(*) FROM sqlite_schema WHERE type = 'view'").await, 0);
+    }
+}
+
+/// Turso writes `name` and `tbl_name` in lower case.
+#[tokio::test(flavor = "multi_thread")]
+async fn file_whose_schema_rows_have_another_letter_case_is_imported_and_stays_writable() {
+    let sql = "CREATE TABLE Invoice(number UNIQUE); PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET name = lower(name), tbl_name = lower(tbl_name)";
+    for row_count in [1, LARGE_ROW_COUNT] {
+        let file = edit_file(&create_export(row_count).await, sql);
+        let cluster = start_cluster_with_unchecked_file(&file).await;
+        let api = cluster.api(0);
+        api.post("/v1/sessions/tenant/clone", json!({"target": "clone"})).await.expect_ok();
+        import_session(&api, "imported", "?engine_state=drop", file).await.expect_ok();
+        for session in ["tenant", "clone", "imported"] {
+            api.transact(session, &["INSERT INTO Invoice VALUES (1)", "DROP TABLE Invoice"]).await.expect_ok();
+            let row_count_sql = "SELECT count(*) FROM sqlite_schema WHERE tbl_name LIKE 'invoice'";
+            assert_eq!(api.query_value(session, row_count_sql).await, 0, "{session}");
+        }
+        start_workflow(&api, "tenant", "second", "send", json!("victim")).await.expect_ok();
+        wait_until(async || count_items(&api, "victim").await == 1).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn small_unchecked_session_and_its_clone_refuse_writes_if_malformed() {
     let sql = "CREATE TABLE a(x); CREATE TABLE b(x); PRAGMA writable_schema = ON;
         UPDATE sqlite_schema SET rootpage = rootpage - 1 WHERE name = 'b'";

@@ -4,7 +4,7 @@
 //! statement only when it is prepared, so they must not share a statement cache. Neither value owns the handle, so an
 //! interrupt handle that user code keeps cannot reach a later transaction.
 
-use std::ffi::{CStr, CString, c_char, c_int};
+use std::ffi::{CStr, c_int};
 use std::ptr;
 
 use rusqlite::config::DbConfig;
@@ -35,14 +35,6 @@ unsafe extern "C" {
     fn quirelog_unmark_external_content_tables(database: *mut ffi::sqlite3);
     /// Defined in `sqlite.c`.
     fn quirelog_skip_change_counter(database: *mut ffi::sqlite3);
-    /// Defined in `sqlite.c`.
-    fn quirelog_has_btree(
-        database: *mut ffi::sqlite3,
-        kind: *const c_char,
-        name: *const c_char,
-        table_name: *const c_char,
-        root_page: u32,
-    ) -> c_int;
 }
 
 pub(crate) struct Handle {
@@ -174,13 +166,6 @@ impl Handle {
     pub fn skip_change_counter(&self) {
         // SAFETY: `raw` is open, so it has a main database.
         unsafe { quirelog_skip_change_counter(self.owner.raw) };
-    }
-
-    /// Whether the parsed schema, which must be loaded, has exactly this `table` or `index`.
-    pub fn has_btree(&self, kind: &[u8], name: &[u8], table_name: &[u8], root_page: u32) -> bool {
-        let [Ok(kind), Ok(name), Ok(table_name)] = [kind, name, table_name].map(CString::new) else { return false };
-        // SAFETY: the connection is open, and the strings outlive the call.
-        unsafe { quirelog_has_btree(self.owner.raw, kind.as_ptr(), name.as_ptr(), table_name.as_ptr(), root_page) != 0 }
     }
 
     pub fn has_written(&self) -> bool {

@@ -317,7 +317,10 @@ unsafe extern "C" fn authorize_action(
             // SAFETY: the connection is open, and each option below is a flag.
             let is_enabled = |option| unsafe { is_option_enabled(database, option) };
             // SQLite itself turns defensive mode off during the savepoint of a virtual table.
-            if is_enabled(ffi::SQLITE_DBCONFIG_WRITABLE_SCHEMA) && !is_enabled(ffi::SQLITE_DBCONFIG_DEFENSIVE) {
+            if is_enabled(ffi::SQLITE_DBCONFIG_WRITABLE_SCHEMA)
+                && !is_enabled(ffi::SQLITE_DBCONFIG_DEFENSIVE)
+                && !sandbox.is_rewriting_schema.get()
+            {
                 sandbox.denial_reason.set(Some("SQLITE_DBCONFIG_WRITABLE_SCHEMA is not allowed".to_owned()));
                 return ffi::SQLITE_DENY;
             }

@@ -137,17 +137,33 @@ void quirelog_set_changes(sqlite3 *database, sqlite3_int64 change_count) {
     database->nChange = change_count;
 }
 
-/* Whether the parsed schema has a B-tree at `root_page` with exactly this type, name and table. It must be loaded. */
-int quirelog_has_btree(sqlite3 *database, const char *type, const char *name, const char *table_name, Pgno root_page) {
+typedef void (*SchemaVisitor)(void *, const char *type, const char *name, const char *table_name, Pgno root_page, int is_virtual);
+
+/* Calls `visit` for each object of the parsed main schema, which must be loaded, with the values that SQLite writes in its
+ * row. `is_virtual` includes shadow tables. A foreign key has the type "foreign key", and the names of its child and parent. */
+void quirelog_visit_schema(sqlite3 *database, SchemaVisitor visit, void *argument) {
     Schema *schema = database->aDb[0].pSchema;
-    if (strcmp(type, "index") == 0) {
-        const Index *index = sqlite3HashFind(&schema->idxHash, name);
-        return index && index->tnum == root_page && strcmp(index->zName, name) == 0
-            && strcmp(index->pTable->zName, table_name) == 0;
+    for (HashElem *entry = sqliteHashFirst(&schema->tblHash); entry; entry = sqliteHashNext(entry)) {
+        const Table *table = sqliteHashData(entry);
+        if (strcmp(table->zName, LEGACY_SCHEMA_TABLE) == 0) {
+            continue;
+        }
+        visit(argument, IsView(table) ? "view" : "table", table->zName, table->zName, IsOrdinaryTable(table) ? table->tnum : 0,
+              IsVirtual(table) || (table->tabFlags & TF_Shadow));
+        for (const Index *index = table->pIndex; index; index = index->pNext) {
+            /* The primary key of a WITHOUT ROWID table is the table's own B-tree. */
+            if (IsOrdinaryTable(table) && (HasRowid(table) || !IsPrimaryKeyIndex(index))) {
+                visit(argument, "index", index->zName, table->zName, index->tnum, 0);
+            }
+        }
+        for (const FKey *key = IsOrdinaryTable(table) ? table->u.tab.pFKey : 0; key; key = key->pNextFrom) {
+            visit(argument, "foreign key", table->zName, key->zTo, 0, 0);
+        }
     }
-    const Table *table = sqlite3HashFind(&schema->tblHash, name);
-    return strcmp(type, "table") == 0 && table && IsOrdinaryTable(table) && table->tnum == root_page
-        && strcmp(table->zName, name) == 0 && strcmp(table->zName, table_name) == 0;
+    for (HashElem *entry = sqliteHashFirst(&schema->trigHash); entry; entry = sqliteHashNext(entry)) {
+        const Trigger *trigger = sqliteHashData(entry);
+        visit(argument, "trigger", trigger->zName, trigger->table, 0, 0);
+    }
 }
 
 /* The authorizer of a pooled connection, which handles `REGISTRATION_ACTION`. Defined in hooks.rs. */

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource};
 use quirelog_sqlite::rusqlite::{self, Connection};
-use quirelog_sqlite::{Error, Limits, StructureMark};
+use quirelog_sqlite::{ConnectionPool, Error, Limits, StructureMark};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -17,6 +17,8 @@ const PAGE_SIZE: usize = 512;
 const SCHEMA: &str =
     "CREATE TABLE a (id INTEGER PRIMARY KEY, memo UNIQUE); CREATE INDEX a_by_length ON a (length(memo));
     CREATE TABLE b (id, memo, PRIMARY KEY (memo, id)) WITHOUT ROWID; CREATE VIEW v AS SELECT * FROM a;";
+
+const USER_ROW_COUNT_SQL: &str = "SELECT count(*) FROM sqlite_schema WHERE instr(name, '_quirelog_') = 0";
 
 fn split_file(file: &[u8]) -> Snapshot {
     let mut snapshot = Snapshot::default();
@@ -39,7 +41,7 @@ fn expect_refusal(file: &[u8], expected_text: &str) {
 
 fn create_file_with_schema_edit(edit_sql: &str) -> Vec<u8> {
     create_file(&format!(
-        "{SCHEMA} CREATE TABLE c (x); CREATE TABLE dropped (x); DROP TABLE dropped; PRAGMA writable_schema = ON; {edit_sql}"
+        "PRAGMA page_size = {PAGE_SIZE}; {SCHEMA} CREATE TABLE c (x); CREATE TABLE dropped (x); DROP TABLE dropped; PRAGMA writable_schema = ON; {edit_sql}"
     ))
 }
 
@@ -54,7 +56,7 @@ fn table_that_shares_its_root_with_a_table_or_the_freelist_is_refused() {
 
 /// Each of these files passes `PRAGMA integrity_check`.
 #[test]
-fn schema_row_that_a_drop_would_leave_is_refused() {
+fn schema_row_that_a_drop_would_leave_is_rewritten() {
     for edit in [
         "name = 'C', tbl_name = 'C' WHERE name = 'c'",
         "tbl_name = 'C' WHERE name = 'c'",
@@ -66,7 +68,113 @@ fn schema_row_that_a_drop_would_leave_is_refused() {
     ] {
         let file = create_file_with_schema_edit(&format!("UPDATE sqlite_schema SET {edit}"));
         assert_eq!(list_structure_problems(&file), [""; 0], "{edit}");
-        expect_refusal(&file, "contradicts its SQL");
+        let pool = create_pool();
+        let imported = import_file(&pool, &file, &Limits::default()).unwrap();
+        for mut database in [imported, open_checked_session(&pool, &file).unwrap()] {
+            for sql in ["DROP INDEX a_by_length", "DROP TABLE a", "DROP TABLE b", "DROP TABLE c", "DROP VIEW v"] {
+                database.execute(sql).unwrap();
+            }
+            assert_eq!(database.query::<i64>(USER_ROW_COUNT_SQL), 0, "{edit}");
+            assert_eq!(database.query::<String>("PRAGMA integrity_check"), "ok", "{edit}");
+        }
+    }
+}
+
+#[test]
+fn schema_whose_rows_and_objects_do_not_correspond_is_refused() {
+    let insert = "INSERT INTO sqlite_schema";
+    for edit in [
+        format!("{insert} VALUES ('view', 'V', 'v', 0, 'CREATE VIEW IF NOT EXISTS v AS SELECT 1')"),
+        format!("{insert} VALUES ('view', 'c', 'c', 0, 'CREATE VIEW IF NOT EXISTS c AS SELECT 1')"),
+        format!("{insert} SELECT type, name, tbl_name, rootpage, NULL FROM sqlite_schema WHERE name = 'a_by_length'"),
+        "DELETE FROM sqlite_schema WHERE name = 'sqlite_autoindex_a_1'".to_owned(),
+        "UPDATE sqlite_schema SET rootpage = 0 WHERE name = 'c'".to_owned(),
+    ] {
+        let (pool, file) = (create_pool(), create_file_with_schema_edit(&edit));
+        assert!(matches!(import_file(&pool, &file, &Limits::default()), Err(Error::InvalidDatabase(_))), "{edit}");
+        assert!(open_checked_session(&pool, &file).is_none(), "{edit}");
+    }
+}
+
+/// What the engine does before the first write to a session of release 0.4.0. Returns `None` if it is malformed.
+fn open_checked_session(pool: &ConnectionPool, file: &[u8]) -> Option<TestDatabase> {
+    let (mut snapshot, limits) = (split_file(file), Limits::default());
+    let source = Arc::new(snapshot.clone());
+    match pool.check_structure(source.clone(), &limits).and_then(|()| pool.check_session_schema(source, &limits)) {
+        Err(Error::InvalidDatabase(_)) => return None,
+        result => result.unwrap().into_iter().for_each(|write_set| snapshot.apply(write_set)),
+    }
+    Some(TestDatabase::open(pool, snapshot))
+}
+
+/// Returns SQL that respells columns of the rows that match `condition`, in ways that SQLite still loads.
+fn generate_row_edits(random: &mut ChaCha8Rng, condition: &str) -> String {
+    let spellings = ["upper($)", "lower($)", "$ || char(0) || 'x'", "CAST($ AS BLOB)"];
+    let generate_edit = |_| {
+        let column = ["type", "name", "tbl_name"][random.random_range(0..3)];
+        let value = spellings[random.random_range(0..spellings.len())].replace('$', column);
+        let divisor = random.random_range(1..4);
+        format!("UPDATE sqlite_schema SET {column} = {value} WHERE rowid % {divisor} = 0 AND {condition};")
+    };
+    (0..4).map(generate_edit).collect()
+}
+
+#[test]
+fn random_schema_is_usable_unless_it_replaces_or_is_attached_to_an_engine_table() {
+    const USER_SCHEMA: &str = "CREATE TABLE Invoice (id INTEGER PRIMARY KEY, number UNIQUE);
+        CREATE INDEX Invoice_Id ON invoice (id); CREATE VIEW Numbers AS SELECT number FROM Invoice;
+        CREATE VIRTUAL TABLE Notes USING fts5(body);
+        CREATE TRIGGER Note AFTER INSERT ON INVOICE BEGIN INSERT INTO Notes VALUES (new.number); END;";
+    const ENGINE_SCHEMA: &str = "CREATE VIEW _quirelog_version(version) AS SELECT 1;
+        CREATE TABLE _quirelog_keys (key UNIQUE); CREATE INDEX _quirelog_keys_by_length ON _quirelog_keys (length(key));";
+    // `$new` is an unused reserved name, and `$old` is that of an engine table.
+    const FOREIGN_OBJECTS: [&str; 12] = [
+        "CREATE VIEW $new AS SELECT * FROM Invoice",
+        "CREATE VIEW $new AS SELECT 1; CREATE TRIGGER t INSTEAD OF INSERT ON $new BEGIN SELECT 1; END",
+        "DROP VIEW _quirelog_version; CREATE VIEW _quirelog_version(version) AS SELECT 1 FROM Invoice",
+        "CREATE TRIGGER t AFTER INSERT ON $old BEGIN SELECT RAISE(IGNORE); END",
+        "CREATE TRIGGER $new AFTER INSERT ON Invoice BEGIN SELECT 1; END",
+        "CREATE INDEX i ON $old (key)",
+        "CREATE INDEX $new ON Invoice (id)",
+        "CREATE VIRTUAL TABLE $new USING fts5vocab(Notes, row)",
+        "CREATE VIRTUAL TABLE _quirelog USING fts5(body)",
+        "CREATE TABLE child (key REFERENCES $new)",
+        "CREATE TABLE $new (number REFERENCES Invoice (number) ON UPDATE CASCADE)",
+        "CREATE TABLE $new (id, target AS ('victim'))",
+    ];
+    let seed_count = std::env::var("QUIRELOG_TEST_SEED_COUNT").map_or(12, |count| count.parse().unwrap());
+    let pool = create_pool();
+    for seed in 0..seed_count {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let encoding = ["UTF-8", "UTF-16le", "UTF-16be"][seed as usize % 3];
+        let setup =
+            format!("PRAGMA page_size = {PAGE_SIZE}; PRAGMA encoding = '{encoding}'; {USER_SCHEMA} {ENGINE_SCHEMA}");
+        let edits = generate_row_edits(random, "instr(tbl_name, '_quirelog_') = 0");
+        let file = create_file(&format!("{setup} PRAGMA writable_schema = ON; {edits}"));
+        let imported = import_file(&pool, &file, &Limits::default()).unwrap();
+        for mut database in [imported, open_checked_session(&pool, &file).unwrap()] {
+            database.execute("INSERT INTO Invoice VALUES (1, 'a')").unwrap();
+            assert_eq!(database.query::<i64>("SELECT count(*) FROM Notes('a')"), 1, "seed {seed}");
+            for sql in ["DROP VIEW Numbers", "DROP INDEX Invoice_Id", "DROP TABLE Invoice", "DROP TABLE Notes"] {
+                database.execute(sql).unwrap();
+            }
+            assert_eq!(database.query::<i64>(USER_ROW_COUNT_SQL), 0, "seed {seed}");
+        }
+        for template in FOREIGN_OBJECTS {
+            let mut spell_name = |name: &str| {
+                let change_case = |letter: char| if random.random() { letter.to_ascii_uppercase() } else { letter };
+                let name: String = name.chars().map(change_case).collect();
+                ["$", "\"$\"", "[$]", "`$`", "'$'"][random.random_range(0..5)].replace('$', &name)
+            };
+            let sql = template.replace("$new", &spell_name("_quirelog_workflow_outbox"));
+            let sql = sql.replace("$old", &spell_name("_quirelog_keys"));
+            let edits = generate_row_edits(random, ["true", "false", "rootpage = 0"][seed as usize / 3 % 3]);
+            let file = create_file(&format!("{setup} {sql}; PRAGMA writable_schema = ON; {edits}"));
+            assert!(open_checked_session(&pool, &file).is_none(), "seed {seed}: {sql}; {edits}");
+            // The fixture's import drops none of these objects.
+            let result = import_file(&pool, &file, &Limits::default());
+            assert!(matches!(result, Err(Error::InvalidDatabase(_))), "seed {seed}: {sql}; {edits}");
+        }
     }
 }
 
