@@ -6,8 +6,8 @@
 
 **Cause.** `gather` neither cancels nor returns its tasks, and the SDK had no suspension and no check of losers. The uncancelled losers of `wait` and `as_completed` did the same.
 
-**Fix.** [Unread signals](unread-signals.md): that wait is suspended, and any other loser whose signal nothing reads pauses the workflow.
+**Fix.** [Unread signals](unread-signals.md): that wait is suspended. Other losers still take signals, since the code may read them later.
 
 **Test.** `test_unread_signals.py`.
 
-**Cost.** 5 to 12 µs for each step in a `gather`, a marker in the journal, and the [limits](unread-signals.md#limits) listed there.
+**Cost.** A marker in the journal. The [limits](unread-signals.md#limits) have expected failures.

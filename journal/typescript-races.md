@@ -52,4 +52,5 @@ A loser stops counting when it settles, or when `context.race` drops the branch 
 
 ## Limits
 
-This design could not see a race that is built from `new Promise` and `then`, and turned the second check off while a losing function ran. [A later one](unread-signals.md) does both.
+A race that is built from `new Promise` and `then` looks like a listener, or like a race whose loser is read later. While a losing function runs, the second check is off.
+[An attempt to remove both limits](unread-signals.md) broke correct programs.

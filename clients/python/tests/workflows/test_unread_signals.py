@@ -1,8 +1,7 @@
-"""An acknowledged signal is read, stays buffered, or is named by a pause. A program that reads its losers never pauses."""
+"""A wait without a possible reader takes no signal. Programs that read their losers get each signal and never pause."""
 
 import asyncio
 import random
-from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from datetime import timedelta
@@ -17,7 +16,8 @@ from quirelog.testing import TestEngine
 from quirelog.workflow.definition import WorkflowDefinition
 
 DAY = timedelta(days=1)
-MISSED_SIGNAL = 'signal "vote" was taken by a loser'
+MISSED_SIGNAL = 'signal "vote" was taken by a wait of an asyncio.gather that had failed'
+KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/unread-signals.md")
 SUSPENSION_MARKER = {"kind": "version", "name": "quirelog:unread_waits", "occurrence": 0}
 
 
@@ -58,8 +58,8 @@ RACES = [lose_gather, lose_wait, lose_as_completed, lose_nested_gather]
 Race = Callable[[Context, Awaitable[Any]], Awaitable[None]]
 
 
-def create_app(function: Callable[[Context], Coroutine[Any, Any, Any]], build_id: str = "1") -> App:
-    app = App(build_id=build_id)
+def create_app(function: Callable[[Context], Coroutine[Any, Any, Any]]) -> App:
+    app = App(build_id="1")
 
     @app.workflow
     async def main(context: Context) -> Any:
@@ -92,44 +92,51 @@ def test_wait_beside_the_failure_of_gather_takes_no_signal(is_evicted: bool) -> 
         assert engine.get_output("acme", "main") == 7
 
 
-@pytest.mark.parametrize("race", RACES)
-@pytest.mark.parametrize("is_signal_early", [False, True])
-def test_pause_names_the_signal_of_a_loser_until_the_corrected_build_reads_it(
-    race: Race, is_signal_early: bool
-) -> None:
-    def create_build(is_corrected: bool) -> App:
-        async def vote(context: Context) -> Any:
-            loser = asyncio.create_task(get_vote(context))
-            await race(context, loser)
+@pytest.mark.parametrize("is_drained_early", [False, True])
+def test_wait_of_a_failed_gather_takes_a_signal_once_the_code_awaits_its_task(is_drained_early: bool) -> None:
+    async def vote(context: Context) -> Any:
+        gather = asyncio.gather(context.wait_for_signal("vote"), fail_after_day(context))
+        (task,) = [task for task in asyncio.all_tasks() if "wait_for_signal" in repr(task.get_coro())]
+        with suppress(WorkflowError):
+            await gather
+        if not is_drained_early:
             await context.sleep("day", DAY)
-            return await (loser if is_corrected else get_vote(context))
+        return (await task).payload
 
-        return create_app(vote, str(is_corrected))
-
-    with TestEngine(create_build(False), binary=BINARY, allows_pauses=True) as engine:
+    with TestEngine(create_app(vote), binary=BINARY) as engine:
+        engine.set_eviction(True)
         engine.start_workflow("acme", "main", "main")
-        engine.advance_clock(DAY if is_signal_early else 2 * DAY)
-        engine.crash()
+        engine.advance_clock(2 * DAY)
         engine.send_signal("acme", "main", "vote", 7)
-        engine.advance_clock(DAY)
-        assert MISSED_SIGNAL in str(engine.get_workflow("acme", "main").error)
-        engine.resume_workflow("acme", "main")
-        assert MISSED_SIGNAL in str(engine.get_workflow("acme", "main").error)
-        engine.deploy(create_build(True))
-        engine.run_until_idle()
         assert engine.get_output("acme", "main") == 7
 
 
-def test_signal_of_a_loser_pauses_continue_as_new() -> None:
-    async def vote(context: Context) -> None:
-        await lose_gather(context, get_vote(context))
+@pytest.mark.parametrize("continues_as_new", [False, True])
+def test_signal_that_precedes_the_suspension_of_an_upgraded_workflow_pauses(continues_as_new: bool) -> None:
+    async def vote(context: Context) -> Any:
+        await lose_gather(context, context.wait_for_signal("vote"))
         await context.sleep("day", DAY)
-        await context.continue_as_new()
+        return await (context.continue_as_new() if continues_as_new else get_vote(context))
+
+    core = FakeCore(vote, is_replay=True)
+    deliver(core, "day", is_replay=True)
+    assert deliver(core, "vote", "7") == []
+    deliver(core, "day")
+    assert MISSED_SIGNAL in core.get_pause_reason()
+
+
+@pytest.mark.parametrize("is_timer", [False, True])
+def test_task_of_a_wait_may_begin_in_the_turn_that_returns(is_timer: bool) -> None:
+    async def vote(context: Context) -> Any:
+        pool: list[asyncio.Task[Any]] = [asyncio.create_task(context.wait_for_signal("vote"))]
+        signal = await pool.pop()
+        pool.append(start_timer(context) if is_timer else asyncio.create_task(context.wait_for_signal("vote")))
+        return signal.payload
 
     core = FakeCore(vote)
-    for name in "day", "vote", "day":
-        deliver(core, name, "7")
-    assert "the next run would miss it" in core.get_pause_reason()
+    deliver(core, "vote", "7")
+    assert core.get_output() == 7
+    core.instance.evict()
 
 
 def test_journal_in_which_a_loser_took_a_signal_still_replays() -> None:
@@ -146,34 +153,53 @@ def test_journal_in_which_a_loser_took_a_signal_still_replays() -> None:
     assert core.get_output() == [2, 3]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/unread-signals.md")
-def test_loser_that_returns_none_is_named_by_a_pause() -> None:
-    async def vote(context: Context) -> None:
-        async def wait_for_vote() -> None:
-            await context.wait_for_signal("vote")
+def assert_signal_is_read_or_pauses(lose: Callable[[Context], Awaitable[None]], is_signal_early: bool = False) -> None:
+    async def vote(context: Context) -> Any:
+        await lose(context)
+        return await get_vote(context)
 
-        await lose_gather(context, wait_for_vote())
-        await wait_for_vote()
+    with TestEngine(create_app(vote), binary=BINARY, allows_pauses=True) as engine:
+        engine.start_workflow("acme", "main", "main")
+        if not is_signal_early:
+            engine.advance_clock(DAY)
+        engine.send_signal("acme", "main", "vote", 7)
+        engine.advance_clock(DAY)
+        assert engine.get_workflow("acme", "main").status in ("completed", "paused")
 
-    core = FakeCore(vote)
-    deliver(core, "day")
-    deliver(core, "vote")
-    assert MISSED_SIGNAL in core.get_pause_reason()
+
+@KNOWN_ISSUE
+@pytest.mark.parametrize("race", RACES)
+def test_signal_of_a_forgotten_function_is_read_or_pauses(race: Race) -> None:
+    assert_signal_is_read_or_pauses(lambda context: race(context, get_vote(context)))
+
+
+@KNOWN_ISSUE
+def test_signal_of_a_forgotten_shield_is_read_or_pauses() -> None:
+    assert_signal_is_read_or_pauses(
+        lambda context: lose_gather(context, asyncio.shield(context.wait_for_signal("vote")))
+    )
+
+
+@pytest.mark.parametrize("is_signal_early", [False, pytest.param(True, marks=KNOWN_ISSUE)])
+def test_signal_of_a_wait_in_a_failing_gather_is_read_or_pauses(is_signal_early: bool) -> None:
+    assert_signal_is_read_or_pauses(
+        lambda context: lose_gather(context, context.wait_for_signal("vote")), is_signal_early
+    )
 
 
 class Program:
-    """Rounds of races. Each round of a correct program reads all signals that it takes before the next one begins."""
+    """Rounds of races. Each round reads all signals that it takes, in the order of their waits."""
 
-    def __init__(self, seed: int, is_correct: bool) -> None:
-        self.seed, self.is_correct = seed, is_correct
+    def __init__(self, seed: int) -> None:
+        self.seed = seed
         self.read_votes: list[int] = []
 
     async def run(self, context: Context) -> None:
         generator, self.read_votes = random.Random(self.seed), []
         rounds = [self.keep_loser, self.cancel_loser, self.share_loser, self.listen, self.poll_loser, self.fail_gather]
+        rounds += [self.wait_again_before_reading, self.refill_pool]
         for _ in range(4):
-            run_round = generator.choice(rounds if self.is_correct else [*rounds, self.forget_loser, self.forget_loser])
-            await run_round(context, generator)
+            await generator.choice(rounds)(context, generator)
             if generator.random() < 0.5:
                 await context.sleep("day", DAY)
         self.read_votes.append(await get_vote(context))
@@ -188,10 +214,21 @@ class Program:
             task = asyncio.create_task(forward(task))
         return task
 
-    async def forget_loser(self, context: Context, generator: random.Random) -> None:
+    async def wait_again_before_reading(self, context: Context, generator: random.Random) -> None:
         task = self.start_loser(context, generator)
         await generator.choice(RACES)(context, task)
-        if task.done():
+        await context.sleep("day", DAY)
+        later_vote = await get_vote(context)
+        self.read_votes += [await task, later_vote]
+
+    async def refill_pool(self, context: Context, generator: random.Random) -> None:
+        pool = [self.start_loser(context, generator) for _ in range(2)]
+        for index in range(4):
+            await asyncio.wait(pool, return_when=asyncio.FIRST_COMPLETED)
+            task = pool.pop(0)
+            if index < 2:
+                pool.append(self.start_loser(context, generator))
+            await context.sleep("day", DAY)
             self.read_votes.append(task.result())
 
     async def keep_loser(self, context: Context, generator: random.Random) -> None:
@@ -220,9 +257,10 @@ class Program:
     async def listen(self, context: Context, generator: random.Random) -> None:
         has_vote = asyncio.Event()
 
-        async def store_vote() -> None:
+        async def store_vote() -> bool | None:
             self.read_votes.append(await get_vote(context))
             has_vote.set()
+            return generator.choice([None, True])
 
         await generator.choice(RACES)(context, store_vote())
         await has_vote.wait()
@@ -240,16 +278,14 @@ class Program:
             await asyncio.gather(context.wait_for_signal("veto"), fail_after_day(context))
 
 
-@pytest.mark.parametrize("is_correct", [True, False])
-def test_random_programs_read_each_signal_or_pause(is_correct: bool) -> None:
+def test_random_correct_programs_read_each_signal_in_order() -> None:
     async def run_program(context: Context) -> None:
         await program.run(context)
 
-    program = Program(0, is_correct)
+    program = Program(0)
     definition: WorkflowDefinition[Any, Any] = WorkflowDefinition("main", run_program)
-    exit_counts: Counter[str] = Counter()
     for seed in range(1_000):
-        program, generator = Program(seed, is_correct), random.Random(-seed)
+        program, generator = Program(seed), random.Random(-seed)
         core = FakeCore(definition)
         turns: list[tuple[dict[str, Any], list[dict[str, Any]]]] = []
         vote_count = 0
@@ -259,15 +295,10 @@ def test_random_programs_read_each_signal_or_pause(is_correct: bool) -> None:
             vote_count += name == "vote"
             job = {"type": "deliver", "step": step, "outcome": {"Ok": str(vote_count)}}
             turns.append((job, deliver(core, name, str(vote_count))))
-        exit_type = core.commands[-1]["type"]
-        exit_counts[exit_type] += 1
-        if exit_type == "pause":
-            assert not is_correct and "was taken by a loser" in core.get_pause_reason(), seed
-            assert len(program.read_votes) < vote_count, seed
-        else:
-            assert sorted(program.read_votes) == list(range(1, vote_count + 1)), seed
-            suspended_steps = [command["step"] for command in core.commands if command["type"] == "suspend"]
-            assert suspended_steps == [step for step in core.pending_steps if step["name"] == "veto"], seed
+        assert core.commands[-1]["type"] == "continue_as_new", (seed, core.commands[-1])
+        assert program.read_votes == list(range(1, vote_count + 1)), seed
+        suspended_steps = [command["step"] for command in core.commands if command["type"] == "suspend"]
+        assert suspended_steps == [step for step in core.pending_steps if step["name"] == "veto"], seed
         core.instance.evict()
 
         replayed_count = generator.randrange(len(turns))
@@ -278,4 +309,3 @@ def test_random_programs_read_each_signal_or_pause(is_correct: bool) -> None:
             replayed_commands = replay.activate(job, is_replay=index < replayed_count, markers=markers)
             assert sorted(replayed_commands, key=repr) == sorted(commands, key=repr), seed
         replay.instance.evict()
-    assert exit_counts["continue_as_new"] > 0 and (is_correct or exit_counts["pause"] > 0)

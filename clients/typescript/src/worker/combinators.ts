@@ -3,7 +3,6 @@
  * nothing when it loses, so the functions must be wrapped. Outside workflow code a wrapper only calls the original.
  */
 
-import { addRaceEnd, type RaceEnd } from "./promise-graph.js";
 import { type Branch, findBranch } from "./scope.js";
 import { Wait } from "./wait.js";
 
@@ -34,11 +33,8 @@ function combineWaits(
 ): Promise<unknown> {
   const end = (mayHaveLosers: boolean) => {
     wait?.drop();
-    if (mayHaveLosers) {
-      const raceEnd = addRaceEnd();
-      for (const value of values) {
-        trackLoser(branch, value, raceEnd);
-      }
+    for (const value of mayHaveLosers ? values : []) {
+      trackLoser(branch, value);
     }
   };
   const promise = combine(values.map((value) => (value instanceof Wait ? value.promise : value))).then(
@@ -56,18 +52,18 @@ function combineWaits(
 }
 
 /** Reports each promise in `value` that can make progress although nothing awaits it. */
-function trackLoser(branch: Branch, value: unknown, raceEnd: RaceEnd): void {
+function trackLoser(branch: Branch, value: unknown): void {
   if (value instanceof Promise) {
-    branch.run.trackLoser(branch, value, raceEnd);
+    branch.run.trackLoser(branch, value);
   } else if (value instanceof Wait && !value.isLoser) {
     value.isLoser = true;
     const { origin } = value;
     if (origin instanceof Wait) {
-      const trackCallback = () => trackLoser(branch, value.promise, raceEnd);
+      const trackCallback = () => trackLoser(branch, value.promise);
       origin.promise.then(trackCallback, trackCallback);
     }
     for (const member of origin instanceof Wait ? [origin] : origin) {
-      trackLoser(branch, member, raceEnd);
+      trackLoser(branch, member);
     }
   }
 }

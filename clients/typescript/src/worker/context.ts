@@ -38,7 +38,6 @@ import {
   type Parser,
   type Payload,
 } from "./payloads.js";
-import { NativePromise } from "./promise-constructor.js";
 import {
   formatStep,
   MAX_MESSAGE_BYTES,
@@ -324,18 +323,14 @@ export class Context {
       call: checkFunction("each of functions", call),
       scope: new Branch(this.#run, parent),
     }));
-    let endStepCount = 0;
-    return new NativePromise((resolve, reject) => {
+    return new Promise((resolve, reject) => {
       for (const { call, scope } of parent === undefined ? [] : branches) {
         const end = (settle: (result: never) => void) => (result: unknown) => {
           if (!scope.isDropped) {
             for (const other of branches.filter((branch) => branch.scope !== scope)) {
               other.scope.drop();
             }
-            endStepCount = this.#run.stepCount;
             settle(result as never);
-          } else if (settle === resolve) {
-            this.#run.signalCheck.noteDiscard(result, endStepCount);
           }
         };
         scopes.run(scope, async () => call()).then(end(resolve), end(reject));
@@ -391,7 +386,7 @@ export class Context {
     checkText("name", name);
     const branch = this.#run.enter(methodName);
     let startedStep: Step | undefined;
-    const promise: StepPromise<T> = new NativePromise((resolve, reject) => {
+    const promise: StepPromise<T> = new Promise((resolve, reject) => {
       const end = (outcome: Outcome, step: Step) => settleStep(step, outcome, decode, resolve, reject);
       startedStep = branch && this.#run.startStep(branch, kind, name, request, end, argumentHash, body);
     });
@@ -411,7 +406,7 @@ export class Context {
     checkText("name", name);
     const branch = this.#run.enter(methodName);
     const steps: Step[] = [];
-    const promise = new NativePromise<T>((resolve, reject) => {
+    const promise = new Promise<T>((resolve, reject) => {
       const end = (outcome: Outcome, endedStep: Step) => {
         for (const step of steps) {
           step.drop();

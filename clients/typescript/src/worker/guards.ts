@@ -5,8 +5,6 @@ import { subscribe } from "node:diagnostics_channel";
 
 import { wrapCombinators } from "./combinators.js";
 import { describeBug, findCallSite } from "./errors.js";
-import { wrapPromiseConstructor } from "./promise-constructor.js";
-import { watchPromises } from "./promise-graph.js";
 import { formatStep } from "./protocol.js";
 import type { WorkflowRun } from "./run.js";
 import { Branch, findBranch, SCOPE_RESOURCE_TYPE, StepScope, scopes } from "./scope.js";
@@ -32,8 +30,6 @@ export function installGuards(): void {
   }
   areGuardsInstalled = true;
   wrapCombinators();
-  wrapPromiseConstructor();
-  watchPromises();
   wrapSystemClock();
   interceptRejections();
   for (const [channel, action] of Object.entries(NETWORK_CHANNELS)) {

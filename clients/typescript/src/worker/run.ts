@@ -6,7 +6,6 @@
  */
 
 import { describeBug, encodeError, findCallSite, truncateMessage, WorkflowError } from "./errors.js";
-import { findRaceEnd, type RaceEnd } from "./promise-graph.js";
 import {
   type Activation,
   type Command,
@@ -18,12 +17,10 @@ import {
   type StepKind,
 } from "./protocol.js";
 import { Branch, type Droppable, runInScope, StepScope, scopes } from "./scope.js";
-import { SignalCheck } from "./signal-check.js";
 import { STEP, Step, type StepPromise } from "./step.js";
 import { StepTable } from "./step-table.js";
 import type { StepFunction, VariableWatch } from "./variable-watch.js";
 import { VersionMarkers } from "./version-markers.js";
-import type { Wait } from "./wait.js";
 
 const CANCELLATION: Outcome = { Err: { kind: "cancelled", message: "the workflow was cancelled" } };
 const EFFECT_KINDS: readonly StepKind[] = ["transact", "run", "send", "call", "send_signal"];
@@ -40,15 +37,12 @@ export class WorkflowRun {
   variables: VariableWatch | undefined;
   /** Set before the workflow's function is called. */
   isSharedValue: (value: object) => boolean = () => false;
-  stepCount = 0;
-  readonly signalCheck = new SignalCheck();
   readonly #root = new Branch(this);
   readonly #table = new StepTable();
   #commands: Command[] = [];
   /** The steps that have begun in this turn and have a function. */
   readonly #unhashedSteps: [Step, Command & { type: "start" }][] = [];
   #stepsWithChangedClaims: Step[] = [];
-  readonly #unreadableWaits: Wait<unknown>[] = [];
   #suspendedStepCount = 0;
   #deferralCount = 0;
   /** The pending losers of combinators that are not the promise of a step. */
@@ -79,7 +73,7 @@ export class WorkflowRun {
     this.isInTurn = true;
     this.isReplay = is_replay;
     if (markers !== undefined || this.#markers !== undefined) {
-      this.#getMarkers().setRecorded(markers ?? [], this.#commands);
+      this.#getMarkers().setRecorded(markers ?? []);
     }
     runInScope(this.#root, () => {
       if (job.type === "start") {
@@ -88,7 +82,6 @@ export class WorkflowRun {
           (error) => this.#handleThrow(error),
         );
       } else if (job.type === "deliver") {
-        this.signalCheck.noteDelivery(job.step, job.outcome);
         this.#endStep(this.findStep(job.step), job.outcome);
       } else {
         for (const step of [...this.#table.steps].filter(({ id }) => id.kind !== "time" && id.kind !== "random")) {
@@ -102,7 +95,6 @@ export class WorkflowRun {
   endTurn(): Command[] {
     if (this.isInTurn) {
       this.isInTurn = false;
-      this.#releaseUnreadableWaits();
       this.#declareSuspensions();
       this.#hashVariables();
       const mistake = this.#exit?.type === "pause" ? undefined : this.#findMistake();
@@ -158,9 +150,7 @@ export class WorkflowRun {
     body?: unknown,
   ): Step {
     const id = this.#table.allocateId(kind, name);
-    const step = new Step(id, this.stepCount++, branch, end, body);
-    step.raceEnd = findRaceEnd();
-    this.signalCheck.noteStepStart();
+    const step = new Step(id, branch, end, body);
     this.#table.addStep(step);
     branch.members?.add(step);
     const command = { type: "start" as const, step: id, request, argument_hash: argumentHash };
@@ -193,15 +183,9 @@ export class WorkflowRun {
 
   setClaim(step: Step, isClaimed: boolean): void {
     step.isClaimed = isClaimed;
-    this.signalCheck.noteClaim(step);
     if (step.isPending) {
       this.#stepsWithChangedClaims.push(step);
     }
-  }
-
-  /** The callback of `wait` cannot read its value, so its claim ends with this turn. */
-  addUnreadableWait(wait: Wait<unknown>): void {
-    this.#unreadableWaits.push(wait);
   }
 
   rejectSignal(step: Step): void {
@@ -220,7 +204,7 @@ export class WorkflowRun {
   }
 
   /** A combinator in `branch` no longer awaits `promise`. Unless that is a step's own, it is unknown which steps it stands for. */
-  trackLoser(branch: Branch, promise: StepPromise<unknown>, raceEnd: RaceEnd): void {
+  trackLoser(branch: Branch, promise: StepPromise<unknown>): void {
     const step = promise[STEP];
     if (step !== undefined) {
       step.isLoser = true;
@@ -228,13 +212,12 @@ export class WorkflowRun {
     }
     const loser = {
       drop: () => {
-        raceEnd.pendingLoserCount -= Number(this.#losingFunctions.delete(loser));
+        this.#losingFunctions.delete(loser);
         branch.members?.delete(loser);
       },
     };
     if (!branch.isDropped) {
       this.#losingFunctions.add(loser);
-      raceEnd.pendingLoserCount++;
       branch.members?.add(loser);
       promise.then(loser.drop, loser.drop);
     }
@@ -319,22 +302,6 @@ export class WorkflowRun {
     step.execution?.abort();
   }
 
-  #releaseUnreadableWaits(): void {
-    if (this.#unreadableWaits.length === 0 || this.#exit !== undefined) {
-      return;
-    }
-    const markers = this.#getMarkers();
-    if (this.isReplay && !markers.hasPassedSuspensionMarker) {
-      return;
-    }
-    for (const wait of this.#unreadableWaits.splice(0)) {
-      if (wait.hasOwnClaim && wait.awaitsSignal()) {
-        markers.passSuspensionMarker(this.#commands);
-        wait.releaseOwnClaim();
-      }
-    }
-  }
-
   #declareSuspensions(): void {
     for (const step of this.#stepsWithChangedClaims) {
       if (step.isPending && step.isSuspended === step.isClaimed) {
@@ -375,13 +342,8 @@ export class WorkflowRun {
         return `nothing awaits a promise that was rejected with ${describeBug(reason)}`;
       }
     }
-    // A journal that continues past a missed signal is one of 0.4.0, which must still replay.
-    const missedSignal = this.signalCheck.endTurn(this.#table.signalWaits, exit?.type === "continue_as_new");
-    if (missedSignal !== undefined && !this.isReplay) {
-      return missedSignal;
-    }
     if (exit !== undefined) {
-      const step = isSuccess ? this.#findUnawaitedStep() : undefined;
+      const step = isSuccess && this.#losingFunctions.size === 0 ? this.#findEffectStep() : undefined;
       return step && `the workflow ended without awaiting ${formatStep(step.id)}, which might never take effect`;
     }
     // Any wait may be that of a losing function. The pause precedes the core's next step, so the signal stays buffered.
@@ -401,26 +363,7 @@ export class WorkflowRun {
     return undefined;
   }
 
-  /** A step cannot belong to a losing function if the code that began it follows the end of that function's race. */
-  #findUnawaitedStep(): Step | undefined {
-    const loserCount = this.#losingFunctions.size;
-    const followedCounts = new Map<RaceEnd | undefined, number>([[undefined, 0]]);
-    const countFollowedLosers = (latestEnd: RaceEnd | undefined): number => {
-      const uncountedEnds: RaceEnd[] = [];
-      let end = latestEnd;
-      for (; end !== undefined && !followedCounts.has(end); end = end.previous) {
-        uncountedEnds.push(end);
-      }
-      let count = followedCounts.get(end) ?? 0;
-      for (const uncountedEnd of uncountedEnds.reverse()) {
-        count += uncountedEnd.pendingLoserCount;
-        followedCounts.set(uncountedEnd, count);
-      }
-      return count;
-    };
-    return [...this.#table.steps].find(
-      ({ id, isLoser, raceEnd }) =>
-        !isLoser && EFFECT_KINDS.includes(id.kind) && countFollowedLosers(raceEnd) === loserCount,
-    );
+  #findEffectStep(): Step | undefined {
+    return [...this.#table.steps].find(({ id, isLoser }) => !isLoser && EFFECT_KINDS.includes(id.kind));
   }
 }

@@ -1,6 +1,5 @@
 /** A step in progress. */
 
-import type { RaceEnd } from "./promise-graph.js";
 import type { Outcome, StepId } from "./protocol.js";
 import type { Branch, Droppable } from "./scope.js";
 import type { StepFunction } from "./variable-watch.js";
@@ -33,14 +32,11 @@ export class Step implements Droppable, WaitSource {
   isClaimed = true;
   /** Whether a combinator has settled without it. */
   isLoser = false;
-  /** The latest end of a combinator that the code which began it follows. */
-  raceEnd: RaceEnd | undefined;
   execution: Execution | undefined;
 
-  /** `ordinal` counts the run's earlier steps. `body` is what a `transact` or `run` step executes. */
+  /** `body` is what a `transact` or `run` step executes. */
   constructor(
     readonly id: StepId,
-    readonly ordinal: number,
     readonly branch: Branch,
     readonly end: (outcome: Outcome, step: Step) => void,
     readonly body: unknown,
@@ -54,10 +50,6 @@ export class Step implements Droppable, WaitSource {
 
   drop(): void {
     this.branch.run.dropStep(this);
-  }
-
-  awaitsSignal(): boolean {
-    return this.isPending && (this.id.kind === "signal" || this.id.kind === "signal_check");
   }
 
   claim(): void {

@@ -1,6 +1,5 @@
 /** The promise of a signal or a timer. See journal/typescript-races.md. */
 
-import { findResolution, type Resolution } from "./promise-constructor.js";
 import { type Droppable, findBranch } from "./scope.js";
 import { IS_OPAQUE } from "./variable-watch.js";
 
@@ -9,12 +8,7 @@ export interface WaitSource {
   /** The source progresses only while it has a claim. */
   claim(): void;
   release(): void;
-  /** Whether it is, or is derived from, a step in progress that takes a signal. */
-  awaitsSignal(): boolean;
 }
-
-/** That of a callback which never reads the value. */
-const NO_READER: Resolution = { listeners: undefined };
 
 /**
  * A promise that knows whether any code awaits it, which a native one cannot. While none does, its steps are suspended, so
@@ -26,8 +20,6 @@ export class Wait<T> implements Promise<T>, WaitSource, Droppable {
   #claimCount = 0;
   /** A callback of `then` must run even if nothing awaits its result. The first code that does takes over this claim. */
   #hasOwnClaim = false;
-  /** Set if the callback only resolves a promise, or ignores the value. The own claim ends with it. */
-  #resolution: Resolution | undefined;
   /** Whether a combinator has settled without it. */
   isLoser = false;
 
@@ -70,19 +62,6 @@ export class Wait<T> implements Promise<T>, WaitSource, Droppable {
     }
   }
 
-  get hasOwnClaim(): boolean {
-    return this.#hasOwnClaim;
-  }
-
-  releaseOwnClaim(): void {
-    this.#hasOwnClaim = false;
-    this.release();
-  }
-
-  awaitsSignal(): boolean {
-    return this.#sources.some((source) => source.awaitsSignal());
-  }
-
   /** Gives up the sources for good. */
   drop(): void {
     if (this.#claimCount > 0) {
@@ -96,23 +75,7 @@ export class Wait<T> implements Promise<T>, WaitSource, Droppable {
     onFulfilled?: ((value: T) => Fulfilled | PromiseLike<Fulfilled>) | null,
     onRejected?: ((reason: unknown) => Rejected | PromiseLike<Rejected>) | null,
   ): Promise<Fulfilled | Rejected> {
-    const callbackResolution = typeof onFulfilled === "function" ? findResolution(onFulfilled) : NO_READER;
-    let resolution = callbackResolution;
-    // The new wait takes over the own claim of this one, and must keep it for as long as this one's callback needs it.
-    if (this.#hasOwnClaim && this.#resolution !== NO_READER) {
-      resolution = callbackResolution === NO_READER ? this.#resolution : undefined;
-    }
-    const wait = Wait.derive(this.promise.then(onFulfilled, onRejected), this);
-    const run = resolution && findBranch()?.run;
-    if (resolution !== undefined && run !== undefined) {
-      wait.#resolution = resolution;
-      if (resolution.listeners === undefined) {
-        run.addUnreadableWait(wait);
-      } else {
-        resolution.listeners.push(() => run.addUnreadableWait(wait));
-      }
-    }
-    return wait;
+    return Wait.derive(this.promise.then(onFulfilled, onRejected), this);
   }
 
   catch<Rejected = never>(

@@ -1,4 +1,4 @@
-/** An acknowledged signal is read, stays buffered, or is named by a pause. A program that reads its losers never pauses. */
+/** Programs that read their losers get each signal in order and never pause. See journal/unread-signals.md. */
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -7,11 +7,10 @@ import type { Context } from "../../src/index.js";
 import type { Command, Job, StepId } from "../../src/worker/protocol.js";
 import { createApp, startEngine } from "./engine.js";
 import { Random } from "./random.js";
-import { assertPause, RunDriver } from "./run-driver.js";
+import { RunDriver } from "./run-driver.js";
 
 type Race = (context: Context, promises: Promise<unknown>[]) => Promise<unknown>;
 
-const MISSED_SIGNAL = /signal "vote".* was taken by the loser of a race and nothing has read it/;
 const DAY_MS = 86_400_000;
 
 const getVote = async (context: Context) => (await context.waitForSignal("vote")).payload;
@@ -28,8 +27,8 @@ function createRace(attach: (promise: Promise<unknown>, resolve: Settle, reject:
 
 type Settle = (value: unknown) => void;
 
-/** Their losing waits are suspended. */
-const SUSPENDING_RACES = {
+/** Their losing waits stay in progress. */
+const CUSTOM_RACES = {
   "then(resolve, reject)": createRace((promise, resolve, reject) => promise.then(resolve, reject)),
   "then(resolve).catch(reject)": createRace((promise, resolve, reject) => promise.then(resolve).catch(reject)),
   "a resolve function outside its executor": (_, promises) => {
@@ -42,6 +41,20 @@ const SUSPENDING_RACES = {
     }
     return race;
   },
+  "a callback that calls resolve": createRace((promise, resolve) => promise.then((value) => resolve(value))),
+  "Promise.resolve(promise).then(resolve)": createRace((promise, resolve) => Promise.resolve(promise).then(resolve)),
+  "a flag that guards resolve": (_, promises) =>
+    new Promise((resolve) => {
+      let isSettled = false;
+      for (const promise of promises) {
+        promise.then((value) => {
+          if (!isSettled) {
+            isSettled = true;
+            resolve(value);
+          }
+        });
+      }
+    }),
 } satisfies Record<string, Race>;
 
 const raceAfterCatch: Race = (_, promises) => {
@@ -52,57 +65,82 @@ const raceAfterCatch: Race = (_, promises) => {
 };
 
 const RACES: Record<string, Race> = {
-  ...SUSPENDING_RACES,
-  "a callback that calls resolve": createRace((promise, resolve) => promise.then((value) => resolve(value))),
-  "Promise.resolve(promise).then(resolve)": createRace((promise, resolve) => Promise.resolve(promise).then(resolve)),
+  ...CUSTOM_RACES,
   "context.race": (context, promises) => context.race(promises.map((promise) => () => promise)),
   "async functions of context.race": (context, promises) =>
     context.race(promises.map((promise) => async () => await promise)),
 };
 
-for (const [name, race] of Object.entries({ ...SUSPENDING_RACES, "Promise.race after catch": raceAfterCatch })) {
-  test(`a wait that loses ${name} takes no signal, also after a replay`, async (t) => {
+/** Passes while `getResult` returns `knownResult`, and fails for any other value, including `expectedResult`. */
+function testKnownIssue(
+  name: string,
+  expectedResult: unknown,
+  knownResult: unknown,
+  getResult: () => Promise<unknown>,
+) {
+  test(`known_issue_${name}`, async () => {
+    const result = await getResult();
+    assert.notDeepEqual(result, expectedResult, "the issue is fixed, so make this an ordinary test");
+    assert.deepEqual(result, knownResult);
+  });
+}
+
+for (const [name, race] of Object.entries({ ...CUSTOM_RACES, "Promise.race after catch": raceAfterCatch })) {
+  test(`a kept wait that has lost ${name} gets a signal that precedes its deadline`, async (t) => {
     const app = createApp(async (context) => {
-      await race(context, [context.waitForSignal("vote"), sleep(context)]);
-      await sleep(context);
-      return await getVote(context);
+      const kept = [context.waitForSignal("vote"), context.sleep("deadline", 2 * DAY_MS)];
+      await race(context, [...kept, sleep(context)]);
+      await context.sleep("shipping", 2 * DAY_MS);
+      return (await race(context, kept)) ? "approved" : "expired";
     });
     const engine = await startEngine(t, app);
     await engine.startWorkflow("ledger", "main", "main");
     await engine.advanceClock(DAY_MS);
     await engine.crash();
     await engine.sendSignal("ledger", "main", "vote", 7);
-    await engine.advanceClock(DAY_MS);
-    assert.equal(await engine.getOutput("ledger", "main"), 7);
+    await engine.advanceClock(2 * DAY_MS);
+    assert.equal(await engine.getOutput("ledger", "main"), "approved");
+  });
+
+  testKnownIssue(`forgotten_wait: the signal goes past a wait that has lost ${name}`, "finish 7", "", async () => {
+    const driver = new RunDriver(async (context) => {
+      await race(context, [context.waitForSignal("vote"), sleep(context)]);
+      return await getVote(context);
+    });
+    await driver.start();
+    const isSuspended = (await driver.deliver("sleep day")).includes("suspend signal vote");
+    return (await driver.deliver(isSuspended ? "signal vote 1" : "signal vote", { Ok: "7" })).join();
   });
 }
 
 for (const [name, race] of Object.entries(RACES)) {
-  test(`the signal of a function that loses ${name} is named by a pause, and the corrected build reads it`, async (t) => {
-    const createBuild = (isCorrected: boolean) =>
-      createApp(async (context) => {
-        const vote = getVote(context);
-        await race(context, [vote, sleep(context)]);
-        await sleep(context);
-        return await (isCorrected ? vote : getVote(context));
-      }, `${isCorrected}`);
-    const engine = await startEngine(t, createBuild(false), { allowsPauses: true });
-    await engine.startWorkflow("ledger", "main", "main");
-    await engine.advanceClock(DAY_MS);
-    await engine.sendSignal("ledger", "main", "vote", 7);
-    await engine.crash();
-    await engine.advanceClock(DAY_MS);
-    assert.match((await engine.getWorkflow("ledger", "main")).error ?? "", MISSED_SIGNAL);
-    await engine.resumeWorkflow("ledger", "main");
-    assert.match((await engine.getWorkflow("ledger", "main")).error ?? "", MISSED_SIGNAL);
-    await engine.deploy(createBuild(true));
-    assert.equal(await engine.getOutput("ledger", "main"), 7);
+  testKnownIssue(`forgotten_function: the signal of a function that has lost ${name} pauses`, "pause", "", async () => {
+    const driver = new RunDriver(async (context) => {
+      await race(context, [getVote(context), sleep(context)]);
+      return await getVote(context);
+    });
+    await driver.start();
+    await driver.deliver("sleep day");
+    return (await driver.deliver("signal vote", { Ok: "7" })).map((command) => command.split(" ")[0]).join();
   });
 }
 
+test("a listener that has lost Promise.race listens again once it has a catch", async () => {
+  const driver = new RunDriver(async (context) => {
+    const listener = context.waitForSignal("vote").then(() => {});
+    await Promise.race([listener, sleep(context)]);
+    await sleep(context);
+    listener.catch(() => {});
+    await sleep(context);
+  });
+  await driver.start();
+  await driver.deliver("sleep day");
+  assert.deepEqual(await driver.deliver("sleep day 1"), ["start sleep day 2", "resume signal vote"]);
+});
+
 test("a journal in which a loser took a signal still replays", async () => {
   const driver = new RunDriver(async (context) => {
-    await SUSPENDING_RACES["then(resolve, reject)"](context, [context.waitForSignal("vote"), sleep(context)]);
+    await CUSTOM_RACES["then(resolve, reject)"](context, [context.waitForSignal("vote"), sleep(context)]);
     return [await getVote(context), await getVote(context)];
   });
   const replay = async (job: Job) => (await driver.activate(job, { is_replay: true })).map(({ type }) => type);
@@ -118,7 +156,7 @@ test("a callback still listens after its promise has lost a race that is built o
   const driver = new RunDriver(async (context) => {
     const votes: unknown[] = [];
     const listener = context.waitForSignal("vote").then(({ payload }) => votes.push(payload));
-    await SUSPENDING_RACES["then(resolve).catch(reject)"](context, [listener, sleep(context)]);
+    await CUSTOM_RACES["then(resolve).catch(reject)"](context, [listener, sleep(context)]);
     await sleep(context);
     return votes;
   });
@@ -147,58 +185,26 @@ test("a signal that reaches a pending promise is read, although it is also passe
   assert.deepEqual(await driver.deliver("sleep day"), ["start signal vote 1"]);
 });
 
-test("known_issue_void_loser: a function that returns nothing takes a signal without a pause", async () => {
+test("workflow code gets the native Promise", async () => {
+  const NativePromise = Promise;
   const driver = new RunDriver(async (context) => {
-    const waitForVote = async () => void (await context.waitForSignal("vote"));
-    const vote = waitForVote();
-    await context.race([() => vote, () => sleep(context)]);
-    await waitForVote();
-  });
-  await driver.start();
-  await driver.deliver("sleep day");
-  const commands = await driver.deliver("signal vote");
-  assert.throws(() => assertPause(commands, MISSED_SIGNAL));
-  assert.deepEqual(commands, []);
-});
-
-test("Promise is the native one outside workflow code, and behaves as it inside", async () => {
-  const driver = new RunDriver(async (context) => {
-    const promise = new Promise((resolve) => resolve(1));
     class SubPromise extends Promise<number> {}
-    const subPromise = new SubPromise((resolve) => resolve(2));
-    const thrownValue = await new Promise(() => assert.fail("thrown")).catch(({ message }) => message);
-    assert.throws(() => new Promise(undefined as never), TypeError);
     await sleep(context);
-    return [
-      Promise.resolve(promise) === promise && promise instanceof Promise && !(promise instanceof SubPromise),
-      subPromise.then() instanceof SubPromise && SubPromise.resolve(1) instanceof SubPromise,
-      thrownValue,
-    ];
+    return [Promise === NativePromise, Promise.resolve.call(SubPromise, 1) instanceof SubPromise];
   });
   await driver.start();
-  assert.deepEqual(await driver.deliver("sleep day"), ['finish [true,true,"thrown"]']);
-  assert.equal(Promise.resolve().constructor, Promise);
+  assert.deepEqual(await driver.deliver("sleep day"), ["finish [true,true]"]);
 });
 
-const waitForYear = async (context: Context) => await context.sleep("year", 365 * DAY_MS);
-const raceWithFunction = async (context: Context) => await Promise.race([waitForYear(context), sleep(context)]);
-
-for (const roundCount of [1, 3]) {
-  test(`unawaited steps pause a workflow although ${roundCount} losing functions are running`, async () => {
-    const driver = new RunDriver(async (context) => {
-      for (let round = 0; round < roundCount; round++) {
-        await raceWithFunction(context);
-      }
-      await context.call("bank", "fetch");
-      [1, 2].forEach(async (cents) => void (await context.send("bank", "post", cents)));
-    });
-    await driver.start();
-    for (let round = 0; round < roundCount; round++) {
-      await driver.deliver(`sleep day ${round}`);
-    }
-    assertPause(await driver.deliver("call fetch"), /ended without awaiting send "post"/);
+testKnownIssue("unawaited_steps: they pause although a losing function is running", "pause", "finish", async () => {
+  const driver = new RunDriver(async (context) => {
+    const waitForYear = async () => await context.sleep("year", 365 * DAY_MS);
+    await Promise.race([waitForYear(), sleep(context)]);
+    [1, 2].forEach(async (cents) => void (await context.send("bank", "post", cents)));
   });
-}
+  await driver.start();
+  return (await driver.deliver("sleep day")).at(-1)?.split(" ")[0];
+});
 
 test("the steps that a losing function begins after its race need not be awaited", async () => {
   const driver = new RunDriver(async (context) => {
@@ -224,8 +230,99 @@ test("the steps that a losing function begins after its race need not be awaited
   assert.deepEqual(await driver.deliver("sleep day 1"), ["finish null"]);
 });
 
-/** Rounds of races. Each round of a correct program reads all signals that it takes before the next one begins. */
-async function runProgram(context: Context, seed: number, isCorrect: boolean, readVotes: unknown[]): Promise<never> {
+type Task = () => Promise<unknown>;
+
+/** Each creates a function through which a loser and the main code share work. */
+const SCHEDULERS: Record<string, (context: Context) => (task: Task) => Promise<unknown>> = {
+  "a memoized promise": (context) => {
+    let token: Promise<unknown> | undefined;
+    return async (task) => {
+      token ??= (async () => await context.call("bank", "token"))();
+      await token;
+      await task();
+    };
+  },
+  "a chain of promises": () => {
+    let tail: Promise<unknown> = Promise.resolve();
+    return (task) => {
+      tail = tail.then(task);
+      return tail;
+    };
+  },
+  "a queue of callbacks": () => {
+    const callbacks: (() => void)[] = [];
+    const startNext = () => {
+      callbacks.shift();
+      callbacks[0]?.();
+    };
+    return (task) =>
+      new Promise((resolve) => {
+        if (callbacks.push(() => task().then(resolve).then(startNext)) === 1) {
+          callbacks[0]?.();
+        }
+      });
+  },
+};
+
+/** Ends the steps in random order, each name's oldest first, and checks that a replay gives the same commands. */
+async function runRandomly(seed: number, createDriver: () => RunDriver) {
+  const random = new Random(-seed);
+  const driver = createDriver();
+  const steps = new Map<string, { step: StepId; isSuspended: boolean }>();
+  const turns: [Job, Command[]][] = [];
+  let voteCount = 0;
+  for (let job: Job = { type: "start" }; ;) {
+    const commands = await driver.activate(job);
+    turns.push([job, commands]);
+    assert.ok(turns.length < 1_000, `seed ${seed} does not end`);
+    if (driver.run.isEnded) {
+      break;
+    }
+    for (const command of commands) {
+      if (command.type === "drop") {
+        steps.delete(JSON.stringify(command.step));
+      } else if (command.type === "start" || command.type === "suspend" || command.type === "resume") {
+        steps.set(JSON.stringify(command.step), { step: command.step, isSuspended: command.type === "suspend" });
+      }
+    }
+    const activeSteps = [...steps.values()].filter(({ isSuspended }) => !isSuspended).map(({ step }) => step);
+    const { name } = random.choose(activeSteps);
+    const step = activeSteps.find((activeStep) => activeStep.name === name) as StepId;
+    steps.delete(JSON.stringify(step));
+    voteCount += Number(name === "vote");
+    job = { type: "deliver", step, outcome: { Ok: `${voteCount}` } };
+  }
+  const replay = createDriver();
+  const replayedCount = random.drawInteger(turns.length);
+  for (const [index, [job, commands]] of turns.entries()) {
+    assert.deepEqual(await replay.activate(job, { is_replay: index < replayedCount }), commands, `seed ${seed}`);
+  }
+  return { commands: turns.flatMap(([, commands]) => commands), voteCount };
+}
+
+for (const [name, createScheduler] of Object.entries(SCHEDULERS)) {
+  test(`a loser that shares ${name} with the main code never pauses its return`, async () => {
+    const runWithDeadline = async (context: Context) => {
+      const schedule = createScheduler(context);
+      const work = async () => {
+        for (;;) {
+          await context.call("bank", "fetch");
+          await schedule(() => context.call("bank", "post"));
+        }
+      };
+      await Promise.race([work(), sleep(context)]);
+      await schedule(() => context.call("bank", "report"));
+      await sleep(context);
+    };
+    for (let seed = 0; seed < 200; seed++) {
+      const { commands } = await runRandomly(seed, () => new RunDriver(runWithDeadline));
+      assert.equal(commands.at(-1)?.type, "finish", `seed ${seed}`);
+    }
+  });
+}
+
+/** Rounds of races. Each round reads all signals that it takes, in the order of their waits. */
+async function runProgram(context: Context, seed: number, readVotes: unknown[]): Promise<never> {
   const random = new Random(seed);
   const read = (result: unknown) => {
     const vote = typeof result === "object" ? (result as { payload: unknown }).payload : result;
@@ -239,10 +336,10 @@ async function runProgram(context: Context, seed: number, isCorrect: boolean, re
     }
     return vote;
   };
-  const raceWithTimer = (promise: Promise<unknown>) =>
-    random.choose(Object.values(RACES))(context, [promise, sleep(context)]);
-  const correctRounds = [
-    async () => {
+  const raceWithTimer = (promise: Promise<unknown>, races: Record<string, Race> = RACES) =>
+    random.choose(Object.values(races))(context, [promise, sleep(context)]);
+  const rounds = [
+    async function keepLoser() {
       const vote = startVote();
       for (let raceCount = 1 + random.drawInteger(2); raceCount > 0; raceCount--) {
         await raceWithTimer(vote);
@@ -250,30 +347,57 @@ async function runProgram(context: Context, seed: number, isCorrect: boolean, re
       }
       read(await vote);
     },
-    async () => {
+    async function joinLoser() {
       const vote = startVote();
       await raceWithTimer(vote);
       const [result] = await Promise.all([vote, sleep(context)]);
       read(result);
     },
-    async () => {
+    async function listen() {
       const vote = startVote();
       const voteCount = readVotes.length;
-      const listener = Promise.resolve(vote).then(read);
+      const listener = Promise.resolve(vote).then((result) => {
+        read(result);
+        return random.choose([undefined, true]);
+      });
       await raceWithTimer(random.choose([vote, listener]));
       while (readVotes.length === voteCount) {
         await sleep(context);
       }
     },
-    async () => {
-      const race = random.choose([...Object.values(SUSPENDING_RACES), raceAfterCatch]);
-      read(await race(context, [context.waitForSignal("vote"), sleep(context)]));
+    async function waitAgainBeforeReading() {
+      let vote: Promise<unknown>;
+      if (random.drawInteger(2)) {
+        vote = startVote();
+        await raceWithTimer(vote, CUSTOM_RACES);
+      } else {
+        vote = context.waitForSignal("vote").catch(() => {});
+      }
+      await sleep(context);
+      const laterVote = await getVote(context);
+      read(await vote);
+      read(laterVote);
+    },
+    async function refillPool() {
+      const pool = [getVote(context), getVote(context)];
+      for (let refillCount = 2; pool.length > 0; refillCount--) {
+        read(await random.choose(Object.values(CUSTOM_RACES))(context, pool));
+        pool.shift();
+        pool.push(...(refillCount > 0 ? [getVote(context)] : []));
+        await sleep(context);
+      }
+    },
+    async function keepDeadline() {
+      const kept = [context.waitForSignal("kept vote"), context.sleep("kept deadline", DAY_MS)];
+      for (let raceCount = 2; raceCount > 0; raceCount--) {
+        await random.choose([...Object.values(CUSTOM_RACES), raceAfterCatch])(context, [...kept, sleep(context)]);
+        await sleep(context);
+      }
     },
     async () => read(await context.race([startVote, () => sleep(context)])),
   ];
-  const forgetLoser = async () => read(await raceWithTimer(startVote()));
   for (let round = 0; round < 4; round++) {
-    await random.choose(isCorrect ? correctRounds : [...correctRounds, forgetLoser, forgetLoser])();
+    await random.choose(rounds)();
     if (random.drawInteger(2)) {
       await sleep(context);
     }
@@ -282,57 +406,19 @@ async function runProgram(context: Context, seed: number, isCorrect: boolean, re
   return await context.continueAsNew();
 }
 
-for (const isCorrect of [true, false]) {
-  test(`random ${isCorrect ? "correct programs read each signal" : "programs read each signal or pause"}`, async () => {
-    const exitTypes = new Set<string | undefined>();
-    const sortCommands = (commands: Command[]) => commands.map((command) => JSON.stringify(command)).sort();
-    for (let seed = 0; seed < 1_000; seed++) {
-      const random = new Random(-seed);
-      const readVotes: number[] = [];
-      const driver = new RunDriver((context) => runProgram(context, seed, isCorrect, readVotes));
-      const steps = new Map<string, { step: StepId; isSuspended: boolean }>();
-      const turns: [Job, Command[]][] = [];
-      let voteCount = 0;
-      for (let job: Job = { type: "start" }; ;) {
-        const commands = await driver.activate(job);
-        turns.push([job, commands]);
-        assert.ok(turns.length < 1_000, `seed ${seed} does not end`);
-        if (driver.run.isEnded) {
-          break;
-        }
-        for (const command of commands) {
-          if (command.type === "drop") {
-            steps.delete(JSON.stringify(command.step));
-          } else if (command.type === "start" || command.type === "suspend" || command.type === "resume") {
-            steps.set(JSON.stringify(command.step), { step: command.step, isSuspended: command.type === "suspend" });
-          }
-        }
-        const activeSteps = [...steps.values()].filter(({ isSuspended }) => !isSuspended).map(({ step }) => step);
-        const { kind } = random.choose(activeSteps);
-        const step = activeSteps.find((activeStep) => activeStep.kind === kind) as StepId;
-        steps.delete(JSON.stringify(step));
-        voteCount += Number(kind === "signal");
-        job = { type: "deliver", step, outcome: { Ok: `${voteCount}` } };
-      }
-      const exit = turns.at(-1)?.[1].at(-1);
-      exitTypes.add(exit?.type);
-      if (exit?.type === "pause") {
-        assert.ok(!isCorrect && readVotes.length < voteCount, `seed ${seed}: ${exit.reason}`);
-        assert.match(exit.reason, MISSED_SIGNAL, `seed ${seed}`);
-      } else {
-        const expectedVotes = Array.from({ length: voteCount }, (_, index) => index + 1);
-        assert.deepEqual(new Set(readVotes), new Set(expectedVotes), `seed ${seed}`);
-      }
-
-      const replay = new RunDriver((context) => runProgram(context, seed, isCorrect, []));
-      const replayedCount = random.drawInteger(turns.length);
-      for (const [index, [job, commands]] of turns.entries()) {
-        const isReplay = index < replayedCount;
-        const markers = commands.filter((command) => command.type === "pass_marker").filter(() => isReplay);
-        const replayedCommands = await replay.activate(job, { is_replay: isReplay, markers });
-        assert.deepEqual(sortCommands(replayedCommands), sortCommands(commands), `seed ${seed}`);
-      }
-    }
-    assert.deepEqual(exitTypes, new Set(isCorrect ? ["continue_as_new"] : ["continue_as_new", "pause"]));
-  });
-}
+test("random correct programs read each signal in order, and their kept waits stay in progress", async () => {
+  for (let seed = 0; seed < 1_000; seed++) {
+    let readVotes: number[] = [];
+    const { commands, voteCount } = await runRandomly(seed, () => {
+      readVotes = [];
+      return new RunDriver((context) => runProgram(context, seed, readVotes));
+    });
+    assert.equal(commands.at(-1)?.type, "continue_as_new", `seed ${seed}`);
+    const expectedVotes = Array.from({ length: voteCount }, (_, index) => index + 1);
+    assert.deepEqual(readVotes, expectedVotes, `seed ${seed}`);
+    assert.ok(
+      !commands.some((command) => command.type === "suspend" && command.step.name.startsWith("kept")),
+      `seed ${seed}`,
+    );
+  }
+});

@@ -11,6 +11,7 @@ from .event_loop import WorkflowLoop
 Method = TypeVar("Method", bound=Callable[..., Coroutine[Any, Any, Any]])
 _Call = tuple[Any, str, tuple[Any, ...]]
 """The coroutine, its method's name, and its first argument if it has one."""
+_WAIT_METHOD_NAMES = ("wait_for_signal", "sleep", "sleep_until", "sleep_until_next")
 
 
 def check_awaited(method: Method) -> Method:
@@ -47,9 +48,12 @@ class AwaitCheck:
         return None
 
     def find_unstarted_call(self, loop: WorkflowLoop) -> str | None:
-        """Describes any call whose coroutine has not started, unless the code has cancelled its task."""
-        for coroutine, method_name, arguments in self._held_calls + self.new_calls:
-            if getcoroutinestate(coroutine) == CORO_CREATED and not loop.is_cancelling(coroutine):
+        """Describes any call whose coroutine has not started, unless its task is cancelled or would only have waited."""
+        calls = [call for call in self._held_calls + self.new_calls if getcoroutinestate(call[0]) == CORO_CREATED]
+        tasks_by_coroutine = loop.index_tasks_by_coroutine() if calls else {}
+        for coroutine, method_name, arguments in calls:
+            task = tasks_by_coroutine.get(coroutine)
+            if task is None or not (task.cancelling() or method_name in _WAIT_METHOD_NAMES):
                 return _describe_call(method_name, arguments)
         return None
 

@@ -11,16 +11,15 @@ import sys
 import traceback
 import weakref
 from collections import deque
-from collections.abc import AsyncGenerator, Callable, Coroutine, Generator
+from collections.abc import AsyncGenerator, Callable, Container, Coroutine
 from contextvars import Context as Variables
 from contextvars import copy_context
 from functools import partial
 from threading import get_ident
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any, NoReturn, TypeVar, cast
 
 from .errors import Defect, WorkflowError, describe_exception, format_location, select_error
-from .signal_check import SignalCheck, TakenSignal
 
 T = TypeVar("T")
 
@@ -29,8 +28,6 @@ MAX_UNWIND_COUNT = 100
 
 _logger = logging.getLogger("quirelog.worker")
 _TASKS_GLOBALS = vars(asyncio.tasks)
-_GATHER_CALLBACK_NAME = "gather.<locals>._done_callback"
-_AS_COMPLETED_NAMES = ("as_completed", "_AsCompletedIterator")
 
 
 class Evicted(BaseException):
@@ -65,27 +62,9 @@ class _Future(asyncio.Future[Any]):
 
 
 class _Task(asyncio.Task[Any]):
-    __slots__ = (
-        "competitors",
-        "continues_chain",
-        "is_private",
-        "ordinal",
-        "race_end_step_count",
-        "signal",
-        "variables",
-    )
+    __slots__ = ("ordinal", "variables")
     ordinal: int
     variables: Variables
-    is_private: bool
-    """Whether `gather` has created it, so that only `gather` reads its result."""
-    race_end_step_count: int | None
-    """While it is a loser, the run's count of steps when its race ended."""
-    competitors: "list[_Task] | None"
-    """The tasks of its `as_completed`, until one of them ends."""
-    signal: TakenSignal | None
-    """The signal in whose turn it ended."""
-    continues_chain: bool
-    """Whether its next reader in that turn is already counted."""
 
     def __hash__(self) -> int:
         return self.ordinal
@@ -103,61 +82,37 @@ class _Task(asyncio.Task[Any]):
                 loop.watch_future(outer)
         return error
 
+
+class _GatheredWait(_Task):
+    """The task that `gather` creates for a wait for a signal. No code of the workflow runs in it."""
+
+    __slots__ = ("is_gather_done", "reader_count")
+    is_gather_done: bool
+    reader_count: int
+    """The first reader is `gather`. Others can only come through `asyncio.all_tasks`."""
+
+    @property
+    def is_abandoned(self) -> bool:
+        return self.is_gather_done and self.reader_count == 1
+
     def add_done_callback(self, callback: Any, /, **keywords: Any) -> None:
-        self.race_end_step_count = None
-        self._note_read()
-        name = getattr(callback, "__qualname__", "")
-        if name == _GATHER_CALLBACK_NAME:
-            self._get_workflow_loop().watch_gather(callback)
-        elif name.startswith(_AS_COMPLETED_NAMES):
-            self._get_workflow_loop().add_competitor(self, callback)
+        self.reader_count += 1
+        loop = cast(WorkflowLoop, self.get_loop())
+        if self.reader_count == 1:
+            # The future of the `gather` does not exist yet.
+            loop.call_soon(self._watch_gather, callback, context=Variables())
+        else:
+            loop.changed_waits.append(self)
         super().add_done_callback(callback, **keywords)
 
-    def remove_done_callback(self, callback: Any, /) -> int:
-        """`asyncio.wait` calls it for each of its tasks when it returns."""
-        self.mark_loser()
-        self._note_read()
-        return super().remove_done_callback(callback)
+    def _watch_gather(self, gather_callback: Any) -> None:
+        future = gather_callback.__closure__[gather_callback.__code__.co_freevars.index("outer")].cell_contents
+        if future is not None:
+            future.add_done_callback(self._note_gather_done, context=Variables())
 
-    def done(self) -> bool:
-        if self.signal:
-            self._note_read()
-        return super().done()
-
-    def result(self) -> Any:
-        self._note_read()
-        return super().result()
-
-    def __await__(self) -> Generator[Any, None, Any]:
-        self._note_read()
-        return super().__await__()
-
-    def mark_loser(self) -> bool:
-        """Returns False if it has ended."""
-        if super().done():
-            return False
-        self.race_end_step_count = self._get_workflow_loop().signal_check.step_count
-        return True
-
-    def note_end(self, signal: TakenSignal) -> None:
-        """It has ended in the turn of `signal`. One that returns None can only have set a variable."""
-        self.signal = signal
-        if self.race_end_step_count is None:
-            self.continues_chain = True
-        elif self._result is not None:  # type: ignore[attr-defined]
-            signal.reader_count -= 1
-            signal.race_end_step_count = max(signal.race_end_step_count, self.race_end_step_count)
-
-    def _note_read(self) -> None:
-        if self.signal is None:
-            return
-        if self.continues_chain and self.signal is self._get_workflow_loop().signal_check.current_signal:
-            self.continues_chain = False
-        else:
-            self.signal.reader_count += 1
-
-    def _get_workflow_loop(self) -> "WorkflowLoop":
-        return cast(WorkflowLoop, self.get_loop())
+    def _note_gather_done(self, _: object) -> None:
+        self.is_gather_done = True
+        cast(WorkflowLoop, self.get_loop()).changed_waits.append(self)
 
 
 def _describe_unretrieved_bug(error: BaseException | None) -> str | None:
@@ -182,11 +137,10 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
         self._task_count = 0
         self._future_count = 0
         self._is_evicted = False
-        self._new_gather_callbacks: set[object] = set()
-        self._competitors_by_callback: dict[object, list[_Task]] = {}
-        self.signal_check = SignalCheck()
-        self.abandoned_tasks: list[_Task] = []
-        """The private tasks of each `gather` that has failed. The caller empties it."""
+        self.wait_methods: Container[CodeType] = ()
+        """The methods of `Context` that take a signal."""
+        self.changed_waits: list[_GatheredWait] = []
+        """Those whose `is_abandoned` may have changed. The caller empties it."""
         self.turn_count = 0
         self.time_ms = 0
         """The time of the last event."""
@@ -230,7 +184,6 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
                 self.pause(describe_exception(error))
             # From Python 3.12 on, the traceback of a failed task refers to this frame, which must not keep the task alive.
             del callback, arguments
-        self._competitors_by_callback.clear()
 
     def set_exit(self, command: dict[str, Any]) -> None:
         self.exit_command = self.exit_command or command
@@ -265,8 +218,8 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
         # This breaks the reference cycle between the task and the future that it awaits.
         task.cancel()
 
-    def is_cancelling(self, coroutine: Coroutine[Any, Any, Any]) -> bool:
-        return any(task.cancelling() and task.get_coro() is coroutine for task in self._tasks.values())
+    def index_tasks_by_coroutine(self) -> dict[object, asyncio.Task[Any]]:
+        return {task.get_coro(): task for task in self._tasks.values()}
 
     def create_step_future(self) -> asyncio.Future[Any]:
         """For a future that the code never sees."""
@@ -293,19 +246,24 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
 
     def create_task(self, coro: Any, *, name: str | None = None, context: Any = None, **_: Any) -> asyncio.Task[Any]:
         frame: FrameType | None = sys._getframe(1)
-        is_private = False
+        is_gathered = False
         while frame is not None and frame.f_globals is _TASKS_GLOBALS:
-            is_private = frame.f_code.co_name == "gather"
+            is_gathered = frame.f_code.co_name == "gather"
             # It wraps coroutines in the order of their addresses.
-            if frame.f_code.co_qualname.startswith(_AS_COMPLETED_NAMES):
+            if frame.f_code.co_qualname.startswith(("as_completed", "_AsCompletedIterator")):
                 self._check_ordered([coro], "asyncio.as_completed")
             frame = frame.f_back
-        task = self._start_child_task(coro, name, copy_context() if context is None else context)
-        task.is_private = is_private
-        return task
+        is_gathered_wait = is_gathered and getattr(coro, "cr_code", None) in self.wait_methods
+        return self._start_child_task(coro, name, copy_context() if context is None else context, is_gathered_wait)
 
-    def _start_child_task(self, coroutine: Coroutine[Any, Any, Any], name: str | None, variables: Variables) -> _Task:
-        task = self.start_task(coroutine, name, variables)
+    def _start_child_task(
+        self,
+        coroutine: Coroutine[Any, Any, Any],
+        name: str | None,
+        variables: Variables,
+        is_gathered_wait: bool = False,
+    ) -> _Task:
+        task = self.start_task(coroutine, name, variables, is_gathered_wait)
         asyncio.Task.add_done_callback(task, self._remove_task, context=variables)
         return task
 
@@ -313,47 +271,6 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
         self._tasks.pop(task.ordinal, None)
         if task._log_traceback:
             self.watch_future(task)
-        if signal := self.signal_check.current_signal:
-            task.note_end(signal)
-        # The first task of an `as_completed` makes losers of the others, until the code reads their results.
-        while task.competitors:
-            task.competitors.pop().mark_loser()
-
-    def add_competitor(self, task: _Task, callback: object) -> None:
-        """`callback` identifies a call of `as_completed`."""
-        task.competitors = self._competitors_by_callback.setdefault(callback, [])
-        task.competitors.append(task)
-
-    def watch_gather(self, callback: Any) -> None:
-        """Marks the losers of the `gather` that `callback` belongs to, when it ends."""
-        if callback not in self._new_gather_callbacks:
-            self._new_gather_callbacks.add(callback)
-            # The future of the `gather` does not exist yet.
-            self._ready.append((self._watch_gather_future, (callback,), Variables()))
-
-    def _watch_gather_future(self, gather_callback: Any) -> None:
-        self._new_gather_callbacks.remove(gather_callback)
-        future = gather_callback.__closure__[gather_callback.__code__.co_freevars.index("outer")].cell_contents
-        if future is None:
-            return
-        # The losers must be marked before the code that awaits `future` begins its next steps.
-        callbacks = list(future._callbacks or ())
-        for callback, _ in callbacks:
-            future.remove_done_callback(callback)
-        future.add_done_callback(self._mark_losers, context=Variables())
-        for callback, variables in callbacks:
-            future.add_done_callback(callback, context=variables)
-            if getattr(callback, "__qualname__", "") == _GATHER_CALLBACK_NAME:
-                self.watch_gather(callback)
-
-    def _mark_losers(self, future: Any) -> None:
-        """`future` is that of a `gather`, or of one inside it, which the code may hold and await later."""
-        for child in future._children:
-            if isinstance(child, _Task):
-                if child.mark_loser() and child.is_private and future.done():
-                    self.abandoned_tasks.append(child)
-            elif hasattr(child, "_children"):
-                self._mark_losers(child)
 
     def watch_future(self, future: asyncio.Future[Any]) -> None:
         """Adds it to those that `find_unretrieved_bug` checks."""
@@ -370,13 +287,19 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
                 return reason
         return None
 
-    def start_task(self, coroutine: Coroutine[Any, Any, Any], name: str | None, variables: Variables) -> _Task:
+    def start_task(
+        self,
+        coroutine: Coroutine[Any, Any, Any],
+        name: str | None,
+        variables: Variables,
+        is_gathered_wait: bool = False,
+    ) -> _Task:
         # The constructor already needs the hash.
-        task = _Task.__new__(_Task)
+        task = _Task.__new__(_GatheredWait if is_gathered_wait else _Task)
+        if isinstance(task, _GatheredWait):
+            task.is_gather_done, task.reader_count = False, 0
         task.ordinal = self._task_count = self._task_count + 1
         task.variables = variables
-        task.is_private = task.continues_chain = False
-        task.race_end_step_count = task.competitors = task.signal = None
         task.__init__(coroutine, loop=self, name=name or f"Task-{task.ordinal}", context=variables)  # type: ignore[misc]
         self._tasks[task.ordinal] = task
         return task

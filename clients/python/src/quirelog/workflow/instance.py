@@ -41,6 +41,7 @@ class WorkflowInstance:
         self._steps = StepTable(
             VariableWatch(definition.outer_values, may_be_replayed=not is_short, is_thorough=checks_thoroughly)
         )
+        self._steps.loop.wait_methods = _WAIT_METHODS
         self._context = Context(session_id, workflow_id, self._steps, definition)
         self.has_exited = False
         """Whether an answer has ended the run."""
@@ -128,10 +129,10 @@ class WorkflowInstance:
 
     def _check_losers(self) -> None:
         steps, loop = self._steps, self._steps.loop
-        if loop.abandoned_tasks and loop.exit_command is None:
-            steps.suspend_abandoned_waits(_WAIT_METHODS)
+        if loop.exit_command is None:
+            steps.suspend_abandoned_waits()
         exit_type = loop.exit_command and loop.exit_command["type"]
-        reason = loop.signal_check.end_turn(steps.steps_by_key.values(), exit_type == "continue_as_new")
+        reason = steps.take_missed_signal(exit_type == "continue_as_new")
         # A journal that continues past a missed signal is one of 0.4.0, which must still replay.
         if reason and not steps.is_replay and exit_type != "pause":
             loop.exit_command = {"type": "pause", "reason": reason}

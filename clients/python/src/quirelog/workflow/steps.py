@@ -4,12 +4,11 @@ import asyncio
 import decimal
 import json
 from collections import deque
-from collections.abc import Callable, Container
+from collections.abc import Callable
 from contextvars import Context as Variables
 from contextvars import ContextVar, copy_context
 from dataclasses import dataclass
 from threading import get_ident
-from types import CodeType
 from typing import Any, TypeAlias
 
 from ..messages import EncodedStatement
@@ -18,7 +17,6 @@ from .argument_copy import copy_arguments
 from .await_check import AwaitCheck
 from .errors import Defect
 from .event_loop import WorkflowLoop
-from .signal_check import TakenSignal
 from .variable_watch import VariableWatch
 
 Command: TypeAlias = dict[str, Any]
@@ -74,9 +72,9 @@ class Step:
     future: asyncio.Future[Any]
     """Its result is the outcome. Two steps share one if the first to end drops the other."""
     body: StepBody | list[EncodedStatement] | None
-    ordinal: int
-    """The count of the run's earlier steps."""
     is_ended: bool = False
+    is_abandoned: bool = False
+    """Whether it is a wait that only a failed `gather` reads."""
     is_suspended: bool = False
 
     def takes_signal(self) -> bool:
@@ -124,6 +122,10 @@ class StepTable:
         """Replaces the workflow's own."""
         self._occurrence_counts: dict[tuple[str, str], int] = {}
         self._deferral_count = 0
+        self._changed_waits: list[Step] = []
+        """Those whose `is_suspended` may differ from `is_abandoned`."""
+        self._unread_signals_by_name: dict[str, Step] = {}
+        """Those that abandoned waits have taken before `_SUSPENSION_MARKER`."""
         self.awaits = AwaitCheck()
 
     def check_caller(self, description: str) -> None:
@@ -156,8 +158,7 @@ class StepTable:
         """The caller must call `drop_step` when it stops waiting."""
         key = self._create_key(kind, name)
         step_id = {"kind": kind, "name": name, "occurrence": key[2]}
-        ordinal = self.loop.signal_check.note_step_start(name)
-        step = self.steps_by_key[key] = Step(key, step_id, future or self.loop.create_step_future(), body, ordinal)
+        step = self.steps_by_key[key] = Step(key, step_id, future or self.loop.create_step_future(), body)
         command: Command = {"type": "start", "step": step_id, "request": request}
         if argument_hash is not None:
             command["argument_hash"] = argument_hash
@@ -178,24 +179,42 @@ class StepTable:
     def end_step(self, key: StepKey, outcome: dict[str, Any]) -> None:
         if step := self.steps_by_key.pop(key, None):
             step.is_ended = True
-            if step.takes_signal() and "Ok" in outcome and (key[0] == "signal" or outcome["Ok"].strip()[1:-1].strip()):
-                self.loop.signal_check.current_signal = TakenSignal(str(step), key[1])
+            if step.is_abandoned and "Ok" in outcome and (key[0] == "signal" or outcome["Ok"].strip()[1:-1].strip()):
+                self._unread_signals_by_name[key[1]] = step
             if not step.future.done():
                 step.future.set_result(outcome)
 
-    def suspend_abandoned_waits(self, wait_methods: Container[CodeType]) -> None:
-        """Suspends each wait that was passed directly to a `gather` that has failed, since no code can read its signal."""
+    def suspend_abandoned_waits(self) -> None:
+        """Suspends each wait that was passed directly to a `gather` that has failed, unless other code awaits its task."""
+        for task in self.loop.changed_waits:
+            coroutine: Any = task.get_coro()
+            if not task.done() and coroutine.cr_suspended:
+                step = coroutine.cr_frame.f_locals["step"]
+                step.is_abandoned = task.is_abandoned
+                self._changed_waits.append(step)
+        self.loop.changed_waits.clear()
         if self.is_replay and _SUSPENSION_MARKER not in self._passed_sdk_markers:
             return
-        for task in self.loop.abandoned_tasks:
-            coroutine: Any = task.get_coro()
-            if getattr(coroutine, "cr_code", None) in wait_methods and coroutine.cr_suspended:
-                step = coroutine.cr_frame.f_locals["step"]
-                if step.key in self.steps_by_key and not step.is_suspended:
-                    self._pass_sdk_marker(_SUSPENSION_MARKER)
-                    step.is_suspended = True
-                    self.commands.append({"type": "suspend", "step": step.id})
-        self.loop.abandoned_tasks.clear()
+        for step in self._changed_waits:
+            if step.key in self.steps_by_key and step.is_suspended != step.is_abandoned:
+                self._pass_sdk_marker(_SUSPENSION_MARKER)
+                step.is_suspended = step.is_abandoned
+                self.commands.append({"type": "suspend" if step.is_suspended else "resume", "step": step.id})
+        self._changed_waits.clear()
+
+    def take_missed_signal(self, continues_as_new: bool) -> str | None:
+        """Returns the reason to pause if a wait or the next run misses an abandoned wait's signal. Reports each one once."""
+        reason = None
+        for name, signal in list(self._unread_signals_by_name.items()):
+            waits = (step for step in self.steps_by_key.values() if step.takes_signal() and not step.is_abandoned)
+            reader = "the next run" if continues_as_new else next((step for step in waits if step.key[1] == name), None)
+            if reader is not None:
+                del self._unread_signals_by_name[name]
+                reason = (
+                    f"{signal} was taken by a wait of an asyncio.gather that had failed, so {reader} would miss it; "
+                    "create a task for that wait, keep it and await it again"
+                )
+        return reason
 
     def cancel_steps(self) -> None:
         self.withdrawn_run_steps += [step for key, step in self.steps_by_key.items() if key[0] == "run"]
@@ -208,7 +227,9 @@ class StepTable:
         self.transact_steps.clear()
         self.withdrawn_run_steps.clear()
         self.commands.clear()
-        self.loop.abandoned_tasks.clear()
+        self.loop.changed_waits.clear()
+        self._changed_waits.clear()
+        self._unread_signals_by_name.clear()
 
     def pass_marker(self, name: str, current_version: int) -> int:
         key = self._create_key("version", name)
