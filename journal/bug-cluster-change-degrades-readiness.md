@@ -1,0 +1,15 @@
+# After a cluster change, `/readyz` lists healthy shards as unavailable
+
+**Status.** Open.
+
+**Found by** an independent model tester of the store's fixes.
+
+**Symptom.** With five store nodes, two serving processes and no fault, `PUT /v1/cluster/hot_budget` made `/readyz` list 15 of 16 shards in `unavailable_shards` for 15 s. Its
+status stayed 200. That can last 27 s, which is below the 30 s of the alert `GroupsUnavailable`.
+
+**Cause.** By reading: `crates/engine/src/rollback_detection/generation.rs` drops the other shards' polls at the first answer. Their `unanswered_since` stays set until the next
+poll.
+
+**Not fixed.** Not yet attempted.
+
+**Test.** None yet.

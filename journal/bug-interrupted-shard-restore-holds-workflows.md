@@ -1,0 +1,15 @@
+# An interrupted `restore-shard` whose cut expires holds the shard's workflows for good
+
+**Status.** Open.
+
+**Found by** an independent model tester of the backup and its restores.
+
+**Symptom.** The command was killed after the shard's sessions served again. Then one retention passed, or `backup retention --discard-history` ran. Each repeat failed with "has no
+complete state at or before that time", and `release-workflows` asked for that repeat. No option overrides either.
+
+**Cause.** By reading: the repeat plans the old cut before it writes a settlement (`crates/cli/src/operator/backup/shard_restore.rs`), and `settle_shard`
+(`crates/engine/src/backup/shard_restore.rs`) needs one. Nothing retains the cut of an unsettled restore.
+
+**Not fixed.** Not yet attempted.
+
+**Test.** None yet.

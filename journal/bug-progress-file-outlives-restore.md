@@ -1,0 +1,15 @@
+# `migrate-all --progress-file` skips sessions whose migration a restore has undone
+
+**Status.** Open.
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** Sessions were migrated with a progress file, and then restored to an earlier state by `restore-shard` or `session restore`. A second run with that file skipped them,
+and exited with 0. They migrated only at their next use.
+
+**Cause.** A line of the file has the cluster map's generation and the session's uid (`crates/cli/src/operator/session/fleet.rs`). Neither restore changes those, unlike [a forced
+recovery](bug-progress-file-outlives-recovery.md).
+
+**Not fixed.** Not yet attempted.
+
+**Test.** None yet.

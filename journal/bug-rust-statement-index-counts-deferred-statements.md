@@ -1,0 +1,14 @@
+# The Rust client's `statement_index` counts deferred statements
+
+**Status.** Open.
+
+**Found by** an independent model tester of suspected bugs.
+
+**Symptom.** An interactive transaction deferred three statements, and then ran a batch of three whose second failed. The error had `statement_index` 4. Python and TypeScript
+report 1.
+
+**Cause.** `State::record_reply` (`crates/client/src/transaction.rs`) passes on the server's index, which counts from the first deferred statement.
+
+**Not fixed.** Not yet attempted.
+
+**Test.** None yet.
