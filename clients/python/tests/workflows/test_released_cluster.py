@@ -3,14 +3,13 @@
 A change that fails these tests breaks existing clusters, so never write that directory again.
 """
 
-import json
 import shutil
+import socket
 import subprocess
 import sys
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from typing import Any
 
 import pytest
 from conftest import BINARY, run_cluster
@@ -24,6 +23,9 @@ TYPESCRIPT_DIRECTORY = Path(__file__).parents[3] / "typescript"
 LANGUAGES = ["python", "typescript"]
 OPTIONS = ["--servers=1", "--server-arg=--retention=100years"]
 AMOUNT = "100.50 NOK"
+# Like the stored cluster's ports, it lies below those that other tests claim.
+BUCKET_PORT = 1299
+BUCKET_ADDRESS = f"127.0.0.1:{BUCKET_PORT}"
 
 start_cluster = contextmanager(run_cluster)
 
@@ -54,9 +56,19 @@ def start_workers(url: str, typescript_sdk: Path, bank_path: Path) -> Iterator[N
         yield
 
 
-def read_node(directory: Path, role: str) -> dict[str, Any]:
-    nodes: list[dict[str, Any]] = json.loads((directory / "cluster.json").read_text())["nodes"]
-    return next(node for node in nodes if node["role"] == role)
+@contextmanager
+def start_bucket(directory: Path) -> Iterator[None]:
+    with subprocess.Popen([BINARY, "s3", f"--data-dir={directory}", f"--listen={BUCKET_ADDRESS}"]) as process:
+        try:
+            wait_until(is_bucket_listening)
+            yield
+        finally:
+            process.terminate()
+
+
+def is_bucket_listening() -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", BUCKET_PORT)) == 0
 
 
 def list_entries(session: Session) -> list[tuple[str, str]]:
@@ -91,15 +103,17 @@ def test_workflows_continue_with_their_keys_and_messages(stored_cluster: Path, t
 
 
 def test_backup_is_restored_into_a_new_cluster(stored_cluster: Path, tmp_path: Path) -> None:
-    restored_cluster = tmp_path / "restored"
-    with start_cluster(stored_cluster, *OPTIONS):
-        bucket = [f"--bulk-endpoint={read_node(stored_cluster, 's3')['url']}", "--bulk-anonymous"]
-        options = ["--await-restore", bucket[0], f"--server-arg={bucket[1]}"]
-        with start_cluster(restored_cluster, *OPTIONS, *options) as (server,), Client([server["url"]]) as client:
-            (stores_option,) = (argument for argument in server["command"] if argument.startswith("--stores="))
-            subprocess.run([BINARY, "backup", "restore", stores_option, *bucket], check=True)
-            for language in LANGUAGES:
-                ledger, bank = (client.get_session(f"{language}-{name}") for name in ["ledger", "bank"])
-                assert list_entries(ledger) == [("post", AMOUNT), ("copy of 1", AMOUNT)]
-                assert list_entries(bank) == [("credit", AMOUNT)]
-                assert ledger.get_workflow("main").status == "waiting"
+    bucket = [f"--bulk-endpoint=http://{BUCKET_ADDRESS}", "--bulk-anonymous"]
+    options = [*OPTIONS, "--await-restore", bucket[0], f"--server-arg={bucket[1]}"]
+    with (
+        start_bucket(stored_cluster / "s3"),
+        start_cluster(tmp_path / "restored", *options) as (server,),
+        Client([server["url"]]) as client,
+    ):
+        (stores_option,) = (argument for argument in server["command"] if argument.startswith("--stores="))
+        subprocess.run([BINARY, "backup", "restore", stores_option, *bucket], check=True)
+        for language in LANGUAGES:
+            ledger, bank = (client.get_session(f"{language}-{name}") for name in ["ledger", "bank"])
+            assert list_entries(ledger) == [("post", AMOUNT), ("copy of 1", AMOUNT)]
+            assert list_entries(bank) == [("credit", AMOUNT)]
+            assert ledger.get_workflow("main").status == "waiting"

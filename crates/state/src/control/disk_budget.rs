@@ -79,3 +79,27 @@ pub fn derive_hot_budget(map: &mut ClusterMap, cause: BudgetCause, lost_stores: 
         *budget_bytes = (limit_bytes - limit_bytes / MIN_INCREASE_DIVISOR).max(target_bytes);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quirelog_format::ClusterId;
+    use quirelog_protocol::control::{ClusterSettings, StoreInfo};
+
+    use super::*;
+    use crate::ControlMachine;
+
+    #[test]
+    fn one_disk_lowers_the_budget_only_at_the_version_of_release_0_4_0() {
+        let (cluster_id, hot_budget_bytes) = (ClusterId(1), 20 << 30);
+        let settings = ClusterSettings { cluster_id, shard_count: 4, hot_budget_bytes, promotion_threshold_bytes: 1 };
+        let info = StoreInfo { name: String::new(), address: String::new(), zone: String::new(), is_draining: false };
+        let machine = ControlMachine::create(settings, (1..=3).map(|node| (NodeId(node), info.clone())).collect());
+        let capacity_bytes = (1..).map(NodeId).zip([0, 64 << 30, 64 << 30]).collect();
+        let usage = DiskUsage { capacity_bytes, hot_bytes: BTreeMap::new() };
+        for (cluster_version, expected_bytes) in [(5, MIN_BUDGET_BYTES), (6, hot_budget_bytes)] {
+            let mut map = ClusterMap { cluster_version, ..ClusterMap::clone(machine.get_map()) };
+            derive_hot_budget(&mut map, BudgetCause::DiskReport, &BTreeSet::new(), &usage);
+            assert_eq!(map.settings.hot_budget_bytes, expected_bytes);
+        }
+    }
+}
