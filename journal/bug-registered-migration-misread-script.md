@@ -10,4 +10,4 @@
 
 **Test.** `registered_migrations::script_has_the_rules_of_statements`.
 
-**Cost.** Such a script that is already registered now fails in the sessions that lack it, until it is replaced.
+**Cost.** None for a script that is already registered: [it keeps its effect](bug-registered-migration-failed-after-upgrade.md).

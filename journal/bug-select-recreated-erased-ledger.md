@@ -11,4 +11,4 @@ Reading the absent session as an empty database, as a read-only transaction does
 
 **Test.** quirelog `http/absent_sessions.rs`, with the seeded `random_transaction_creates_its_session_only_if_it_runs_a_write`.
 
-**Cost.** Each such transaction runs the migrations in memory, where they may take 64 MiB. It holds no lock before its first write, so it can get a conflict if another creates the session first, or if it has read a random value or a time that a migration inserted.
+**Cost.** Each such transaction runs the migrations in memory, where they may take 64 MiB. The first version [made first transactions conflict](bug-first-transactions-of-a-ledger-conflicted.md).

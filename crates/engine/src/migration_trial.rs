@@ -14,8 +14,8 @@ use tokio_util::sync::CancellationToken;
 use crate::Engine;
 use crate::cancellation::prepare_cancellation;
 use crate::error::{Error, ErrorCode, Result};
-use crate::session::{SchemaVersion, TransactionResources, record_schema_version};
-use crate::sql::execute_script;
+use crate::session::{MigrationInputs, SchemaVersion, TransactionResources, record_schema_version};
+use crate::sql::{execute_registered_script, execute_script};
 use crate::task::can_block;
 
 #[derive(Clone, Default)]
@@ -65,11 +65,17 @@ pub(crate) struct MigrationTrial {
     database: Database,
     pages: Arc<MemoryDatabase>,
     limits: Limits,
+    inputs: Option<MigrationInputs>,
 }
 
 impl MigrationTrial {
-    pub fn new(resources: &TransactionResources, cancellation: Option<CancellationToken>) -> Self {
+    pub fn new(
+        resources: &TransactionResources,
+        cancellation: Option<CancellationToken>,
+        inputs: Option<MigrationInputs>,
+    ) -> Self {
         Self {
+            inputs,
             database: resources.create_database(),
             pages: Arc::new(MemoryDatabase { cancellation, ..MemoryDatabase::default() }),
             limits: Limits {
@@ -87,6 +93,9 @@ impl MigrationTrial {
         body: impl FnOnce(&Connection) -> Result<(), String>,
     ) -> Result<Result<(), String>> {
         let migrate = |transaction: &mut Transaction<'_>| {
+            if let Some(inputs) = self.inputs {
+                inputs.apply_to_transaction(transaction, schema.version);
+            }
             let result = transaction.run_application_sql(|connection| {
                 body(connection).map_err(|reason| Error::new(ErrorCode::SqlError, reason))?;
                 Ok(record_schema_version(connection, schema.version, schema.min_version)?)
@@ -116,11 +125,14 @@ impl MigrationTrial {
 
 impl Engine {
     /// Fails with `invalid_request` if one of `scripts` does. It takes a thread of `key`, and ends when its client leaves.
-    pub async fn try_migrations(&self, scripts: &[String], key: SessionKey) -> Result<()> {
-        let mut trial = MigrationTrial::new(&self.resources, prepare_cancellation().await);
+    /// `registered` are the prefix's current scripts.
+    pub async fn try_migrations(&self, scripts: &[String], registered: &[String], key: SessionKey) -> Result<()> {
+        let mut trial = MigrationTrial::new(&self.resources, prepare_cancellation().await, None);
         let _permit = self.resources.admission.query_threads.acquire(key, 1).await;
         for (version, script) in (1..).zip(scripts) {
-            let body = |connection: &Connection| execute_script(connection, script).map_err(|error| error.detail);
+            let is_registered = registered.get(version as usize - 1) == Some(script);
+            let execute = if is_registered { execute_registered_script } else { execute_script };
+            let body = |connection: &Connection| execute(connection, script).map_err(|error| error.detail);
             trial.run_migration(SchemaVersion { version, min_version: 0 }, body)?.map_err(|reason| {
                 Error::invalid_request(format!("migration {version} fails on an empty database: {reason}"))
             })?;

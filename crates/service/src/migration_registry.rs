@@ -78,12 +78,17 @@ impl SessionService {
             );
             return Err(Error::new(ErrorCode::LimitExceeded, detail));
         }
+        let current = self.get_catalog();
+        if size_bytes > current.get_size_bytes() && grant.check_unrestricted("").is_err() {
+            check_token_share(grant, catalog)?;
+        }
+        let registered = current.scripts_by_prefix.get(prefix).map_or(&[][..], Vec::as_slice);
         if self.peers.has_compiled_migrations().await? {
             return Err(report_conflict(
                 "the serving processes have compiled migrations, which cover every session".into(),
             ));
         }
-        self.engine.try_migrations(scripts, grant.get_admission_key()).await
+        self.engine.try_migrations(scripts, registered, grant.get_admission_key()).await
     }
 
     async fn wait_for_propagation(&self) -> Result<()> {
@@ -111,6 +116,21 @@ impl SessionService {
             sleep(PROPAGATION_POLL_INTERVAL).await;
         }
     }
+}
+
+/// A token with a prefix must leave as many bytes free as its sessions' scripts take, so that it cannot fill the catalog.
+fn check_token_share(grant: &Grant, catalog: &MigrationCatalog) -> Result<()> {
+    let mut own_catalog = catalog.clone();
+    own_catalog.scripts_by_prefix.retain(|prefix, _| grant.check_session(prefix).is_ok());
+    let (own_bytes, free_bytes) = (own_catalog.get_size_bytes(), MAX_CATALOG_BYTES - catalog.get_size_bytes());
+    if own_bytes > free_bytes {
+        let detail = format!(
+            "the migrations under the token's prefix would have {own_bytes} bytes, over half of what the cluster's other \
+             migrations leave of {MAX_CATALOG_BYTES}; register them with a token that has no prefix"
+        );
+        return Err(Error::new(ErrorCode::LimitExceeded, detail));
+    }
+    Ok(())
 }
 
 fn order_scripts(mut migrations: Vec<NewMigration>) -> Result<Vec<String>> {

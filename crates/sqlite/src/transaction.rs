@@ -150,6 +150,11 @@ impl<'a> Transaction<'a> {
         self.handle.context().fixed_time_ms.set(Some(time_ms));
     }
 
+    /// Makes the next values of `random()` and `randomblob()` a function of `seed`, or unpredictable again if it is `None`.
+    pub fn set_random_seed(&mut self, seed: Option<crate::RandomSeed>) {
+        self.handle.context().random.set_seed(seed);
+    }
+
     /// Lets this transaction grow the database past `Limits::max_database_size_bytes`.
     pub fn remove_size_limit(&mut self) {
         self.handle.context().limits.update(|limits| crate::Limits { max_database_size_bytes: u64::MAX, ..limits });

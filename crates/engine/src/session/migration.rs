@@ -9,16 +9,18 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use metrics::counter;
 use quirelog_protocol::migration_catalog::MigrationCatalog;
+use quirelog_sqlite::{RandomSeed, Transaction};
 use rusqlite::Connection;
 use sha2::{Digest, Sha256};
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use super::{Session, Step, StepError};
 use crate::crash_monitor::CodeUnit;
 use crate::error::{Error, ErrorCode, Outcome, Result};
 use crate::migration_trial::{MemoryDatabase, MigrationTrial};
-use crate::sql::execute_script;
+use crate::sql::{execute_registered_script, execute_script};
 use crate::task::{describe_panic, run_to_completion};
 
 /// A view has no page that could be cold. Its name is not reserved, so that clones and imports keep it.
@@ -39,6 +41,29 @@ impl Migration {
         let body = move |connection: &Connection| execute_script(connection, &sql).map_err(|error| error.detail);
         Self { body: Arc::new(body), is_breaking: false }
     }
+}
+
+/// SQL's time and random values in the migrations of an absent session, so that they commit what their preview has shown.
+#[derive(Clone, Copy)]
+pub(crate) struct MigrationInputs {
+    pub random_seed: RandomSeed,
+    pub time_ms: u64,
+}
+
+impl MigrationInputs {
+    pub fn apply_to_transaction(mut self, transaction: &mut Transaction<'_>, version: u32) {
+        self.random_seed[..4].copy_from_slice(&version.to_le_bytes());
+        transaction.set_random_seed(Some(self.random_seed));
+        transaction.set_time(self.time_ms);
+    }
+}
+
+/// A transaction that commits the migrations which it has deferred.
+#[derive(Clone, Copy)]
+pub(super) struct Creator {
+    pub inputs: MigrationInputs,
+    /// Whether it holds the session's `transaction_turn`.
+    pub has_turn: bool,
 }
 
 /// Tells a migration from the others that a build can run.
@@ -112,7 +137,14 @@ impl<'a> MigrationSource<'a> {
             Self::Registered(prefix, scripts) => {
                 let script = scripts.get(version as usize)?;
                 let hash = Sha256::digest(format!("{prefix:?}{script}"));
-                (hash.first_chunk().copied().map(u128::from_le_bytes), Migration::from_sql(script.clone()))
+                let script = script.clone();
+                let body = move |connection: &Connection| {
+                    execute_registered_script(connection, &script).map_err(|error| error.detail)
+                };
+                (
+                    hash.first_chunk().copied().map(u128::from_le_bytes),
+                    Migration { body: Arc::new(body), is_breaking: false },
+                )
             }
         };
         Some((MigrationId { version: version + 1, script_hash }, migration))
@@ -170,16 +202,31 @@ impl Session {
     ///
     /// The inner error says why application SQL must not run. Return it from a transaction, whose gate then covers it.
     pub async fn migrate(self: &Arc<Self>, migrations: &Migrations) -> Result<Result<()>> {
+        self.migrate_as(migrations, None).await
+    }
+
+    async fn migrate_as(self: &Arc<Self>, migrations: &Migrations, creator: Option<Creator>) -> Result<Result<()>> {
         if self.is_migrated() {
             return Ok(Ok(()));
         }
         let catalog = self.executor.resources.routes.load().map.migrations.clone();
+        let queued_at = Instant::now();
         let result = if migrations.is_empty() && catalog.find_scripts(self.id().as_str()).is_none() {
-            Box::pin(self.run_migrations(migrations, &catalog)).await
+            Box::pin(self.run_migrations(migrations, &catalog, None, queued_at)).await
         } else {
-            let (session, migrations) = (self.clone(), migrations.clone());
+            // A transaction that has read the preview under the lock must be the one that creates the session.
+            let mut turn_guard = None;
+            if !self.exists() && !creator.is_some_and(|creator| creator.has_turn) {
+                let turn = Box::pin(self.run_until_closed(self.transaction_turn.clone().lock_owned())).await;
+                turn_guard = Some(turn.map_err(Error::mark_not_committed)?);
+            }
+            let (session, migrations, inputs) =
+                (self.clone(), migrations.clone(), creator.map(|creator| creator.inputs));
             // A long migration must outlast the clients that time out on it.
-            let task = Box::pin(run_to_completion(async move { session.run_migrations(&migrations, &catalog).await }));
+            let task = Box::pin(run_to_completion(async move {
+                let _turn_guard = turn_guard;
+                session.run_migrations(&migrations, &catalog, inputs, queued_at).await
+            }));
             self.run_until_closed(task).await.flatten().flatten()
         };
         result.map_err(|error| error.with_outcome(Outcome::NotCommitted))
@@ -187,7 +234,15 @@ impl Session {
 
     /// As `migrate`, for a caller without a transaction whose gate would cover the inner error.
     pub async fn require_migrations(self: &Arc<Self>, migrations: &Migrations) -> Result<()> {
-        let Err(error) = self.migrate(migrations).await? else { return Ok(()) };
+        self.require_migrations_as(migrations, None).await
+    }
+
+    pub(super) async fn require_migrations_as(
+        self: &Arc<Self>,
+        migrations: &Migrations,
+        creator: Option<Creator>,
+    ) -> Result<()> {
+        let Err(error) = self.migrate_as(migrations, creator).await? else { return Ok(()) };
         let confirmation = async { self.confirm().await?.wait().await };
         Err(confirmation.await.err().unwrap_or(error).mark_not_committed())
     }
@@ -199,20 +254,32 @@ impl Session {
         !self.exists() && (!migrations.is_empty() || is_registered())
     }
 
-    /// Returns the database that `migrate` would create, without committing it.
-    pub(super) async fn preview_migrations(self: &Arc<Self>, migrations: &Migrations) -> Result<Arc<MemoryDatabase>> {
+    /// Returns the database that `migrate` would create, without committing it. Dropping the future interrupts it.
+    pub(super) async fn preview_migrations(
+        self: &Arc<Self>,
+        migrations: &Migrations,
+        inputs: MigrationInputs,
+    ) -> Result<Arc<MemoryDatabase>> {
+        let cancellation = CancellationToken::new();
+        let cancel_on_drop = cancellation.clone().drop_guard();
         let (session, migrations) = (self.clone(), migrations.clone());
         let task = run_to_completion(async move {
             let resources = &session.executor.resources;
             let catalog = resources.routes.load().map.migrations.clone();
             let source = MigrationSource::select(&session, &migrations, &catalog)?;
-            let _permit = resources.admission.query_threads.acquire(session.get_key(), 1).await;
-            let (mut trial, mut schema) = (MigrationTrial::new(resources, None), SchemaVersion::default());
+            let mut trial = MigrationTrial::new(resources, Some(cancellation.clone()), Some(inputs));
+            let mut schema = SchemaVersion::default();
             while let Some((id, migration)) = source.find_successor(schema.version) {
                 let version = id.version;
                 let describe_failure =
                     |reason| Error::new(ErrorCode::MigrationFailed, format!("migration {version} failed: {reason}"));
                 let _guard = session.admit_migration(id).await.map_err(describe_failure)?;
+                // As for a step, other sessions get the thread between two migrations.
+                let permit = resources.admission.query_threads.acquire(session.get_key(), 1);
+                let _permit = cancellation
+                    .run_until_cancelled(permit)
+                    .await
+                    .ok_or_else(|| Error::unavailable("the preview of the migrations was cancelled"))?;
                 schema = SchemaVersion {
                     version,
                     min_version: if migration.is_breaking { version } else { schema.min_version },
@@ -223,7 +290,10 @@ impl Session {
             }
             Ok(trial.into_database())
         });
-        self.run_until_closed(task).await.flatten().flatten().map_err(Error::mark_not_committed)
+        let database = self.run_until_closed(task).await.flatten().flatten().map_err(Error::mark_not_committed)?;
+        // The token would also interrupt the queries of `database`.
+        cancel_on_drop.disarm();
+        Ok(database)
     }
 
     /// Whether an earlier `migrate` has found the session current, so that the next one would do nothing.
@@ -249,12 +319,14 @@ impl Session {
         self: &Arc<Self>,
         compiled: &[Migration],
         catalog: &MigrationCatalog,
+        inputs: Option<MigrationInputs>,
+        queued_at: Instant,
     ) -> Result<Result<()>> {
         let source = match MigrationSource::select(self, compiled, catalog) {
             Ok(source) => source,
             Err(error) => return Ok(Err(error)),
         };
-        let (queued_at, last_engine_error) = (Instant::now(), &self.migration.last_engine_error);
+        let last_engine_error = &self.migration.last_engine_error;
         let mut failure = self.run_until_closed(self.migration.failure.lock()).await?;
         // Otherwise the Nth caller in the queue would wait for N timeouts of the same read or write.
         if let Some((_, error)) = last_engine_error.lock().as_ref().filter(|(failed_at, _)| *failed_at > queued_at) {
@@ -263,7 +335,7 @@ impl Session {
         let record_error = |error: &Error| *last_engine_error.lock() = Some((Instant::now(), error.clone()));
         failure.take_if(|(revision, _)| *revision < catalog.revision);
         while failure.is_none() && !self.migration.is_current(catalog.revision) {
-            match self.run_next_migration(source).await.inspect_err(record_error)? {
+            match self.run_next_migration(source, inputs).await.inspect_err(record_error)? {
                 Ok(true) => self.migration.next_revision.store(catalog.revision + 1, Ordering::Release),
                 Ok(false) => {}
                 Err(error) => *failure = Some((catalog.revision, error)),
@@ -273,7 +345,11 @@ impl Session {
     }
 
     /// Returns whether the session is now current. A session that needs no migration is only read.
-    async fn run_next_migration(self: &Arc<Self>, source: MigrationSource<'_>) -> Result<Result<bool>> {
+    async fn run_next_migration(
+        self: &Arc<Self>,
+        source: MigrationSource<'_>,
+        inputs: Option<MigrationInputs>,
+    ) -> Result<Result<bool>> {
         let latest_version = source.get_latest_version();
         let read = self.read_ungated(|step| Ok(step.read_schema_version()));
         let schema = match if self.exists() { read.await? } else { Ok(SchemaVersion::default()) } {
@@ -289,7 +365,7 @@ impl Session {
         let version = id.version;
         let result = match self.admit_migration(id).await {
             Err(reason) => Err(Rollback::Migration(reason)),
-            Ok(_guard) => self.write(|step| apply_migration(self, step, id, &migration)).await?.into_ungated(),
+            Ok(_guard) => self.write(|step| apply_migration(self, step, id, &migration, inputs)).await?.into_ungated(),
         };
         match result {
             Ok(is_applied) => {
@@ -312,6 +388,7 @@ fn apply_migration(
     step: &mut Step<'_>,
     id: MigrationId,
     migration: &Migration,
+    inputs: Option<MigrationInputs>,
 ) -> Result<bool, Rollback> {
     let (version, previous) = (id.version, step.read_schema_version()?);
     if previous.version != version - 1 {
@@ -319,6 +396,9 @@ fn apply_migration(
     }
     let min_version = if migration.is_breaking { version } else { previous.min_version };
     step.set_execution_timeout(session.executor.resources.limits.migration_timeout);
+    if let Some(inputs) = inputs {
+        step.set_migration_inputs(inputs, version);
+    }
     let result = step.run_application_sql(|connection| {
         run_body(session, id, migration, connection).map_err(Rollback::Migration)?;
         Ok(record_schema_version(connection, version, min_version)?)

@@ -37,7 +37,7 @@ use journal_tasks::JournalTaskQueue;
 pub use lifecycle::SMALL_IMPORT_BYTES;
 use migration::MigrationState;
 pub use migration::{Migration, Migrations};
-pub(crate) use migration::{MigrationId, SchemaVersion, record_schema_version};
+pub(crate) use migration::{MigrationId, MigrationInputs, SchemaVersion, record_schema_version};
 pub use prefetch::StartPrefetch;
 use quirelog_admission::{Admission, SessionKey};
 use quirelog_format::{Lsn, PageSource, SessionId, WorkflowSummary, WriteSet, WrittenPages};

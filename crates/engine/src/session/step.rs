@@ -135,6 +135,10 @@ impl<'a> Step<'a> {
         self.transaction.remove_size_limit();
     }
 
+    pub(super) fn set_migration_inputs(&mut self, inputs: super::MigrationInputs, version: u32) {
+        inputs.apply_to_transaction(&mut self.transaction, version);
+    }
+
     pub(super) fn set_execution_timeout(&mut self, timeout: Duration) {
         self.transaction.set_execution_timeout(timeout);
     }

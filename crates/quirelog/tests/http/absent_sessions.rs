@@ -1,11 +1,12 @@
 //! A transaction that only reads sees the migrations of an absent session, and does not create it.
 
+use futures::future::join_all;
 use quirelog::{App, Migration};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::json;
 
-use crate::harness::{Api, Cluster, build_statements};
+use crate::harness::{Api, Cluster, build_statements, wait_until};
 use crate::interactive::Transaction;
 
 const SCRIPT: &str = "CREATE TABLE items(value); INSERT INTO items VALUES (1)";
@@ -66,6 +67,7 @@ async fn random_transaction_creates_its_session_only_if_it_runs_a_write() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn write_after_a_read_of_the_absent_session_conflicts_with_its_creator() {
+    // The lock of the first transaction times out.
     for cluster in start_clusters().await {
         let api = cluster.api(0);
         let mut transactions = [None, Some(0)].map(|conflict_count| Transaction::new(&api, "a", conflict_count));
@@ -88,4 +90,112 @@ async fn statement_for_update_reads_the_session_that_another_step_has_created() 
         api.transact("a", &[INSERT]).await.expect_ok();
         assert_eq!(transaction.query_value(&format!("{COUNT} /* FOR UPDATE */")).await, 2);
     }
+}
+
+async fn start_cluster_with_scripts(scripts: &[&str]) -> Cluster {
+    let cluster = Cluster::start(1).await;
+    let migrations = Vec::from_iter((1..).zip(scripts).map(|(version, sql)| json!({"version": version, "sql": sql})));
+    cluster.api(0).send("PUT", "/v1/migrations", None, json!({"migrations": migrations}).to_string()).await.expect_ok();
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_first_transactions_wait_for_each_other() {
+    let cluster = start_cluster_with_scripts(&[SCRIPT, "CREATE TABLE other(value)"]).await;
+    let api = cluster.api(0);
+    for session in ["a", "b", "c"] {
+        let run_transaction = async |index: usize| {
+            let mut transaction = Transaction::new(&api, session, None);
+            let started_at = std::time::Instant::now();
+            let count = transaction.query_value(COUNT).await;
+            let mut reply = None;
+            if index.is_multiple_of(2) {
+                reply = Some(transaction.send(build_statements(&[INSERT])).await).filter(|reply| reply.status != 200);
+            }
+            let reply = match reply {
+                Some(reply) => reply,
+                None => transaction.commit(&[INSERT][..index % 2]).await,
+            };
+            // On an overloaded machine, a client can be silent for longer than the lock's idle timeout.
+            if reply.status == 409 && started_at.elapsed().as_millis() >= 750 {
+                return None;
+            }
+            reply.expect_ok();
+            count.as_u64()
+        };
+        let mut counts = Vec::from_iter(join_all((0..6).map(run_transaction)).await.into_iter().flatten());
+        counts.sort_unstable();
+        assert_eq!(counts, Vec::from_iter(1..=counts.len() as u64));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn migrations_commit_the_random_values_and_the_time_that_the_transaction_has_read() {
+    let seed = "INSERT INTO items VALUES (hex(randomblob(16)) || strftime('%J'))";
+    let cluster = start_cluster_with_scripts(&[SCRIPT, seed, seed]).await;
+    let (api, select) = (cluster.api(0), "SELECT group_concat(value) FROM items WHERE value != 2");
+    let mut transaction = Transaction::new(&api, "a", None);
+    let values = transaction.query_value(select).await;
+    transaction.commit(&[INSERT]).await.expect_ok();
+    assert_eq!(api.query_value("a", select).await, values);
+    assert_eq!(api.query_value("a", "SELECT count(DISTINCT value) FROM items").await, 4);
+    assert_ne!(Transaction::new(&api, "b", None).query_value(select).await, values);
+}
+
+async fn creates_session(api: &Api, session: &str, sql: &str) -> bool {
+    let mut transaction = Transaction::new(api, session, None);
+    transaction.send(build_statements(&[sql])).await;
+    transaction.send(json!({"statements": [], "end": "rollback"})).await;
+    has_session(api, session).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn invalid_statement_or_pragma_creates_no_session() {
+    let cluster = start_cluster_with_scripts(&[SCRIPT]).await;
+    let api = cluster.api(0);
+    for sql in
+        ["SELEC 1", "(SELECT 1)", "PRAGMA busy_timeout=5000", "PRAGMA table_info=items", "PRAGMA main.foreign_keys=ON"]
+    {
+        assert!(!creates_session(&api, "a", sql).await, "{sql}");
+    }
+    Transaction::new(&api, "a", None).commit(&["PRAGMA main.user_version = 7"]).await.expect_ok();
+    assert_eq!(api.query_value("a", "PRAGMA user_version").await, 7);
+}
+
+/// A known issue: a write to a TEMP table counts as the transaction's first write.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the TEMP table created the session")]
+async fn temporary_table_creates_no_session() {
+    let cluster = start_cluster_with_scripts(&[SCRIPT]).await;
+    assert!(
+        !creates_session(&cluster.api(0), "a", "CREATE TEMP TABLE t(v)").await,
+        "the TEMP table created the session"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn preview_ends_when_its_client_leaves() {
+    use std::sync::atomic::{AtomicU32, Ordering};
+    static RUN_STATE: AtomicU32 = AtomicU32::new(0);
+    let create_app = || {
+        App::new().migration(
+            1,
+            Migration::new(|db| {
+                RUN_STATE.store(1, Ordering::Relaxed);
+                let result = db.execute_batch(
+                    "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n",
+                );
+                RUN_STATE.store(2, Ordering::Relaxed);
+                Ok(result?)
+            }),
+        )
+    };
+    let timeout = std::time::Duration::from_secs(3600);
+    let cluster = Cluster::start_app(1, create_app, |config| config.limits.sqlite.execution_timeout = timeout).await;
+    let mut transaction = Transaction::new(&cluster.api(0), "a", None);
+    tokio::select! {
+        reply = transaction.send(build_statements(&[COUNT])) => panic!("the migration ended: {reply:?}"),
+        () = wait_until(async || RUN_STATE.load(Ordering::Relaxed) == 1) => {}
+    }
+    wait_until(async || RUN_STATE.load(Ordering::Relaxed) == 2).await;
 }

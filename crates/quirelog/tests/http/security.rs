@@ -396,6 +396,22 @@ async fn endless_trials_of_one_token_do_not_delay_the_registration_of_another() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn token_with_a_prefix_cannot_fill_the_catalog_of_migrations() {
+    let cluster = SecureCluster::start().await;
+    let register = async |token: &str, prefix: &str, size_kib: usize| {
+        let sql = format!("--{}\nSELECT 1", "x".repeat(size_kib << 10));
+        let body = json!({"prefix": prefix, "migrations": [{"version": 1, "sql": sql}]});
+        cluster.send(token, "PUT", "/v1/migrations", &body.to_string()).await
+    };
+    let (unrestricted_token, token) = &cluster.tokens[1];
+    register(token, "acme/a/", 2000).await.expect_error(413, "limit_exceeded");
+    register(token, "acme/a/", 1000).await.expect_ok();
+    register(token, "acme/b/", 100).await.expect_error(413, "limit_exceeded");
+    register(&cluster.foreign_token, "other/", 400).await.expect_ok();
+    register(unrestricted_token, "acme/b/", 600).await.expect_ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn request_whose_body_ends_after_the_revocation_of_its_token_is_refused() {
     let cluster = SecureCluster::start().await;
     let original_text = std::fs::read_to_string(&cluster.token_path).unwrap();

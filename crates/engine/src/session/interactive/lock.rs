@@ -33,6 +33,10 @@ impl TransactionLock {
     /// Transactions wait for their turn first, so at most one is ahead of an ordinary step, however many have stalled.
     pub async fn acquire(session: &Arc<Session>) -> Result<Self> {
         let turn_guard = session.run_until_closed(session.transaction_turn.clone().lock_owned()).await?;
+        Self::acquire_in_turn(session, turn_guard).await
+    }
+
+    pub async fn acquire_in_turn(session: &Arc<Session>, turn_guard: OwnedMutexGuard<()>) -> Result<Self> {
         // Outside the queue, successive transactions would let only one queued step pass each.
         let write_guard = if session.is_busy() {
             let queued_session = session.clone();
@@ -41,6 +45,11 @@ impl TransactionLock {
             session.admit_and_lock().await?
         };
         Ok(Self { write_guard, turn_guard, deadline: Instant::now() + MAX_HOLD_DURATION })
+    }
+
+    /// The time that the engine has spent so far does not count as the client's.
+    pub fn restart_deadline(self) -> Self {
+        Self { deadline: Instant::now() + MAX_HOLD_DURATION, ..self }
     }
 
     pub fn start_idle_timer(self, session: &Session, idle_timeout: Duration) -> IdleLock {

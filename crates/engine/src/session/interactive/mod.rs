@@ -268,9 +268,7 @@ impl InteractiveTransaction {
 
     fn get_lock_idle_timeout(&self) -> Option<Duration> {
         let limits = &self.session.executor.resources.limits;
-        if self.preview.is_some() {
-            None
-        } else if self.expects_conflict {
+        if self.expects_conflict {
             Some(limits.rerun_lock_timeout)
         } else {
             self.options.access.get_lock_idle_timeout(limits)
