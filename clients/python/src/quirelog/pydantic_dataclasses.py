@@ -7,7 +7,7 @@ import dataclasses
 import sys
 from collections.abc import Callable, Iterator
 from decimal import Decimal
-from typing import Any, get_origin, get_type_hints
+from typing import Any, get_origin
 
 import msgspec
 import msgspec.inspect as types
@@ -79,42 +79,19 @@ class DataclassDecoder:
                 validator = self._validators[node.cls] = _ClassValidator(node)
             instance = validator.validate_value(node, part, quoter)
             if validator.has_non_init_fields:
-                _assign_non_init_fields(node, part, instance, convert_part)
+                # Pydantic cannot pass such a field to `__post_init__`, so msgspec builds the instance of the valid value.
+                return _map_members(node, part, validate_part)
             if validator.has_msgspec_constraints:
                 self._check_constraints(node.cls, instance)
             return instance
 
-        def convert_part(node: Any, part: Any, part_type: Any) -> Any:
-            return msgspec.convert(validate_part(node, part), part_type, str_keys=True, dec_hook=dec_hook)
-
-        return convert_part(self._root, value, self._value_type)
+        return msgspec.convert(validate_part(self._root, value), self._value_type, str_keys=True, dec_hook=dec_hook)
 
 
 def _list_non_init_fields(node: Any) -> list[dataclasses.Field[Any]]:
     """The fields of a Pydantic dataclass that its `__init__` does not take."""
     fields = dataclasses.fields(get_origin(node.cls) or node.cls) if is_pydantic_dataclass(node) else ()
     return [field for field in fields if not field.init]
-
-
-def _assign_non_init_fields(node: Any, value: Any, instance: Any, convert: Callable[[Any, Any, Any], Any]) -> None:
-    """Gives `instance` and its members those fields from `value`, which it was validated from. `__post_init__` prevails."""
-    node = _select_union_member(node, value)
-    if isinstance(node, types.DataclassType) and type(value) is dict and dataclasses.is_dataclass(instance):
-        non_init_fields = {field.name: field for field in _list_non_init_fields(node)}
-        for name, member_node in ((field.name, field.type) for field in node.fields if field.name in value):
-            if (field := non_init_fields.get(name)) is None:
-                _assign_non_init_fields(member_node, value[name], getattr(instance, name, None), convert)
-            elif not hasattr(instance, "__post_init__") or _has_default_value(instance, field):
-                member_type = get_type_hints(type(instance), include_extras=True)[name]
-                object.__setattr__(instance, name, convert(member_node, value[name], member_type))
-    elif isinstance(instance, dict | list | tuple) and type(value) in (dict, list) and len(instance) == len(value):
-        members = iter(instance.values() if isinstance(instance, dict) else instance)
-        _map_members(node, value, lambda child, member: _assign_non_init_fields(child, member, next(members), convert))
-
-
-def _has_default_value(instance: Any, field: dataclasses.Field[Any]) -> bool:
-    default = field.default if field.default_factory is dataclasses.MISSING else field.default_factory()
-    return bool(getattr(instance, field.name, default) == default)
 
 
 def _prepare_arguments(node: Any, value: Any) -> Any:

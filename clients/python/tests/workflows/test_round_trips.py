@@ -310,6 +310,25 @@ def test_pydantic_dataclass_keeps_a_field_that_its_constructor_does_not_take(pat
         assert repr(get_codec(type(value)).decode(store_value(path, type(value), value))) == repr(value)
 
 
+def test_post_init_of_a_pydantic_dataclass_sees_the_fields_that_its_constructor_does_not_take() -> None:
+    @pydantic.dataclasses.dataclass
+    class SortedBatch:
+        orders: list[Order]
+        limit_cents: int = pydantic.Field(gt=0)
+        is_approved: bool = field(init=False, default=False)
+
+        def __post_init__(self) -> None:
+            self.orders.sort(key=lambda order: order.paid_amount)
+            self.is_approved = self.limit_cents > 5
+
+    orders = '[{"status": "paid", "paid_amount": 1.50}, {"status": "open", "paid_amount": 1}]'
+    batch = get_codec(SortedBatch).decode(f'{{"orders": {orders}, "limit_cents": 1, "is_approved": true}}')
+    assert [(order.status, str(order.paid_amount)) for order in batch.orders] == [("open", "1"), ("paid", "1.50")]
+    assert not batch.is_approved
+    with pytest.raises(PayloadError, match="limit_cents"):
+        get_codec(SortedBatch).decode('{"orders": [], "limit_cents": 0}')
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-round-trip-check-misses-values.md")
 def test_known_issue_lost_contents_of_a_private_list_are_refused() -> None:
     class Cart(pydantic.BaseModel):
