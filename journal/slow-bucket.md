@@ -59,4 +59,4 @@ returns its size. An empty window also grows back within a minute. A late read c
 | 0.4.0, as the tester measured it | 12 in 129 s | 5.0 GB |
 | Now | 64 in 2 s | 109 MB |
 
-**Cost.** A burst of over 64 MiB takes three round trips for the later wakes even on a fast link. While the latency exceeds 500 ms and no small read has measured it, a wake of over 128 KiB sends one more GET.
+**Cost.** A burst of over 64 MiB takes three round trips for the later wakes even on a fast link, and [more for a step that reads many blocks](bug-refused-whole-read-is-never-retried.md). While the latency exceeds 500 ms and no small read has measured it, a wake of over 128 KiB sends one more GET.

@@ -3,17 +3,20 @@
 //! On an idle link a wake costs one round trip to bulk storage: it reads the session's newest objects whole, and the indexes
 //! of the others, all in parallel. A step depends on no whole read of more than a few blocks. If `WholeReads` has no room for
 //! one, or it is late, the wake reads the index, and the step its own blocks. A late read continues, and what it delivers is
-//! cached.
+//! cached. A read that found no room starts later, if the step keeps missing.
 
-use std::sync::atomic::Ordering;
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::FutureExt;
+use futures::future::{Shared, join_all, try_join_all};
 use quirelog_format::{Block, FormatError, Manifest, PackId, PackIndex, PackInfo, SessionUid, Tier};
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use super::pack::Pack;
 use super::read_ahead_budget::ReadAheadBudget;
@@ -23,6 +26,35 @@ use crate::bulk::{MAX_SAMPLED_READ_BYTES, Priority};
 
 /// A whole read is late after this time, or after that of a small read if that is longer.
 const MIN_WHOLE_READ_TIMEOUT: Duration = Duration::from_millis(500);
+/// The misses of a step that reads one row: the schema, an interior page and a leaf.
+const DESCENT_MISS_COUNT: u64 = 3;
+
+#[derive(Default)]
+pub(super) enum WholeReadState {
+    #[default]
+    Unrequested,
+    /// `WholeReads` had no room. `miss_count` counts the reads of blocks since then that have not failed.
+    Refused {
+        miss_count: u64,
+    },
+    Started(Arc<WholeRead>),
+}
+
+impl WholeReadState {
+    fn add_misses(&mut self, count: i64) {
+        if let Self::Refused { miss_count } = self {
+            *miss_count = miss_count.saturating_add_signed(count);
+        }
+    }
+}
+
+pub(super) struct WholeRead {
+    /// Resolves once the blocks are cached, and is closed if the read delivers no index.
+    index: Shared<oneshot::Receiver<Arc<PackIndex>>>,
+    late_at: Instant,
+    /// Whether a waiter has told `WholeReads` that the read was timely or late.
+    has_recorded_outcome: AtomicBool,
+}
 
 /// The offset and the bytes of a range of an object.
 type Part = (u64, Bytes);
@@ -55,10 +87,10 @@ fn extract_block_bytes(index: &PackIndex, block_index: u32, parts: &[Part]) -> O
 }
 
 impl ReadConfig {
-    /// Whether one request fetches all cold packs of `manifest`, or about that many bytes.
+    /// Whether the cold packs of `manifest` are so small that every wake reads them whole, whatever else is in flight.
     pub(crate) fn is_woken_at_once(&self, manifest: &Manifest) -> bool {
         let packs = manifest.packs.iter().filter(|info| info.tier == Tier::Cold);
-        packs.map(|info| info.size_bytes).sum::<u64>() <= self.cold_request_bytes
+        packs.map(|info| info.size_bytes).sum::<u64>() <= self.cold_request_bytes.min(MAX_SAMPLED_READ_BYTES)
     }
 }
 
@@ -86,31 +118,86 @@ impl Pack {
             self.cache_blocks(&index, 0, &blocks);
             return Ok(index);
         }
-        let Some(mut whole_read) = self.start_whole_read() else { return load_index_alone.await };
-        let whole_read_timeout = MIN_WHOLE_READ_TIMEOUT.max(shared.bulk.estimate_max_latency());
-        let index = match timeout(whole_read_timeout, &mut whole_read).await {
-            Ok(Ok(index)) => index,
-            Ok(Err(_)) => return load_index_alone.await,
+        match self.get_or_start_whole_read(|state| self.is_read_whole && matches!(state, WholeReadState::Unrequested)) {
+            Some(whole_read) => self.race_whole_read(&whole_read, Some, load_index_alone).await,
+            None => load_index_alone.await,
+        }
+    }
+
+    /// Reads `blocks` for a step. If the wake found no room for the whole read, each further miss tries again, once the misses
+    /// have taken more requests than one descent of a B-tree and the whole read together.
+    pub(super) async fn read_cold_blocks(
+        self: &Arc<Self>,
+        index: &Arc<PackIndex>,
+        blocks: Range<u32>,
+        priority: Priority,
+    ) -> Result<Vec<Block>, PackError> {
+        let shared = &self.store.0;
+        let extra_part_count = self.info.size_bytes / shared.config.cold_request_bytes.max(1);
+        let should_start = |state: &WholeReadState| match state {
+            WholeReadState::Refused { miss_count } => *miss_count >= DESCENT_MISS_COUNT + extra_part_count,
+            _ => false,
+        };
+        let whole_read = self.get_or_start_whole_read(should_start);
+        let read_blocks_alone = self.read_durable_blocks(index, blocks.clone(), priority);
+        let Some(whole_read) = whole_read else {
+            self.whole_read.lock().add_misses(1);
+            // The step repeats a failed read, which shows no need for more blocks.
+            return read_blocks_alone.await.inspect_err(|_| self.whole_read.lock().add_misses(-1));
+        };
+        let get_block = |block_index| shared.memory.get_block(self.get_cache_key(), block_index);
+        self.race_whole_read(&whole_read, |_| blocks.map(get_block).collect(), read_blocks_alone).await
+    }
+
+    /// Starts `read_alone` only if `whole_read` is late or fails, or `get_result` finds nothing after it.
+    async fn race_whole_read<T>(
+        &self,
+        whole_read: &WholeRead,
+        get_result: impl FnOnce(Arc<PackIndex>) -> Option<T>,
+        read_alone: impl Future<Output = Result<T, PackError>>,
+    ) -> Result<T, PackError> {
+        let (window, mut read_alone) = (&self.store.0.whole_reads, pin!(read_alone));
+        let is_first_outcome = || !whole_read.has_recorded_outcome.swap(true, Ordering::Relaxed);
+        let index = match timeout_at(whole_read.late_at, whole_read.index.clone()).await {
+            Ok(index) => index,
             Err(_) => tokio::select! {
                 biased;
-                Ok(index) = whole_read => index,
-                result = load_index_alone => {
-                    return result.inspect(|_| shared.whole_reads.record_late_read(info.size_bytes));
+                index = whole_read.index.clone() => index,
+                result = &mut read_alone => {
+                    if result.is_ok() && is_first_outcome() {
+                        window.record_late_read(self.info.size_bytes);
+                    }
+                    return result;
                 }
             },
         };
-        shared.whole_reads.record_timely_read(info.size_bytes);
-        Ok(index)
+        if index.is_ok() && is_first_outcome() {
+            window.record_timely_read(self.info.size_bytes);
+        }
+        match index.ok().and_then(get_result) {
+            Some(result) => Ok(result),
+            None => read_alone.await,
+        }
     }
 
-    /// The result gets the index once the blocks are cached, and is closed if the read delivers no index. A pack has at most
-    /// one whole read, which outlives its waiters, for up to `BulkConfig::demand_timeout`.
-    fn start_whole_read(self: &Arc<Self>) -> Option<oneshot::Receiver<Arc<PackIndex>>> {
-        if !self.is_read_whole || self.has_started_whole_read.swap(true, Ordering::Relaxed) {
-            return None;
+    /// A pack has at most one whole read, which outlives its waiters, for up to `BulkConfig::demand_timeout`.
+    fn get_or_start_whole_read(
+        self: &Arc<Self>,
+        should_start: impl FnOnce(&WholeReadState) -> bool,
+    ) -> Option<Arc<WholeRead>> {
+        let mut state = self.whole_read.lock();
+        if should_start(&state) {
+            let budget = ReadAheadBudget::for_session(&self.store, self.uid);
+            match (self.store.0.whole_reads.try_acquire(self.info.size_bytes, &budget), &*state) {
+                (Some(permit), _) => *state = WholeReadState::Started(Arc::new(self.start_whole_read(permit))),
+                (None, WholeReadState::Unrequested) => *state = WholeReadState::Refused { miss_count: 0 },
+                (None, _) => {}
+            }
         }
-        let budget = ReadAheadBudget::for_session(&self.store, self.uid);
-        let permit = self.store.0.whole_reads.try_acquire(self.info.size_bytes, &budget)?;
+        if let WholeReadState::Started(whole_read) = &*state { Some(whole_read.clone()) } else { None }
+    }
+
+    fn start_whole_read(self: &Arc<Self>, permit: WholeReadPermit) -> WholeRead {
         let (store, key, size_bytes) = (self.store.clone(), self.get_object_key(), self.info.size_bytes);
         let (pack, (sender, receiver)) = (Arc::downgrade(self), oneshot::channel());
         tokio::spawn(async move {
@@ -126,7 +213,8 @@ impl Pack {
             let index = if part_count == 1 { cache_parts() } else { store.start_computation(cache_parts).await };
             index.map(|index| sender.send(index))
         });
-        Some(receiver)
+        let late_at = Instant::now() + MIN_WHOLE_READ_TIMEOUT.max(self.store.0.bulk.estimate_max_latency());
+        WholeRead { index: receiver.shared(), late_at, has_recorded_outcome: AtomicBool::new(false) }
     }
 
     /// Caches every intact block of `parts`, if they or another read have the index.

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use quirelog_format::{Block, FormatError, ObjectKey, PackIndex, PackInfo, Page, PageNumber, SessionUid, Tier};
 use tokio::time::Instant;
 
+use super::cold::WholeReadState;
 use super::{PackError, PackStore, RecentBlocks};
 use crate::bulk::Priority;
 use crate::cache::{CachedPack, PackKey};
@@ -36,7 +37,7 @@ pub(super) struct Pack {
     pub uid: SessionUid,
     /// Whether the load of a cold pack's index may fetch its blocks too.
     pub is_read_whole: bool,
-    pub has_started_whole_read: AtomicBool,
+    pub whole_read: Mutex<WholeReadState>,
     index: OnceLock<Arc<PackIndex>>,
     /// The load that is in progress.
     index_load: Mutex<Option<WeakShared<TaskHandle<Arc<PackIndex>>>>>,
@@ -46,7 +47,7 @@ pub(super) struct Pack {
 
 impl Pack {
     pub fn new(store: &PackStore, uid: SessionUid, info: PackInfo, is_read_whole: bool) -> Self {
-        let (miss_count, has_started_whole_read, index, index_load, is_removed) = Default::default();
+        let (miss_count, whole_read, index, index_load, is_removed) = Default::default();
         let local_copy = store.0.disk.as_ref().map(|disk| disk.open_pack(uid, &info));
         Self {
             store: store.clone(),
@@ -55,7 +56,7 @@ impl Pack {
             miss_count,
             uid,
             is_read_whole,
-            has_started_whole_read,
+            whole_read,
             index,
             index_load,
             is_removed,
@@ -235,7 +236,7 @@ impl Pack {
 
     /// Returns `blocks` from the caches, with at most one request for those that are missing. It evicts nothing.
     pub async fn read_blocks(
-        &self,
+        self: &Arc<Self>,
         index: &Arc<PackIndex>,
         blocks: Range<u32>,
         priority: Priority,
@@ -257,7 +258,7 @@ impl Pack {
 
     /// Completes `found`, the blocks from `first_block_index` on, from the pack's tier.
     async fn read_missing_blocks(
-        &self,
+        self: &Arc<Self>,
         index: &Arc<PackIndex>,
         first_block_index: u32,
         mut found: Vec<Option<Block>>,
@@ -269,7 +270,12 @@ impl Pack {
             let missing = first_block_index + first as u32..first_block_index + last as u32 + 1;
             let is_demand = priority == Priority::Demand;
             self.miss_count.fetch_add(is_demand.into(), Ordering::Relaxed);
-            let fetched = self.read_durable_blocks(index, missing.clone(), priority).await?;
+            let fetched = match (self.info.tier, priority) {
+                (Tier::Cold, Priority::Demand | Priority::Prefetch) if self.is_read_whole => {
+                    Box::pin(self.read_cold_blocks(index, missing.clone(), priority)).await?
+                }
+                _ => self.read_durable_blocks(index, missing.clone(), priority).await?,
+            };
             // The input of a merge is about to be replaced.
             if let Some(local_copy) = self.local_copy.as_ref().filter(|_| priority != Priority::Maintenance) {
                 local_copy.insert_blocks(index, missing.start, &fetched, (is_demand && self.counts_uses()).into());
@@ -281,7 +287,7 @@ impl Pack {
 
     /// Returns `blocks` and puts them in the memory cache.
     pub async fn fetch_blocks(
-        &self,
+        self: &Arc<Self>,
         index: &Arc<PackIndex>,
         blocks: Range<u32>,
         priority: Priority,

@@ -177,6 +177,53 @@ async fn whole_reads_stop_on_a_slow_link_and_resume_once_it_is_fast() {
     assert!(slow_count <= 10 && fast_count >= 25, "{slow_count} and {fast_count} of 30 packs were read whole");
 }
 
+/// The window holds three packs. The others take an index, seven misses, and up to three round trips for two more windows.
+/// Block by block, each step would take 31.
+#[tokio::test(start_paused = true)]
+async fn wake_that_finds_no_room_reads_its_pack_whole_if_the_step_keeps_missing() {
+    for is_concurrent in [false, true] {
+        let fixture = build_fixture(256);
+        let sets = create_offloaded_sessions(&fixture, 10, 9, LARGE_PAGE_COUNT).await;
+        set_link(&fixture, 1_000, None);
+        fixture.bulk.state.lock().latency_sigma = 0.0;
+        let (started_at, earlier_count) = (Instant::now(), fixture.count_requests("get"));
+        let read_rows = async |set| {
+            let read_row = async |number| assert_eq!(fetch_page(set, number).await, Ok(build_page(1, number)));
+            let numbers = (1..=30).map(|index| index * 17);
+            if is_concurrent {
+                join_all(numbers.map(read_row)).await;
+            } else {
+                for number in numbers {
+                    read_row(number).await;
+                }
+            }
+        };
+        join_all(sets.iter().map(read_rows)).await;
+        let (duration, get_count) = (started_at.elapsed(), fixture.count_requests("get") - earlier_count);
+        assert!(duration < Duration::from_secs(if is_concurrent { 3 } else { 12 }), "{duration:?}");
+        assert!(get_count < 9 * 18, "{get_count} GETs");
+    }
+}
+
+/// Known bug: see journal/bug-refused-whole-read-is-never-retried.md. The burst is five times the window.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the burst took over five round trips")]
+async fn burst_of_wakes_beyond_the_window_takes_a_few_round_trips() {
+    let fixture = build_fixture(256);
+    let sets = create_offloaded_sessions(&fixture, 10, 100, 100).await;
+    set_link(&fixture, 1_000, None);
+    fixture.bulk.state.lock().latency_sigma = 0.0;
+    let started_at = Instant::now();
+    let read_rows = async |set| {
+        for number in (1..=100).step_by(8) {
+            assert_eq!(fetch_page(set, number).await, Ok(build_page(1, number)));
+        }
+    };
+    join_all(sets.iter().map(read_rows)).await;
+    let duration = started_at.elapsed();
+    assert!(duration < Duration::from_millis(5_500), "the burst took over five round trips: {duration:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn waiters_of_one_wake_fail_together() {
     for page_count in [2, LARGE_PAGE_COUNT] {
