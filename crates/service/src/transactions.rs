@@ -184,7 +184,7 @@ async fn commit_statements(
 /// A transaction that waits for the session's lock suspends its task. A prefetch in that task would stop too, and keep
 /// bulk permits that the lock's holder may need. So it gets its own task.
 fn start_prefetch(session: &Arc<Session>, list: &Arc<DecodedStatements>) -> Option<AbortOnDropHandle<()>> {
-    session.pages().has_bulk_packs().then(|| {
+    session.pages().may_read_bulk_blocks().then(|| {
         let (session, list) = (session.clone(), list.clone());
         let prefetch = async move { session.prefetch_statements(&list.borrow_dependent().statements).await };
         AbortOnDropHandle::new(tokio::spawn(prefetch))

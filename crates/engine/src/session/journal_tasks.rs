@@ -26,9 +26,9 @@ impl JournalTaskQueue {
         Self { session, tasks: Mutex::default() }
     }
 
-    /// Returns false if the session has no bulk pack, so that none of its pages is cold.
+    /// Returns false if none of the session's pages is cold after its first read.
     pub fn defer_task(&self, task: JournalTask) -> bool {
-        let Some(session) = self.session.upgrade().filter(|session| session.owned.has_bulk_packs()) else {
+        let Some(session) = self.session.upgrade().filter(|session| session.owned.may_read_bulk_blocks()) else {
             return false;
         };
         let mut tasks = self.tasks.lock();

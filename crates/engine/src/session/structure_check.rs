@@ -113,7 +113,8 @@ impl Session {
         };
         let session = check.session.upgrade().ok_or_else(|| Error::ownership_lost("the session's epoch has ended"))?;
         let is_unmarked = mark == StructureMark::Unchecked;
-        if is_unmarked && (!self.owned.has_bulk_packs() || view.state().size_bytes() <= MAX_SMALL_DATABASE_BYTES) {
+        if is_unmarked && (!self.owned.may_read_bulk_blocks() || view.state().size_bytes() <= MAX_SMALL_DATABASE_BYTES)
+        {
             mark = session.check_structure(view).await?;
         }
         if is_unmarked && mark != StructureMark::Malformed {

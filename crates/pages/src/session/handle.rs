@@ -42,8 +42,13 @@ impl OwnedSession {
         self.0.state.lock().current
     }
 
-    /// False also for a small offloaded session, whose first read fetches all of it.
+    /// Whether a read of a page may wait for bulk storage.
     pub fn has_bulk_packs(&self) -> bool {
+        self.0.state.lock().manifest.packs.iter().any(|pack| pack.tier.has_object())
+    }
+
+    /// As `has_bulk_packs`, but false for a small offloaded session, whose first read fetches all of it.
+    pub fn may_read_bulk_blocks(&self) -> bool {
         let manifest = &self.0.state.lock().manifest;
         manifest.packs.iter().any(|pack| pack.tier == Tier::Bulk)
             || !self.0.services.config.read.is_woken_at_once(manifest)

@@ -136,6 +136,32 @@ async fn interactive_transaction_does_not_hold_the_session_while_it_waits_for_bu
     assert_step_overtakes(async |api| Transaction::new(api, "ledger", None).send(statements).await).await;
 }
 
+/// Without `wake_read_bytes`, the ledger is read as in a mass wake that has no room for its whole read.
+#[tokio::test(flavor = "multi_thread")]
+async fn interactive_transaction_does_not_hold_a_small_offloaded_session_while_it_waits_for_bulk_storage() {
+    let cluster = Cluster::start_with(2, |config| {
+        let bulk = &mut config.pages.read.bulk;
+        (bulk.attempt_timeout, bulk.demand_timeout) = (Duration::from_secs(600), Duration::from_secs(600));
+        (config.pages.warm_set_bytes, config.pages.read.wake_read_bytes) = (0, 0);
+    });
+    let cluster = cluster.await;
+    cluster.create_ledger("ledger", 0).await;
+    let statements = ["CREATE TABLE counter AS SELECT 7 AS n", &build_bulk_insert(2_000)];
+    cluster.api(0).transact("ledger", &statements).await.expect_ok();
+    cluster.api(0).run_maintenance("ledger", "offload").await;
+    cluster.move_session("ledger", 1).await;
+    let api = cluster.api(1);
+    let (mut first, mut second) = (Transaction::new(&api, "ledger", None), Transaction::new(&api, "ledger", None));
+    assert_eq!(first.query_value("SELECT n FROM counter").await, 7);
+    cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::from_secs(600));
+    let read_counter = tokio::time::timeout(Duration::from_secs(120), second.query_value("SELECT n FROM counter"));
+    tokio::select! {
+        biased;
+        reply = first.send(build_statements(&[SCAN_SQL])) => panic!("the cold statement ended: {reply:?}"),
+        value = read_counter => assert_eq!(value.unwrap(), 7),
+    }
+}
+
 /// `send_cold_request` must wait for bulk storage on a blocking thread.
 async fn assert_step_overtakes(send_cold_request: impl AsyncFnOnce(&Api) -> HttpReply) {
     let cluster = start_cold_cluster(Duration::from_secs(600)).await;
