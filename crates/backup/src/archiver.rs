@@ -35,7 +35,7 @@ use crate::{Error, Result, RotatingRecord, ShardArchive, fetch_status, get_cutof
 /// A segment ends with the event or image that passes this size.
 const SEGMENT_TARGET_BYTES: u64 = 32 << 20;
 /// A segment grows beyond this size only with one of the process's permits, which bound the memory of all its archivers.
-const LARGE_SEGMENT_BYTES: u64 = 4 << 20;
+pub(crate) const LARGE_SEGMENT_BYTES: u64 = 4 << 20;
 const INCREMENTAL_IMAGE_CLUSTER_VERSION: u32 = 6;
 /// An incremental image at the end of the queue waits this long for another event. Each cut is one.
 const NEXT_EVENT_TIMEOUT: Duration = Duration::from_secs(5);

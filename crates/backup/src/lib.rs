@@ -41,6 +41,7 @@ mod restore_records;
 mod retention_leases;
 mod rotating_record;
 mod segment;
+mod segment_rewrite;
 mod segment_upload;
 mod shards;
 mod verify;

@@ -66,7 +66,8 @@ impl MultipartUpload {
         let complete = || async {
             let parts = self.finished_parts.iter().map(|(_, part)| part.clone()).collect();
             let Err(error) = store.complete_multipart(path, &self.id, parts).await else { return Ok(()) };
-            // An earlier attempt may have completed the upload, or still be doing so. The key only ever gets these bytes.
+            // An earlier attempt may have completed the upload, or still be doing so. The key only ever gets these bytes,
+            // except from a purge, whose next pass checks the object.
             match store.head(path).await {
                 Ok(object) if object.size == self.size_bytes => Ok(()),
                 _ => Err(object_store::Error::Generic { store: "S3", source: error.into() }),

@@ -4,7 +4,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use futures::{StreamExt, stream};
 use object_store::ObjectMeta;
 use quirelog_format::{SessionId, SessionUid};
@@ -15,7 +14,8 @@ use crate::chain::READ_CONCURRENCY;
 use crate::layout::{BaseKey, SegmentKey};
 use crate::orphans::delete_orphan_packs;
 use crate::purge_records::PurgeRecord;
-use crate::segment::{Entry, decode_checked, encode_checked, get_checked_size};
+use crate::segment::Entry;
+use crate::segment_rewrite::Erasure;
 use crate::{Archiver, Error, Result, ShardArchive};
 
 /// A pass is repeated only if it changed a segment, so more of them mean that another process keeps writing old ones.
@@ -64,6 +64,18 @@ impl Targets {
     fn find_purge(&self, segment: SegmentKey, entry: &Entry) -> Option<&Purge> {
         let uid = entry.get_uid().filter(|_| !matches!(entry, Entry::Delete { .. }))?;
         Some(&self.find_record(self.sessions_by_uid.get(&uid)?, uid, segment.start)?.purge)
+    }
+
+    /// A restore then finds each of the targets deleted, so that no message creates it again.
+    fn erase_entries(&self, segment: SegmentKey, entries: Vec<Entry>) -> Erasure {
+        let mut zero_ranges = Vec::new();
+        let erase_entry = |entry: Entry| {
+            let Some(purge) = self.find_purge(segment, &entry) else { return Some(entry) };
+            zero_ranges.extend(entry.get_extent().map(|extent| extent.get_range()));
+            let (session, uid, tombstone) = (purge.session.clone(), entry.get_uid()?, Some(purge.tombstone));
+            (!matches!(entry, Entry::Records { .. })).then_some(Entry::Delete { session, uid, tombstone })
+        };
+        (entries.into_iter().filter_map(erase_entry).collect(), zero_ranges)
     }
 }
 
@@ -214,7 +226,7 @@ impl Archiver {
             }
         }
         for &(key, size_bytes) in &affected_segments {
-            self.rewrite_segment(key, size_bytes, targets).await?;
+            archive.rewrite_segment(key, size_bytes, |entries| targets.erase_entries(key, entries)).await?;
         }
         // A skipped segment may have records of an incarnation that only this pass has met.
         if has_skipped_segments && targets.sessions_by_uid.len() > uid_count {
@@ -225,29 +237,5 @@ impl Archiver {
         }
         targets.erased_position = erased_position;
         Ok(affected_segments.is_empty())
-    }
-
-    /// Zeroes the extents of `targets`. A restore then finds each of them deleted, so that no message creates it again.
-    async fn rewrite_segment(&self, key: SegmentKey, size_bytes: u64, targets: &Targets) -> Result<()> {
-        let path = self.archive.layout.get_segment_path(key);
-        let (bytes, entries) = match self.archive.read_segment(key, size_bytes).await {
-            // A damaged extent stays as it is.
-            Err(Error::Corrupt(_)) => {
-                let decode = |bytes: Bytes| decode_checked(&bytes, key.start).map(|entries| (bytes, entries));
-                self.archive.bucket.read_object(&path, None, size_bytes, decode).await?
-            }
-            result => result?,
-        };
-        let mut body = bytes[..bytes.len() - get_checked_size(&bytes).unwrap_or_default()].to_vec();
-        let erase_entry = |entry: Entry| {
-            let Some(purge) = targets.find_purge(key, &entry) else { return Some(entry) };
-            let range = entry.get_extent().unwrap_or_default().get_range();
-            body[range.start as usize..range.end as usize].fill(0);
-            let (session, uid, tombstone) = (purge.session.clone(), entry.get_uid()?, Some(purge.tombstone));
-            (!matches!(entry, Entry::Records { .. })).then_some(Entry::Delete { session, uid, tombstone })
-        };
-        let entries: Vec<_> = entries.into_iter().filter_map(erase_entry).collect();
-        body.extend(encode_checked(&entries, key.start));
-        self.archive.bucket.put_object(&path, body.into()).await.map(drop)
     }
 }

@@ -20,7 +20,7 @@ use crate::pinned_images::{BlobKey, PinnedImage};
 
 const FORMAT_VERSION: u8 = 1;
 /// The size of the value (u32), its version (u8), and a hash of all before it (u64).
-const TRAILER_BYTES: usize = 13;
+pub const TRAILER_BYTES: usize = 13;
 /// Orders the extents of `Entry::DeletedKeys` after those of all sessions. It is not stored.
 const DELETED_KEYS_UID: SessionUid = SessionUid(u64::MAX);
 
@@ -28,7 +28,7 @@ const DELETED_KEYS_UID: SessionUid = SessionUid(u64::MAX);
 pub struct Extent {
     pub offset: u64,
     pub size_bytes: u64,
-    hash: u64,
+    pub hash: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

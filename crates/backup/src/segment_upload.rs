@@ -17,7 +17,7 @@ use crate::segment::{ExtentPart, SegmentBuilder, encode_checked};
 use crate::{Archiver, Bucket, Result};
 
 /// A larger segment is uploaded in parts. Only one with a large image has this size.
-const MAX_SINGLE_UPLOAD_BYTES: u64 = 48 << 20;
+pub(crate) const MAX_SINGLE_UPLOAD_BYTES: u64 = 48 << 20;
 /// S3 takes 10,000 parts, so a segment over 70 GiB has larger ones.
 const MIN_PART_BYTES: u64 = 8 << 20;
 const MAX_PART_COUNT: u64 = 9_000;
@@ -33,7 +33,17 @@ pub(crate) struct SegmentUpload {
 }
 
 impl SegmentUpload {
-    async fn append_bytes(&mut self, mut bytes: &[u8]) -> Result<()> {
+    /// `expected_bytes` is the approximate size of the segment.
+    pub async fn start(bucket: Bucket, path: Path, expected_bytes: u64) -> Result<Self> {
+        let part_size_bytes = MIN_PART_BYTES.max(expected_bytes / MAX_PART_COUNT) as usize;
+        let (multipart, capacity_bytes) = match expected_bytes > MAX_SINGLE_UPLOAD_BYTES {
+            true => (Some(MultipartUpload::start(&bucket, &path, part_size_bytes).await?), part_size_bytes),
+            false => (None, expected_bytes as usize),
+        };
+        Ok(Self { bucket, path, buffer: Vec::with_capacity(capacity_bytes), size_bytes: 0, multipart })
+    }
+
+    pub async fn append_bytes(&mut self, mut bytes: &[u8]) -> Result<()> {
         self.size_bytes += bytes.len() as u64;
         // Cloudflare R2 requires parts of one size, and a last part that is no larger.
         while let Some(multipart) = &mut self.multipart
@@ -65,13 +75,7 @@ impl Archiver {
         key: SegmentKey,
     ) -> Result<Result<SegmentUpload, PinId>> {
         let (bucket, path) = (self.archive.bucket.clone(), self.archive.layout.get_segment_path(key));
-        let part_size_bytes = MIN_PART_BYTES.max(builder.size_bytes / MAX_PART_COUNT) as usize;
-        let (multipart, capacity_bytes) = match builder.size_bytes > MAX_SINGLE_UPLOAD_BYTES {
-            true => (Some(MultipartUpload::start(&bucket, &path, part_size_bytes).await?), part_size_bytes),
-            false => (None, builder.size_bytes as usize),
-        };
-        let mut upload =
-            SegmentUpload { bucket, path, buffer: Vec::with_capacity(capacity_bytes), size_bytes: 0, multipart };
+        let mut upload = SegmentUpload::start(bucket, path, builder.size_bytes).await?;
         let (mut entries, parts) = builder.into_parts();
         let mut blob_keys = Vec::new();
         for part in parts.iter().flat_map(|(_, parts)| parts) {

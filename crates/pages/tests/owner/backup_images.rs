@@ -8,17 +8,18 @@ use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use quirelog_backup::{
-    Archiver, Bucket, CutClock, RestorePlan, ShardArchive, VerifyOptions, fetch_status, submit_command,
+    Archiver, Bucket, CleanupState, CutClock, RestorePlan, ShardArchive, VerifyOptions, fetch_status, submit_command,
 };
 use quirelog_format::{DatabaseState, PageSource};
 use quirelog_pages::{ImageVerifier, OwnedSession, PagesConfig};
-use quirelog_protocol::shard::{ArchiveCommand, Command, Cut, Query, Rejection};
+use quirelog_protocol::shard::{ArchiveCommand, Command, Cut, Purge, Query, Rejection};
 use rand::RngExt;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::faulty_store::{Delivery, FaultyStore};
 use crate::fixture::{Cluster, SHARD, create_id};
+use crate::mock_bulk::Fault;
 use crate::model::{Model, PAGE_SIZE, start_commit};
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -169,6 +170,62 @@ async fn blob_that_is_lost_during_an_upload_in_parts_is_taken_from_the_archive()
     sleep(INTERVAL).await;
     assert_eq!(backlog.cluster.count_bulk_requests("abort"), 1);
     backlog.assert_states_are_archived(2).await;
+}
+
+/// Returns a backlog whose largest segment has over 96 MiB and the steps of a deleted session, with that segment's path.
+async fn request_purge_in_large_segment() -> (Backlog, Archiver, Path) {
+    let mut backlog = Backlog::start(1, 86_400_000).await;
+    for _ in 0..32 {
+        backlog.run_step(0, 3 * MIB).await;
+    }
+    backlog.drain_queue(&backlog.create_archiver(6).0).await;
+    let session = backlog.cluster.open_session("b").await;
+    start_commit(&session, Model::new(2).create_write_set(4, [])).await.unwrap().await.unwrap();
+    backlog.run_step(0, 3 * MIB).await;
+    session.delete().await.unwrap();
+    submit_command(&*backlog.cluster.store, SHARD, ArchiveCommand::RequestPurge(create_id("b"))).await.unwrap();
+    let archiver = backlog.create_archiver(6).0;
+    backlog.drain_queue(&archiver).await;
+    let (path, _) = backlog.list_segments().await.into_iter().max_by_key(|(_, (size_bytes, _))| *size_bytes).unwrap();
+    (backlog, archiver, path)
+}
+
+/// Damage in transit is never stored, and damage in the bucket does not keep the purge from completing.
+#[tokio::test(start_paused = true)]
+async fn purge_rewrites_a_large_segment_in_parts() {
+    for (is_damaged_in_transit, is_damaged_in_bucket) in [(false, false), (true, false), (false, true)] {
+        let (backlog, archiver, path) = request_purge_in_large_segment().await;
+        let bulk = &backlog.cluster.bulk;
+        let read_segment = async || bulk.objects.get(&path).await.unwrap().bytes().await.unwrap();
+        let mut old_bytes = read_segment().await.to_vec();
+        old_bytes[50 << 20] ^= u8::from(is_damaged_in_bucket);
+        bulk.objects.put(&path, old_bytes.clone().into()).await.unwrap();
+        bulk.state.lock().part_sizes_bytes.clear();
+        bulk.state.lock().median_latency = Duration::from_millis(10);
+        let damage_reads = async {
+            while bulk.state.lock().part_sizes_bytes.is_empty() {
+                sleep(Duration::from_millis(1)).await;
+            }
+            bulk.state.lock().faults = vec![Fault::FlippedBit; 4 * usize::from(is_damaged_in_transit)].into();
+            std::future::pending().await
+        };
+        let mut state = CleanupState::default();
+        tokio::select! {
+            result = archiver.clean_up(1, 1, &mut state) => result.unwrap(),
+            () = damage_reads => {}
+        }
+        let part_sizes_bytes = bulk.state.lock().part_sizes_bytes.clone();
+        assert!(part_sizes_bytes.len() > 12 && part_sizes_bytes.values().all(|size_bytes| *size_bytes <= 8 * MIB));
+        let purges = fetch_status(&*backlog.cluster.store, SHARD).await.unwrap().purges;
+        assert!(purges.iter().all(|purge| purge.position == Purge::FINISHED_POSITION), "{purges:?}");
+        // The extents are in order of uid, so the purged one is the last before the index.
+        let new_bytes = read_segment().await;
+        let start = old_bytes.iter().zip(&new_bytes).position(|(old, new)| old != new).unwrap();
+        assert!(start as u64 > 96 * MIB && new_bytes[start..][..1024] == [0; 1024], "offset {start} changed");
+        if !is_damaged_in_bucket {
+            backlog.assert_states_are_archived(2).await;
+        }
+    }
 }
 
 /// The previous release reads no incremental image.
