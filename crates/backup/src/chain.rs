@@ -11,7 +11,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{GetRange, ObjectMeta};
-use quirelog_format::{ClusterId, Lsn, SessionId, SessionUid, ShardId};
+use quirelog_format::{ClusterId, Lsn, PackId, SessionId, SessionUid, ShardId};
 use quirelog_protocol::codec::decode_message;
 use quirelog_protocol::shard::{ArchiveEvent, CatalogSession, CutMark, DeleteRecord, ImageObject, SessionImage};
 
@@ -29,6 +29,7 @@ const OBJECT_CONCURRENCY: usize = 1024;
 
 /// The contents of extents, by segment and offset.
 type Extents = BTreeMap<(SegmentKey, u64), Bytes>;
+pub(crate) type Blobs = Vec<(PackId, Bytes)>;
 
 #[derive(Clone)]
 pub struct ShardArchive {
@@ -69,6 +70,8 @@ enum Origin {
     Creation,
     /// A complete image and the incremental ones after it, of which the last is the origin.
     Extents(Vec<(SegmentKey, Extent)>),
+    /// Incremental images after the origin of the chain that is loaded just before this one.
+    Increments(Vec<(SegmentKey, Extent)>),
     Object(ImageObject),
 }
 
@@ -117,15 +120,27 @@ impl Chain {
     }
 
     fn get_image_extents(&self) -> &[(SegmentKey, Extent)] {
-        if let Origin::Extents(extents) = &self.origin { extents } else { &[] }
+        if let Origin::Extents(extents) | Origin::Increments(extents) = &self.origin { extents } else { &[] }
+    }
+
+    /// Returns this chain without the images of `previous`, if it has all of them and a later one.
+    pub fn skip_images_of(&self, previous: &Self) -> Option<Self> {
+        let (extents, previous_extents) = (self.get_image_extents(), previous.get_image_extents());
+        let increments = extents.strip_prefix(previous_extents)?;
+        (!previous_extents.is_empty() && !increments.is_empty())
+            .then(|| Self { origin: Origin::Increments(increments.to_vec()), ..self.clone() })
     }
 
     fn iterate_extents(&self) -> impl Iterator<Item = &(SegmentKey, Extent)> {
         self.get_image_extents().iter().chain(&self.records)
     }
 
-    /// Decodes the last image, and takes the blobs that it leaves out from the earlier ones.
-    fn decode_image(&self, extents: &Extents) -> Result<Image, String> {
+    fn describe_problem(&self, problem: String) -> Error {
+        Error::Corrupt(format!("session {:?} {problem}", self.session.as_str()))
+    }
+
+    /// Decodes the last image, and takes the blobs that it leaves out from the earlier ones, or from `previous_blobs`.
+    fn decode_image(&self, extents: &Extents, previous_blobs: Blobs) -> Result<Image, String> {
         let mut images = self.get_image_extents().iter().rev().map(|(segment, extent)| {
             decode_message::<Image>(&extents[&(*segment, extent.offset)]).map_err(|error| error.to_string())
         });
@@ -134,7 +149,8 @@ impl Chain {
             return Ok(image);
         }
         let mut blobs: BTreeMap<_, _> = image.manifest.packs.iter().map(|info| (get_blob_key(info), None)).collect();
-        for source_blobs in once(Ok(take(&mut image.blobs))).chain(images.map(|image| image.map(|image| image.blobs))) {
+        let earlier_blobs = images.map(|image| image.map(|image| image.blobs)).chain([Ok(previous_blobs)]);
+        for source_blobs in once(Ok(take(&mut image.blobs))).chain(earlier_blobs) {
             for (pack, blob) in source_blobs? {
                 blobs.entry((pack, blob.len() as u64)).and_modify(|known| *known = Some(blob));
             }
@@ -263,27 +279,45 @@ impl ShardArchive {
     /// Takes one request for each segment, so the sessions should be neighbours in uid order. A lost image object fails
     /// only its own session.
     pub(crate) async fn load_images(&self, chains: &[Chain]) -> Result<Vec<Result<SessionImage>>> {
+        self.load_images_after(Blobs::new(), chains).await
+    }
+
+    /// `previous_blobs` are those of the image that the first chain continues, if it is from `Chain::skip_images_of`.
+    pub(crate) async fn load_images_after(
+        &self,
+        mut previous_blobs: Blobs,
+        chains: &[Chain],
+    ) -> Result<Vec<Result<SessionImage>>> {
         let mut extents_by_segment = BTreeMap::<SegmentKey, Vec<Extent>>::new();
         for (segment, extent) in chains.iter().flat_map(Chain::iterate_extents) {
             extents_by_segment.entry(*segment).or_default().push(*extent);
         }
         let reads = stream::iter(extents_by_segment).map(|(segment, extents)| self.read_extents(segment, extents));
         let extents = reads.buffer_unordered(READ_CONCURRENCY).try_concat().await?.into_iter().collect();
-        let loads: Vec<_> = chains.iter().map(|chain| self.load_image(chain, &extents)).collect();
+        let mut loads = Vec::new();
+        for chain in chains {
+            let image = match &chain.origin {
+                Origin::Creation | Origin::Object(_) => Ok(Image::default()),
+                Origin::Extents(_) => chain.decode_image(&extents, Blobs::new()),
+                Origin::Increments(_) => chain.decode_image(&extents, previous_blobs),
+            };
+            let image = image.map_err(|problem| chain.describe_problem(problem))?;
+            previous_blobs = image.blobs.clone();
+            loads.push(self.complete_image(chain, image, &extents));
+        }
         stream::iter(loads).buffered(OBJECT_CONCURRENCY).try_collect().await
     }
 
-    async fn load_image(&self, chain: &Chain, extents: &Extents) -> Result<Result<SessionImage>> {
-        let describe_problem = |problem| Error::Corrupt(format!("session {:?} {problem}", chain.session.as_str()));
+    /// `image` is the origin of `chain`, unless that is an object.
+    async fn complete_image(&self, chain: &Chain, image: Image, extents: &Extents) -> Result<Result<SessionImage>> {
         let image = match &chain.origin {
-            Origin::Creation => Image::default(),
-            Origin::Extents(_) => chain.decode_image(extents).map_err(describe_problem)?,
+            Origin::Creation | Origin::Extents(_) | Origin::Increments(_) => image,
             Origin::Object(object) => match self.read_image_object(chain.uid, *object).await {
                 Err(error @ (Error::Missing(_) | Error::Corrupt(_))) => return Ok(Err(error)),
                 result => result?,
             },
         };
-        chain.append_records(image, extents).map(Ok).map_err(describe_problem)
+        chain.append_records(image, extents).map(Ok).map_err(|problem| chain.describe_problem(problem))
     }
 
     /// Returns the records in the `extents` of `Entry::DeletedKeys`, each with its index.

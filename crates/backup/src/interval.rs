@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use futures::{Stream, stream};
 use quirelog_format::{Lsn, SessionId, SessionUid};
 use quirelog_protocol::shard::SessionImage;
 
-use crate::chain::Chain;
+use crate::chain::{Blobs, Chain};
 use crate::layout::SegmentKey;
-use crate::plan::{MarkSearch, ShardPlan, split_batches};
+use crate::plan::{BATCH_BYTES, MarkSearch, ShardPlan};
 use crate::segment::Entry;
 use crate::{Error, Result, ShardArchive};
 
@@ -70,17 +71,37 @@ impl SessionStates {
         self.ranges.retain(|range| is_retained(range.get_uid()));
     }
 
-    pub fn iterate_batches(&self) -> impl Iterator<Item = &[StateRange]> {
-        split_batches(&self.ranges, |range| range.chain.get_size_bytes())
+    /// Yields the ranges in batches, each range with the image of its last state, whose records include the range. An inner
+    /// error is damage that no retry ends. A range after an incremental image takes the earlier blobs from the range before it.
+    pub fn stream_batches(&self) -> impl Stream<Item = Result<Vec<(&StateRange, Result<SessionImage>)>>> {
+        let load_next_batch = move |(start, previous_blobs): (usize, Option<Blobs>)| async move {
+            let chains = self.select_batch(start, previous_blobs.is_some());
+            if chains.is_empty() {
+                return Ok(None);
+            }
+            let images = match self.archive.load_images_after(previous_blobs.unwrap_or_default(), &chains).await {
+                Err(error @ (Error::Missing(_) | Error::Corrupt(_))) => vec![Err(error); chains.len()],
+                result => result?,
+            };
+            let last_blobs = images.last().and_then(|image| Some(image.as_ref().ok()?.blobs.clone()));
+            Ok(Some((self.ranges[start..].iter().zip(images).collect(), (start + chains.len(), last_blobs))))
+        };
+        stream::try_unfold((0, None), load_next_batch)
     }
 
-    /// Returns the image of each range's last state, whose records include the range. An inner error is damage that no retry ends.
-    pub async fn load_images(&self, ranges: &[StateRange]) -> Result<Vec<Result<SessionImage>>> {
-        let chains: Vec<_> = ranges.iter().map(|range| range.chain.clone()).collect();
-        match self.archive.load_images(&chains).await {
-            Err(error @ (Error::Missing(_) | Error::Corrupt(_))) => Ok(vec![Err(error); chains.len()]),
-            result => result,
+    /// Returns about `BATCH_BYTES` of chains, from that of `ranges[start]` on.
+    fn select_batch(&self, start: usize, has_previous_blobs: bool) -> Vec<Chain> {
+        let (mut chains, mut size_bytes) = (Vec::new(), 0);
+        while size_bytes < BATCH_BYTES
+            && let Some(range) = self.ranges.get(start + chains.len())
+        {
+            let previous = (has_previous_blobs || !chains.is_empty()).then(|| &self.ranges[start + chains.len() - 1]);
+            let chain = previous.and_then(|previous| range.chain.skip_images_of(&previous.chain));
+            let chain = chain.unwrap_or_else(|| range.chain.clone());
+            size_bytes += chain.get_size_bytes();
+            chains.push(chain);
         }
+        chains
     }
 }
 

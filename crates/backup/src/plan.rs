@@ -15,7 +15,7 @@ use crate::segment::Entry;
 use crate::{Bucket, Error, Result, ShardArchive};
 
 /// The bytes of sessions that are loaded together. Each batch costs one request for each segment.
-const BATCH_BYTES: u64 = 128 << 20;
+pub(crate) const BATCH_BYTES: u64 = 128 << 20;
 
 pub struct RestorePlan {
     pub point: RestorePoint,
@@ -339,7 +339,7 @@ impl ShardPlan {
 }
 
 /// Splits `items` into runs of about `BATCH_BYTES`.
-pub(crate) fn split_batches<T>(mut items: &[T], get_size_bytes: fn(&T) -> u64) -> impl Iterator<Item = &[T]> {
+fn split_batches<T>(mut items: &[T], get_size_bytes: fn(&T) -> u64) -> impl Iterator<Item = &[T]> {
     std::iter::from_fn(move || {
         let mut size_bytes = 0;
         let has_capacity = |item: &&T| {

@@ -1,6 +1,6 @@
 //! The backup of a session whose hot packs no promotion bounds, as during an outage of the bucket.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -238,6 +238,45 @@ async fn every_image_is_complete_before_the_cluster_version_allows_increments() 
     backlog.drain_queue(&backlog.create_archiver(5).0).await;
     assert!(backlog.sum_segment_bytes().await > (1..=10).sum::<u64>() * 3 * MIB * 95 / 100);
     backlog.assert_states_are_archived(3).await;
+}
+
+/// A shard restore reads these states of the other shards. The second backlog takes several batches.
+#[tokio::test(start_paused = true)]
+async fn later_states_of_a_backlog_are_read_in_bytes_proportional_to_its_segments() {
+    for (step_bytes, written_bytes) in [(RECORD_STEP_BYTES, 60 * MIB), (3 * MIB, 150 * MIB)] {
+        let mut backlog = Backlog::start(1, 86_400_000).await;
+        backlog.run_step(0, RECORD_STEP_BYTES).await;
+        let archiver = backlog.create_archiver(6).0;
+        backlog.drain_queue(&archiver).await;
+        let (bulk, store) = (backlog.cluster.bulk.clone(), backlog.cluster.store.clone());
+        let (cluster_id, limit) = (store.get_settings().cluster_id, Cut { number: u64::MAX, time_ms: u64::MAX });
+        let plan = RestorePlan::create(&Bucket::new(bulk.clone()), cluster_id, limit).await.unwrap();
+        for _ in 0..written_bytes / step_bytes {
+            backlog.run_step(0, step_bytes).await;
+        }
+        let archive_cuts = async {
+            for _ in 0..3 {
+                backlog.drain_queue(&archiver).await;
+            }
+        };
+        let (states, ()) = tokio::join!(plan.read_later_states(&*store, &[SHARD]), archive_cuts);
+        bulk.state.lock().transferred_bytes = 0;
+        let (states, verifier) = (states.unwrap().remove(0), ImageVerifier::new(bulk.clone(), cluster_id));
+        let images: Vec<_> = states.stream_batches().try_concat().await.unwrap();
+        let stored_bytes = backlog.sum_segment_bytes().await;
+        let read_bytes = bulk.state.lock().transferred_bytes;
+        assert!(read_bytes <= stored_bytes, "{read_bytes} bytes were read of {stored_bytes}");
+        let mut lsns = BTreeSet::new();
+        for (index, (range, image)) in images.into_iter().rev().enumerate() {
+            let image = image.unwrap();
+            let state = image.tail.last().map_or(image.manifest.state, |record| record.state);
+            lsns.extend(range.first_lsn.0..=state.lsn.0);
+            if index % 8 == 0 {
+                verifier.verify_pages(image).await.unwrap();
+            }
+        }
+        assert!(backlog.states.iter().all(|state| lsns.contains(&state.lsn.0)), "{lsns:?}");
+    }
 }
 
 /// Archivers are replaced, and rivals upload the same events without acknowledging them, while bases start and packs die.

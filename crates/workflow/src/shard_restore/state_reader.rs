@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
@@ -67,9 +68,10 @@ impl StateReader {
         unchecked: &mut Vec<String>,
     ) -> Result<BTreeMap<SessionUid, (SessionId, V)>> {
         let mut visitors = BTreeMap::new();
-        for ranges in states.iterate_batches() {
+        let mut batches = pin!(states.stream_batches());
+        while let Some(batch) = batches.next().await {
             let mut ranges_by_uid = BTreeMap::<_, Vec<_>>::new();
-            for (range, image) in ranges.iter().zip(states.load_images(ranges).await?) {
+            for (range, image) in batch? {
                 ranges_by_uid.entry(range.get_uid()).or_default().push((range.clone(), image));
             }
             let visits = ranges_by_uid.into_iter().map(|(uid, ranges)| {
