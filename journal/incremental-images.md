@@ -41,5 +41,5 @@ The previous release cannot decode the new entry, so it waits for cluster versio
 
 ## Left open
 
-Readers still hold a whole state in memory: a restore, a query of a past state from the outage, and the rebuild of a damaged image.
+Readers still hold a whole state in memory: a restore, a [query of a past state](bug-past-state-of-a-backlog-exhausts-memory.md) from the outage, and the rebuild of a damaged image.
 A staged commit still pays the backup's throttle for its whole image.

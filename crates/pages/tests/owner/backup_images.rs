@@ -320,3 +320,21 @@ async fn random_archivers_keep_every_state_and_write_the_same_bytes_to_each_key(
         backlog.assert_states_are_archived(12).await;
     }
 }
+
+/// Known bug: see journal/bug-past-state-of-a-backlog-exhausts-memory.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the past state holds its hot packs in memory")]
+async fn past_state_of_a_backlog_is_loaded_in_bounded_memory() {
+    let mut backlog = Backlog::start(1, 86_400_000).await;
+    for _ in 0..32 {
+        backlog.run_step(0, 3 * MIB).await;
+    }
+    backlog.drain_queue(&backlog.create_archiver(6).0).await;
+    let (id, cluster_id) = (create_id("a"), backlog.cluster.store.get_settings().cluster_id);
+    let archive = ShardArchive::new(Bucket::new(backlog.cluster.bulk.clone()), cluster_id, SHARD);
+    let (mut history, uid) = (archive.open_history(&id, 0).await.unwrap(), backlog.cluster.get_status("a").await.uid);
+    let state = history.find_state(uid, backlog.states[30].lsn).await.unwrap().unwrap();
+    let image = archive.load_state(&state).await.unwrap();
+    let size_bytes: u64 = image.blobs.iter().map(|(_, blob)| blob.len() as u64).sum();
+    assert!(size_bytes <= 64 * MIB, "the past state holds its hot packs in memory: {size_bytes} bytes");
+}
