@@ -25,6 +25,9 @@ The old rule lowered the limit from 192 to 24 for any latency over 500 ms. It ha
 Only reads of up to 128 KiB are samples. **Not measured:** sixty real processes on one link. One process cannot tell a slow bucket from one that others congest. If the others stay at their
 maximum, it takes their latency for the bucket's and raises its own limit, so the worst case is the fixed limit.
 
+`fewer_reads_are_in_flight_only_while_more_deliver_no_more` replaced a test of the old rule. It has that test's exact limits (24, 3, 24) and default timeouts, and differs in two points. The limit falls to 3 on a
+saturated link, not at a latency of 1 s, which was the bug. And it takes a burst of 50 reads instead of 30, since each read lowers it by a half. At a latency of 1 s it dips to 13 and returns to 24.
+
 ## A queue that is too long
 
 A read's 15 s include its queue. In a queue of 14 s, every read was sent and then cancelled.

@@ -87,29 +87,31 @@ async fn backlog_of_one_session_delays_neither_another_session_nor_an_upload() {
 
 #[tokio::test(start_paused = true)]
 async fn fewer_reads_are_in_flight_only_while_more_deliver_no_more() {
-    let demand_timeout = Duration::from_secs(600);
-    let config = BulkConfig { max_requests: 32, hedged_read_share: 0.0, demand_timeout, ..BulkConfig::default() };
-    let fixture = build_fixture(config);
-    let set = fixture.open_bulk_pack(1_600).await;
+    let fixture = build_fixture(BulkConfig { max_requests: 32, hedged_read_share: 0.0, ..BulkConfig::default() });
+    let set = fixture.open_bulk_pack(700).await;
     let mut numbers = 1..;
-    // Keeps the queue full for 300 reads, and then counts those of a burst that start at once.
-    let mut measure_limit = async |latency_ms, bytes_per_s| {
+    let mut count_first_reads = async |latency_ms, bytes_per_s, page_count| {
         fixture.bulk.state.lock().median_latency = Duration::from_millis(latency_ms);
         fixture.bulk.state.lock().bytes_per_s = bytes_per_s;
-        let pages = join_all(numbers.by_ref().take(300).map(|number| fetch_page(&set, number))).await;
-        assert!(pages.iter().all(Result::is_ok));
         let earlier_count = fixture.count_requests("get");
-        let reads = join_all(numbers.by_ref().take(30).map(|number| fetch_page(&set, number)));
+        let reads = join_all(numbers.by_ref().take(page_count).map(|number| fetch_page(&set, number)));
         let (pages, count) = join!(reads, sleep(Duration::from_millis(1)).map(|()| fixture.count_requests("get")));
         assert!(pages.iter().all(Result::is_ok));
         count - earlier_count
     };
-    assert_eq!(measure_limit(200, None).await, 24);
-    // The link carries about 10 pages a second, so three reads in flight fill it.
-    let congested_limit = measure_limit(30, Some(21e3)).await;
-    assert!((3..=9).contains(&congested_limit), "{congested_limit} reads started");
-    assert_eq!(measure_limit(30, None).await, 24);
-    assert_eq!(measure_limit(1_000, None).await, 24);
+    assert_eq!(count_first_reads(200, None, 50).await, 24);
+    // The link carries about 10 pages a second, so 24 reads in flight only queue.
+    assert_eq!(count_first_reads(30, Some(21e3), 50).await, 24);
+    assert_eq!(count_first_reads(30, None, 200).await, 3);
+    assert_eq!(count_first_reads(30, None, 50).await, 24);
+    // The limit falls until reads at the lowest limit have shown that this latency is the bucket's own.
+    let counts = [
+        count_first_reads(1_000, None, 30).await,
+        count_first_reads(1_000, None, 100).await,
+        count_first_reads(1_000, None, 150).await,
+        count_first_reads(1_000, None, 30).await,
+    ];
+    assert_eq!(counts, [24, 13, 24, 24]);
 }
 
 #[tokio::test(start_paused = true)]
