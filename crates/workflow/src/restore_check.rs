@@ -282,7 +282,6 @@ pub fn accept_after_pause(db: &Connection, key: i64) -> Result<()> {
     {
         mark.is_accepted = true;
         mark.write_row(db, key)?;
-        undone::delete_messages(db, key)?;
     }
     Ok(())
 }

@@ -61,14 +61,16 @@ pub fn record_lost_starts(db: &Connection, starts: &[LostStart]) -> Result<()> {
     Ok(())
 }
 
-/// Call it at a resume, which accepts the changed messages of a workflow that has paused for one.
-pub fn delete_messages_after_pause(db: &Connection, key: i64) -> Result<()> {
-    if lifecycle::read_error(db, key)?.starts_with(PAUSE_REASON_PREFIX) { delete_messages(db, key) } else { Ok(()) }
+fn format_pause_prefix(step_name: &str) -> String {
+    format!("{PAUSE_REASON_PREFIX} {step_name:?}:")
 }
 
-/// The workflow `key` no longer pauses before a changed message.
-pub fn delete_messages(db: &Connection, key: i64) -> Result<()> {
-    execute(db, "DELETE FROM _quirelog_workflow_inbox WHERE key = ?1 AND name GLOB 'sent:?*'", [key]).map(drop)
+/// Call it at a resume. If the workflow `key` has paused before a changed message, that accepts the changed messages of that name.
+pub fn delete_messages_after_pause(db: &Connection, key: i64) -> Result<()> {
+    let (reason, mut statement) = (lifecycle::read_error(db, key)?, db.prepare_cached(select_undone_messages!())?);
+    let names: BTreeSet<String> = statement.query_map([key], |row| row.get(0))?.collect::<rusqlite::Result<_>>()?;
+    let Some(name) = names.iter().find(|name| reason.starts_with(&format_pause_prefix(name))) else { return Ok(()) };
+    execute(db, "DELETE FROM _quirelog_workflow_inbox WHERE key = ?1 AND name = 'sent:' || ?2", (key, name)).map(drop)
 }
 
 /// Those of one run that it has not sent again.
@@ -98,10 +100,10 @@ impl UnrepeatedMessages {
         let Some(outputs) = self.outputs_by_name.get_mut(&*step.name).filter(|_| is_message) else { return Ok(()) };
         match (outcome.as_ref().is_ok_and(|output| outputs.remove(output)), outputs.first()) {
             (false, Some(earlier_id)) => Err(Defect(format!(
-                "{PAUSE_REASON_PREFIX} {:?}: before its restore it sent {earlier_id}, and now the target or the \
+                "{} before its restore it sent {earlier_id}, and now the target or the \
                  input differs, or the target is gone; resume it to continue although its earlier messages stay in effect, or \
                  cancel it by force",
-                step.name
+                format_pause_prefix(&step.name)
             ))),
             _ => Ok(()),
         }

@@ -11,7 +11,7 @@ mod signal_arrivals;
 pub use comparison::{Losses, check_resumable, record_undone_workflows};
 pub use decisions::{apply_choices, start_awaiting_child};
 pub use identities::{UndoneStep, list_journaled_steps, list_undone_steps};
-pub use messages::{UnrepeatedMessages, delete_messages, delete_messages_after_pause, record_lost_starts};
+pub use messages::{UnrepeatedMessages, delete_messages_after_pause, record_lost_starts};
 use quirelog_api::hold::{UndoneKind, UndoneWork, UndoneWorkflow};
 use quirelog_engine::error::Result;
 pub use repeats::{RepeatedMessages, take_earlier_copies};
