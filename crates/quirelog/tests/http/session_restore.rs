@@ -894,6 +894,31 @@ async fn child_in_the_same_session_begins_when_its_parent_repeats_the_call() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn restore_to_any_state_of_earlier_reruns_leaves_their_queue_runnable() {
+    let fixture = Fixture::start().await;
+    let rerun_from = async |lsn| {
+        fixture.restore(lsn).await;
+        let choices = json!({"rewound": "rerun", "requested": "rerun", "received": "rerun"});
+        fixture.release(choices).await.expect_ok();
+        let sql = "SELECT count(*) FROM _quirelog_workflows WHERE status != 'completed'";
+        wait_until(async || fixture.backup.api.query_value("a", sql).await == 0).await;
+    };
+    let lsn = fixture.get_lsn().await;
+    fixture.start_workflow("a", "parent", "send_item", json!("child"), "completed").await;
+    fixture.wait_for_items("child").await;
+    // The child has a lower key than these, and joins the queue while one of them runs.
+    for index in 0..8 {
+        fixture.start_workflow("a", &format!("later-{index}"), "post", json!("later"), "completed").await;
+    }
+    let released_lsn = fixture.get_lsn().await + 2;
+    rerun_from(lsn).await;
+    for lsn in released_lsn..fixture.get_lsn().await {
+        fixture.start_workflow("a", &format!("new-{lsn}"), "post", json!("new"), "completed").await;
+        rerun_from(lsn).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn signal_that_was_consumed_after_the_deadline_still_precedes_its_timeout() {
     let fixture = Fixture::start().await;
     fixture.start_workflow("a", "dunning", "dun", Value::Null, "waiting").await;

@@ -64,7 +64,7 @@ pub fn apply_choices(step: &Step<'_>, session: &SessionId, choices: &ReleaseChoi
         }
     }
     if has_reruns {
-        merge_queues(db)?;
+        merge_queues(db, now_ms)?;
     }
     Ok(db.execute_batch("DROP TABLE _quirelog_workflow_undone")?)
 }
@@ -89,12 +89,14 @@ fn has_parent_in(db: &Connection, key: i64, session: &SessionId) -> Result<bool>
 
 /// Makes the reruns and all other workflows that have not begun one queue, in the order of their first starts. A rerun's own
 /// sender is no longer known.
-fn merge_queues(db: &Connection) -> Result<()> {
+fn merge_queues(db: &Connection, now_ms: u64) -> Result<()> {
     let sql = "UPDATE _quirelog_workflows SET sender = ?1 WHERE sender IS NOT NULL";
     execute(db, sql, [RERUN_SENDER])?;
-    let sql = "UPDATE _quirelog_workflows SET wake_at_ms = NULL \
-        WHERE sender = ?1 AND key > (SELECT min(key) FROM _quirelog_workflows WHERE sender = ?1)";
-    execute(db, sql, [RERUN_SENDER]).map(drop)
+    // A child that joined an earlier queue may have the lowest key without having been its head.
+    let sql = "UPDATE _quirelog_workflows SET wake_at_ms = \
+        iif(key = (SELECT min(key) FROM _quirelog_workflows WHERE sender = ?1), coalesce(wake_at_ms, ?2), NULL) \
+        WHERE sender = ?1";
+    execute(db, sql, (RERUN_SENDER, Millis(now_ms))).map(drop)
 }
 
 pub(super) fn awaits_message(db: &Connection, row: &WorkflowRow) -> Result<bool> {
