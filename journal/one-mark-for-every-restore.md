@@ -38,9 +38,15 @@ A step is unordered if it *began* after the code took a result beside another ac
 
 ## When the mark ends
 
-Without an end, a nightly schedule would mark its children for good. The first design ended the check at a timer that was recorded before the restore and is due after it. But no shard records the time of its restore,
-and for a sleeping session the first write of a generation is that very timer. So the mark holds an upper bound of the lost history's duration, and each timer that is the only step in progress subtracts its wait.
-The bound ends when the serving process first runs a workflow of that generation. A workflow that only awaits signals proves nothing, so its mark also expires after `--retention`, like the keys of those signals.
+Without an end, a nightly schedule would mark its children for good. So the mark holds a time by which the lost history had ended.
+
+| Option | Result |
+| --- | --- |
+| Each timer that is the only step in progress subtracts its wait from the lost history's duration | Built first, and [wrong twice](bug-timers-end-restore-mark.md): a result can decide how often the code sleeps, and a redelivered start has no time from which to measure |
+| No timer ends the mark | Every concurrent child of every schedule would pause, for `--retention` |
+| **Only the timer that the restored state waited for, if it is due after that time** | Its due time is in the journal of every history, so none has passed it |
+
+Any other mark expires after `--retention`, like the keys of the signals that a client may repeat.
 
 ## What stays open
 

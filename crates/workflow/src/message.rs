@@ -91,8 +91,8 @@ pub enum EarlierCopies {
 /// Steps that a restore has lost without a record. They may include the next ones of a workflow, and so those of its messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostHistory {
-    /// For how long that history can have continued.
-    pub duration_ms: u64,
+    /// A time by which that history had ended.
+    pub end_ms: u64,
     /// Set when the first workflow that has it runs.
     pub expires_at_ms: Option<u64>,
 }
@@ -196,7 +196,7 @@ impl Message {
     /// Records that the message may have taken effect in `history`.
     pub fn add_lost_history(&mut self, mut history: LostHistory) {
         if let Self::Start { lost_history, .. } | Self::Signal(Signal { lost_history, .. }) = self {
-            history.duration_ms = history.duration_ms.max(lost_history.map_or(0, |own| own.duration_ms));
+            history.end_ms = history.end_ms.max(lost_history.map_or(0, |own| own.end_ms));
             *lost_history = Some(history);
         }
     }

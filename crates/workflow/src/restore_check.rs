@@ -92,10 +92,10 @@ impl RestoreCheck {
         StepOrder::new(self.mark.get_first_repeated_index(journal_key), self.mark.is_unordered)
     }
 
-    /// What remains of the lost history after the timers that the run has waited for.
+    /// The lost history, unless it had ended before the restored state's timer was due.
     fn find_lost_history(&self, operations: &Operations) -> Option<LostHistory> {
         let (history, order) = self.mark.lost_history.zip(operations.step_order.as_ref())?;
-        Some(LostHistory { duration_ms: history.duration_ms.checked_sub(order.sleep_duration_ms)?, ..history })
+        (order.restored_timer_ms <= Some(history.end_ms)).then_some(history)
     }
 
     /// The mark of the run that follows a `continue_as_new`.

@@ -220,7 +220,6 @@ impl Run for SdkRun {
 
     fn set_entry_time(&mut self, time_ms: u64) {
         self.time_ms = time_ms;
-        self.operations.step_order.iter_mut().for_each(|order| order.entry_time_ms = Some(time_ms));
     }
 
     fn deliver(&mut self, Entry { step, outcome, .. }: Entry) {

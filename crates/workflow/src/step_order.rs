@@ -22,11 +22,10 @@ pub struct StepOrder {
     /// The branch of the last result, and the first operation that began after it. The code may drop the others when it takes it.
     last_result: Option<(BranchPath, OperationId)>,
     first_unordered_id: Option<OperationId>,
-    /// That of the entry which is completed next. `None` in journal version 1.
-    pub entry_time_ms: Option<u64>,
-    last_entry_time_ms: Option<u64>,
-    /// How long the run has waited for timers with nothing else in progress. Every history needs that time to come this far.
-    pub sleep_duration_ms: u64,
+    has_repeated_entry: bool,
+    /// The due time of the timer that the restored state waited for with nothing else in progress, once it has fired. No history
+    /// took a step before then. A later timer proves nothing, since a result may decide whether the code starts it.
+    pub restored_timer_ms: Option<u64>,
 }
 
 impl StepOrder {
@@ -59,15 +58,15 @@ impl StepOrder {
     pub fn record_entry(&mut self, operation: &Operation) -> bool {
         self.first_unordered_id = self.find_first_unordered_id();
         self.last_result = None;
-        let last_time_ms = std::mem::replace(&mut self.last_entry_time_ms, self.entry_time_ms);
         if std::mem::take(&mut self.is_common_entry) || matches!(operation.work, Work::Marker(_)) {
             return false;
         }
-        if let (Work::Sleep { until_ms, .. }, Some(last_time_ms)) = (&operation.work, last_time_ms)
+        if !std::mem::replace(&mut self.has_repeated_entry, true)
+            && let Work::Sleep { until_ms, .. } = operation.work
             && self.active_ids.len() == 1
             && self.active_ids.values().all(|ids| ids.len() == 1)
         {
-            self.sleep_duration_ms = self.sleep_duration_ms.saturating_add(until_ms.saturating_sub(last_time_ms));
+            self.restored_timer_ms = Some(until_ms);
         }
         true
     }

@@ -19,9 +19,8 @@ use quirelog_format::get_generation;
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
-use super::journal::{self, MAX_ENTRY_COUNT, compute_position};
 use super::lifecycle::WorkflowRow;
-use super::{Json, Millis, execute, inbox, outbox, query_value};
+use super::{Json, Millis, execute, inbox, journal, query_value};
 use crate::message::{LostHistory, MessageBatch};
 
 /// Release 0.4.0 keeps an inbox row with this prefix until it prunes the workflow, and ignores this name.
@@ -84,27 +83,17 @@ impl RestoreMark {
     pub(super) fn merge_mark(&mut self, other: &Self, journal_key: i64) {
         self.may_have_effect |= other.may_have_effect;
         self.is_unordered |= other.is_unordered;
-        other.lost_history.into_iter().for_each(|history| self.add_lost_history(history));
+        other.lost_history.into_iter().for_each(|history| self.add_unrecorded_steps(history.end_ms));
         if other.common_prefix.0 == journal_key {
             self.common_prefix.1 = self.common_prefix.1.min(other.common_prefix.1);
         }
     }
 
-    /// Records a history without a record, which continued the workflow `row` until `end_ms` at most.
-    pub(super) fn add_unrecorded_steps(&mut self, db: &Connection, row: &WorkflowRow, end_ms: u64) -> Result<()> {
-        let sql = "SELECT coalesce((SELECT committed_at_ms FROM _quirelog_workflow_journal WHERE position BETWEEN ?2 AND ?3 \
-            ORDER BY position DESC LIMIT 1), created_at_ms) FROM _quirelog_workflows WHERE key = ?1";
-        let [first_position, last_position] =
-            [0, MAX_ENTRY_COUNT].map(|index| compute_position(row.journal_key, index));
-        let Millis(start_ms) = query_value(db, sql, [row.key, first_position, last_position])?;
-        self.add_lost_history(LostHistory { duration_ms: end_ms.saturating_sub(start_ms), expires_at_ms: None });
+    /// Records a history without a record, which continued the workflow until `end_ms` at most.
+    pub(super) fn add_unrecorded_steps(&mut self, end_ms: u64) {
+        let end_ms = self.lost_history.map_or(0, |own| own.end_ms).max(end_ms);
+        self.lost_history = Some(LostHistory { end_ms, expires_at_ms: None });
         self.may_have_effect = true;
-        Ok(())
-    }
-
-    fn add_lost_history(&mut self, history: LostHistory) {
-        let duration_ms = self.lost_history.map_or(0, |own| own.duration_ms).max(history.duration_ms);
-        self.lost_history = Some(LostHistory { duration_ms, expires_at_ms: None });
     }
 
     /// Returns the mark under which the workflow `row` runs from now on, and whether its row must be written.
@@ -123,7 +112,7 @@ impl RestoreMark {
         if mark.as_ref().is_none_or(|mark| mark.generation != generation) && row.key <= read_last_lost_key(step, db)? {
             let (mark, import_time_ms) = (mark.get_or_insert_default(), read_value(db, "lost:import")? as u64);
             mark.add_restore(db, row)?;
-            mark.add_unrecorded_steps(db, row, generation_time_ms.max(import_time_ms))?;
+            mark.add_unrecorded_steps(generation_time_ms.max(import_time_ms));
             mark.generation = generation;
         }
         let Some(mut mark) = mark else { return Ok(None) };
@@ -215,9 +204,8 @@ pub(super) fn may_have_effect(step: &Step<'_>, key: i64) -> Result<bool> {
 pub fn mark_batch(step: &Step<'_>, batch: &mut MessageBatch) -> Result<()> {
     let db = step.get_engine_connection();
     let last_sequence = if is_generation_recorded(step, db)? { read_value(db, "lost:messages")? } else { i64::MAX };
-    for (sequence, message) in batch.messages.iter_mut().take_while(|(sequence, _)| *sequence <= last_sequence) {
-        let duration_ms = step.now_ms().saturating_sub(outbox::read_creation_time_ms(db, *sequence)?);
-        message.add_lost_history(LostHistory { duration_ms, expires_at_ms: None });
+    for (_, message) in batch.messages.iter_mut().take_while(|(sequence, _)| *sequence <= last_sequence) {
+        message.add_lost_history(LostHistory { end_ms: step.now_ms(), expires_at_ms: None });
     }
     Ok(())
 }

@@ -225,7 +225,7 @@ impl Comparison<'_> {
             restore_mark.may_have_effect |= deadlines::has_journaled_effect(self.replaced.connection, replaced_row)?;
         }
         if !has_record {
-            restore_mark.add_unrecorded_steps(self.restored, row, self.now_ms)?;
+            restore_mark.add_unrecorded_steps(self.now_ms);
         }
         restore_mark.write_row(self.restored, row.key)
     }
