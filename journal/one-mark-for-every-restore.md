@@ -27,7 +27,7 @@ as do those in a restored outbox. The workflow's own mark is an inbox row with a
 | The path of asyncio tasks, or JavaScript's async context | A queue assigns its items by timing. All branches of `map(async ...)` share one context |
 | The arguments inside the key | A new timestamp pays again without a pause. It also changes the keys in flight |
 | Deliver the results in the recorded order | Exact where there is a record, but a rerun that takes another path then waits for a result that never comes. Not built |
-| **Keep the derivation, match recorded keys by the hash of the arguments, and otherwise pause** | The hash can omit what tells two steps apart. So an unordered step needs a unique one |
+| **Keep the derivation, match recorded keys by the hash of the arguments, and otherwise pause** | The hash can omit what tells two steps apart. So an unordered step needs a unique one, for which the worker [has skipped no value](bug-incomplete-hash-identifies-step.md) |
 
 The first design paused as soon as a step matched no record. In the tester's case the first history had paid only one of two suppliers, and the rerun reached the other first, so it paused although nothing was wrong.
 Such a step is now blocked while attempts are in progress. Once the other steps have claimed every recorded key, it is provably new.
@@ -51,7 +51,7 @@ Any other mark expires after `--retention`, like the keys of the signals that a 
 ## What stays open
 
 - A run in order that reads other data after a restore without a record still takes the keys by position. That is [the assumption](../docs/guarantees.md#a-restored-workflow-repeats-its-steps).
-- A unique hash is wrong if the function captures a counter that timing decides, and nothing else that the SDK can read.
+- A unique hash is wrong if the function captures a counter that timing decides, and gets its purpose from state that it does not capture.
 - `held-work` does not show which workflows will pause, because that depends on results which do not exist yet.
 - A cluster that 0.4.0 has restored has recorded no generation, so its unfinished workflows are marked at the upgrade.
 

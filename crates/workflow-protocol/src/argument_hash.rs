@@ -17,6 +17,11 @@ impl ArgumentHash {
     /// The `names` of a hash of the random bytes that Rust code has drawn from the operating system. A worker's are less.
     pub const RANDOM_DRAWS: u32 = 1 << 21;
 
+    /// False if the worker has skipped a value, such as an opaque instance. It then sets bit 20 of `names`.
+    pub fn is_complete(self) -> bool {
+        self.names & (1 << 20) == 0
+    }
+
     /// A function that captures other variables is other code, so its values are not comparable.
     pub fn conflicts_with(self, other: Self) -> bool {
         self.names == other.names && self.values != other.values

@@ -205,15 +205,15 @@ impl StepGroup {
         (*count, indexes.front().copied())
     }
 
-    /// A hash may omit what tells two external calls apart. So an equal one identifies a step only if it is unique, or if the
-    /// order agrees.
+    /// A hash may omit what tells two external calls apart. So an equal one identifies a step only if it is complete and
+    /// unique, or if the order agrees.
     fn match_external_call(&mut self, hash: Option<ArgumentHash>, is_unordered: bool, is_accepted: bool) -> Identity {
         let (equal_count, equal_index) = self.find_equal_step(hash);
         let next_index = self.unclaimed.first().copied();
         let has_conflict =
             |index: usize| hash.zip(self.steps[index].1).is_some_and(|(own, other)| own.conflicts_with(other));
         let is_order_trusted = !is_unordered || is_accepted;
-        let index = equal_index.filter(|_| equal_count == 1 || is_accepted);
+        let index = equal_index.filter(|_| is_accepted || (equal_count == 1 && hash.is_some_and(ArgumentHash::is_complete)));
         match index.or(next_index.filter(|&index| is_order_trusted && !has_conflict(index))) {
             Some(index) => Identity::Undone(index),
             None if is_accepted || (next_index.is_none() && (!is_unordered || equal_count == 0)) => {

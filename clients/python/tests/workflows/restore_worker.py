@@ -76,4 +76,45 @@ async def collect_invoice(context: Context) -> str:
     return await pay_supplier(context, str(result.rows[0][0]))
 
 
+@app.workflow
+async def accept_amount(context: Context, cents: object) -> None:
+    pass
+
+
+@app.workflow
+async def announce_amount(context: Context, cents: object) -> None:
+    pass
+
+
+@app.workflow
+async def forward_invoice(context: Context, target_id: str) -> None:
+    (result,) = await context.transact("read", ["SELECT cents FROM invoice"])
+    cents = result.rows[0][0]
+    await pay_supplier(context, str(cents))
+    await context.send(target_id, announce_amount, cents)
+    await context.send(target_id, accept_amount, cents)
+
+
+class OpaqueSupplier:
+    """The hash of a step's arguments skips a captured instance."""
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+
+
+@app.workflow
+async def pay_opaque_suppliers(context: Context, names: list[str]) -> list[str]:
+    session_id = context.session_id
+
+    async def verify_and_pay(supplier: OpaqueSupplier) -> str:
+        def pay(attempt: Attempt) -> str:
+            return make_payment(attempt, session_id, supplier.name)
+
+        await context.run("verify", verify_supplier, session_id, supplier.name)
+        return await context.run("pay", pay)
+
+    await context.wait_for_signal("approval")
+    return await asyncio.gather(*(verify_and_pay(OpaqueSupplier(name)) for name in names))
+
+
 app.run_worker(URL)

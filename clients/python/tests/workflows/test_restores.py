@@ -136,3 +136,40 @@ def test_changed_amount_pauses_and_then_reaches_the_service(ledger: Ledger) -> N
     session.resume_workflow("main")
     assert ledger.wait_for_workflow().output == "900: receipt for 900"
     assert ledger.list_requests() == [(key, "500"), (key, "900")]
+
+
+def test_resume_accepts_only_the_step_that_its_pause_names(ledger: Ledger, bank: tuple[Client, Path]) -> None:
+    session, target = ledger.session, bank[0].get_session(f"{ledger.session.id}-target")
+    target.transact("CREATE TABLE entries(cents)")
+    lsn = session.transact("CREATE TABLE invoice AS SELECT 500 AS cents").lsn
+    session.start_workflow("main", "forward_invoice", target.id)
+    assert ledger.wait_for_workflow().status == "completed"
+    wait_until(lambda: not session.query("SELECT 1 FROM _quirelog_workflow_outbox").results[0].rows)
+    session.restore(lsn=lsn)
+    session.transact("UPDATE invoice SET cents = 900")
+    session.release_workflows(requested="rerun")
+    for step_name in ["pay", "announce_amount", "accept_amount"]:
+        workflow = ledger.wait_for_workflow()
+        assert workflow.status == "paused" and f'"{step_name}"' in str(workflow.error), workflow
+        session.resume_workflow("main")
+    assert ledger.wait_for_workflow().status == "completed"
+
+
+def test_incomplete_hash_does_not_identify_an_unordered_step(ledger: Ledger) -> None:
+    session = ledger.session
+    session.start_workflow("main", "pay_opaque_suppliers", ["alice", "bob"])
+    wait_until(lambda: session.get_workflow("main").status == "waiting")
+    lsn = session.transact("SELECT 1").lsn
+    ledger.get_path("bob.hold").touch()
+    session.signal_workflow("main", "approval")
+    wait_until(ledger.list_requests)
+    first_requests = ledger.list_requests()
+
+    session.restore(lsn=lsn)
+    ledger.get_path("bob.hold").rename(ledger.get_path("alice.hold"))
+    session.release_workflows(rewound="rerun", signals="redeliver")
+    verified_sql = "SELECT count(*) FROM _quirelog_workflow_journal WHERE kind = 'run'"
+    wait_until(lambda: session.query(verified_sql).results[0].rows[0][0])
+    ledger.get_path("alice.hold").unlink()
+    assert ledger.wait_for_workflow().status == "paused"
+    assert ledger.list_requests() == first_requests
