@@ -12,5 +12,4 @@ successor.
 
 **Test.** ledger `shard_restore::restored_sender_pauses_if_it_cannot_repeat_its_lost_message`.
 
-**Cost.** Messages within the restored shards are not listed. So a workflow also pauses if it repeats such a message before a listed one of the same name. A resume then repeats both under their first
-ids.
+**Cost.** Messages within the restored shards are not listed. [The first version paused for them](bug-restored-shard-pauses-unchanged-sender.md).

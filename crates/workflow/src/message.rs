@@ -258,11 +258,13 @@ pub struct MessageBatch {
 }
 
 /// A `send` or a `call` that a lost step of the restored workflow `parent_id` made, and that another shard has received.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct LostStart {
     pub parent_id: String,
     pub name: String,
     pub workflow_id: String,
+    pub target: SessionId,
+    pub input: String,
 }
 
 /// Marks a batch that the release of a restored shard sends; see `shard_restore`. The target's workflows, with those that

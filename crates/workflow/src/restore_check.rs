@@ -213,7 +213,8 @@ impl StepGroup {
         let has_conflict =
             |index: usize| hash.zip(self.steps[index].1).is_some_and(|(own, other)| own.conflicts_with(other));
         let is_order_trusted = !is_unordered || is_accepted;
-        let index = equal_index.filter(|_| is_accepted || (equal_count == 1 && hash.is_some_and(ArgumentHash::is_complete)));
+        let index =
+            equal_index.filter(|_| is_accepted || (equal_count == 1 && hash.is_some_and(ArgumentHash::is_complete)));
         match index.or(next_index.filter(|&index| is_order_trusted && !has_conflict(index))) {
             Some(index) => Identity::Undone(index),
             None if is_accepted || (next_index.is_none() && (!is_unordered || equal_count == 0)) => {

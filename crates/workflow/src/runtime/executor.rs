@@ -452,8 +452,9 @@ impl Executor<'_> {
             let message = outgoing.as_mut().map(|outgoing| &mut outgoing.message);
             check.apply_identity(operations, id, &identity, &mut outcome, message);
         }
-        if let Some(operation) = self.run.get_operations().get(id)
-            && let Err(defect) = self.unrepeated_messages.check_step(&operation.step, &outcome)
+        let may_replace = |start: &_| self.recorder.may_replace_start(operations, id, start);
+        if let Some(operation) = operations.get(id)
+            && let Err(defect) = self.unrepeated_messages.check_step(&operation.step, &outcome, may_replace)
         {
             return Box::pin(self.exit(&Exit::Paused(defect))).await;
         }

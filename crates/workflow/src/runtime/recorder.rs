@@ -12,7 +12,9 @@ use serde::Serialize;
 use super::binding::check_targets;
 use super::{RETRY_BACKOFF, Runtime, wait_for_retry};
 use crate::entry::{Outcome, StepId};
-use crate::message::{Binding, Caller, Message, MessageSeed, OutgoingMessage, Signal, check_message, check_signal};
+use crate::message::{
+    Binding, Caller, LostStart, Message, MessageSeed, OutgoingMessage, Signal, check_message, check_signal,
+};
 use crate::operations::{Operation, OperationId, Operations};
 use crate::run_identity::{RunIdentity, RunNumber};
 use crate::time::convert_to_timestamp;
@@ -136,6 +138,17 @@ impl<'a> Recorder<'a> {
             _ => unreachable!("{step} is in no queue of unrecorded operations"),
         };
         (outcome, None)
+    }
+
+    /// Whether operation `id` has the target or the position of `start`. The messages to one target arrive in order, so an earlier
+    /// one to that target would be listed too.
+    pub fn may_replace_start(&self, operations: &Operations, id: OperationId, start: &LostStart) -> bool {
+        let Operation { step, work, .. } = operations.get(id).expect("the operation is pending");
+        let stable_step = operations.stable_steps.derive_id(step);
+        let step = stable_step.as_ref().unwrap_or(step);
+        work.get_message().is_some_and(|message| message.session_id == start.target.as_str())
+            || self.message_seed.derive_callee_id(self.session.id(), step, &start.target, &start.input)
+                == start.workflow_id
     }
 
     /// Returns the id of the started workflow too.

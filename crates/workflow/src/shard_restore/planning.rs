@@ -12,7 +12,7 @@ use super::redelivery::{Queue, build_batches, list_started_ids};
 use super::state_reader::StateReader;
 use super::visitors::{ArrivalSearch, OtherSession, RestoredSession, RestoredShards};
 use super::{LostTarget, Settlement, StartedWorkflow};
-use crate::message::{Binding, LostStart, Message, MessageBatch, Redelivery};
+use crate::message::{Binding, LostStart, MAX_PAYLOAD_BYTES, Message, MessageBatch, Redelivery};
 use crate::tables::outbox::MAX_BATCH_MESSAGE_COUNT;
 use crate::tables::traffic::Positions;
 
@@ -222,22 +222,35 @@ impl Settlement {
     fn add_lost_starts(&mut self) {
         let mut starts_by_sender = BTreeMap::<_, Vec<_>>::new();
         for (sender, send) in self.lost_sends.iter().filter_map(|send| Some((send.sender.as_ref()?, send))) {
-            for StartedWorkflow { id, name, parent, .. } in
+            for StartedWorkflow { id, name, input, parent, .. } in
                 send.started_workflows.iter().filter(|workflow| workflow.is_parent_restored)
             {
                 let parent_id = parent.as_ref().and_then(|parent| parent.id.clone());
-                let start =
-                    parent_id.map(|parent_id| LostStart { parent_id, name: name.clone(), workflow_id: id.clone() });
+                let start = parent_id.map(|parent_id| LostStart {
+                    parent_id,
+                    name: name.clone(),
+                    workflow_id: id.clone(),
+                    target: send.target.clone(),
+                    input: input.clone(),
+                });
                 starts_by_sender.entry(sender).or_default().extend(start);
             }
         }
         for (sender, starts) in starts_by_sender {
-            let batches = starts.chunks(MAX_BATCH_MESSAGE_COUNT as usize).map(|starts| MessageBatch {
-                redelivery: Some(Redelivery { needs_hold: false }),
-                lost_starts: starts.to_vec(),
-                ..MessageBatch::default()
-            });
-            self.repairs.entry(sender.clone()).or_default().batches.extend(batches);
+            let (batches, mut starts) =
+                (&mut self.repairs.entry(sender.clone()).or_default().batches, starts.into_iter());
+            while starts.len() > 0 {
+                let (mut lost_starts, mut input_bytes) = (Vec::new(), 0);
+                for start in starts.by_ref().take(MAX_BATCH_MESSAGE_COUNT as usize) {
+                    input_bytes += start.input.len();
+                    lost_starts.push(start);
+                    if input_bytes >= MAX_PAYLOAD_BYTES / 2 {
+                        break;
+                    }
+                }
+                let redelivery = Some(Redelivery { needs_hold: false });
+                batches.push(MessageBatch { redelivery, lost_starts, ..MessageBatch::default() });
+            }
         }
     }
 

@@ -3,6 +3,9 @@
 //!
 //! Each message is a row of the workflow's inbox, which no step awaits: its name is `sent:` and the step's name, and its output
 //! is that of the step. The rows end with the run.
+//!
+//! The restore of a shard knows only the messages that have arrived in other shards, so a message that it does not list need not
+//! be a changed one. It also stores each `LostStart`, as a row `repeat:start`, which shows the position of the listed ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +15,7 @@ use rusqlite::Connection;
 use super::comparison::compute_journal_range;
 use crate::entry::{Defect, EntryKind, Outcome, StepId};
 use crate::message::LostStart;
-use crate::tables::{execute, inbox, lifecycle};
+use crate::tables::{Json, execute, inbox, lifecycle};
 
 const PAUSE_REASON_PREFIX: &str = "the workflow does not repeat its message";
 
@@ -51,12 +54,14 @@ pub(super) fn copy_messages(replaced: &Connection, restored: &Connection, key: i
 
 /// Records messages that the lost steps of a restored shard have sent, as a session's restore does. A repeated row is harmless.
 pub fn record_lost_starts(db: &Connection, starts: &[LostStart]) -> Result<()> {
-    for LostStart { parent_id, name, workflow_id } in starts {
+    for start @ LostStart { parent_id, name, workflow_id, .. } in starts {
         let Some(parent) = lifecycle::find_by_id(db, parent_id)? else { continue };
         let output = serde_json::json!(workflow_id).to_string();
         for inbox_name in [&format!("sent:{name}"), "repeat:id"] {
             inbox::insert_row(db, parent.key, inbox_name, &Ok(output.clone()), 0)?;
         }
+        let json = serde_json::to_string(start).expect("a start serializes to JSON");
+        inbox::insert_row(db, parent.key, "repeat:start", &Ok(json), 0)?;
     }
     Ok(())
 }
@@ -77,6 +82,8 @@ pub fn delete_messages_after_pause(db: &Connection, key: i64) -> Result<()> {
 #[derive(Default)]
 pub struct UnrepeatedMessages {
     outputs_by_name: BTreeMap<String, BTreeSet<String>>,
+    /// By output, those that the restore of a shard has listed.
+    lost_starts: BTreeMap<String, LostStart>,
 }
 
 impl UnrepeatedMessages {
@@ -91,21 +98,40 @@ impl UnrepeatedMessages {
         for (name, output) in list_messages(db, sql, key, journal_key)? {
             outputs_by_name.entry(name).or_default().insert(output);
         }
-        Ok(Self { outputs_by_name })
+        let mut lost_starts = BTreeMap::new();
+        if !outputs_by_name.is_empty() {
+            let sql = "SELECT output FROM _quirelog_workflow_inbox WHERE key = ?1 AND name = 'repeat:start'";
+            // Without its row, a message counts as one of a complete list.
+            for Json(start) in
+                db.prepare_cached(sql)?.query_map([key], |row| row.get::<_, Json<LostStart>>(0))?.flatten()
+            {
+                lost_starts.insert(serde_json::json!(start.workflow_id).to_string(), start);
+            }
+        }
+        Ok(Self { outputs_by_name, lost_starts })
     }
 
-    /// Fails if `step` sends a new message or cannot send one, before the run has repeated all messages of that name.
-    pub fn check_step(&mut self, step: &StepId, outcome: &Outcome) -> Result<(), Defect> {
+    /// Fails if `step` sends a new message or cannot send one, before the run has repeated all messages of that name. A
+    /// `LostStart` counts only if `may_replace` says that the step may be a changed form of it.
+    pub fn check_step(
+        &mut self,
+        step: &StepId,
+        outcome: &Outcome,
+        may_replace: impl Fn(&LostStart) -> bool,
+    ) -> Result<(), Defect> {
         let is_message = matches!(step.kind, EntryKind::Send | EntryKind::Call | EntryKind::SendSignal);
         let Some(outputs) = self.outputs_by_name.get_mut(&*step.name).filter(|_| is_message) else { return Ok(()) };
-        match (outcome.as_ref().is_ok_and(|output| outputs.remove(output)), outputs.first()) {
-            (false, Some(earlier_id)) => Err(Defect(format!(
+        if outcome.as_ref().is_ok_and(|output| outputs.remove(output)) {
+            return Ok(());
+        }
+        match outputs.iter().find(|output| self.lost_starts.get(*output).is_none_or(&may_replace)) {
+            Some(earlier_id) => Err(Defect(format!(
                 "{} before its restore it sent {earlier_id}, and now the target or the \
                  input differs, or the target is gone; resume it to continue although its earlier messages stay in effect, or \
                  cancel it by force",
                 format_pause_prefix(&step.name)
             ))),
-            _ => Ok(()),
+            None => Ok(()),
         }
     }
 }
