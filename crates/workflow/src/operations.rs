@@ -111,7 +111,7 @@ impl Operations {
     /// Removes the operation, whose entry has `outcome`. If that does not fit its work, the exit becomes a pause.
     pub fn complete(&mut self, id: OperationId, outcome: Outcome) -> Option<Continuation> {
         let operation = self.pending.get(&id)?;
-        let is_repeated = self.step_order.as_mut().is_some_and(|order| order.record_entry(operation));
+        let is_repeated = self.step_order.as_mut().is_some_and(|order| order.record_entry(operation, outcome.is_ok()));
         let Operation { step, work, .. } = self.remove(id)?;
         self.stable_steps.count_entry(&step);
         match (&work, &outcome) {

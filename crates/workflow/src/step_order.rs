@@ -55,13 +55,14 @@ impl StepOrder {
 
     /// Call it before the active `operation` is removed for its entry. Returns whether another history may have that entry at
     /// another position.
-    pub fn record_entry(&mut self, operation: &Operation) -> bool {
+    pub fn record_entry(&mut self, operation: &Operation, is_success: bool) -> bool {
         self.first_unordered_id = self.find_first_unordered_id();
         self.last_result = None;
         if std::mem::take(&mut self.is_common_entry) || matches!(operation.work, Work::Marker(_)) {
             return false;
         }
         if !std::mem::replace(&mut self.has_repeated_entry, true)
+            && is_success
             && let Work::Sleep { until_ms, .. } = operation.work
             && self.active_ids.len() == 1
             && self.active_ids.values().all(|ids| ids.len() == 1)
