@@ -267,16 +267,10 @@ async fn stored_workflows_finish_with_their_recorded_keys() {
     wait_until(async || list_workflows(&api, SESSION).await.iter().all(|workflow| workflow["status"] != "running"))
         .await;
     advance_clock(last_write + LONG_DELAY);
-    // The files stand for sessions after an upgrade. As imports they count as restored, so unordered steps pause once.
-    let mut resumed_ids = BTreeSet::new();
     wait_until(async || {
         let workflows = list_workflows(&api, SESSION).await;
-        for workflow in workflows.iter().filter(|workflow| workflow["status"] == "paused") {
-            let id = workflow["id"].as_str().unwrap();
-            assert!(workflow["error"].as_str().unwrap().starts_with("the workflow was restored"), "{workflow}");
-            assert!(resumed_ids.insert(id.to_owned()), "{id} has paused twice");
-            post_request(&api, SESSION, id, "resume").await;
-        }
+        let paused_workflows = Vec::from_iter(workflows.iter().filter(|workflow| workflow["status"] == "paused"));
+        assert!(paused_workflows.is_empty(), "{paused_workflows:?}");
         workflows.iter().all(|workflow| workflow["status"] == "completed")
     })
     .await;
