@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
 use quirelog::workflow::{join_all, race};
 use quirelog::{App, Context};
@@ -111,7 +112,21 @@ fn create_app(bank: &Bank) -> App {
         pay_each(&context, &bank, &format!("day {day}"), true, false).await?;
         context.continue_as_new::<()>(&(day + 1)).await
     });
+    let poll_and_pay = with_bank!(|context, bank, (): ()| {
+        while context.try_take_signal::<()>("approval").await?.is_none() {
+            context.sleep("poll", HOUR).await?;
+        }
+        pay_each(&context, &bank, context.workflow_id(), true, false).await
+    });
+    let send_each = async |context: Context, (): ()| {
+        for (target, purpose) in context.wait_for_signal::<Vec<(String, String)>>("messages").await? {
+            context.send(&target, "pay", &purpose).await?;
+        }
+        Ok(())
+    };
     App::new()
+        .workflow("send_each", send_each)
+        .workflow("poll_and_pay", poll_and_pay)
         .workflow("transfer", transfer)
         .workflow("pay", with_bank!(|context, bank, purpose: String| pay(&context, &bank, &purpose).await))
         .workflow("pay_later", pay_later)
@@ -172,6 +187,12 @@ impl Fixture {
         let (path, body) = (format!("/v1/sessions/a/workflows/{id}"), json!({"name": name, "input": input}));
         self.send_request("PUT", &path, None, body).await.expect_ok();
         self.wait_until_idle().await;
+    }
+
+    /// Sends `a` a batch as another serving process does.
+    async fn deliver_batch(&self, messages: Value, lost_starts: Value) {
+        let batch = json!({"origin": "intact", "messages": messages, "lost_starts": lost_starts});
+        self.send_request("POST", "/v1/sessions/a/workflow-messages", None, batch).await.expect_ok();
     }
 
     async fn get_workflow(&self, id: &str) -> Value {
@@ -240,16 +261,7 @@ impl Fixture {
                 self.backup.set_retention(8 * DAY_MS).await;
                 self.backup.api.post("/v1/cluster/release_workflows", json!({})).await.expect_ok();
             }
-            Checkpoint::Shards(storages) => {
-                self.backup.cluster.crash_node(0);
-                self.advance_clock(outage);
-                for (shard, storage) in self.list_shards().zip(storages) {
-                    self.backup.cluster.store.recover_shard(shard, storage);
-                }
-                let (cluster, app) = (&mut self.backup.cluster, create_app(&self.bank));
-                cluster.add_node("server-0", app, |config| config.backup_interval = Duration::from_millis(25)).await;
-                self.backup.api = cluster.api(0);
-            }
+            Checkpoint::Shards(storages) => self.recover_shards(storages, outage).await,
             Checkpoint::Files(files) => {
                 for session in SESSIONS {
                     self.backup.api.send("DELETE", &format!("/v1/sessions/{session}"), None, "").await.expect_ok();
@@ -262,6 +274,17 @@ impl Fixture {
         }
         self.wait_until_idle().await;
         self
+    }
+
+    async fn recover_shards(&mut self, storages: Vec<MemoryStorage>, outage: Duration) {
+        self.backup.cluster.crash_node(0);
+        self.advance_clock(outage);
+        for (shard, storage) in self.list_shards().zip(storages) {
+            self.backup.cluster.store.recover_shard(shard, storage);
+        }
+        let (cluster, app) = (&mut self.backup.cluster, create_app(&self.bank));
+        cluster.add_node("server-0", app, |config| config.backup_interval = Duration::from_millis(25)).await;
+        self.backup.api = cluster.api(0);
     }
 
     async fn release_sessions(&self, outage: Duration) {
@@ -357,6 +380,115 @@ async fn workflow_does_not_pause_after_a_timer_that_no_lost_history_can_have_pas
         let expected_purposes = ["day 1 x", "day 1 y", "day 2 x", "day 2 y", "new x", "new y"];
         assert_eq!(fixture.check_payments(&format!("{kind:?}")).await, expected_purposes);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn timers_that_the_lost_history_has_skipped_do_not_end_the_check() {
+    for kind in [RestoreKind::Cluster, RestoreKind::Recovery, RestoreKind::Import] {
+        let fixture = Fixture::start().await;
+        let approve_and_pay = async |fixture: &Fixture, payees: [&str; 2]| {
+            fixture.send_signal("p", "approval").await;
+            fixture.wait_for(HOUR + HOUR / 4).await;
+            for payee in payees {
+                fixture.send_signal("p", payee).await;
+            }
+        };
+        fixture.start_workflow("p", "poll_and_pay", Value::Null).await;
+        let checkpoint = fixture.create_checkpoint(kind).await;
+        approve_and_pay(&fixture, ["x", "y"]).await;
+
+        let fixture = fixture.restore(checkpoint, HOUR / 4).await;
+        for _ in 0..4 {
+            fixture.wait_for(HOUR + HOUR / 4).await;
+        }
+        approve_and_pay(&fixture, ["y", "x"]).await;
+        assert_eq!(fixture.check_payments(&format!("{kind:?}")).await, ["p x", "p y"]);
+        assert_eq!(fixture.get_workflow("p").await["status"], "paused", "{kind:?}");
+    }
+}
+
+/// The release of a restored shard leaves the same state: a marked workflow that was created after the lost history's steps.
+#[tokio::test(flavor = "multi_thread")]
+async fn timer_of_a_redelivered_start_does_not_end_the_check() {
+    let mut fixture = Fixture::start().await;
+    let Checkpoint::Lsns([lsn, _]) = fixture.create_checkpoint(RestoreKind::Session).await else { unreachable!() };
+    fixture.start_workflow("undone", "pay_daily", json!(1)).await;
+    fixture.backup.api.post("/v1/sessions/a/restore", json!({"lsn": lsn})).await.expect_ok();
+    let start = json!({"start": {"workflow_id": "daily", "name": "pay_daily", "input": "1"}});
+    fixture.deliver_batch(json!([[1, start]]), json!([])).await;
+    let Checkpoint::Shards(storages) = fixture.create_checkpoint(RestoreKind::Recovery).await else { unreachable!() };
+    fixture.recover_shards(storages, HOUR).await;
+    fixture.query_value("a", "SELECT 1").await;
+    fixture.backup.api.post("/v1/sessions/a/release_workflows", json!({"requested": "cancel"})).await.expect_ok();
+    fixture.wait_until_idle().await;
+    fixture.wait_for(25 * HOUR).await;
+    fixture.send_signal("daily", "y").await;
+    assert_eq!(fixture.get_workflow("daily").await["status"], "paused");
+    assert!(fixture.bank.lock().is_empty());
+}
+
+/// The settlement of a restored shard knows only the messages that have arrived in another shard, here the one to `b`.
+#[tokio::test(flavor = "multi_thread")]
+async fn sender_of_a_restored_shard_pauses_only_before_a_message_that_replaces_a_listed_one() {
+    for (messages, expected_status) in [
+        (json!([["a", "first"], ["b", "second"]]), "completed"),
+        (json!([["a", "changed"], ["b", "second"], ["b", "third"]]), "completed"),
+        (json!([["a", "first"], ["b", "changed"]]), "paused"),
+        (json!([["a", "first"], ["a", "second"]]), "paused"),
+        (json!([["b", "second"]]), "paused"),
+    ] {
+        let fixture = Fixture::start().await;
+        let send_messages = async |fixture: &Fixture, messages: Value| {
+            fixture
+                .send_request("POST", "/v1/sessions/a/workflows/s/signals/messages", None, messages)
+                .await
+                .expect_ok();
+            fixture.wait_until_idle().await;
+        };
+        fixture.start_workflow("s", "send_each", Value::Null).await;
+        let checkpoint = fixture.create_checkpoint(RestoreKind::Recovery).await;
+        send_messages(&fixture, json!([["a", "first"], ["b", "second"]])).await;
+        let id = fixture.query_value("b", "SELECT id FROM _quirelog_workflows").await;
+
+        let fixture = fixture.restore(checkpoint, HOUR).await;
+        let start = json!({"parent_id": "s", "name": "pay", "workflow_id": id, "target": "b", "input": "\"second\""});
+        // This records the generation in the session, as a redelivery does.
+        fixture.start_workflow("new", "send_each", Value::Null).await;
+        fixture.deliver_batch(json!([]), json!([start])).await;
+        send_messages(&fixture, messages.clone()).await;
+        assert_eq!(fixture.get_workflow("s").await["status"], expected_status, "{messages}");
+    }
+}
+
+/// Release 0.4.0 records its restores in no session, so this state equals that of workflows which began after one.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the upgrade paused the workflow")]
+async fn generation_that_an_earlier_release_has_opened_marks_no_workflow() {
+    let fixture = Fixture::start().await;
+    fixture.start_workflow("f", "fan_out", json!([true, false])).await;
+    let checkpoint = fixture.create_checkpoint(RestoreKind::Recovery).await;
+    let mut fixture = fixture.restore(checkpoint, HOUR).await;
+    fixture.backup.cluster.crash_node(0);
+
+    let (paths, cluster) = (fixture.backup.list_all_paths().await, &mut fixture.backup.cluster);
+    let path = paths.iter().find(|path| path.as_ref().ends_with("/meta/marker")).unwrap();
+    let bytes = cluster.bulk.get(path).await.unwrap().bytes().await.unwrap();
+    let mut marker: Value = serde_json::from_str(str::from_utf8(&bytes).unwrap().lines().next().unwrap()).unwrap();
+    for record in marker["shards"].as_array_mut().unwrap() {
+        *record = json!({"receipt": record["receipt"], "open_generation": 1});
+    }
+    let json = marker.to_string();
+    let object = format!("{json}\n{:016x}\n", xxhash_rust::xxh3::xxh3_64(json.as_bytes()));
+    cluster.bulk.put(path, object.into()).await.unwrap();
+    cluster.add_node("server-0", create_app(&fixture.bank), |_| {}).await;
+    fixture.backup.api = cluster.api(0);
+
+    for payee in PAYEES {
+        fixture.send_signal("f", payee).await;
+    }
+    let status = fixture.get_workflow("f").await["status"].take();
+    assert_ne!(status, "paused", "the upgrade paused the workflow");
+    assert_eq!(status, "completed");
 }
 
 /// Takes random steps between up to three restores. A workflow whose branches have their own paths must complete.
