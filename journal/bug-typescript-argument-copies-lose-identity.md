@@ -6,8 +6,11 @@
 
 **Cause.** The [snapshot](bug-typescript-arguments-change-before-step.md) passed a copy of all plain data, changed or not.
 
-**Fix.** The function gets each object itself unless it, or an object that it reaches, has changed. A changed instance is copied only if the source of its classes shows no private state, because JavaScript has no reflection for that. If the check misses such state, the copy lacks it.
+**What failed.** A second version copied only the objects that had changed, and searched the source of their classes for private state. Three branches that each counted their postings in a shared account then posted -100, +200 and +300
+instead of three debits, since `debitAccounts.has(account)` was false for the copy. A changed object cannot have both its earlier contents and its identity, and the SDK cannot know which the function needs.
 
-**Test.** `arguments.test.ts`, with 200 random graphs.
+**Fix.** Nothing is copied, as in 0.4.0.
 
-**Cost.** A changed object cannot have both its earlier contents and its identity, and gets the former. Restoring it in place would show those contents to running attempts.
+**Test.** `arguments.test.ts`: "an argument keeps its identity although another branch changes it".
+
+**Cost.** The earlier bug is open again.

@@ -6,8 +6,7 @@
 
 **Cause.** The step kept references, and its function runs after the turn.
 
-**Fix.** `ArgumentSnapshot` copies the arguments at the call. `structuredClone` would lose classes and refuse functions. A copy of every instance would break those with state in a `WeakMap` or in private fields, and a copy of plain data [loses its identity](bug-typescript-argument-copies-lose-identity.md), so every object is passed itself unless it has changed. The hash still reads the originals at the end of the turn, so the journals of sleeping workflows match.
+**Open.** Two fixes copied the arguments, and both [committed wrong amounts](bug-typescript-argument-copies-lose-identity.md) in correct programs, so they were removed.
+A pause for a changed argument would stop correct programs too, such as one that sets `line.isQueued` after the call, which the function never reads. The manual says to pass a copy.
 
-**Test.** `arguments.test.ts`.
-
-**Cost.** Two passes over the arguments. A change of an instance with private state still reaches the function, as does any change while the function is running.
+**Test.** `known_issue_changed_argument` in `arguments.test.ts`, three expected failures.

@@ -4,9 +4,7 @@ import { parseJson } from "../json.js";
 import type { StatementRunner } from "../statement-runner.js";
 import { type EncodedStatement, normalizeStatement, type Result, type Statement, type ValueCodec } from "../values.js";
 import { hashArguments, hashPayload } from "./argument-hash.js";
-import { ArgumentSnapshot } from "./argument-snapshot.js";
 import type { Attempt, AttemptBody } from "./attempt.js";
-import { isObject } from "./closure-inspector.js";
 import type { WorkflowDefinition } from "./definition.js";
 import {
   decodeError,
@@ -51,7 +49,6 @@ import {
 import type { WorkflowRun } from "./run.js";
 import { Branch, scopes } from "./scope.js";
 import { type FunctionBody, STEP, type Step, type StepPromise } from "./step.js";
-import type { TransactionBody } from "./transaction.js";
 import { IS_OPAQUE } from "./variable-watch.js";
 import { Wait } from "./wait.js";
 
@@ -101,7 +98,7 @@ export class Context {
    *
    * After a conflict the workflow is replayed and the function is called again, so it must have no effect outside the database.
    * If it throws a `WorkflowError` or the error of a statement, its changes are rolled back and the step fails. It gets
-   * `parameters` after `db`, as they are at this call, which costs less than to capture them.
+   * `parameters` after `db`, which costs less than to capture them. They are not copied, and it runs after this call returns.
    */
   transact<T, Parameters extends unknown[]>(
     name: string,
@@ -115,14 +112,7 @@ export class Context {
     ...parameters: unknown[]
   ): Promise<unknown> {
     if (!Array.isArray(body)) {
-      const snapshot = parameters.some(isObject)
-        ? new ArgumentSnapshot(parameters, this.#run.isSharedValue)
-        : undefined;
-      const functionBody: TransactionBody = {
-        call: checkFunction("body", body as TransactionBody["call"]),
-        parameters,
-        snapshot,
-      };
+      const functionBody = { call: checkFunction("body", body as FunctionBody<StatementRunner>["call"]), parameters };
       return this.#takeStep("transact", "transact", name, TRANSACT_REQUEST, decodeResult, undefined, functionBody);
     }
     const statements = body.map(normalizeStatement);

@@ -35,8 +35,6 @@ export class WorkflowRun {
   timeMs = 0;
   /** Set before the workflow's function is called, unless the run is short. */
   variables: VariableWatch | undefined;
-  /** Set before the workflow's function is called. */
-  isSharedValue: (value: object) => boolean = () => false;
   readonly #root = new Branch(this);
   readonly #table = new StepTable();
   #commands: Command[] = [];
@@ -161,9 +159,9 @@ export class WorkflowRun {
     return step;
   }
 
-  /** Watches the workflow's variables and `parameters` during one call of the function of `step`. Call the result at its end. */
-  watchCall(step: Step, parameters: readonly unknown[] = []): (() => void) | undefined {
-    return this.variables?.beginCall({ ...(step.getFunction() as StepFunction), parameters });
+  /** Watches the workflow's variables during one call of the function of `step`. Call the result when that call has ended. */
+  watchCall(step: Step): (() => void) | undefined {
+    return this.variables?.beginCall(step.getFunction() as StepFunction);
   }
 
   findStep(id: StepId): Step | undefined {

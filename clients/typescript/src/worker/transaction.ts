@@ -3,7 +3,6 @@
 import { decodeProblem, type QuirelogError } from "../errors.js";
 import { StatementRunner } from "../statement-runner.js";
 import type { EncodedStatement, Result, ValueCodec } from "../values.js";
-import type { ArgumentSnapshot } from "./argument-snapshot.js";
 import { describeBug, encodeError, listCauses, WorkflowError } from "./errors.js";
 import { describeEncodingError, encodeResult } from "./payloads.js";
 import { formatStep, type StatementResults } from "./protocol.js";
@@ -21,11 +20,6 @@ export type SendRequest = (
   statements?: EncodedStatement[],
   output?: string,
 ) => void;
-
-export interface TransactionBody extends FunctionBody<StatementRunner> {
-  /** Undefined if all of `parameters` are primitives. */
-  snapshot: ArgumentSnapshot | undefined;
-}
 
 /** What the function of a step gets, so that it sees nothing of its execution. */
 class StepTransaction extends StatementRunner {
@@ -59,7 +53,7 @@ export class TransactionExecution implements Execution {
   }
 
   async execute(): Promise<void> {
-    const body = this.step.body as TransactionBody | EncodedStatement[];
+    const body = this.step.body as FunctionBody<StatementRunner> | EncodedStatement[];
     const db = new StepTransaction(this.codec, (statements, count) => this.#sendStatements(statements, count));
     try {
       if (Array.isArray(body)) {
@@ -67,9 +61,8 @@ export class TransactionExecution implements Execution {
         return;
       }
       const { call } = body;
-      const parameters = body.snapshot?.takeArguments() ?? body.parameters;
-      this.#endWatch = this.step.branch.run.watchCall(this.step, parameters);
-      const value = await runInScope(this.#scope, () => call(db, ...parameters));
+      this.#endWatch = this.step.branch.run.watchCall(this.step);
+      const value = await runInScope(this.#scope, () => call(db, ...body.parameters));
       const deferredStatements = await db.seal();
       this.#checkVariables();
       this.#commit(value, deferredStatements);

@@ -97,12 +97,6 @@ function isService(value: object | null): boolean {
   return value !== null && (services.has(value) || isService(Object.getPrototypeOf(value)));
 }
 
-/** Whether `value` is none of the variables of a run of the function `workflow`. */
-export function isSharedValue(workflow: object, value: object): boolean {
-  const reader = ClosureReader.getReader(workflow);
-  return reader.isOuterValue(value) || reader.findKey(value) !== undefined || isService(value) || IS_OPAQUE in value;
-}
-
 /** The objects that the functions of steps can reach. */
 class ObjectGraph {
   readonly #baselines = new Map<object, Baseline>();
