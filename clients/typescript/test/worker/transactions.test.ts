@@ -323,6 +323,45 @@ describe("a transact step", { concurrency: 4 }, () => {
     assert.deepEqual(balances, [100, ...Array(SEED_COUNT).fill(7)]);
   });
 
+  test("serves every form of read during a Drizzle rollback", async (test) => {
+    const reads = ["WITH one AS (SELECT 1 AS n) SELECT n FROM one", "VALUES (1)", "/* report */ SELECT 1"];
+    const { output, error } = await runWorkflow(test, (context) =>
+      context.transact("post", async (db) => {
+        const sumReads = async (sql: string) => {
+          let total = 0;
+          for (let count = 0; count < 6; count++) {
+            total += Number(await db.queryValue(sql));
+          }
+          return total;
+        };
+        const posting = drizzle(createDrizzleDriver(db)).transaction(async (transaction) => {
+          await transaction.insert(accounts).values({ id: 1, cents: 0 });
+        });
+        return await Promise.all([posting.catch(() => "undone"), ...reads.map(sumReads)]);
+      }),
+    );
+    assert.deepEqual(output, ["undone", 6, 6, 6], String(error));
+  });
+
+  test("known_issue_late_drizzle_with: a branch's write that begins with WITH is undone by the rollback", async (test) => {
+    const { status, balances } = await runWorkflow(test, (context) =>
+      context.transact("post", async (db) => {
+        const posting = drizzle(createDrizzleDriver(db)).transaction(async (transaction) => {
+          const postValidLines = async () => {
+            for (const cents of [-500, 500]) {
+              await db.execute("WITH line AS (SELECT ?) INSERT INTO account (cents) SELECT * FROM line", [cents]);
+            }
+          };
+          const postInvalidLine = async () => await transaction.insert(accounts).values({ id: 1, cents: 0 });
+          await Promise.all([postInvalidLine(), db.query("SELECT 1").then(postValidLines)]);
+        });
+        await posting.catch(() => {});
+      }),
+    );
+    assert.equal(status, "completed");
+    assert.throws(() => assert.deepEqual(balances, [100]), assert.AssertionError);
+  });
+
   /** It asserts the wrong result of an entry in docs/known-issues.md, so it fails once that is fixed. */
   test("known_issue_late_drizzle_branch: a branch that awaits no statement during the rollback writes after it", async (test) => {
     const { balances } = await runWorkflow(test, (context) =>
