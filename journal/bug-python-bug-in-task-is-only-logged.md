@@ -6,7 +6,9 @@
 
 **Cause.** The event loop's exception handler only logged. `Task.cancel` also clears asyncio's mark of an unretrieved exception.
 
-**Fix.** The workflow pauses as soon as it is certain that nothing retrieves the exception: when the task is freed, or when the workflow returns or continues as new. The loop no longer holds ended tasks, a late `cancel` keeps the mark [unless the code raised the exception itself](bug-python-handled-failure-pauses.md), and the futures of `gather` and `shield` are followed.
+**Fix.** The workflow pauses as soon as it is certain that nothing retrieves the exception: when the task is freed, or when the workflow returns or continues as new. The loop no longer holds ended tasks, and the futures of `gather` and `shield` are followed.
+
+**Still open:** a failed task that the code cancels, as the tester's program did. Two rules for that [paused correct programs](bug-python-handled-failure-pauses.md).
 
 Pausing in the turn of the exception, as TypeScript does, would leave a corrected release nothing to catch up on. It was rejected because it stops a correct program: `for task in tasks: try: await task ... except ValueError` retrieves a later task's exception some steps after it was raised. A `WorkflowError` that nothing retrieves still does not pause, since the loser of `asyncio.wait` ends so in correct programs.
 

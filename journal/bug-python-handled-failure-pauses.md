@@ -6,8 +6,11 @@
 
 **Cause.** The fix for [a bug in a task](bug-python-bug-in-task-is-only-logged.md) let no `cancel` discard an exception, and treated every future as a task.
 
-**Fix.** `cancel` discards an exception that came from a `raise` statement, as asyncio does. It keeps that of a failed operation, such as a missing key, or of an `assert`. A listener with a bug is cancelled by the same call as an unneeded fallback, so only the exception can tell them apart. Its class cannot: correct code raises `ValueError`. A plain future's exception is only logged.
+**What failed.** A second version read the opcode at which the exception arose, and let `cancel` discard only that of a `raise` statement. Correct programs then paused for a handled `ValueError` from C code, such as `int(text)` or Pydantic's, also in the replay of a workflow that 0.4.0 had begun.
+A listener with a bug is cancelled by the same call as an unneeded fallback, and neither the class nor the origin of the exception tells them apart.
 
-**Test.** `test_background_tasks.py`.
+**Fix.** `cancel` is asyncio's own, and discards every exception. A plain future's exception is only logged.
 
-**Cost.** As in 0.4.0, a cancelled task hides a bug that a `raise` statement reported, also one in a library. So do `asyncio.wait(FIRST_EXCEPTION)`, and `gather` after its first error, which retrieve the exception themselves.
+**Test.** `test_cancel_discards_the_exception_of_a_task`, and the two expected failures in `test_background_tasks.py`.
+
+**Cost.** As in 0.4.0, cancelling a failed task hides its bug. So do `asyncio.wait(FIRST_EXCEPTION)`, and `gather` after its first error, which retrieve the exception themselves.

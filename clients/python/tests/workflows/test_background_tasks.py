@@ -23,6 +23,11 @@ async def decline_payment(context: Context) -> None:
     raise ValueError("declined")
 
 
+async def parse_payment(context: Context) -> int:
+    await context.wait_for_signal("payment")
+    return int("n/a")
+
+
 def assert_pause(core: FakeCore) -> None:
     assert core.get_pause_reason().startswith(f"nothing awaits a task that raised KeyError at {__file__}:")
 
@@ -37,7 +42,7 @@ def test_bug_in_a_task_that_the_code_does_not_hold_pauses_at_once() -> None:
     assert_pause(core)
 
 
-@pytest.mark.parametrize("ending", ["return", "cancel", "continue_as_new"])
+@pytest.mark.parametrize("ending", ["return", "continue_as_new"])
 @pytest.mark.parametrize("start_task", [asyncio.create_task, asyncio.gather, asyncio.shield])
 def test_bug_in_a_held_task_pauses_before_the_workflow_ends(start_task: Callable[[Any], Any], ending: str) -> None:
     # The tasks outlast the workflow's function, as they do in a reference cycle.
@@ -46,9 +51,7 @@ def test_bug_in_a_held_task_pauses_before_the_workflow_ends(start_task: Callable
     async def collect_payments(context: Context) -> None:
         listeners.append(start_task(post_payment(context)))
         await context.wait_for_signal("close")
-        if ending == "cancel":
-            listeners[0].cancel()
-        elif ending == "continue_as_new":
+        if ending == "continue_as_new":
             await context.continue_as_new()
 
     core = FakeCore(collect_payments)
@@ -75,9 +78,12 @@ def test_exception_of_a_task_may_be_handled_after_later_steps(start_task: Callab
 
 
 @pytest.mark.parametrize("start_task", [asyncio.create_task, asyncio.shield])
-def test_cancel_discards_an_exception_that_a_task_raised_explicitly(start_task: Callable[[Any], Any]) -> None:
+@pytest.mark.parametrize("run_fallback", [decline_payment, parse_payment])
+def test_cancel_discards_the_exception_of_a_task(
+    start_task: Callable[[Any], Any], run_fallback: Callable[[Context], Any]
+) -> None:
     async def use_primary(context: Context) -> str:
-        fallback = start_task(decline_payment(context))
+        fallback = start_task(run_fallback(context))
         await context.wait_for_signal("close")
         fallback.cancel()
         return "primary"
@@ -138,5 +144,18 @@ def test_known_issue_bug_in_a_task_pauses_after_first_exception() -> None:
         await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
 
     core = FakeCore(collect_payments)
+    core.deliver()
+    assert_pause(core)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-python-handled-failure-pauses.md")
+def test_known_issue_bug_in_a_cancelled_task_pauses() -> None:
+    async def collect_payments(context: Context) -> None:
+        listener = asyncio.create_task(post_payment(context))
+        await context.wait_for_signal("close")
+        listener.cancel()
+
+    core = FakeCore(collect_payments)
+    core.deliver(index=1)
     core.deliver()
     assert_pause(core)

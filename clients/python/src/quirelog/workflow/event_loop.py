@@ -5,7 +5,6 @@ instead of their addresses, so those sets have the same order in every process.
 """
 
 import asyncio
-import dis
 import logging
 import sys
 import traceback
@@ -34,19 +33,6 @@ class Evicted(BaseException):
     """Unwinds the coroutines of a workflow that leaves the worker's memory."""
 
 
-def _has_implicit_error(future: asyncio.Future[Any]) -> bool:
-    """Whether `future` has an unretrieved exception of a failed operation or assertion, and not of a `raise` statement."""
-    if not future._log_traceback or future._exception is None:
-        return False
-    error = select_error(future._exception)
-    entry = error.__traceback__
-    while entry and entry.tb_next:
-        entry = entry.tb_next
-    return isinstance(error, AssertionError | Defect) or (
-        entry is not None and dis.opname[entry.tb_frame.f_code.co_code[entry.tb_lasti]] != "RAISE_VARARGS"
-    )
-
-
 class _Future(asyncio.Future[Any]):
     __slots__ = ("is_task_proxy", "ordinal")
     ordinal: int
@@ -56,10 +42,6 @@ class _Future(asyncio.Future[Any]):
     def __hash__(self) -> int:
         return self.ordinal
 
-    def cancel(self, msg: Any = None) -> bool:
-        """Unlike asyncio's, it discards only an explicit exception of a future that has failed."""
-        return not _has_implicit_error(self) and super().cancel(msg)
-
 
 class _Task(asyncio.Task[Any]):
     __slots__ = ("ordinal", "variables")
@@ -68,10 +50,6 @@ class _Task(asyncio.Task[Any]):
 
     def __hash__(self) -> int:
         return self.ordinal
-
-    def cancel(self, msg: Any = None) -> bool:
-        """As that of `_Future`."""
-        return not _has_implicit_error(self) and super().cancel(msg)
 
     def exception(self) -> BaseException | None:
         error = super().exception()
