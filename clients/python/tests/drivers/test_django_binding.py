@@ -13,7 +13,7 @@ import pytest
 from books.models import Account, Entry, Note, Voucher
 from django.contrib.contenttypes.models import ContentType
 from django.db import ProgrammingError, connection
-from django.db.models import Subquery, prefetch_related_objects
+from django.db.models import Prefetch, Subquery, prefetch_related_objects
 
 from quirelog.django import use_session
 
@@ -166,3 +166,20 @@ def test_queryset_of_a_module_serves_every_session(tmp_path: Path, monkeypatch: 
         with use_session(session_id):
             assert importlib.import_module("lazy_views").ACCOUNTS.get().name == session_id
     del sys.modules["lazy_views"]
+
+
+def test_queryset_of_a_prefetch_serves_every_session() -> None:
+    ordered_accounts, ordered_entries = Account.objects.order_by("id"), Entry.objects.order_by("id")
+    accounts = Account.objects.prefetch_related(Prefetch("entry_set", ordered_entries))
+    entries = Entry.objects.prefetch_related(Prefetch("account", ordered_accounts))
+    for session_id in SESSION_IDS:
+        with use_session(session_id):
+            assert ordered_accounts.get().name == ordered_entries.get().account.name == session_id
+            assert entries.get().account.name == session_id
+            account = accounts.get()
+            assert len(account.entry_set.all()) == 1
+            related_entries, entry = account.entry_set.filter(id=1), Entry.objects.get()
+    with use_session("acme"):
+        for use in (related_entries.delete, lambda: prefetch_related_objects([entry], "account")):
+            with pytest.raises(ProgrammingError, match="belongs to session 'globex'"):
+                use()

@@ -18,6 +18,7 @@ from django.db.utils import ConnectionRouter
 from .scope import get_scope_session_id, is_importing_in_scope, iterate_in_scope
 
 _BINDING_ATTRIBUTE = "quirelog_binding"
+_CHECKED_HINT = "quirelog_is_instance_checked"
 
 
 class Binding(NamedTuple):
@@ -149,11 +150,35 @@ def _run_before(owner: type, name: str, hook: Callable[..., None]) -> None:
     setattr(owner, name, run_method)
 
 
+def _check_instance_hints() -> None:
+    """A hint from `_add_hints` is checked only in that call, since Django leaves it in the shared `QuerySet` of a `Prefetch`."""
+    add_hints = QuerySet._add_hints
+
+    @wraps(add_hints)
+    def add_checked_hints(queryset: Any, **hints: Any) -> None:
+        if "instance" in hints:
+            _check_instances(hints["instance"])
+            hints[_CHECKED_HINT] = True
+        add_hints(queryset, **hints)
+
+    def wrap_router_method(select_database: Callable[..., str]) -> Callable[..., str]:
+        @wraps(select_database)
+        def select_checked_database(*arguments: Any, **hints: Any) -> str:
+            if not hints.pop(_CHECKED_HINT, False):
+                _check_instances(hints.get("instance"))
+            return select_database(*arguments, **hints)
+
+        return select_checked_database
+
+    QuerySet._add_hints = add_checked_hints
+    for name in ("db_for_read", "db_for_write"):
+        setattr(ConnectionRouter, name, wrap_router_method(getattr(ConnectionRouter, name)))
+
+
 @cache
 def bind_objects_to_sessions() -> None:
     ModelState.db = _DatabaseAlias()
-    for name in ("db_for_read", "db_for_write"):
-        _run_before(ConnectionRouter, name, lambda *_, **hints: _check_instances(hints.get("instance")))
+    _check_instance_hints()
     _run_before(ConnectionRouter, "allow_relation", lambda *values, **_: _check_instances(*values))
     _run_before(ForeignObject, "get_foreign_related_value", lambda *values, **_: _check_instances(*values))
     for name in ("delete", "prepare_database_save", "refresh_from_db", "save_base"):
