@@ -6,10 +6,9 @@
 
 **Cause.** SQLAlchemy and `NestedConnection` send SAVEPOINT only before their first statement, so [the start](bug-rolled-back-savepoint-kept-its-effects.md) preceded the savepoint.
 
-**Fix.** A start or a signal first runs the hooks of the open blocks, which begin their pending savepoints. Beginning every savepoint at the start of its block was rejected: it would change which direct statements a rollback undoes, in steps too, and break two blocks that take turns.
+**Open,** as in 0.4.0. The manual says to start a workflow after its statement.
 
-Still open: with Core, a start before both `begin()` and the first statement survives `rollback()`. Core's events do not tell an implicit `begin` from an explicit one, whose rollback must keep an earlier start.
+**What failed.** A fix let a start or a signal begin the pending savepoints of all open blocks, and was removed before a release. An outer block's savepoint then began inside an inner one, whose RELEASE ended it, so valid transactions failed with "no such savepoint".
+A later `orm.rollback()` also undid a direct write, and `orm.close()` dropped a start that had followed a commit. Beginning every savepoint at the start of its block was not built: it too changes which direct statements a rollback undoes, and it breaks two blocks that take turns.
 
-**Tests.** `test_workflow_starts_follow_the_rows_through_orm_blocks` (seeded), and the expected failure `test_core_rollback_discards_a_start_before_its_first_statement`.
-
-**Cost.** A `begin_nested` block with only a start now sends its savepoint.
+**Tests.** `test_workflow_start_begins_no_savepoint`, `test_workflow_starts_follow_the_rows_through_orm_blocks` (seeded), and the expected failures `test_orm_rollback_discards_a_start_before_its_first_statement` and `test_core_rollback_discards_a_start_before_its_first_statement`.

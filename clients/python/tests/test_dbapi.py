@@ -234,12 +234,12 @@ def test_failed_block_discards_its_workflow_starts(servers: list[dict[str, Any]]
 
 @pytest.mark.parametrize("seed", range(5))
 def test_workflow_starts_follow_the_rows_through_orm_blocks(servers: list[dict[str, Any]], seed: int) -> None:
-    """Each start precedes its row, so it can be the first thing in a savepoint."""
     generator, payout_ids = random.Random(seed), map(str, range(1000))
 
     def create_payout(execute: Any) -> None:
-        start_payout(transaction, payout_id := next(payout_ids))
+        payout_id = next(payout_ids)
         execute(f"INSERT INTO payout VALUES ('{payout_id}')")
+        start_payout(transaction, payout_id)
 
     def run_block(orm: Any, begin: Any, depth: int) -> None:
         with suppress(ZeroDivisionError), begin():
@@ -288,6 +288,35 @@ def test_orm_keeps_the_workflow_starts_outside_a_rolled_back_block(servers: list
             start_payout(transaction, "last")
         expected_ids = {"before-block", "committed", "from-hook", "last"}
         assert {workflow.id for workflow in session.list_workflows()} == expected_ids
+
+
+def test_workflow_start_begins_no_savepoint(servers: list[dict[str, Any]]) -> None:
+    with Client(servers[0]["url"]) as client:
+        session = client.get_session("start-without-savepoint")
+        with session.begin() as transaction:
+            transaction.execute("CREATE TABLE payout (id)")
+            with open_session(transaction), open_connection(transaction) as connection:
+                connection.exec_driver_sql("INSERT INTO payout VALUES ('inner-block')")
+                start_payout(transaction, "inner-block")
+            with open_session(transaction) as orm:
+                start_payout(transaction, "direct")
+                transaction.execute("INSERT INTO payout VALUES ('direct')")
+                orm.execute(sa.text("SELECT 1"))
+                orm.close()
+        assert {row[0] for row in session.query("SELECT id FROM payout").results[0].rows} == {"inner-block", "direct"}
+        assert {workflow.id for workflow in session.list_workflows()} == {"inner-block", "direct"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-workflow-start-preceded-lazy-savepoint.md")
+def test_orm_rollback_discards_a_start_before_its_first_statement(servers: list[dict[str, Any]]) -> None:
+    with Client(servers[0]["url"]) as client:
+        session = client.get_session("orm-rollback")
+        with session.begin() as transaction, open_session(transaction) as orm:
+            with pytest.raises(sa.exc.OperationalError), orm.begin_nested():
+                start_payout(transaction, "discarded")
+                orm.execute(sa.text("SELECT * FROM absent"))
+            orm.execute(sa.text("CREATE TABLE payout (id)"))
+        assert not list(session.list_workflows())
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Core begins its transaction only at its first statement")

@@ -3,13 +3,13 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
-from functools import cache, partial
+from functools import cache
 from typing import Any
 
-from sqlalchemy import URL, Connection, Engine, NullPool, create_engine, event
+from sqlalchemy import URL, Connection, Engine, NullPool, create_engine
 from sqlalchemy.dialects.sqlite.base import SQLiteCompiler, SQLiteDialect
 from sqlalchemy.exc import ArgumentError
-from sqlalchemy.orm import Session, SessionTransaction, SessionTransactionOrigin
+from sqlalchemy.orm import Session
 from sqlalchemy.util import asbool
 
 from . import dbapi
@@ -87,39 +87,6 @@ def _get_nested_engine() -> Engine:
     )
 
 
-def _get_nested_connection(connection: Connection) -> dbapi.NestedConnection:
-    nested_connection = connection.connection.dbapi_connection
-    assert isinstance(nested_connection, dbapi.NestedConnection)
-    return nested_connection
-
-
-def _begin_core_savepoint(connection: Connection) -> None:
-    if connection.in_transaction():
-        _get_nested_connection(connection)._begin_savepoint()
-
-
-def _begin_orm_savepoints(session: Session, connection: Connection) -> None:
-    """Puts a start or a signal into the session's open transactions, or else into its next implicit one."""
-    nested_connection = _get_nested_connection(connection)
-
-    def adopt_savepoint(_: Session, transaction: SessionTransaction) -> None:
-        if connection.in_transaction():
-            return
-        if transaction.origin is SessionTransactionOrigin.AUTOBEGIN:
-            session.connection()
-        else:
-            nested_connection._release_savepoint()
-
-    if session.in_transaction():
-        if session.is_active:
-            session.connection()
-            nested_connection._begin_savepoint()
-    elif not nested_connection._has_savepoint:
-        # Beginning the session's transaction here would make a later `session.begin()` fail.
-        nested_connection._begin_savepoint()
-        event.listen(session, "after_transaction_create", adopt_savepoint, once=True)
-
-
 @contextmanager
 def open_connection(db: Transaction) -> Iterator[Connection]:
     """Runs SQLAlchemy Core in `db`. Unless the block raises, its changes commit when `db` does."""
@@ -130,11 +97,9 @@ def open_connection(db: Transaction) -> Iterator[Connection]:
         connection = _get_nested_engine().connect()
     finally:
         _enclosing_transaction.reset(token)
-    with (
-        connection,
-        _get_nested_connection(connection)._discard_actions_on_error(),
-        db._run_before_actions(partial(_begin_core_savepoint, connection)),
-    ):
+    nested_connection = connection.connection.dbapi_connection
+    assert isinstance(nested_connection, dbapi.NestedConnection)
+    with connection, nested_connection._discard_actions_on_error():
         yield connection
         connection.commit()
 
@@ -142,10 +107,6 @@ def open_connection(db: Transaction) -> Iterator[Connection]:
 @contextmanager
 def open_session(db: Transaction, **options: Any) -> Iterator[Session]:
     """As `open_connection`, for the ORM. `options` are those of `Session`, and objects stay readable after the block."""
-    with (
-        open_connection(db) as connection,
-        Session(connection, **{"expire_on_commit": False, **options}) as session,
-        db._run_before_actions(partial(_begin_orm_savepoints, session, connection)),
-    ):
+    with open_connection(db) as connection, Session(connection, **{"expire_on_commit": False, **options}) as session:
         yield session
         session.commit()

@@ -1,8 +1,7 @@
 """The statements of an interactive transaction, in a client or in a workflow's step."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Iterable
 from threading import Lock
 from typing import Any
 
@@ -30,7 +29,6 @@ class BaseTransaction:
         self._nested_connection_count = 0
         # The workflows' starts and signals for the commit. Only a client's transaction has any.
         self._actions: list[tuple[str, str]] = []
-        self._action_hooks: list[Callable[[], None]] = []
 
     def defer_statement(self, sql: str, parameters: Parameters = (), *, expect_changes: int | None = None) -> None:
         """Sends the statement with the next request or the commit.
@@ -40,21 +38,6 @@ class BaseTransaction:
         self._check_not_sealed()
         template = encode_template(sql, expect_changes, self._statement_mode)
         self._deferred_statements.append((template, encode_parameters(parameters)))
-
-    @contextmanager
-    def _run_before_actions(self, hook: Callable[[], None]) -> Iterator[None]:
-        """A driver sends SAVEPOINT only before its first statement. `hook` does so before a start or a signal."""
-        self._action_hooks.append(hook)
-        try:
-            yield
-        finally:
-            self._action_hooks.remove(hook)
-
-    def _add_action(self, kind: str, encoded_action: str) -> None:
-        self._check_not_sealed()
-        for hook in self._action_hooks:
-            hook()
-        self._actions.append((kind, encoded_action))
 
     def _start_request(self, statements: Iterable[Statement]) -> tuple[list[EncodedStatement], int]:
         """Returns the arguments of `_send_statements`. The caller releases `_request_lock` after that call."""

@@ -113,11 +113,13 @@ class TransactionState(BaseTransaction):
 
     def start_workflow(self, workflow_id: str, name: str, workflow_input: Any = None) -> None:
         """Starts workflow `name` in the transaction's commit."""
-        self._add_action("start", encode_workflow_action(WorkflowStart(workflow_id, name, workflow_input)))
+        self._check_not_sealed()
+        self._actions.append(("start", encode_workflow_action(WorkflowStart(workflow_id, name, workflow_input))))
 
     def signal_workflow(self, workflow_id: str, name: str, payload: Any = None) -> None:
         """Signals the workflow in the transaction's commit, after the starts."""
-        self._add_action("signal", encode_workflow_action(WorkflowSignal(workflow_id, name, payload)))
+        self._check_not_sealed()
+        self._actions.append(("signal", encode_workflow_action(WorkflowSignal(workflow_id, name, payload))))
 
     def defer_statement(self, sql: str, parameters: Parameters = (), *, expect_changes: int | None = None) -> None:
         super().defer_statement(sql, parameters, expect_changes=expect_changes)

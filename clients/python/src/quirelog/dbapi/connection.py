@@ -2,7 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 from typing import Self
 
 from ..messages import QuirelogError
@@ -82,15 +82,6 @@ class NestedConnection(Connection):
         self._savepoint_name = f"quirelog_dbapi_{transaction._nested_connection_count}"
         self._has_savepoint = False
         self._committed_action_count = len(transaction._actions)
-        self._block_hooks = ExitStack()
-
-    def __enter__(self) -> Self:
-        self._block_hooks.enter_context(self._transaction._run_before_actions(self._begin_savepoint))
-        return self
-
-    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
-        self._block_hooks.close()
-        super().__exit__(error_type)
 
     @property
     def autocommit(self) -> bool:
@@ -115,13 +106,10 @@ class NestedConnection(Connection):
             self._transaction.defer_statement(f"ROLLBACK TO {self._savepoint_name}")
             self._release_savepoint()
 
-    def _begin_savepoint(self) -> None:
+    def _send_statements(self, statements: list[Statement]) -> list[Result]:
         if not self._has_savepoint:
             self._transaction.defer_statement(f"SAVEPOINT {self._savepoint_name}")
             self._has_savepoint = True
-
-    def _send_statements(self, statements: list[Statement]) -> list[Result]:
-        self._begin_savepoint()
         return self._transaction.execute_batch(statements)
 
     def _commit_transaction(self) -> None:
