@@ -60,7 +60,8 @@ also covers the views of several processes. With a share of 64 MiB, 25 open tran
 snapshots are at their limit, so each process has one exemption for each shard. Of 20 slow exports of a busy ledger, 2 now run and 18 get `overloaded`; they retain 17 MiB instead of 49.
 
 The first version also opened the snapshot as a query does. That pool has no share for each session, so slow exports of one ledger filled it, and every further export or large snapshot
-query waited 15 s for its refusal. An export's tail is now charged to the memory for replies, which has shares and refuses at once. Of 120 slow exports with `--memory 1GiB`, 12 run, in 265 MiB instead of 1,420.
+query waited 15 s for its refusal. The second version charged the tail to the memory for replies: of 120 slow exports with `--memory 1GiB`, 12 ran, in 265 MiB instead of 1,420. But that pool closes slow readers
+once it is half full, so [running exports were aborted](bug-export-tails-abort-running-exports.md). Work memory would let a slow client delay replays. So tails have a pool of their own, which has shares and only refuses new exports.
 
 ## What waits, and what ends it
 
@@ -88,7 +89,7 @@ This covers the workflow runtime, the workers, interactive transactions and pins
 | Client's open transaction | Log, connection, parsed schema | 128 MiB | Open transactions | 60 s of silence, or 10 minutes |
 | Its lock | The session's writes | One ahead of a step | None | 10 to 750 ms of silence, or 5 s |
 | Its view | Tail, replaced packs | See above | Old states; the hot budget | Release after 1 s if over a limit |
-| Export | A pin, its tail, two chunks | Limits of snapshots | Replies | The minimum transfer rate |
+| Export | A pin, its tail, two chunks | Limits of snapshots | Exports; replies for the chunks | The minimum transfer rate |
 | Clone, restore of a session | A pin | 1,024 for each session | Work memory | The copy's end |
 
 ## Not done

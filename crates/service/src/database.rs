@@ -82,8 +82,6 @@ impl SessionService {
         context.authorize_operation(Operation::ExportDatabase)?;
         context.reply_memory.reserve_bytes(&self.engine, 2 * CHUNK_BYTES)?;
         let export_pin = self.export_pins.create_pin(&self.engine, &context.session).await?;
-        let tail_bytes = export_pin.pin.view.get_tail_memory_bytes() as usize;
-        context.reply_memory.reserve_bytes(&self.engine, 2 * CHUNK_BYTES + tail_bytes)?;
         let (state, pages) = (export_pin.pin.view.state(), export_pin.pin.view.stream_pages().fuse());
         let mut reader = ExportReader { pages, next_page: None, _pin: export_pin };
         // An early failure still gets an error reply. A later one can only abort the file.

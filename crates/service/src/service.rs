@@ -47,7 +47,7 @@ impl SessionService {
                 router: Router::new(engine.clone(), link),
                 propagated_migration_revision: AtomicU64::new(0),
                 transactions: TransactionTable::default(),
-                export_pins: ExportPins::default(),
+                export_pins: ExportPins::new(engine.config.limits.work_memory_bytes),
                 running_requests: RunningRequests::default(),
                 registry,
                 engine,

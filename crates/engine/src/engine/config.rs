@@ -87,7 +87,7 @@ pub struct Limits {
     pub max_result_bytes: usize,
     /// Memory for all requests in progress, and the same again for unsent replies.
     pub request_memory_bytes: usize,
-    /// Memory for the replays of workflows, for imports and for clones.
+    /// Memory for the replays of workflows, for imports and for clones, and the same again for the tails of exports.
     pub work_memory_bytes: usize,
     /// Memory for all open interactive transactions. One session may use half of it.
     pub transaction_memory_bytes: usize,

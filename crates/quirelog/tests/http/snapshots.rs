@@ -171,8 +171,8 @@ async fn unread_exports_have_the_limit_of_snapshots_except_for_one() {
 #[tokio::test(flavor = "multi_thread")]
 async fn unread_exports_are_charged_for_their_tails() {
     let cluster = Cluster::start_with(1, |config| {
-        // A session's share has room for the chunks of two exports, but for the tail of only one.
-        (config.limits.request_memory_bytes, config.limits.transfer_timeout) = (18 << 20, Duration::from_secs(3_600));
+        // A session's share has room for the tail of only one export.
+        (config.limits.work_memory_bytes, config.limits.transfer_timeout) = (2 << 20, Duration::from_secs(3_600));
     });
     let cluster = cluster.await;
     let api = cluster.api(0);
@@ -188,4 +188,21 @@ async fn unread_exports_are_charged_for_their_tails() {
     api.transact("a", &["INSERT INTO items VALUES (randomblob(400000))"]).await.expect_ok();
     let exports = [start_export().await, start_export().await];
     assert_eq!(exports.map(|export| export.status()), [200, 429]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tail_of_an_export_takes_no_memory_for_replies() {
+    let cluster = Cluster::start_with(1, |config| {
+        // A session's share has room for the chunks of one export and a reply, but not for the tail too.
+        (config.limits.request_memory_bytes, config.limits.transfer_timeout) = (9 << 20, Duration::from_secs(3_600));
+    });
+    let cluster = cluster.await;
+    let api = cluster.api(0);
+    cluster.create_ledger("a", 0).await;
+    api.transact("a", &["INSERT INTO items VALUES (zeroblob(60000000))"]).await.expect_ok();
+    api.run_maintenance("a", "checkpoint").await;
+    api.transact("a", &["INSERT INTO items VALUES (randomblob(400000))"]).await.expect_ok();
+    let export = api.client.get(format!("{}/v1/sessions/a/database", api.url).parse().unwrap()).await.unwrap();
+    assert_eq!(export.status(), 200);
+    api.transact("a", &["SELECT hex(randomblob(10000))"]).await.expect_ok();
 }
