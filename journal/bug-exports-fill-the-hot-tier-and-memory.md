@@ -6,7 +6,7 @@
 
 **Cause.** An export used the pin of a clone, which has neither the limits nor the memory budget of a snapshot. A clone ends soon, but an export lasts as long as its client reads.
 
-**Fix.** An export creates a snapshot, and charges its tail to a pool for exports. Beyond the limits, a process runs one export for each shard with the former pin. See [waits-and-budgets.md](waits-and-budgets.md).
+**Fix.** An export creates a snapshot, and charges its tail to a pool for exports. Beyond the limits, a process runs one export for each of a few sessions with the former pin. See [waits-and-budgets.md](waits-and-budgets.md).
 
 **Test.** `snapshots::unread_exports_have_the_limit_of_snapshots_except_for_one`, and `unread_exports_are_charged_for_their_tails`.
 

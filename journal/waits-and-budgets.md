@@ -57,7 +57,7 @@ So the owner adds up what its views retain, oldest first, and a long report outl
 also covers the views of several processes. With a share of 64 MiB, 25 open transactions stopped another ledger; now 80 do not.
 
 **Exports.** Limits in `Command::Pin` would need a new cluster version, and would refuse clones. `Command::Snapshot` has them in 0.4.0 already. The manual promises that an export works when the
-snapshots are at their limit, so each process has one exemption for each shard. Of 20 slow exports of a busy ledger, 2 now run and 18 get `overloaded`; they retain 17 MiB instead of 49.
+snapshots are at their limit, so each process has one exemption for each session, within 8% of the share plus two states. One for each shard [let a session block the others](bug-slow-exports-block-other-sessions-exports.md). Of 20 slow exports of a busy ledger, 2 now run and 18 get `overloaded`; they retain 17 MiB instead of 49.
 
 The first version also opened the snapshot as a query does. That pool has no share for each session, so slow exports of one ledger filled it, and every further export or large snapshot
 query waited 15 s for its refusal. The second version charged the tail to the memory for replies: of 120 slow exports with `--memory 1GiB`, 12 ran, in 265 MiB instead of 1,420. But that pool closes slow readers

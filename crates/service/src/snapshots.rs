@@ -146,7 +146,7 @@ pub fn parse_past_point(at: Option<&str>, lsn: Option<u64>) -> Result<Option<Pas
     }
 }
 
-async fn fetch_pins(engine: &Engine, session: &SessionId) -> Result<PinList> {
+pub async fn fetch_pins(engine: &Engine, session: &SessionId) -> Result<PinList> {
     match engine.query_session(session, Query::ListPins(session.clone())).await? {
         shard::Reply::Pins(list) => Ok(list),
         _ => Err(Error::from_unexpected_reply("ListPins")),
