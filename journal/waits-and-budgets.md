@@ -55,6 +55,7 @@ it keeps the workflow for the default of that, 60 s, and for 2 s while others wa
 **Transactions.** A pin in the shard for each old view would add a logged command to every slow transaction. Charging the packs to the memory for old states would not follow the hot budget.
 So the owner adds up what its views retain, oldest first, and a long report outlives the newer transactions. The limits are those of snapshots, and 1% once the shard is 75% full, which
 also covers the views of several processes. With a share of 64 MiB, 25 open transactions stopped another ledger; now 80 do not.
+Beyond the third, light sessions share a reserve of 16%, because [old views of others released all newer ones](bug-idle-readers-release-other-sessions-views.md).
 
 **Exports.** Limits in `Command::Pin` would need a new cluster version, and would refuse clones. `Command::Snapshot` has them in 0.4.0 already. The manual promises that an export works when the
 snapshots are at their limit, so each process has one exemption for each session, within 8% of the share plus two states. One for each shard [let a session block the others](bug-slow-exports-block-other-sessions-exports.md). Of 20 slow exports of a busy ledger, 2 now run and 18 get `overloaded`; they retain 17 MiB instead of 49.

@@ -11,6 +11,9 @@ use super::{Retention, View};
 const SESSION_LIMIT_PERCENT: u64 = 8;
 /// The same for the older views of all sessions.
 const SHARD_LIMIT_PERCENT: u64 = 33;
+/// Beyond that limit, for the views of light sessions. Each must leave `HEADROOM_FACTOR` times its session's bytes of it free.
+const RESERVE_PERCENT: u64 = 16;
+const HEADROOM_FACTOR: u64 = 3;
 /// From this use on, steps are about to be refused, and all views of the shard together have the second value.
 const PRESSURE_PERCENT: u64 = 75;
 const PRESSURE_LIMIT_PERCENT: u64 = 1;
@@ -21,6 +24,8 @@ pub struct RetainedPacks {
     packs: FxHashSet<PackId>,
     bytes_by_session: FxHashMap<SessionUid, u64>,
     bytes_by_shard: FxHashMap<ShardId, u64>,
+    /// The part of `bytes_by_shard` that was admitted beyond `SHARD_LIMIT_PERCENT`.
+    reserve_bytes_by_shard: FxHashMap<ShardId, u64>,
 }
 
 impl RetainedPacks {
@@ -44,8 +49,11 @@ impl RetainedPacks {
         let session_bytes = self.bytes_by_session.entry(uid).or_default();
         let shard_bytes = self.bytes_by_shard.entry(uid.shard()).or_default();
         let exceeds_percent = |size_bytes: u64, percent: u64| size_bytes > usage.share_bytes / 100 * percent;
+        let reserve_bytes = self.reserve_bytes_by_shard.entry(uid.shard()).or_default();
+        let needs_reserve = exceeds_percent(*shard_bytes, SHARD_LIMIT_PERCENT);
+        let headroom_bytes = HEADROOM_FACTOR * (*session_bytes + added_bytes);
         if exceeds_percent(*session_bytes, SESSION_LIMIT_PERCENT)
-            || exceeds_percent(*shard_bytes, SHARD_LIMIT_PERCENT)
+            || (needs_reserve && exceeds_percent(*reserve_bytes + added_bytes + headroom_bytes, RESERVE_PERCENT))
             || (exceeds_percent(usage.hot_bytes, PRESSURE_PERCENT)
                 && exceeds_percent(*shard_bytes + added_bytes, PRESSURE_LIMIT_PERCENT))
         {
@@ -53,6 +61,9 @@ impl RetainedPacks {
         }
         *session_bytes += added_bytes;
         *shard_bytes += added_bytes;
+        if needs_reserve {
+            *reserve_bytes += added_bytes;
+        }
         self.packs.extend(packs.into_iter().map(|(id, _)| id));
         true
     }
@@ -77,7 +88,17 @@ mod tests {
         let results = [(1, 50), (1, 50), (2, 200), (3, 1), (2, 200)].map(|pack| add_pack(&mut retained, 1, 500, pack));
         assert_eq!(results, [true, true, true, false, true]);
         assert!(add_pack(&mut retained, 2, 500, (4, 100)));
-        assert!(!add_pack(&mut retained, 3, 500, (5, 1)));
+        assert!(!add_pack(&mut retained, 3, 500, (5, 41)));
+    }
+
+    #[test]
+    fn light_sessions_share_a_reserve_beyond_the_shard_limit() {
+        let mut retained = RetainedPacks::default();
+        let results =
+            [(1, 600), (2, 41), (3, 40), (4, 31), (5, 10)].map(|pack| add_pack(&mut retained, pack.0, 700, pack));
+        assert_eq!(results, [true, false, true, false, true]);
+        let admitted_count = (6..200).filter(|&index| add_pack(&mut retained, index, 700, (index, 1))).count();
+        assert_eq!(admitted_count, 107);
     }
 
     #[test]
