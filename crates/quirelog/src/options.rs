@@ -83,7 +83,7 @@ pub struct ServeOptions {
     /// Memory for requests in progress, and as much again for unsent replies; beyond it they get `overloaded`
     #[arg(long, env = "QUIRELOG_REQUEST_MEMORY", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "256MiB")]
     pub request_memory: u64,
-    /// Memory for replays of workflows, imports and clones; beyond it they wait
+    /// Memory for replays of workflows, imports and clones; beyond it they wait. Exports have as much again
     #[arg(long, env = "QUIRELOG_WORK_MEMORY", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "512MiB")]
     pub work_memory: u64,
     /// Memory for running SQL and its results, beyond 8MiB per transaction. One transaction may use half of it
