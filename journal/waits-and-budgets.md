@@ -62,7 +62,7 @@ snapshots are at their limit, so each process has one exemption for each session
 
 The first version also opened the snapshot as a query does. That pool has no share for each session, so slow exports of one ledger filled it, and every further export or large snapshot
 query waited 15 s for its refusal. The second version charged the tail to the memory for replies: of 120 slow exports with `--memory 1GiB`, 12 ran, in 265 MiB instead of 1,420. But that pool closes slow readers
-once it is half full, so [running exports were aborted](bug-export-tails-abort-running-exports.md). Work memory would let a slow client delay replays. So tails have a pool of their own, which has shares and only refuses new exports.
+once it is half full, so [running exports were aborted](bug-export-tails-abort-running-exports.md). Work memory would let a slow client delay replays. So tails have a pool of their own, which has shares and only refuses new exports. Of those 120 exports, 29 now run, in 685 MiB.
 
 ## What waits, and what ends it
 
@@ -97,3 +97,4 @@ This covers the workflow runtime, the workers, interactive transactions and pins
 
 - Idle streams keep their buffers. The WebSocket library neither shrinks them nor says whether it holds part of a frame, so a socket cannot be replaced safely. A frame codec of our own would end that.
 - Temporary disk space has no share for each session. When open transactions fill the disk, other sessions' large steps continue in memory, within `--sql-memory`.
+- Slow exports of two large ledgers in a shard that is at its limit for snapshots get that shard's other exports refused on their process, until one ends.
