@@ -8,6 +8,7 @@
 
 **Open.** A fix took a pending cancellation before each message. It [lost money](bug-cancellation-separates-debit-from-message.md), and was undone. No rule that sees only the steps so far can do both:
 the same loop, followed by one `send` that credits the total, conserves money only if nothing interrupts it. That rules out a count of consecutive messages, and an exception for journals without a transaction.
-The code must name the points at which it may stop, and any step other than a message is one.
+The code must name the points at which it may stop, as with `try_take_signal`. A step that reads the time or a random value is no such point, since a cancellation never interrupts it: a cancelled loop of `now()` and `send` sent all 1,000 messages.
+An explicit option could make messages interruptible, and has not been built.
 
 **Test.** `cancellation::known_issue_cancellation_interrupts_a_loop_of_sends`, an expected failure.
