@@ -62,14 +62,9 @@ pub struct RestoreCheck {
 }
 
 impl RestoreCheck {
-    /// Returns `None` unless the workflow `row` may have lost steps. The times are those of `RestoreMark::read_for_run`.
-    pub fn read_rows(
-        step: &Step<'_>,
-        row: &WorkflowRow,
-        generation_time_ms: u64,
-        retention_ms: u64,
-    ) -> Result<Option<Self>> {
-        let mark = RestoreMark::read_for_run(step, row, generation_time_ms, retention_ms)?;
+    /// Returns `None` unless the workflow `row` may have lost steps. `retention_ms` is that of `RestoreMark::read_for_run`.
+    pub fn read_rows(step: &Step<'_>, row: &WorkflowRow, retention_ms: u64) -> Result<Option<Self>> {
+        let mark = RestoreMark::read_for_run(step, row, retention_ms)?;
         let (db, Some((mark, is_changed))) = (step.get_engine_connection(), mark) else { return Ok(None) };
         let (mut groups, steps) = (FxHashMap::<_, StepGroup>::default(), undone::list_undone_steps(db, row.key)?);
         let journaled_steps =

@@ -49,6 +49,9 @@ pub struct ShardRecord {
     /// The highest generation whose sessions may be opened. It follows that of `receipt` once the serving processes of
     /// an earlier generation have had time to read the marker.
     pub open_generation: u64,
+    /// When `open_generation` was set. Release 0.4.0 neither writes nor keeps it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub opened_at_ms: Option<u64>,
 }
 
 impl Marker {

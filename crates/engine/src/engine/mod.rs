@@ -179,7 +179,9 @@ impl Engine {
                 error => error.into(),
             })?;
             self.rollback_detector.wait_for_generation(shard, owned.epoch()).await?;
-            Ok(Session::new(owned, &self.resources, version))
+            let restore_time_ms =
+                self.rollback_detector.find_restore_time_ms(shard, owned.epoch(), self.clock.now_ms());
+            Ok(Session::new(owned, &self.resources, version, restore_time_ms))
         };
         // Opens are rare, and their future would enlarge that of every step.
         let session = Box::pin(self.sessions.find_or_open(id, version, open)).await?;
@@ -292,10 +294,9 @@ impl Engine {
             heartbeat::send_heartbeats(&engine.membership, &*heartbeat_store, load_meter, &stall_meter, imports).await
         });
         self.spawn_task(&runtime, |engine| async move { engine.membership.watch_map(&*engine.store).await });
-        self.spawn_task(
-            &runtime,
-            |engine| async move { engine.rollback_detector.watch_bucket(&engine.membership).await },
-        );
+        self.spawn_task(&runtime, |engine| async move {
+            engine.rollback_detector.watch_bucket(&engine.membership, &*engine.clock).await
+        });
         self.spawn_task(&runtime, |engine| async move {
             engine.bucket_verifier.run_background_checks(&engine.membership).await
         });

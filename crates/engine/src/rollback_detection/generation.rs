@@ -28,6 +28,16 @@ impl RollbackDetector {
         self.wait_until_open(shard, get_generation(epoch.0)).await
     }
 
+    /// The value of `Step::get_restore_time_ms`, after `wait_for_generation`. It is `now_ms` if no marker has shown that generation.
+    pub fn find_restore_time_ms(&self, shard: ShardId, epoch: Epoch, now_ms: u64) -> Option<u64> {
+        let record = self.status.borrow().shards[usize::from(shard.0)].marker_record;
+        match get_generation(epoch.0) {
+            0 => None,
+            generation if generation == record.open_generation => record.opened_at_ms,
+            _ => Some(now_ms),
+        }
+    }
+
     /// For a query that opens no session. Waits until nodes that a forced recovery has replaced would refuse it.
     pub async fn wait_for_current_history(&self, shard: ShardId) -> Result<()> {
         self.wait_until_open(shard, 0).await

@@ -27,7 +27,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::bucket_verification::BucketVerifier;
-use crate::cluster_metadata::{BucketError, ClusterMetadata, Marker, TokenSets};
+use crate::cluster_metadata::{BucketError, ClusterMetadata, Marker, ShardRecord, TokenSets};
 use crate::engine::CONTROL_SILENCE_TIMEOUT;
 use crate::error::{Error, Result};
 
@@ -73,6 +73,8 @@ struct ShardStatus {
     recorded_generation: u64,
     /// The highest generation that the shard's leader has shown to be current, for want of a marker.
     checked_generation: Option<u64>,
+    /// From the last marker that this process could read.
+    marker_record: ShardRecord,
 }
 
 /// For a process other than a serving process that writes the cluster's objects. Claims the location if the cluster has
@@ -262,6 +264,9 @@ impl RollbackDetector {
                 Err(error) if is_mismatch && status.marker != marker => tracing::error!(%error, "refusing the bucket"),
                 Err(error) if status.marker.is_ok() => tracing::warn!(%error, "cannot use the marker object"),
                 _ => {}
+            }
+            for (shard, record) in status.shards.iter_mut().zip(marker.iter().flat_map(|marker| &marker.shards)) {
+                shard.marker_record = *record;
             }
             status.has_read_marker |= marker.is_ok();
             status.marker = marker;

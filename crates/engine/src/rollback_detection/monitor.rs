@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::poll_schedule::{Observation, POLL_INTERVAL, PollSchedule};
 use super::{RollbackDetector, ShardStatus, Status};
+use crate::clock::Clock;
 use crate::cluster_metadata::{BucketError, Marker, ShardRecord};
 use crate::engine::Membership;
 
@@ -37,12 +38,16 @@ struct MarkerWriter {
 }
 
 impl MarkerWriter {
-    fn open_fenced_generations(&mut self, marker: &mut Marker, now: Instant) {
+    fn open_fenced_generations(&mut self, marker: &mut Marker, now: Instant, clock: &dyn Clock) {
         let generations: Vec<_> = marker.shards.iter().map(|record| record.receipt.generation).collect();
         self.generations.take_if(|(known_generations, _)| *known_generations != generations);
         let (_, first_seen_at) = self.generations.get_or_insert((generations, now));
         if now - *first_seen_at >= FENCE_DELAY {
-            marker.shards.iter_mut().for_each(|record| record.open_generation = record.receipt.generation);
+            for record in marker.shards.iter_mut().filter(|record| record.open_generation != record.receipt.generation)
+            {
+                record.open_generation = record.receipt.generation;
+                record.opened_at_ms = Some(clock.read_time().latest_ms());
+            }
         }
     }
 }
@@ -127,7 +132,7 @@ impl RollbackDetector {
         map.slots[0].server == Some(self.verifier.server)
     }
 
-    pub async fn watch_bucket(&self, membership: &Membership) {
+    pub async fn watch_bucket(&self, membership: &Membership, clock: &dyn Clock) {
         let mut writer = MarkerWriter::default();
         let mut is_verified = self.verifier.gate.check().is_ok();
         loop {
@@ -144,7 +149,7 @@ impl RollbackDetector {
             }
             let marker = match marker {
                 Ok(marker) if self.is_designated_writer(&map) || self.has_unopened_generation(&marker) => {
-                    self.update_marker(marker, &mut writer, &map.shard_replicas).await
+                    self.update_marker(marker, &mut writer, &map.shard_replicas, clock).await
                 }
                 marker => marker,
             };
@@ -180,13 +185,14 @@ impl RollbackDetector {
         stored_marker: Marker,
         writer: &mut MarkerWriter,
         shard_replicas: &[Vec<NodeId>],
+        clock: &dyn Clock,
     ) -> Result<Marker, BucketError> {
         // A backup from before a change of replicas names the wrong voters, so even an idle shard gets a new receipt.
         let should_extend = writer.shard_replicas != shard_replicas;
         let mut marker = stored_marker.clone();
         marker.new_endpoints.clear();
         marker.path = self.verifier.location.as_ref().map(|location| location.path.clone());
-        writer.open_fenced_generations(&mut marker, Instant::now());
+        writer.open_fenced_generations(&mut marker, Instant::now(), clock);
         let update_record = async |(shard, record): (ShardId, &mut ShardRecord)| {
             let receipt = timeout(SHARD_TIMEOUT, self.fetch_receipt(shard, record.receipt, should_extend)).await;
             let Some(receipt) = receipt.ok().flatten() else {

@@ -124,6 +124,7 @@ pub struct SessionExecutor {
     pub(super) decompression_meter: DecompressionMeter,
     /// The default for a snapshot, which never writes.
     pub(super) epoch: Epoch,
+    pub(super) restore_time_ms: Option<u64>,
     pub(super) key: SessionKey,
 }
 
@@ -136,6 +137,7 @@ impl SessionExecutor {
             journal_tasks: JournalTaskQueue::default(),
             decompression_meter: DecompressionMeter::default(),
             epoch,
+            restore_time_ms: None,
             key,
         }
     }

@@ -90,7 +90,12 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(owned: OwnedSession, resources: &Arc<TransactionResources>, assignment_version: u64) -> Arc<Self> {
+    pub fn new(
+        owned: OwnedSession,
+        resources: &Arc<TransactionResources>,
+        assignment_version: u64,
+        restore_time_ms: Option<u64>,
+    ) -> Arc<Self> {
         let closed = CancellationToken::new();
         let closed_on_loss = closed.clone();
         owned.set_loss_listener(move |_| closed_on_loss.cancel());
@@ -100,7 +105,11 @@ impl Session {
             initial_wake_at_ms: owned.get_summary().wake_at_ms,
             offloaded_lsn: owned.has_cold_packs().then(|| owned.get_state().lsn),
             last_used_tick: AtomicU64::new(0),
-            executor: SessionExecutor { journal_tasks: JournalTaskQueue::new(session.clone()), ..executor },
+            executor: SessionExecutor {
+                journal_tasks: JournalTaskQueue::new(session.clone()),
+                restore_time_ms,
+                ..executor
+            },
             owned,
             write_lock: Arc::default(),
             transaction_turn: Arc::default(),

@@ -43,7 +43,10 @@ impl Session {
             move |session: &Self, limits: &Limits| {
                 // The session's own executor remembers facts that need not hold in `past`.
                 let resources = &session.executor.resources;
-                let executor = SessionExecutor::new(resources, session.get_key(), session.owned.epoch());
+                let executor = SessionExecutor {
+                    restore_time_ms: session.executor.restore_time_ms,
+                    ..SessionExecutor::new(resources, session.get_key(), session.owned.epoch())
+                };
                 resources.create_database().read(replaced_pages, limits, |reader| {
                     let replaced = ReplacedState { connection: reader.get_engine_connection(), lsn: replaced_lsn };
                     let result = executor.database.write(past_pages.clone(), limits, |transaction| {

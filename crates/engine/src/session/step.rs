@@ -114,6 +114,11 @@ impl<'a> Step<'a> {
         self.executor.epoch
     }
 
+    /// A time by which the shard's earlier generations had ended. `None` if it has none, or if release 0.4.0 opened this one.
+    pub fn get_restore_time_ms(&self) -> Option<u64> {
+        self.executor.restore_time_ms
+    }
+
     pub fn now_ms(&self) -> u64 {
         let clock = &self.executor.resources.clock;
         self.has_read_early_time.set(self.has_read_early_time.get() || clock.may_be_early());

@@ -462,7 +462,6 @@ async fn sender_of_a_restored_shard_pauses_only_before_a_message_that_replaces_a
 
 /// Release 0.4.0 records its restores in no session, so this state equals that of workflows which began after one.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the upgrade paused the workflow")]
 async fn generation_that_an_earlier_release_has_opened_marks_no_workflow() {
     let fixture = Fixture::start().await;
     fixture.start_workflow("f", "fan_out", json!([true, false])).await;

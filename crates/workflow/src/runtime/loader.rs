@@ -186,7 +186,7 @@ async fn read_due_workflow(runtime: &Runtime, session: &Session, key: i64) -> Re
         };
         let has_passed_end = progress::has_passed_end(db, &row)?;
         let is_cancel_requested = row.cancellation == Cancellation::Requested;
-        let restore_check = RestoreCheck::read_rows(step, &row, runtime.get_generation_time_ms(session), retention_ms)?;
+        let restore_check = RestoreCheck::read_rows(step, &row, retention_ms)?;
         Ok(Some(StoredWorkflow {
             source,
             entry_count,

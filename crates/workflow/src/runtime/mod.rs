@@ -42,7 +42,7 @@ use quirelog_admission::Class;
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::Session;
 use quirelog_engine::{Engine, SessionWaker};
-use quirelog_format::{SessionId, ShardId};
+use quirelog_format::SessionId;
 use quirelog_random::Backoff;
 use rustc_hash::FxHashMap;
 use short_run::ShortRunBackoffs;
@@ -76,22 +76,12 @@ pub struct Runtime {
     peer: Weak<dyn Peer>,
     hung_workflows: HungWorkflows,
     short_run_backoffs: ShortRunBackoffs,
-    /// By shard and generation, when this process first ran a workflow in it.
-    generation_times_ms: Mutex<FxHashMap<(ShardId, u64), u64>>,
 }
 
 impl Runtime {
     pub fn new(engine: Arc<Engine>, registry: Arc<Registry>, peer: Weak<dyn Peer>) -> Self {
-        let (workers, hung_workflows, generation_times_ms) = Default::default();
-        Self {
-            short_run_backoffs: ShortRunBackoffs::new(&registry),
-            engine,
-            registry,
-            workers,
-            peer,
-            hung_workflows,
-            generation_times_ms,
-        }
+        let (workers, hung_workflows) = Default::default();
+        Self { short_run_backoffs: ShortRunBackoffs::new(&registry), engine, registry, workers, peer, hung_workflows }
     }
 
     /// Starts the background work that concerns no single session. It ends when the engine stops.
@@ -112,14 +102,6 @@ impl Runtime {
     /// See `Registry::expects_worker`.
     fn is_expecting_worker(&self) -> bool {
         self.registry.expects_worker && self.workers.is_empty()
-    }
-
-    /// A time by which the earlier generations of the session's shard had ended, or 0 if it has none.
-    fn get_generation_time_ms(&self, session: &Session) -> u64 {
-        match self.engine.get_history(session) {
-            (_, 0) => 0,
-            history => *self.generation_times_ms.lock().entry(history).or_insert_with(|| self.engine.clock.now_ms()),
-        }
     }
 
     pub(crate) fn get_peer(&self) -> Result<Arc<dyn Peer>> {

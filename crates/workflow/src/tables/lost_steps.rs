@@ -98,21 +98,16 @@ impl RestoreMark {
 
     /// Returns the mark under which the workflow `row` runs from now on, and whether its row must be written.
     ///
-    /// The shard's earlier generations had ended at `generation_time_ms`. A lost history is forgotten `retention_ms` after the
-    /// workflow has run again, like the keys and ids by which a repeat is recognized.
-    pub fn read_for_run(
-        step: &Step<'_>,
-        row: &WorkflowRow,
-        generation_time_ms: u64,
-        retention_ms: u64,
-    ) -> Result<Option<(Self, bool)>> {
+    /// A lost history is forgotten `retention_ms` after the workflow has run again, like the keys and ids by which a repeat is
+    /// recognized.
+    pub fn read_for_run(step: &Step<'_>, row: &WorkflowRow, retention_ms: u64) -> Result<Option<(Self, bool)>> {
         let (db, generation) = (step.get_engine_connection(), Some(get_generation(step.epoch().0)));
         let stored_mark = Self::find_row(db, row.key)?;
         let mut mark = stored_mark.clone();
         if mark.as_ref().is_none_or(|mark| mark.generation != generation) && row.key <= read_last_lost_key(step, db)? {
             let (mark, import_time_ms) = (mark.get_or_insert_default(), read_value(db, "lost:import")? as u64);
             mark.add_restore(db, row)?;
-            mark.add_unrecorded_steps(generation_time_ms.max(import_time_ms));
+            mark.add_unrecorded_steps(step.get_restore_time_ms().unwrap_or(0).max(import_time_ms));
             mark.generation = generation;
         }
         let Some(mut mark) = mark else { return Ok(None) };
@@ -139,7 +134,8 @@ fn raise_value(db: &Connection, origin: &str, value: i64) -> Result<()> {
 
 fn is_generation_recorded(step: &Step<'_>, db: &Connection) -> Result<bool> {
     let generation = get_generation(step.epoch().0) as i64;
-    Ok(generation == 0 || read_value(db, "lost:generation")? >= generation)
+    // Release 0.4.0 records no generation, so nothing tells which workflows are older than one that it has opened.
+    Ok(step.get_restore_time_ms().is_none() || read_value(db, "lost:generation")? >= generation)
 }
 
 /// `db` is a state of the session of `step`.

@@ -1,0 +1,13 @@
+# An upgrade paused workflows that began after a restore
+
+**Found by** an independent model tester.
+
+**Symptom.** In a cluster that 0.4.0 had once restored, the upgrade paused concurrent workflows that began long after that restore, and turned `not_run` into an unknown outcome, so a refund was omitted.
+
+**Cause.** 0.4.0 does not record a generation in its sessions, so each session looked as if it had taken no step since the restore.
+
+**Fix.** The process that opens a generation writes the time into the bucket's marker, and only a generation with that time marks workflows. That time also replaces each process's own estimate of the end of the lost history. The cluster version was rejected as the criterion, because `set-version` would mark the same workflows. The session's uid was rejected, because it exempts only new sessions. **Still open:** if the marker is deleted, or a process has never been able to read it, a generation of 0.4.0 counts as a new one.
+
+**Test.** `restored_reruns::generation_that_an_earlier_release_has_opened_marks_no_workflow`.
+
+**Cost.** A restore that 0.4.0 made keeps the behaviour of 0.4.0. So does any restore after a process of 0.4.0 has written the marker, since it drops the field.
