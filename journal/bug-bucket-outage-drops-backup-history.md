@@ -12,4 +12,4 @@ the shard drops it (`crates/state/src/shard/archive/recording.rs`).
 
 **Not fixed.** Not yet attempted. Refusing those steps would keep the history, but would make small ledgers depend on the bucket.
 
-**Test.** None yet.
+**Test.** `known_issue_steps_are_refused_before_the_queue_is_dropped` in `crates/quirelog/tests/http/large_step_bursts.rs`.

@@ -23,4 +23,4 @@
 
 **Not fixed.** Not yet attempted.
 
-**Test.** None yet.
+**Test.** `crates/console/test/browser/known-issues.test.js` has the two cases of Filter and the empty editor. The others have none yet.

@@ -13,4 +13,4 @@ first restore point, even while the shard has served nothing.
 
 **Not fixed.** Not yet attempted. A shard that has served nothing could accept another point.
 
-**Test.** None yet.
+**Test.** `known_issue_earlier_cut_is_restored_after_a_damaged_segment_has_failed_the_command` in `examples/ledger/tests/ledger/shard_restore/known_issues.rs`.

@@ -12,4 +12,4 @@ session does.
 
 **Not fixed.** Not yet attempted.
 
-**Test.** None yet.
+**Test.** `known_issue_shard_is_released_beside_a_damaged_session` in `examples/ledger/tests/ledger/shard_restore/known_issues.rs`.

@@ -12,4 +12,4 @@ can send again.
 
 **Not fixed.** Not yet attempted. A repeat needs the reply. An export without the engine's state, and a libSQL step that has been answered, do not.
 
-**Test.** None yet.
+**Test.** `known_issue_export_lacks_a_deleted_row_that_a_step_has_returned` in `crates/quirelog/tests/http/known_issues.rs`.

@@ -12,4 +12,4 @@ lineage, even an earlier one.
 
 **Not fixed.** Not yet attempted. The log would have to record its earlier lineages.
 
-**Test.** None yet.
+**Test.** `known_issue_witness_of_an_earlier_runtime_directory_marks_no_disk_as_lost` in `crates/cli/tests/durability/old_disks.rs`.

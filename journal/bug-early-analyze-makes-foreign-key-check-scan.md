@@ -11,4 +11,4 @@ primary key failed with `step_timeout` after 30 s, and took 0.6 s without the st
 
 **Not fixed.** Not yet attempted.
 
-**Test.** None yet.
+**Test.** `known_issue_insert_scans_no_child_table_that_was_analyzed_with_two_rows` in `crates/sqlite/tests/sqlite/orphan_rows.rs`.

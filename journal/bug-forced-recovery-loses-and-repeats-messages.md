@@ -12,4 +12,4 @@ the second again as a new message.
 
 **Not fixed.** Not yet attempted. [A shard restore](shard-restore.md) settles such messages from the backup, and a forced recovery could do the same.
 
-**Test.** None yet.
+**Test.** `known_issue_forced_recovery_delivers_the_message_of_a_lost_step_again` in `crates/quirelog/tests/http/known_issues.rs`. The repeated message has none yet.

@@ -12,4 +12,4 @@ complete state at or before that time", and `release-workflows` asked for that r
 
 **Not fixed.** Not yet attempted.
 
-**Test.** None yet.
+**Test.** `known_issue_interrupted_command_continues_after_its_cut_has_been_discarded` in `examples/ledger/tests/ledger/shard_restore/known_issues.rs`.

@@ -11,4 +11,4 @@ local file the line stays.
 
 **Not fixed.** Not yet attempted. Refusing a pragma whose request closes its stream would report it, but would also fail tools that set it on connecting.
 
-**Test.** None yet.
+**Test.** `known_issue_foreign_keys_stay_off_for_a_later_transaction` in `tools/libsql/test/known-issues.test.ts`.

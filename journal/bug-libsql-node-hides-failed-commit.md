@@ -12,4 +12,4 @@ failed `COMMIT`. This client presumably closes its stream with the commit, and s
 
 **Not fixed.** [Recording the failure in the baton](bug-libsql-rollback-hid-failed-commit.md) fixed Turso's client, but not this one. Accepting every `ROLLBACK` was rejected there.
 
-**Test.** None yet.
+**Test.** `known_issue_native_client_reports_the_error_of_a_failed_commit` in `tools/libsql/test/known-issues.test.ts`.

@@ -11,4 +11,4 @@
 
 **Not fixed.** Not yet attempted.
 
-**Test.** None yet.
+**Test.** `known_issue_libsql_request_is_refused_with_a_status_whose_body_its_client_reads` in `crates/quirelog/tests/http/overload.rs`.

@@ -12,4 +12,4 @@ index to commit the preceding statements.
 
 **Not fixed.** Not yet attempted.
 
-**Test.** None yet.
+**Test.** `known_issue_script_keeps_its_statements_before_the_violation_of_a_deferred_key` in `tools/libsql/test/known-issues.test.ts`.

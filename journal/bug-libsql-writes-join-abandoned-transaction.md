@@ -12,4 +12,4 @@ the transaction on any process, until that has been silent for 60 s.
 
 **Not fixed.** Not yet attempted. The server never sees the `ROLLBACK`, so it may be unable to tell these writes from the transaction's own.
 
-**Test.** None yet.
+**Test.** `known_issue_native_client_commits_a_write_after_a_lost_rollback` in `tools/libsql/test/known-issues.test.ts`.

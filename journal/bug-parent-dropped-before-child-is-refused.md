@@ -11,4 +11,4 @@ does a `DROP TABLE` that `ROLLBACK TO` then undoes.
 
 **Not fixed.** [The design of the check](foreign-keys-from-changed-rows.md) lists the options, and the two that failed by committing wrong rows. No other has been attempted.
 
-**Test.** None yet.
+**Test.** `known_issue_parent_can_be_dropped_before_its_cascading_child` in `crates/sqlite/tests/sqlite/dropped_parents.rs`.

@@ -12,4 +12,4 @@ recovery](bug-progress-file-outlives-recovery.md).
 
 **Not fixed.** Not yet attempted.
 
-**Test.** None yet.
+**Test.** `known_issue_progress_file_skips_no_session_whose_migration_a_restore_has_undone` in `crates/cli/tests/commands/migrations.rs`.

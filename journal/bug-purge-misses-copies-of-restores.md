@@ -13,4 +13,4 @@ keeps the copied objects of an omitted session, whose uid no purge knows.
 
 **Not fixed.** Not yet attempted.
 
-**Test.** None yet.
+**Test.** `known_issue_purge_leaves_no_message_of_a_shard_that_was_restored_twice` in `examples/ledger/tests/ledger/shard_restore/known_issues.rs`. The omitted session has none yet.

@@ -13,4 +13,4 @@ uploaded. It has the seconds that the lost shard lacks, so the settlement cannot
 
 **Not fixed.** Not yet attempted. Uploading that queue before the new generation begins would give them to the settlement.
 
-**Test.** None yet.
+**Test.** `known_issue_forced_recovery_uploads_the_queue_of_its_survivor` in `crates/quirelog/tests/http/known_issues.rs` shows the gap.

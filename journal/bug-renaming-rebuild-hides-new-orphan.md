@@ -13,4 +13,4 @@ cancel out.
 **Not fixed.** [The files cannot tell](foreign-keys-from-changed-rows.md) a copied row from a new one with the same value. Refusing every such step while a violation remains is not
 yet attempted.
 
-**Test.** None yet.
+**Test.** `known_issue_violation_hides_no_orphan_of_a_table_that_is_rebuilt_under_another_name` in `crates/sqlite/tests/sqlite/violation_identity.rs`.

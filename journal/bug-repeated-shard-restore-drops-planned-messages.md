@@ -12,4 +12,4 @@ have the same effect.
 
 **Not fixed.** Not yet attempted. The repeat could keep the first plan's messages.
 
-**Test.** None yet.
+**Test.** `known_issue_repeated_command_keeps_the_message_of_a_sender_that_was_purged_since` in `examples/ledger/tests/ledger/shard_restore/known_issues.rs`.

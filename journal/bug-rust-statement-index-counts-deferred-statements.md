@@ -11,4 +11,4 @@ report 1.
 
 **Not fixed.** Not yet attempted.
 
-**Test.** None yet.
+**Test.** `known_issue_statement_index_counts_only_the_statements_of_its_batch` in `crates/quirelog/tests/http/client_transactions.rs`.

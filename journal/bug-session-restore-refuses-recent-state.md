@@ -11,4 +11,4 @@ days. Without the vacuum it succeeded.
 
 **Not fixed.** Not yet attempted.
 
-**Test.** None yet.
+**Test.** `known_issue_first_state_of_a_vacuumed_clone_can_be_restored` in `crates/quirelog/tests/http/known_issues.rs`.

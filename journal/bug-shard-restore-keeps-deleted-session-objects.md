@@ -13,4 +13,4 @@ uids only in segments that have not expired.
 
 **Not fixed.** Not yet attempted. A purge that is repeated before the history expires does remove the objects.
 
-**Test.** None yet.
+**Test.** `known_issue_purge_deletes_the_pack_of_a_session_that_was_deleted_before_the_loss` in `examples/ledger/tests/ledger/shard_restore/known_issues.rs`. The pending purge has none yet.

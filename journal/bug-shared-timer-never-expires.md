@@ -11,4 +11,4 @@ own.
 
 **Not fixed.** Not yet attempted.
 
-**Test.** None yet.
+**Test.** `known_issue_shared_tokio_timeout_around_a_wait_is_reported` in `crates/quirelog/tests/workflows/branches.rs`.

@@ -12,4 +12,4 @@ same timeline and LSN, and the client's write with `if_version` committed. Resto
 
 **Not fixed.** Not yet attempted. A restore does not know of other restores of its source, so the timeline needs a part that differs for each.
 
-**Test.** None yet.
+**Test.** `known_issue_each_restore_of_a_backup_has_its_own_timeline` in `crates/quirelog/tests/http/known_issues.rs`.

@@ -17,4 +17,5 @@ its revision of the migrations, and a process uploads each revision once.
 
 **Not fixed.** Not yet attempted. Reading them in the verification would find the damage. Finding a missing revision needs its number in the cut.
 
-**Test.** None yet.
+**Test.** `known_issue_verification_reports_damaged_migrations` and `known_issue_verification_reports_missing_migrations` in `crates/quirelog/tests/http/known_issues.rs`, and
+`known_issue_verification_reports_the_damaged_record_of_a_shard_restore` in `examples/ledger/tests/ledger/shard_restore/known_issues.rs`.

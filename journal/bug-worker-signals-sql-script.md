@@ -11,4 +11,4 @@ workflow from what those prefixes allow.
 
 **Not fixed.** Not yet attempted. Only the receiver knows the name, and a message does not say that a worker sent it.
 
-**Test.** None yet.
+**Test.** `test_known_issue_target_prefix_allows_no_signal_to_a_sql_script` in `clients/python/tests/workflows/test_tokens.py`.

@@ -23,6 +23,7 @@ class SecureCluster:
     url: str
     ca_file: str
     token: str
+    bank_token: str
 
 
 @pytest.fixture(scope="module")
@@ -38,6 +39,9 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SecureCluster]
     run_command("certificates", "--dir=tls", "node=127.0.0.1")
     scope = ["--scope=write", "--prefix=eu/", "--workflows=post_*", "--target-prefixes=bank/"]
     token = run_command("token", "create", "--tokens=tokens.toml", "--name=billing", *scope)
+    bank_token = run_command(
+        "token", "create", "--tokens=tokens.toml", "--name=bank", "--scope=write", "--prefix=bank/"
+    )
     environment = os.environ | {
         "QUIRELOG_TOKENS": "tokens.toml",
         "AWS_ACCESS_KEY_ID": "a",
@@ -49,7 +53,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SecureCluster]
             command += [] if node["role"] == "s3" else TLS_ARGUMENTS
             processes.callback(processes.enter_context(subprocess.Popen(command, cwd=directory, env=environment)).kill)
         url = next(node["url"] for node in nodes if node["role"] == "server").replace("http:", "https:")
-        yield SecureCluster(url, str(directory / "tls/ca.crt"), token)
+        yield SecureCluster(url, str(directory / "tls/ca.crt"), token, bank_token)
 
 
 async def run_workflow(cluster: SecureCluster, name: str, prefix: str, token: str) -> Workflow:
@@ -119,3 +123,28 @@ def test_target_prefix_allows_no_sql(
             return await client.get_session("eu/sender").get_workflow(workflow_id, 30)
 
     assert asyncio.run(run_sender()).status == expected_status
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-worker-signals-sql-script.md")
+def test_known_issue_target_prefix_allows_no_signal_to_a_sql_script(cluster: SecureCluster) -> None:
+    app = App(build_id="1")
+
+    @app.workflow
+    async def post_approval(context: Context) -> None:
+        await context.send_signal("bank/books", "payout", "approve", None)
+
+    async def run_sender() -> Workflow:
+        async with (
+            asyncio.timeout(120),
+            app.start_worker(cluster.url, token=cluster.token, ca_file=cluster.ca_file),
+            AsyncClient(cluster.url, token=cluster.token, ca_file=cluster.ca_file) as client,
+            AsyncClient(cluster.url, token=cluster.bank_token, ca_file=cluster.ca_file) as bank_client,
+        ):
+            script = {"steps": [{"signal": "approve", "statements": [{"sql": "CREATE TABLE payout (cents)"}]}]}
+            await bank_client.get_session("bank/books").start_workflow("payout", "sql_script", script)
+            await client.get_session("eu/sender").start_workflow("approval", "post_approval")
+            await client.get_session("eu/sender").get_workflow("approval", 30)
+            return await bank_client.get_session("bank/books").get_workflow("payout", 30)
+
+    if asyncio.run(run_sender()).status == "completed":
+        pytest.fail("the worker's signal released the script")

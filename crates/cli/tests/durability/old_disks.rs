@@ -102,3 +102,25 @@ async fn service_resumes_when_one_of_two_killed_stores_restarts() {
     restart_servers(&mut cluster).await;
     assert_all_intact(&ledgers).await;
 }
+
+/// See `journal/bug-earlier-runtime-directory-marks-disks-lost.md`.
+#[tokio::test]
+#[should_panic(expected = "a current disk counts as lost")]
+async fn known_issue_witness_of_an_earlier_runtime_directory_marks_no_disk_as_lost() {
+    let mut cluster = start_cluster(1, |_| {}).await;
+    let mut ledger = Ledger::create(&cluster.client, "acme", 10).await;
+    let witness_path = cluster.directory().join("run/store-0/witness");
+    cluster.kill_node("store-0").unwrap();
+    let earlier_witness = std::fs::read(&witness_path).unwrap();
+    remove_witness(&cluster, "store-0");
+    resume_cluster(&mut cluster).await;
+    ledger.append_rows(1).await;
+    cluster.kill_node("store-0").unwrap();
+    std::fs::write(&witness_path, earlier_witness).unwrap();
+    cluster.start_node("store-0").unwrap();
+    let list_loaded_replicas =
+        async || list_replicas(&cluster, "store-0").await.filter(|replicas| !replicas.is_empty());
+    let replicas = wait_until("the store node has loaded its replicas", list_loaded_replicas).await;
+    assert!(replicas.iter().all(|replica| replica["loss"] != "behind_witness"), "a current disk counts as lost");
+    ledger.assert_intact().await;
+}

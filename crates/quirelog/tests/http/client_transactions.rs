@@ -124,3 +124,16 @@ async fn more_deferred_statements_than_one_request_takes_commit_with_a_workflow(
     session.transact_with_options(options, &[Statement::new(INSERT)]).await.unwrap();
     assert_eq!(cluster.api(0).get("/v1/sessions/a/workflows/w?wait_ms=50000").await.json()["status"], "completed");
 }
+
+/// See `journal/bug-rust-statement-index-counts-deferred-statements.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "left: Some(2)\n right: Some(1)")]
+async fn known_issue_statement_index_counts_only_the_statements_of_its_batch() {
+    let (_cluster, session) = start_cluster(true).await;
+    let result = session.run_transaction(|transaction| async move {
+        transaction.defer_statement(Statement::new(INSERT));
+        transaction.execute_batch(vec![Statement::new(INSERT), Statement::new("SELECT * FROM absent")]).await
+    });
+    let Err(Error::Problem(problem)) = result.await else { panic!("the batch has no SQL error") };
+    assert_eq!(problem.statement_index, Some(1));
+}

@@ -27,6 +27,7 @@ mod incarnations;
 mod interactive;
 mod isolation;
 mod key_filters;
+mod known_issues;
 mod large_step_bursts;
 mod late_marks;
 mod late_uploads;

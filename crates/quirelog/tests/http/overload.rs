@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
+use serde_json::json;
 
 use crate::harness::{Cluster, HttpReply, build_statements, wait_until};
 use crate::security::send_request;
@@ -131,4 +132,23 @@ async fn saturated_shard_gets_steps_refused_without_running_them() {
     });
     let (step_count, ()) = tokio::join!(steps, wait_until(async || flood.is_stopping.load(Ordering::Relaxed)));
     assert_eq!(api.query_value("a", COUNT).await, step_count);
+}
+
+/// See `journal/bug-libsql-overload-is-not-busy.md`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "left: 429\n right: 200")]
+async fn known_issue_libsql_request_is_refused_with_a_status_whose_body_its_client_reads() {
+    let cluster = start_inline_cluster().await;
+    let api = cluster.api(0);
+    cluster.create_ledger("flooded", 0).await;
+    let body = json!({"requests": [{"type": "execute", "stmt": {"sql": EXPENSIVE_QUERY}}]});
+    let clients = (0..CLIENT_COUNT).map(async |_| {
+        loop {
+            let reply = api.post("/libsql/flooded/db/v2/pipeline", body.clone()).await.expect_ok();
+            if reply["results"][0]["type"] == "error" {
+                return assert_eq!(reply["results"][0]["error"]["code"], "SQLITE_BUSY");
+            }
+        }
+    });
+    tokio::time::timeout(Duration::from_secs(60), join_all(clients)).await.unwrap();
 }

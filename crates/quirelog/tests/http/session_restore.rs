@@ -957,6 +957,24 @@ async fn lost_signal_of_an_earlier_run_refuses_the_restore_and_then_its_key() {
     }
 }
 
+/// See `journal/bug-session-restore-loses-signals-of-earlier-runs.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the signal of the earlier run was not delivered again")]
+async fn known_issue_signal_of_an_earlier_run_is_delivered_again() {
+    let fixture = Fixture::start().await;
+    fixture.start_workflow("a", "collector", "collect", Value::Null, "waiting").await;
+    fixture.send_item("1").await;
+    let lsn = fixture.get_lsn().await;
+    fixture.send_item("2").await;
+    fixture.backup.api.post(RESTORE_PATH, json!({"lsn": lsn, "accept_unlisted": true})).await.expect_ok();
+    fixture.release(json!({"rewound": "rerun", "signals": "redeliver"})).await.expect_ok();
+    fixture.wait_for_status("a", "collector", "paused").await;
+    fixture.backup.api.send("POST", "/v1/sessions/a/workflows/collector/resume", None, "").await.expect_ok();
+    fixture.send_signal("collector", "item", json!("3")).await;
+    wait_until(async || fixture.list_items("a").await.as_str().unwrap().ends_with('3')).await;
+    assert_eq!(fixture.list_items("a").await, "1,2,3", "the signal of the earlier run was not delivered again");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn state_of_a_lost_history_is_refused() {
     let backup = BackupCluster::start().await;

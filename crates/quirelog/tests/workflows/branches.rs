@@ -314,6 +314,16 @@ async fn tokio_timeout_around_a_wait_is_reported() {
     check_report(App::new().workflow("main", wait)).await;
 }
 
+/// See `journal/bug-shared-timer-never-expires.md`.
+#[tokio::test]
+#[should_panic(expected = "nothing was reported")]
+async fn known_issue_shared_tokio_timeout_around_a_wait_is_reported() {
+    let wait = async |context: Context, (): ()| {
+        Ok(timeout(DAY, context.wait_for_signal::<()>("stop")).map(|result| result.is_ok()).boxed().shared().await)
+    };
+    check_report(App::new().workflow("main", wait)).await;
+}
+
 #[tokio::test]
 async fn detached_task_is_reported_although_its_workflow_ends_before_it_runs() {
     let spawn_step = async |context: Context, continues_as_new: bool| {

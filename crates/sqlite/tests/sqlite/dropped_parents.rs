@@ -205,3 +205,10 @@ fn drop_of_a_tree_is_refused_only_if_its_action_can_reach_another_table() {
         if is_refused { expect_sql_error(result, REFUSAL) } else { result.unwrap() }
     }
 }
+
+/// See `journal/bug-parent-dropped-before-child-is-refused.md`.
+#[test]
+#[should_panic(expected = "DROP TABLE account would change rows of")]
+fn known_issue_parent_can_be_dropped_before_its_cascading_child() {
+    create_ledger("CASCADE").execute("DROP TABLE account; DROP TABLE posting").unwrap();
+}

@@ -354,3 +354,27 @@ fn removed_parent_key_whose_text_does_not_convert_back_is_found() {
         expect_sql_error(database.execute("PRAGMA foreign_keys = OFF; DELETE FROM parent"), "has no row in parent");
     }
 }
+
+/// See `journal/bug-early-analyze-makes-foreign-key-check-scan.md`.
+#[test]
+#[should_panic(expected = "the step scanned the child table after \"ANALYZE\"")]
+fn known_issue_insert_scans_no_child_table_that_was_analyzed_with_two_rows() {
+    for analyze_sql in ["", "ANALYZE"] {
+        let mut database = TestDatabase::create(
+            &create_pool(),
+            &format!(
+                "CREATE TABLE account (id INTEGER PRIMARY KEY); INSERT INTO account VALUES (1);
+                 CREATE TABLE posting (id INTEGER PRIMARY KEY, account REFERENCES account, memo);
+                 INSERT INTO posting VALUES (1, 1, ''), (2, 1, ''); {analyze_sql}"
+            ),
+        );
+        let fill_sql = format!("INSERT INTO posting SELECT NULL, 1, zeroblob(200) FROM {}", select_integers(2_000));
+        database.execute(&fill_sql).unwrap();
+        // A leaf near the start of `posting`, which only a scan reads.
+        database.snapshot.missing_numbers.insert(database.query("SELECT max(rootpage) + 10 FROM sqlite_schema"));
+        database.database = create_pool().create_database();
+        let result = database.execute("INSERT INTO posting VALUES (NULL, 1, '')");
+        assert!(!matches!(result, Err(Error::Page(_))), "the step scanned the child table after {analyze_sql:?}");
+        result.unwrap();
+    }
+}

@@ -80,3 +80,18 @@ fn violation_may_move_to_another_row_with_the_same_key() {
     expect_sql_error(database.execute(&format!("{OFF} INSERT INTO entry VALUES (9, NULL)")), "has no row");
     database.execute(&format!("{OFF} INSERT INTO entry VALUES (9, NULL); DELETE FROM entry WHERE credit = 1")).unwrap();
 }
+
+/// See `journal/bug-renaming-rebuild-hides-new-orphan.md`.
+#[test]
+#[should_panic(expected = "has no row\", got Ok(())")]
+fn known_issue_violation_hides_no_orphan_of_a_table_that_is_rebuilt_under_another_name() {
+    let mut database = import_sql(
+        "CREATE TABLE customer (id INTEGER PRIMARY KEY); CREATE TABLE invoice (party REFERENCES customer);
+         CREATE TABLE note (party REFERENCES customer); INSERT INTO note VALUES (7)",
+    );
+    let script = format!(
+        "{OFF} CREATE TABLE remark (party REFERENCES customer); CREATE TABLE bill (party REFERENCES customer);
+         DROP TABLE note; DROP TABLE invoice; INSERT INTO bill VALUES (7)"
+    );
+    expect_sql_error(database.execute(&script), "has no row");
+}

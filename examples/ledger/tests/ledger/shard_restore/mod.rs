@@ -1,6 +1,7 @@
 //! Every replica of a shard is lost, and `backup restore-shard` restores it while the other shards serve.
 
 mod fixture;
+mod known_issues;
 mod load;
 
 use std::time::Duration;

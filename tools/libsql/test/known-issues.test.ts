@@ -1,0 +1,75 @@
+/** Each test asserts the wrong result, so a fix must invert it. */
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { once } from "node:events";
+import { createServer, request } from "node:http";
+import type { AddressInfo } from "node:net";
+import { buffer } from "node:stream/consumers";
+import { test } from "node:test";
+import { promisify } from "node:util";
+import Database from "libsql";
+import { type Ledger, startFixture } from "./fixture.ts";
+
+const { cluster, openLedger, queryRows } = await startFixture();
+
+async function createLedger(keyOptions: string): Promise<Ledger> {
+  const ledger = openLedger();
+  await ledger.client.executeMultiple(`CREATE TABLE account (id INTEGER PRIMARY KEY);
+    CREATE TABLE posting (account REFERENCES account ${keyOptions})`);
+  return ledger;
+}
+
+/** See `journal/bug-libsql-node-hides-failed-commit.md`. */
+test("known_issue_native_client_reports_the_error_of_a_failed_commit", async () => {
+  const { session } = await createLedger("DEFERRABLE INITIALLY DEFERRED");
+  // Its calls block this thread, on which the load balancer runs.
+  const database = new Database(`${cluster.urls[0]}/libsql/${session}/db/`);
+  const insertOrphan = database.transaction(() => database.prepare("INSERT INTO posting VALUES (9)").run());
+  assert.throws(insertOrphan, /cannot rollback - no transaction is active/);
+});
+
+/** See `journal/bug-libsql-writes-join-abandoned-transaction.md`. */
+test("known_issue_native_client_commits_a_write_after_a_lost_rollback", async (context) => {
+  const { session } = await createLedger("");
+  const proxy = createServer(async (incoming, outgoing) => {
+    const body = await buffer(incoming);
+    if (body.includes("ROLLBACK")) {
+      outgoing.destroy();
+      return;
+    }
+    const { method, headers, url: path } = incoming;
+    request(String(cluster.urls[0]), { method, headers, path }, (reply) => {
+      reply.pipe(outgoing.writeHead(reply.statusCode ?? 502, reply.headers));
+    }).end(body);
+  });
+  proxy.keepAliveTimeout = 0;
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  context.after(() => proxy.close().closeAllConnections());
+  const url = `http://127.0.0.1:${(proxy.address() as AddressInfo).port}/libsql/${session}/db/`;
+  // The client's calls would block the proxy in this process.
+  const program = `const database = new (require("libsql"))(process.argv[1]);
+    const insertAccount = (id) => database.prepare("INSERT INTO account VALUES (?)").run(id);
+    require("node:assert").throws(database.transaction(() => { insertAccount(1); throw new Error("declined"); }));
+    console.log(JSON.stringify(insertAccount(2).changes));`;
+  const { stdout } = await promisify(execFile)(process.execPath, ["--input-type=commonjs", "--eval", program, url]);
+  assert.equal(JSON.parse(stdout), 1);
+  assert.deepEqual(await queryRows(session, "SELECT id FROM account"), []);
+});
+
+/** See `journal/bug-libsql-foreign-keys-pragma-does-not-last.md`. */
+test("known_issue_foreign_keys_stay_off_for_a_later_transaction", async () => {
+  const { client, session } = await createLedger("ON DELETE CASCADE");
+  await client.executeMultiple("INSERT INTO account VALUES (1); INSERT INTO posting VALUES (1)");
+  await client.execute("PRAGMA foreign_keys = OFF");
+  await client.batch(["REPLACE INTO account VALUES (1)"]);
+  assert.deepEqual(await queryRows(session, "SELECT account FROM posting"), []);
+});
+
+/** See `journal/bug-libsql-script-loses-statements-before-deferred-key.md`. */
+test("known_issue_script_keeps_its_statements_before_the_violation_of_a_deferred_key", async () => {
+  const { client, session } = await createLedger("DEFERRABLE INITIALLY DEFERRED");
+  const script = "INSERT INTO account VALUES (1); INSERT INTO posting VALUES (9)";
+  await assert.rejects(client.executeMultiple(script), { code: "SQLITE_CONSTRAINT" });
+  assert.deepEqual(await queryRows(session, "SELECT id FROM account"), []);
+});
