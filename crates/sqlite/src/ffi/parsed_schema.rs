@@ -22,7 +22,7 @@ pub(crate) struct ParsedObject {
     pub is_virtual: bool,
 }
 
-/// The main schema must be loaded. The result omits `sqlite_schema` itself.
+/// The main schema must be loaded. The result omits the table `sqlite_schema`, but nothing that is attached to it.
 pub(crate) fn list_parsed_objects(connection: &Connection) -> Vec<ParsedObject> {
     let mut objects = Vec::new();
     // SAFETY: the connection is open, and the argument is what `collect_object` expects.

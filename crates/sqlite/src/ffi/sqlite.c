@@ -145,11 +145,10 @@ void quirelog_visit_schema(sqlite3 *database, SchemaVisitor visit, void *argumen
     Schema *schema = database->aDb[0].pSchema;
     for (HashElem *entry = sqliteHashFirst(&schema->tblHash); entry; entry = sqliteHashNext(entry)) {
         const Table *table = sqliteHashData(entry);
-        if (strcmp(table->zName, LEGACY_SCHEMA_TABLE) == 0) {
-            continue;
+        if (strcmp(table->zName, LEGACY_SCHEMA_TABLE) != 0) {
+            visit(argument, IsView(table) ? "view" : "table", table->zName, table->zName, IsOrdinaryTable(table) ? table->tnum : 0,
+                  IsVirtual(table) || (table->tabFlags & TF_Shadow));
         }
-        visit(argument, IsView(table) ? "view" : "table", table->zName, table->zName, IsOrdinaryTable(table) ? table->tnum : 0,
-              IsVirtual(table) || (table->tabFlags & TF_Shadow));
         for (const Index *index = table->pIndex; index; index = index->pNext) {
             /* The primary key of a WITHOUT ROWID table is the table's own B-tree. */
             if (IsOrdinaryTable(table) && (HasRowid(table) || !IsPrimaryKeyIndex(index))) {

@@ -35,7 +35,7 @@ impl SchemaRows {
         // SQLite takes a row without SQL for an automatic index, whatever its type.
         let mut listing = connection.prepare(
             "SELECT rowid, iif(length(CAST(sql AS TEXT)), CAST(type AS TEXT), 'index'), CAST(name AS TEXT), rootpage != 0 \
-             FROM main.sqlite_schema",
+             FROM main.sqlite_schema NOT INDEXED",
         )?;
         // In UTF-16, text may differ from what its UTF-8 form converts back to.
         let mut comparison = connection.prepare(
@@ -50,6 +50,10 @@ impl SchemaRows {
             list_parsed_objects(connection).into_iter().partition(|object| object.kind == b"foreign key");
         let mut objects_by_key = HashMap::new();
         for object in objects {
+            // SQLite accepts such an index while it loads a schema, and would answer every query of the schema from it.
+            if object.table_name.eq_ignore_ascii_case(b"sqlite_master") {
+                return Err(report_object(&object, "is attached to sqlite_schema"));
+            }
             if let Some(other) = objects_by_key.insert(create_object_key(&object.kind, &object.name), object) {
                 return Err(report_object(&other, "is defined twice"));
             }

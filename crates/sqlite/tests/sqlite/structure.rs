@@ -80,6 +80,20 @@ fn schema_row_that_a_drop_would_leave_is_rewritten() {
     }
 }
 
+/// The index lists every schema row but its own, and the file's author can change it through the table `mirror`.
+#[test]
+fn index_on_the_schema_table_is_refused() {
+    let columns = "name, type, rootpage, sql";
+    let file = create_file_with_schema_edit(&format!(
+        "CREATE TABLE mirror (name text, type text, rootpage int, sql text); CREATE INDEX by_name ON mirror ({columns});
+        INSERT INTO mirror (rowid, {columns}) SELECT rowid, {columns} FROM sqlite_schema;
+        INSERT INTO sqlite_schema SELECT 'index', 'sqlite_x', 'sqlite_master', rootpage,
+            'CREATE INDEX sqlite_x ON sqlite_master ({columns})' FROM sqlite_schema WHERE name = 'by_name'"
+    ));
+    expect_refusal(&file, "is attached to sqlite_schema");
+    assert!(open_checked_session(&create_pool(), &file).is_none());
+}
+
 #[test]
 fn schema_whose_rows_and_objects_do_not_correspond_is_refused() {
     let insert = "INSERT INTO sqlite_schema";
