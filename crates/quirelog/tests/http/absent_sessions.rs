@@ -142,6 +142,19 @@ async fn migrations_commit_the_random_values_and_the_time_that_the_transaction_h
     assert_ne!(Transaction::new(&api, "b", None).query_value(select).await, values);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn read_of_a_random_value_or_a_time_of_a_migration_stays_true() {
+    for value in ["hex(randomblob(16))", "strftime('%J')"] {
+        let cluster = start_cluster_with_scripts(&[SCRIPT, &format!("INSERT INTO items VALUES ({value})")]).await;
+        let (api, select) = (cluster.api(0), "SELECT group_concat(value) FROM items WHERE value != 2");
+        let mut reader = Transaction::new(&api, "a", None);
+        let values = reader.query_value(select).await;
+        reader.commit(&[]).await.expect_ok();
+        assert!(has_session(&api, "a").await, "{value}");
+        assert_eq!(api.query_value("a", select).await, values);
+    }
+}
+
 async fn creates_session(api: &Api, session: &str, sql: &str) -> bool {
     let mut transaction = Transaction::new(api, session, None);
     transaction.send(build_statements(&[sql])).await;
