@@ -6,8 +6,8 @@
 
 **Cause.** The fix for [overlapping deferrals](bug-overlapping-deferrals-lose-cancellation.md) withheld every step outside a scope, on the assumption that a scope with a step of its own awaits no other.
 
-**Fix.** No step is withheld, and the SDKs mark none. A bounded delay [replaces that](cancellation-and-branches.md).
+**Fix.** No step is withheld, and the SDKs mark none. A bounded delay replaced that, and [failed too](cancellation-and-branches.md).
 
-**Test.** `cancellation::random_branches_beside_a_deferral_end_with_their_transactions_in_order`, and those of `transaction_delay.rs`.
+**Test.** `cancellation::random_branches_beside_a_deferral_end_with_their_transactions_in_order`.
 
-**Cost.** Some batches are again not interrupted.
+**Cost.** Batches whose scopes overlap are again not interrupted.

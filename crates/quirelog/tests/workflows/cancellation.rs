@@ -1,6 +1,5 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::time::Duration;
 
 use anyhow::Result;
 use quirelog::testing::{TestEngine, TestRequest};
@@ -78,42 +77,10 @@ async fn deferred_cancellation_arrives_after_its_scope() {
     .await;
 }
 
-#[tokio::test]
-async fn cancellation_ends_a_batch_whose_deferrals_overlap() -> Result<()> {
-    static PAYMENT_STARTED: Notify = Notify::const_new();
-    async fn pay_batch(context: Context, (): ()) -> quirelog::Result<()> {
-        let context = &context;
-        let pay_item = |index: u64| async move {
-            post_event(context, "prepare").await?;
-            let call_bank = move |_| async move {
-                if index == 10 {
-                    PAYMENT_STARTED.notify_one();
-                }
-                tokio::time::sleep(Duration::from_millis(100 + index * 53 % 200)).await;
-                Ok(())
-            };
-            let payment = async {
-                context.run("pay", call_bank).await?;
-                post_event(context, "post").await
-            };
-            context.defer_cancellation(payment).await
-        };
-        try_map_concurrent(0..400, 5, pay_item).await.map(drop)
-    }
-    let mut engine = TestEngine::start(App::new().workflow("main", pay_batch)).await?;
-    start_main(&mut engine).await?;
-    PAYMENT_STARTED.notified().await;
-    engine.cancel_workflow(SESSION, ID).await?;
-    let events = read_events(&mut engine, SESSION).await?;
-    assert_eq!(get_status(&mut engine).await?, Status::Cancelled);
-    assert_eq!(2 * events.iter().filter(|event| *event == "post").count(), events.len());
-    Ok(())
-}
-
 /// A known issue: see journal/bug-overlapping-deferrals-lose-cancellation.md.
 #[tokio::test]
 #[should_panic(expected = "the cancelled batch completed")]
-async fn known_issue_cancellation_ends_a_batch_whose_deferrals_overlap_in_timers() {
+async fn known_issue_cancellation_ends_a_batch_whose_deferrals_overlap() {
     async fn pay_batch(context: Context, (): ()) -> quirelog::Result<()> {
         let context = &context;
         let pay_item = |index: u32| async move {
@@ -141,6 +108,37 @@ async fn run_with_pending_cancellation(app: App) -> Result<TestEngine> {
     assert!(engine.cancel_workflow(SESSION, ID).await?.is_cancel_requested);
     engine.advance_clock(30 * DAY).await?;
     Ok(engine)
+}
+
+/// The test's clock stands still while an attempt runs, so a delay would never end.
+#[tokio::test]
+async fn pending_cancellation_does_not_delay_a_transaction_beside_an_attempt() -> Result<()> {
+    static DEBIT_COMMITTED: Notify = Notify::const_new();
+    async fn pay(context: Context, (): ()) -> quirelog::Result<()> {
+        let payment = async {
+            context.sleep("cutoff", DAY).await?;
+            let wait_for_debit = async |_| {
+                DEBIT_COMMITTED.notified().await;
+                Ok(())
+            };
+            let notify_audit = async |_| {
+                DEBIT_COMMITTED.notify_one();
+                Ok(())
+            };
+            let debit = async {
+                context.run("authorize", async |_| Ok(())).await?;
+                post_event(&context, "debit").await?;
+                context.run("notify", notify_audit).await
+            };
+            let (audit_result, debit_result) = join(context.run("audit", wait_for_debit), debit).await;
+            audit_result.and(debit_result)
+        };
+        context.defer_cancellation(payment).await
+    }
+    let mut engine = run_with_pending_cancellation(App::new().workflow("main", pay)).await?;
+    assert_eq!(get_status(&mut engine).await?, Status::Completed);
+    assert_eq!(read_events(&mut engine, SESSION).await?, ["debit"]);
+    Ok(())
 }
 
 #[tokio::test]

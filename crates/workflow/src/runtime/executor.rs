@@ -6,7 +6,6 @@ mod inbox;
 mod reruns;
 mod residency;
 mod transact;
-mod transaction_delay;
 mod worker_transact;
 
 use std::collections::BTreeSet;
@@ -24,7 +23,6 @@ use self::inbox::InboxReader;
 use self::reruns::Reruns;
 use self::residency::{Residency, WaitPlan};
 use self::transact::StepSql;
-use self::transaction_delay::TransactionDelay;
 use super::loader::{LoadedWorkflow, load_workflow};
 use super::recorder::Recorder;
 use super::writer::Writer;
@@ -71,7 +69,6 @@ struct Executor<'a> {
     /// See `Registry::evicts_at_every_step`.
     is_eviction_due: bool,
     residency: Residency,
-    transaction_delay: TransactionDelay,
     reruns: &'a mut Reruns,
     /// The builds of workers whose code would have paused the workflow.
     excluded_builds: &'a mut Vec<String>,
@@ -91,7 +88,6 @@ enum Action {
     StartAttempts,
     Transact(OperationId),
     LeaveWorker,
-    DelayTransactions { until_ms: u64 },
     Wait,
     Exit(Exit),
 }
@@ -111,7 +107,7 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
         };
         let LoadedWorkflow { run, source, entry_count, is_cancel_requested, unsent_retries, mut restore_check } =
             loaded;
-        let mut writer = Writer::new(runtime, session, key, source.journal, entry_count, is_cancel_requested);
+        let mut writer = Writer::new(runtime, session, key, source.journal, entry_count);
         writer.unsaved_mark = restore_check.as_mut().and_then(|check| check.unsaved_mark.take());
         let is_restored = source.is_restored || restore_check.is_some();
         let mut executor = Executor {
@@ -135,7 +131,6 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
             attempt_token: None,
             is_eviction_due: false,
             residency: Residency::new(runtime.engine.clock.now_ms(), entry_count),
-            transaction_delay: TransactionDelay::default(),
             reruns: &mut reruns,
             excluded_builds: &mut excluded_builds,
             needs_replay: false,
@@ -181,7 +176,6 @@ impl Executor<'_> {
                 }
                 Action::Transact(id) => self.transact(id, StepSql::InProcess).await?,
                 Action::LeaveWorker => Box::pin(self.stop_for_replay()).await?,
-                Action::DelayTransactions { until_ms } => Box::pin(self.wait_until(until_ms, CONTINUE)).await?,
                 Action::Wait => self.wait().await?,
                 Action::Exit(exit) => self.exit(&exit).await?,
             };
@@ -256,7 +250,6 @@ impl Executor<'_> {
         self.collect_new_events();
         let is_draining = self.is_worker_draining();
         let operations = &*self.run.get_operations();
-        let delay_end_ms = self.transaction_delay.update_end_time(operations, self.writer.is_cancel_pending, now_ms);
         let find_due = |queue| operations.find_due(queue, now_ms);
         let find_due_wait = || {
             let expiry = find_due(Queue::Sleep).map(Action::ExpireTimer);
@@ -291,8 +284,6 @@ impl Executor<'_> {
             action
         } else if find_due(Queue::StartAttempt).is_some() {
             Action::StartAttempts
-        } else if let Some(until_ms) = delay_end_ms {
-            if self.is_synchronized { Action::DelayTransactions { until_ms } } else { Action::Synchronize }
         } else if let Some(id) = find_due(Queue::Transact) {
             Action::Transact(id)
         } else if has_awaited_retry(operations, &self.unsent_retries) {
@@ -586,16 +577,11 @@ impl Executor<'_> {
         else {
             return Ok(STOP);
         };
-        self.wait_until(timeout_ms, if evicts_at_timeout { STOP } else { CONTINUE }).await
-    }
-
-    /// Waits for an event or an attempt. Returns `timeout_progress` if there is none before `timeout_ms`.
-    async fn wait_until(&mut self, timeout_ms: u64, timeout_progress: Progress) -> Result<Progress> {
         tokio::select! {
             biased;
             () = self.notify.notified() => self.mark_events_unread(true),
             result = self.run.wait_for_attempts() => result?,
-            () = self.runtime.engine.clock.sleep_until(timeout_ms) => return Ok(timeout_progress),
+            () = self.runtime.engine.clock.sleep_until(timeout_ms) => if evicts_at_timeout { return Ok(STOP) },
         }
         Ok(CONTINUE)
     }

@@ -35,8 +35,6 @@ pub struct Writer<'a> {
     buffered_bytes: usize,
     /// The time that the journal has, or will have, for the last entry of this execution. A replay delivers that time.
     pub last_entry_time_ms: u64,
-    /// Whether the workflow had an undelivered cancellation at the end of its last transaction.
-    pub is_cancel_pending: bool,
     /// A copy of `Operations::min_time_ms`.
     pub min_time_ms: u64,
     /// A copy of `version_1::Report::has_name_collision`.
@@ -70,7 +68,6 @@ struct Written<T> {
     value: T,
     entry_count: u32,
     last_entry_time_ms: u64,
-    is_cancel_pending: bool,
     tasks: Vec<Task>,
 }
 
@@ -81,7 +78,6 @@ impl<'a> Writer<'a> {
         key: i64,
         journal: Journal,
         stored_entry_count: u32,
-        is_cancel_pending: bool,
     ) -> Self {
         Self {
             runtime,
@@ -92,7 +88,6 @@ impl<'a> Writer<'a> {
             buffer: Vec::new(),
             buffered_bytes: 0,
             last_entry_time_ms: 0,
-            is_cancel_pending,
             min_time_ms: 0,
             has_name_collision: false,
             unsaved_mark: None,
@@ -182,9 +177,9 @@ impl<'a> Writer<'a> {
             }
         };
         let value = result.map(|written| {
-            let Written { value, entry_count, last_entry_time_ms, is_cancel_pending, tasks } = written?;
+            let Written { value, entry_count, last_entry_time_ms, tasks } = written?;
             (self.stored_entry_count, self.last_entry_time_ms) = (entry_count, last_entry_time_ms);
-            (self.is_cancel_pending, self.buffered_bytes) = (is_cancel_pending, 0);
+            self.buffered_bytes = 0;
             self.unsaved_mark = None;
             let targets = self.buffer.drain(..).filter_map(|(_, _, outgoing)| Some(Task::Deliver(outgoing?.target)));
             targets.chain(tasks).for_each(|task| wake_task(self.runtime, self.session, task));
@@ -239,9 +234,8 @@ impl<'a> Writer<'a> {
         if transaction.is_summary_stale {
             tables::update_summary(transaction.step)?;
         }
-        let Transaction { entry_count, last_entry_time_ms, tasks, row, .. } = transaction;
-        let is_cancel_pending = row.cancellation == Cancellation::Requested;
-        Ok(Some(Written { value, entry_count, last_entry_time_ms, is_cancel_pending, tasks }))
+        let Transaction { entry_count, last_entry_time_ms, tasks, .. } = transaction;
+        Ok(Some(Written { value, entry_count, last_entry_time_ms, tasks }))
     }
 }
 
@@ -286,7 +280,6 @@ impl Transaction<'_, '_> {
         let entry = Entry::build_cancellation();
         self.append_entry(&entry)?;
         self.row.set_cancellation(self.get_connection(), Cancellation::Delivered)?;
-        self.row.cancellation = Cancellation::Delivered;
         self.mark_running()?;
         Ok(Some(entry))
     }
