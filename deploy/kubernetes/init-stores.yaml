@@ -31,7 +31,7 @@ spec:
       terminationGracePeriodSeconds: 1
       initContainers:
         - name: init-store
-          image: quirelog:0.4.0
+          image: quirelog:0.5.0
           args:
             - init-store
             - --data-dir=/var/lib/quirelog/store
@@ -50,7 +50,7 @@ spec:
             capabilities: {drop: [ALL]}
       containers:
         - name: formatted
-          image: quirelog:0.4.0
+          image: quirelog:0.5.0
           command: [sleep, infinity]
           securityContext:
             allowPrivilegeEscalation: false

@@ -56,7 +56,7 @@ spec:
       terminationGracePeriodSeconds: 30
       containers:
         - name: server
-          image: quirelog:0.4.0
+          image: quirelog:0.5.0
           args:
             - serve
             - --name=$(POD_NAME)

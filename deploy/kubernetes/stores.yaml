@@ -48,7 +48,7 @@ spec:
       terminationGracePeriodSeconds: 30
       containers:
         - name: store
-          image: quirelog:0.4.0
+          image: quirelog:0.5.0
           args:
             - store
             - --node-id=$(NODE_ID)
