@@ -160,6 +160,7 @@ An entry's area follows from the words in its file name.
 - [The deterministic simulator](simulator.md)
 - [The fleet on sixty machines](sixty-machines.md)
 - [The roofline of a step](step-roofline.md)
+- [What the testers of 0.5.0's fixes found, and what nobody has run](testing-the-fixes-of-0.5.0.md)
 
 ### Tiers and caches
 
