@@ -13,6 +13,6 @@ A seed for each session would keep random values, but not times.
 
 **Cost.** The first transaction on an absent session runs its migrations once more.
 
-**Open.** Two runs can agree by chance, as with `random() % 2`. Counting the draws in the SQLite layer would be exact, and has not been tried.
+**Open.** Two runs can agree by chance, as with `random() % 2`: a tester saw `abs(random()) % 4` change in 19 of 80 ledgers. Counting the draws in the SQLite layer would be exact, and has not been tried.
 
 **Test.** `read_of_a_random_value_or_a_time_of_a_migration_stays_true`.

@@ -7,7 +7,7 @@ Each group of fixes went to an independent model tester on real processes. Every
 | Kind of fix | Outcome |
 | --- | --- |
 | A rule in an SDK that infers what the code means: which race loser is forgotten, which failed task is a bug, which argument needs a copy, when a cancellation may act | Each broke a correct program, two of them with lost or wrong money. A second rule did too. They were removed, so their original bugs are [known issues](../docs/known-issues.md) |
-| A check of an untrusted file | Three testers in a row reached the engine's tables: by [shared pages](bug-imported-file-reached-other-tenants.md), by [views](bug-imported-views-replaced-engine-tables.md) and by [an index on the schema table](bug-index-on-schema-table-hid-rows.md) |
+| A check of an untrusted file | Four testers in a row reached the engine's tables: by [shared pages](bug-imported-file-reached-other-tenants.md), [views](bug-imported-views-replaced-engine-tables.md), [an index on the schema table](bug-index-on-schema-table-hid-rows.md) and [a clone](bug-clone-repaired-malformed-source.md) |
 | A new limit or charge | It refused or aborted work that 0.4.0 completed, in exports, wakes and a new ledger's first transactions |
 | A rule whose inputs are stored facts, as in the store and the backup | Few regressions, each with a small fix |
 

@@ -94,6 +94,18 @@ impl ConnectionPool {
         graph.check_remaining_pages(&roots)
     }
 
+    /// `check_structure` and `check_session_schema`, unless `source` has the mark of an earlier check.
+    pub fn check_unless_marked(&self, source: Arc<dyn PageSource>, limits: &Limits) -> Result<(), Error<Infallible>> {
+        match StructureMark::read(&source.read_page(PageNumber(1)).map_err(Failure::Page)?.to_bytes()) {
+            StructureMark::WellFormed => Ok(()),
+            StructureMark::Malformed => Err(Failure::InvalidDatabase("an earlier check has failed".to_owned())),
+            StructureMark::Unchecked => {
+                self.check_structure(source.clone(), limits)?;
+                self.check_session_schema(source, limits).map(drop)
+            }
+        }
+    }
+
     /// Fails with `Error::InvalidDatabase` if, in the session `source`, an object that the engine does not create has a reserved
     /// name or is attached to an engine table. It reads only the schema. Returns the transaction that must commit before any
     /// other, if another program wrote schema rows that a `DROP` would leave.

@@ -106,6 +106,7 @@ impl Session {
 
     /// Creates the session as a copy of the pinned view `source`, without the engine's tables.
     pub async fn copy_from(self: &Arc<Self>, source: &View) -> Result<Lsn> {
+        self.require_well_formed_source(source).await?;
         let pages = source.create_blocking_source();
         // The engine's tables and indexes grew side by side, so dropping each one reads the same blocks.
         pages.cache_read_ahead();

@@ -29,6 +29,7 @@ impl Session {
         deleted: Option<&View>,
         merge_tables: impl FnOnce(&Self, &mut Step<'_>, ReplacedState<'_>) -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        self.require_well_formed_source(past).await?;
         let copy = self.owned.stage_copy(past).await.map_err(|error| self.convert_early_error(error))?;
         let lock = self.admit_and_lock().await?;
         if deleted.is_some() {

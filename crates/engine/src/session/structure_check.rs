@@ -96,6 +96,17 @@ impl Session {
         }
     }
 
+    /// Call it before any write to a copy of `source`, which could repair a malformed file and keep what that has forged.
+    pub(super) async fn require_well_formed_source(self: &Arc<Self>, source: &View) -> Result<()> {
+        if source.state().page_count > 0 && self.run_check(source, ConnectionPool::check_unless_marked).await?.is_none()
+        {
+            let detail = "the state cannot be copied, because it was imported from a malformed file; export it, rebuild that \
+                file with SQLite's VACUUM INTO and import the result with engine_state=drop";
+            return Err(Error::new(ErrorCode::InvalidDatabase, detail));
+        }
+        Ok(())
+    }
+
     /// The caller holds the write lock, and `view` is current.
     pub(super) async fn advance_structure_check(&self, view: &View) -> Result<CheckProgress> {
         let check = &self.structure_check;

@@ -125,20 +125,16 @@ async fn file_whose_schema_rows_have_another_letter_case_is_imported_and_stays_w
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn small_unchecked_session_and_its_clone_refuse_writes_if_malformed() {
+async fn small_unchecked_session_refuses_writes_and_clones_if_malformed() {
     let sql = "CREATE TABLE a(x); CREATE TABLE b(x); PRAGMA writable_schema = ON;
         UPDATE sqlite_schema SET rootpage = rootpage - 1 WHERE name = 'b'";
     let cluster = start_cluster_with_unchecked_file(&edit_file(&create_export(1).await, sql)).await;
     let api = cluster.api(0);
-    api.post("/v1/sessions/tenant/clone", json!({"target": "clone"})).await.expect_ok();
-    for session in ["tenant", "clone"] {
-        let problem = api.transact(session, &["INSERT INTO b VALUES (1)"]).await.expect_error(400, "invalid_database");
-        assert!(problem["detail"].as_str().unwrap().contains("malformed file"), "{problem}");
-        api.send("POST", &format!("/v1/sessions/{session}/vacuum"), None, "")
-            .await
-            .expect_error(400, "invalid_database");
-        assert_eq!(count_items(&api, session).await, 2);
-    }
+    api.post("/v1/sessions/tenant/clone", json!({"target": "clone"})).await.expect_error(400, "invalid_database");
+    let problem = api.transact("tenant", &["INSERT INTO b VALUES (1)"]).await.expect_error(400, "invalid_database");
+    assert!(problem["detail"].as_str().unwrap().contains("malformed file"), "{problem}");
+    api.send("POST", "/v1/sessions/tenant/vacuum", None, "").await.expect_error(400, "invalid_database");
+    assert_eq!(count_items(&api, "tenant").await, 2);
 
     // The remedy that the error names.
     let rebuilt = edit_file(&export_session(&api, "tenant").await, "VACUUM");
