@@ -264,6 +264,7 @@ An entry's area follows from the words in its file name.
 - [A session restore lost the signals of a workflow that had continued as new](bug-restore-loses-signals-silently.md)
 - [A shard restore's report calls restored senders of 0.3.0 `(lost)`](bug-restore-report-calls-restored-senders-lost.md)
 - [A restored cluster refuses the start of a worker's workflow until a worker connects](bug-restored-cluster-lacks-worker-names.md)
+- [After a shard's restore, a message with another position and another target does not pause](bug-restored-sender-shifts-its-message.md)
 - [After a shard's restore, a transfer was credited twice](bug-restored-shard-repeats-changed-message.md)
 - [The round-trip check missed two changes, and refused outputs that lose nothing](bug-round-trip-check-misses-values.md)
 - [The Rust client's `statement_index` counts deferred statements](bug-rust-statement-index-counts-deferred-statements.md)
@@ -580,6 +581,7 @@ An entry's area follows from the words in its file name.
 - [In a bucket outage, a large ledger's workflows stopped those of hot sessions](bug-bucket-outage-fills-the-worker.md)
 - [The budget of a closure skipped a small invoice](bug-capture-budget-skips-small-data.md)
 - [A replay saw another clock after an entry that filled the buffer](bug-clock-differs-after-full-buffer.md)
+- [A clone repaired a malformed session, and kept its forged tables](bug-clone-repaired-malformed-source.md)
 - [Concurrent clones took memory outside every budget](bug-concurrent-clones-exceed-memory.md)
 - [Concurrent wakes livelocked, and took gigabytes outside the budgets](bug-concurrent-wakes-swamp-the-bucket.md)
 - [A time omitted a correctly timed step that followed one from a fast clock](bug-corrected-clock-omits-steps.md)
@@ -627,6 +629,7 @@ An entry's area follows from the words in its file name.
 - [A wake that found no room for its whole read took a round trip for each block](bug-refused-whole-read-is-never-retried.md)
 - [A quote in a regular expression hid a captured variable](bug-regex-hides-captured-variable.md)
 - [A closure's SQL function corrupted another session's index](bug-registered-function-changed-other-sessions.md)
+- [After a session's restore, a step took the key of another function](bug-rerun-takes-key-of-other-function.md)
 - [After a session restore, reruns ran out of order](bug-reruns-out-of-order.md)
 - [A restart moved an acknowledged record behind a collection's cursor](bug-restart-moved-a-record-behind-the-cursor.md)
 - [A schedule lost an occurrence in a daylight saving gap that ends at midnight](bug-schedule-skips-gap-before-midnight.md)

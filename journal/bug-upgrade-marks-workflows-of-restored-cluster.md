@@ -11,3 +11,6 @@
 **Test.** `restored_reruns::generation_that_an_earlier_release_has_opened_marks_no_workflow`.
 
 **Cost.** A restore that 0.4.0 made keeps the behaviour of 0.4.0. So does any restore after a process of 0.4.0 has written the marker, since it drops the field.
+
+**A second tester** showed that 0.4.0 does not drop the time at once, because it writes most updates to other objects than the marker. So after a restore, a short rollback and a second upgrade, workflows that began during the rollback pause once.
+It also reproduced the false pause after a restart during an outage of the bucket. Both are open, and have no expected failure.

@@ -205,8 +205,9 @@ impl StepGroup {
     fn match_external_call(&mut self, hash: Option<ArgumentHash>, is_unordered: bool, is_accepted: bool) -> Identity {
         let (equal_count, equal_index) = self.find_equal_step(hash);
         let next_index = self.unclaimed.first().copied();
+        // Unlike in a replay, other `names` excuse nothing: the rerun may have reached another function of this step name.
         let has_conflict =
-            |index: usize| hash.zip(self.steps[index].1).is_some_and(|(own, other)| own.conflicts_with(other));
+            |index: usize| hash.zip(self.steps[index].1).is_some_and(|(own, other)| own.values != other.values);
         let is_order_trusted = !is_unordered || is_accepted;
         let index =
             equal_index.filter(|_| is_accepted || (equal_count == 1 && hash.is_some_and(ArgumentHash::is_complete)));
@@ -280,4 +281,20 @@ pub fn accept_after_pause(db: &Connection, key: i64) -> Result<()> {
         mark.write_row(db, key)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ordered_step_does_not_take_the_key_of_a_function_with_other_values() {
+        let match_step = |names, values| {
+            let mut group = StepGroup::default();
+            group.add_step("supplier".to_owned(), Some(ArgumentHash { names: 1, values: 500 }), false);
+            group.match_external_call(Some(ArgumentHash { names, values }), false, false)
+        };
+        assert!(matches!(match_step(2, 7), Identity::Blocked));
+        assert!(matches!(match_step(2, 500), Identity::Undone(0)));
+    }
 }
