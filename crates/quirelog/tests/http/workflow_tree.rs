@@ -194,7 +194,10 @@ async fn repeat_of_retry_now_on_the_next_owner_leaves_the_later_backoff() {
         journal["entries"].as_array().unwrap().iter().filter(|entry| entry["kind"] == "run").count()
     };
     wait_until(async || count_attempts().await == 2).await;
+    // The workflow is `running` between the commit of the failed attempt and that of its suspension.
+    wait_for_chain(&session, 1).await;
     assert_eq!(retry_now("first").await.expect_ok()["status"], "waiting");
+    assert_eq!(count_attempts().await, 2);
     retry_now("second").await.expect_ok();
     assert_eq!(session.wait_for_workflow("close", TIMEOUT).await.unwrap().output, 3);
     retry_now("second").await.expect_ok();
