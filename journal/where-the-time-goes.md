@@ -275,3 +275,35 @@ That rule was chosen on an idle process without a limit on bandwidth. Reading th
 **Month end waits for the serving machines too.** A commit took 0.89 ms of the process and 1.5 ms of the machine, so 120 cores carry about 80,000 a second, and month end needs 80,000 to 90,000.
 The last machines were those with more work: the process with the longest queue of workflows refused 760 requests a second, against a median of 17. The Raft task had 0.70 cores, of which the pruning of commit buffers took 0.12.
 It visits every buffered session on each tick, so it grows with a backlog.
+
+## Post invoice at `99929255`
+
+This build has the bug fixes of 0.5.0 and none of its speed work. It alternated three times with `7f83ac94` on one machine, with the layout [above](#post-invoice-at-f00a4736) and 8 s a rate. No request failed, and every ledger matched.
+An asterisk marks a period in which the host took 1.7 to 4.6 cores.
+
+| | `7f83ac94` | `99929255` | Limit |
+| --- | --- | --- | --- |
+| Aging, s | 125, 104, 90 | 108, 106, 140 | 23 |
+| p99 at 20,000 a second, ms | 5.3, 7.6, 11 | 5.4, 11, 11\* | |
+| At 60,000 | 28\*, 19, 7.7 | 8.2, 13, 26\* | |
+| At 100,000 | 1,560\*, 44, 20 | 26, 54, 45\* | |
+| CPU time a step at 60,000, us | 202\*, 168, 172 | 178, 184, 189\* | 45 |
+| At 100,000 | 165\*, 145, 152 | 154, 157, 154\* | 45 |
+
+In the periods without an asterisk the fixes cost 5 to 6% of the CPU time, nearly all of it in the serving processes. The next table is the first run of `99929255`. The cores' shares are from `/proc/stat`, and include the warm-up of 1 s.
+
+| p50, p90, p99 in ms | 20,000 a second | 60,000 | 100,000 |
+| --- | --- | --- | --- |
+| **The step** | 2.2, 3.2, 5.4 | 3.0, 5.0, 8.2 | 6.3, 15, 26 |
+| Of that, in the serving process | 1.7, 2.7, 4.3 | 2.1, 3.2, 5.7 | 4.8, 13, 24 |
+| Tokio's queue | 0.01, 0.08, 0.49 | 0.01, 0.24, 0.95 | 0.16, 0.83, 2.9 |
+| Execution | 0.08, 0.13, 0.21 | 0.07, 0.12, 0.20 | 0.07, 0.12, 0.22 |
+| Waiting for a batch | 0.39, 0.88, 1.4 | 0.48, 0.97, 1.5 | 0.57, 1.5, 5.3 |
+| The quorum's round trip | 0.95, 1.5, 2.7 | 1.3, 2.0, 3.8 | 3.1, 9.1, 17 |
+| Of that, a store's queue | 0.20, 0.48, 0.97 | 0.26, 0.59, 1.5 | 0.53, 2.2, 8.5 |
+| Of that, its write and fsync | 0.36, 0.57, 0.97 | 0.41, 0.68, 1.4 | 0.58, 1.2, 3.3 |
+| The receipt | 0.04, 0.14, 0.77 | 0.05, 0.18, 1.2 | 0.09, 0.60, 2.8 |
+| Serving cores: computing; in the kernel; idle | 17; 6; 77% | 43; 10; 46% | 74; 8; 18% |
+| Store cores: computing; in the kernel; idle with disk I/O pending; idle | 17; 23; 23; 37% | 32; 21; 21; 26% | 43; 19; 21; 17% |
+
+The slowest 1% are no particular ledgers: the ten busiest have 9% of all steps, and 9 or 10% of those. Half of them lie in 2% of the 10 ms windows, so the tail is still stalls, mostly in the quorum's round trip.
