@@ -213,20 +213,25 @@ pub fn list_awaiting_worker(db: &Connection, after_key: i64, limit: u32) -> Resu
     query_page(db, sql, (Millis(WORKER_WAKE_AT_MS), after_key, limit), |row| row.try_into())
 }
 
+/// SQLite compares the constant with those of the partial indexes. If it were a parameter, each run would compile the statement.
+macro_rules! select_due_keys {
+    ($is_active:literal) => {
+        concat!(
+            "SELECT key FROM _quirelog_workflows WHERE (status IN ('running', 'waiting')) = ",
+            $is_active,
+            " AND wake_at_ms <= ?1 ORDER BY wake_at_ms LIMIT ?2 + 0"
+        )
+    };
+}
+
 /// The keys of at most `limit` active rows whose wake time has passed, oldest first.
 pub fn list_runnable(db: &Connection, now_ms: u64, limit: u32) -> Result<Vec<i64>> {
-    list_due(db, true, now_ms, limit)
+    query_page(db, select_due_keys!(1), (Millis(now_ms), limit), |row| row.get(0))
 }
 
 /// The keys of at most `limit` finished rows whose retention has ended, oldest first.
 pub fn list_expired(db: &Connection, now_ms: u64, limit: u32) -> Result<Vec<i64>> {
-    list_due(db, false, now_ms, limit)
-}
-
-fn list_due(db: &Connection, is_active: bool, now_ms: u64, limit: u32) -> Result<Vec<i64>> {
-    let sql = "SELECT key FROM _quirelog_workflows \
-        WHERE (status IN ('running', 'waiting')) = ?1 AND wake_at_ms <= ?2 ORDER BY wake_at_ms LIMIT ?3 + 0";
-    query_page(db, sql, (is_active, Millis(now_ms), limit), |row| row.get(0))
+    query_page(db, select_due_keys!(0), (Millis(now_ms), limit), |row| row.get(0))
 }
 
 pub fn allocate_key(db: &Connection) -> Result<i64> {
@@ -600,4 +605,26 @@ pub fn prune_workflows(db: &Connection, keys: &[i64], mut row_budget: u32) -> Re
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use rusqlite::StatementStatus;
+
+    use super::*;
+
+    #[test]
+    fn listings_of_due_rows_are_compiled_once() {
+        let db = Connection::open_in_memory().unwrap();
+        schema::create_tables(&db).unwrap();
+        for now_ms in 1..=3 {
+            list_runnable(&db, now_ms, now_ms as u32).unwrap();
+            list_expired(&db, now_ms, now_ms as u32).unwrap();
+        }
+        for sql in [select_due_keys!(1), select_due_keys!(0)] {
+            let statement = db.prepare_cached(sql).unwrap();
+            let counts = [StatementStatus::Run, StatementStatus::RePrepare].map(|status| statement.get_status(status));
+            assert_eq!(counts, [3, 0], "{sql}");
+        }
+    }
 }
