@@ -186,6 +186,7 @@ pub const METRIC_DESCRIPTIONS: &[(&str, &str)] = &[
     ("quirelog_workflow_cancellations_total", "Workflows that ended as cancelled"),
     ("quirelog_workflow_completions_total", "Workflows that returned an output"),
     ("quirelog_workflow_deferrals_total", "Times that a due workflow was postponed because this process lacks its code"),
+    ("quirelog_workflow_dispatches_total", "Times that a session's tables were searched for due workflows and messages"),
     ("quirelog_workflow_dropped_messages_total", "Messages dropped because their target session was deleted"),
     ("quirelog_workflow_failures_total", "Workflows that returned an error"),
     ("quirelog_workflow_indexings_total", "Times that a session's workflows were sent to the index that searches read"),

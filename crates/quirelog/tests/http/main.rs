@@ -13,6 +13,7 @@ mod connections;
 mod console;
 mod databases;
 mod deployments;
+mod dispatch;
 mod driver_mode;
 mod erasure;
 mod failover;

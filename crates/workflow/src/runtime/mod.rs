@@ -32,6 +32,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 pub use binding::fetch_binding;
+use dispatcher::DispatchState;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 pub use hang::HangGuard;
@@ -167,6 +168,7 @@ pub struct SessionState {
     has_current_tables: AtomicBool,
     /// Whether a task was refused for lack of room.
     has_backlog: AtomicBool,
+    dispatch_state: DispatchState,
     long_locks: LongLocks,
     /// By workflow key, with the number of watchers. Unlike a `watch` channel, `Notify` wakes them in a fixed order.
     watchers: Mutex<FxHashMap<i64, (Arc<Notify>, usize)>>,
@@ -200,6 +202,7 @@ impl Default for SessionState {
             refusals: Default::default(),
             has_current_tables: AtomicBool::new(false),
             has_backlog: AtomicBool::new(false),
+            dispatch_state: DispatchState::default(),
             long_locks: LongLocks::default(),
             watchers: Mutex::default(),
         }
@@ -246,7 +249,9 @@ impl Drop for Watcher<'_> {
 /// Runs the session's due work. The engine calls it whenever the session's wake time has passed. It does not block,
 /// and a repeated call is harmless.
 pub fn wake_session(runtime: &Arc<Runtime>, session: &Arc<Session>) {
-    wake_task(runtime, session, Task::Dispatch);
+    if !session.workflows().dispatch_state.is_current(session.pages().get_state().lsn, runtime.engine.clock.now_ms()) {
+        wake_task(runtime, session, Task::Dispatch);
+    }
 }
 
 /// Starts `task`, or makes it read the tables again if it is running. Call it after the write that gave it work.
@@ -321,8 +326,11 @@ async fn supervise_task(runtime: Arc<Runtime>, session: Arc<Session>, task: Task
         () = repeat_task => {}
     }
     resident_gauge.decrement(1);
-    if task != Task::Dispatch && session.workflows().has_backlog.load(Ordering::Relaxed) {
-        wake_session(&runtime, &session);
+    if task != Task::Dispatch {
+        session.workflows().dispatch_state.invalidate();
+        if session.workflows().has_backlog.load(Ordering::Relaxed) {
+            wake_session(&runtime, &session);
+        }
     }
 }
 

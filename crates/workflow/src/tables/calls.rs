@@ -192,6 +192,10 @@ pub(super) fn find_next_check(db: &Connection) -> Result<Option<Millis>> {
     query_value(db, "SELECT min(check_at_ms) FROM _quirelog_workflow_calls", [])
 }
 
+pub(super) fn find_check_after(db: &Connection, time_ms: u64) -> Result<Option<Millis>> {
+    query_value(db, "SELECT min(check_at_ms) FROM _quirelog_workflow_calls WHERE check_at_ms > ?1", [Millis(time_ms)])
+}
+
 pub(super) fn list_due_targets(db: &Connection, now_ms: u64, limit: u32) -> Result<Vec<String>> {
     if !has_table(db)? {
         return Ok(Vec::new());

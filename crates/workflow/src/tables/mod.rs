@@ -48,6 +48,19 @@ pub fn ensure_tables(db: &Connection, session: &SessionId) -> Result<()> {
     copies::record_session(db, session)
 }
 
+/// Returns the first time after `now_ms` at which a workflow or a call is due, and the first expiry. `u64::MAX` means none.
+pub fn find_next_due_times(db: &Connection, now_ms: u64) -> Result<(u64, u64)> {
+    let sql = "SELECT (SELECT min(wake_at_ms) FROM _quirelog_workflows \
+            WHERE (status IN ('running', 'waiting')) = 1 AND wake_at_ms > ?1), \
+        (SELECT min(wake_at_ms) FROM _quirelog_workflows \
+            WHERE (status IN ('running', 'waiting')) = 0 AND wake_at_ms IS NOT NULL), version FROM _quirelog_workflow_state";
+    let (workflow_wake, expiry, version) = db.prepare_cached(sql)?.query_row([Millis(now_ms)], |row| row.try_into())?;
+    let has_calls_table = schema::SchemaVersion::decode(version)?.has_calls_table;
+    let call_check = if has_calls_table { calls::find_check_after(db, now_ms)? } else { None };
+    let get_time_ms = |time: Option<Millis>| time.map_or(u64::MAX, |time| time.0);
+    Ok((get_time_ms(workflow_wake).min(get_time_ms(call_check)), get_time_ms(expiry)))
+}
+
 pub fn update_summary(step: &mut Step<'_>) -> Result<()> {
     let sql = "SELECT (SELECT min(wake_at_ms) FROM _quirelog_workflows \
             WHERE (status IN ('running', 'waiting')) = 1 AND wake_at_ms IS NOT NULL), \
