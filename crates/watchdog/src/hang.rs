@@ -89,10 +89,21 @@ impl HangTimer {
     }
 }
 
+/// Whether the thread runs or waits for a CPU. It is false without /proc.
+pub fn is_thread_runnable(thread_id: Pid) -> bool {
+    read_stat_fields(thread_id).is_some_and(|fields| fields.starts_with('R'))
+}
+
+/// Returns proc_pid_stat(5) from the field `state` on.
+fn read_stat_fields(thread_id: Pid) -> Option<String> {
+    let text = std::fs::read_to_string(format!("/proc/self/task/{}/stat", thread_id.as_raw_pid())).ok()?;
+    Some(text.rsplit_once(") ")?.1.to_owned())
+}
+
 /// Reads the fields `state`, `utime`, `stime` and `rss` of proc_pid_stat(5).
 fn sample_thread(thread_id: Pid) -> Option<ThreadSample> {
-    let text = std::fs::read_to_string(format!("/proc/self/task/{}/stat", thread_id.as_raw_pid())).ok()?;
-    let mut fields = text.rsplit_once(") ")?.1.split(' ');
+    let text = read_stat_fields(thread_id)?;
+    let mut fields = text.split(' ');
     let is_sleeping = fields.next()? == "S";
     let clock_tick_count: u64 =
         fields.by_ref().skip(10).take(2).map(|field| field.parse::<u64>().ok()).sum::<Option<_>>()?;

@@ -9,7 +9,7 @@ use metrics::{counter, gauge};
 use parking_lot::Mutex;
 
 use crate::SectionCrashListener;
-use crate::hang::HangTimer;
+use crate::hang::{HangTimer, is_thread_runnable};
 use crate::pacing::Pacing;
 use crate::standby::Standby;
 use crate::thread_control::{ThreadControl, request_short_time_slices};
@@ -53,7 +53,9 @@ pub struct ThreadState {
 
 #[derive(Default)]
 struct Section {
-    /// The sum of the ticks, so a pause of the process adds one.
+    /// The thread's CPU time at the first tick that saw the section.
+    first_cpu_time: Option<Duration>,
+    /// The sum of the ticks, so a pause of the process adds one. It starts once the section has computed or blocked.
     duration: Duration,
     has_held_worker: bool,
     pacing: Option<Pacing>,
@@ -116,14 +118,25 @@ impl WatchedThread {
         (pacing.get_slice_time(cpu_time) >= slice_time).then(|| pacing.end_slice(cpu_time, now))
     }
 
+    /// Whether `section` has lasted for `tick` only because its thread waits for a CPU. A standby would wait for one too.
+    fn is_preempted(&self, section: &Section, tick: Duration) -> bool {
+        let cpu_times = section.first_cpu_time.zip(self.control.read_cpu_time());
+        cpu_times.is_some_and(|(first_time, time)| time.saturating_sub(first_time) < tick / 2)
+            && is_thread_runnable(self.control.id)
+    }
+
     fn count_tick(&self, tick: Duration) -> Activity {
         let mut state = self.state.lock();
         let ThreadState { standby, hang_timer, section, has_entered_since_tick } = &mut *state;
         // The section may have started just now.
         if std::mem::take(has_entered_since_tick) {
+            section.iter_mut().for_each(|section| section.first_cpu_time = self.control.read_cpu_time());
             return Activity::Running;
         }
         let Some(section) = section else { return Activity::Idle };
+        if section.duration.is_zero() && self.is_preempted(section, tick) {
+            return Activity::Running;
+        }
         if standby.as_ref().is_some_and(Standby::start) {
             section.has_held_worker = true;
             counter!("quirelog_replaced_workers_total").increment(1);

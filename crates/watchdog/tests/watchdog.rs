@@ -1,7 +1,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Barrier, OnceLock, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quirelog_watchdog::{
     HangListener, exclude_from_hang_timeout, extend_hang_timeout, run_blocking, run_watched, run_with_hang_timeout,
@@ -53,6 +53,18 @@ async fn blocked_worker_is_replaced_with_its_timers_and_the_task_that_it_woke_la
     task.await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn spinning_worker_is_replaced() {
+    let task = tokio::spawn(async {
+        let has_run = Arc::new(AtomicBool::new(false));
+        let (flag, started_at) = (has_run.clone(), Instant::now());
+        tokio::spawn(async move { flag.store(true, Ordering::Relaxed) });
+        run_watched(|| while !has_run.load(Ordering::Relaxed) && started_at.elapsed() < TEST_TIMEOUT {});
+        has_run.load(Ordering::Relaxed)
+    });
+    assert!(task.await.unwrap());
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn more_sections_than_workers_block_at_once() {
     let barrier = Arc::new(Barrier::new(50));
@@ -83,7 +95,7 @@ async fn short_sections_leave_the_worker_on_its_thread() {
         }
         move_count
     };
-    // A thread that the kernel preempts in a section is replaced too.
+    // A section that waits for a page, or whose virtual CPU is stolen, is replaced too.
     let move_count = tokio::spawn(count_moves).await.unwrap();
     assert!(move_count < 100, "the worker moved {move_count} times");
 }
