@@ -3,7 +3,8 @@
 //! A token bucket refills at the configured maximum while the workers have time to spare, and slower the longer tasks
 //! wait for a worker. That wait includes the work that follows each open, whatever it costs on this machine. An open is
 //! charged in full before it is sent, and refunded as far as it turns out to load little, so new and tiny sessions are
-//! hardly slowed.
+//! hardly slowed. That still allows only `BURST_COUNT` opens for each round trip, which is long on a saturated process. So an
+//! offloaded session, of which a month end wakes hundreds a second, is charged only for its hot bytes.
 //!
 //! That feedback arrives only with the first replies, so a window also limits the bytes in flight. It keeps the replies
 //! from queueing ahead of commits in the network. journal/failover-timeline.md has the measurements.
@@ -24,6 +25,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 const BURST_COUNT: f64 = 16.0;
 /// An open that loads this much is not refunded.
 const FULL_OPEN_BYTES: u64 = 256 << 10;
+/// Limits the opens in flight that load nothing to 256.
+const MIN_CHARGED_BYTES: u64 = FULL_OPEN_BYTES / 16;
 /// The bytes that the opens in flight are expected to load, for each worker but at least for two.
 const WINDOW_BYTES_PER_WORKER: f64 = (1 << 20) as f64;
 const MIN_WINDOW_WORKER_COUNT: usize = 2;
@@ -88,6 +91,16 @@ struct TokenBucket {
     window: VecDeque<Instant>,
 }
 
+/// The tokens that an open has taken, at most one.
+#[derive(Clone, Copy)]
+pub(crate) struct OpenCharge(f64);
+
+impl OpenCharge {
+    fn from_bytes(size_bytes: u64) -> Self {
+        Self(size_bytes.min(FULL_OPEN_BYTES) as f64 / FULL_OPEN_BYTES as f64)
+    }
+}
+
 /// Counts an open as waiting until it is dropped.
 struct Waiter<'a>(&'a OpenPacer);
 
@@ -107,21 +120,21 @@ impl OpenPacer {
         Self { max_opens_per_s, class_queues, turn, waiter_count, bucket }
     }
 
-    /// `fetch_class` is polled only if the open has to wait.
-    pub async fn wait_for_turn(&self, fetch_class: impl Future<Output = OpenClass>) {
+    /// `fetch_class` also returns the session's hot bytes, and is polled only if the open has to wait.
+    pub async fn wait_for_turn(&self, fetch_class: impl Future<Output = (OpenClass, u64)>) -> OpenCharge {
         self.waiter_count.fetch_add(1, Ordering::Relaxed);
         let _waiter = Waiter(self);
         let fetch_other_class = async {
             sleep(CLASS_QUERY_DELAY).await;
-            Some(fetch_class.await).filter(|class| *class != OpenClass::Hot)
+            Some(fetch_class.await).filter(|(class, _)| *class != OpenClass::Hot)
         };
         // An open of another class leaves the queue of `Hot`.
-        let class = tokio::select! {
+        let (class, hot_bytes) = tokio::select! {
             biased;
-            () = self.take_token(OpenClass::Hot) => return,
+            charge = self.take_token(OpenClass::Hot, FULL_OPEN_BYTES) => return charge,
             Some(class) = fetch_other_class => class,
         };
-        self.take_token(class).await;
+        self.take_token(class, if class == OpenClass::Offloaded { hot_bytes } else { FULL_OPEN_BYTES }).await
     }
 
     pub fn has_waiters(&self) -> bool {
@@ -129,26 +142,28 @@ impl OpenPacer {
     }
 
     /// `image` is `None` for an open that failed.
-    pub fn refund_open(&self, image: Option<&SessionImage>) {
+    pub fn refund_open(&self, charge: OpenCharge, image: Option<&SessionImage>) {
         let loaded_bytes = image.map_or(0, |image| {
             let blob_bytes: u64 = image.blobs.iter().map(|(_, blob)| blob.len() as u64).sum();
             blob_bytes + image.tail.iter().map(get_record_charge).sum::<u64>()
         });
         let mut bucket = self.bucket.lock();
-        bucket.token_count += FULL_OPEN_BYTES.saturating_sub(loaded_bytes) as f64 / FULL_OPEN_BYTES as f64;
+        bucket.token_count += charge.0 - OpenCharge::from_bytes(loaded_bytes).0;
         bucket.mean_open_bytes +=
             SAMPLE_WEIGHT * ((loaded_bytes as f64).min(WINDOW_BYTES_PER_WORKER) - bucket.mean_open_bytes);
         bucket.window.pop_front();
     }
 
-    async fn take_token(&self, class: OpenClass) {
+    async fn take_token(&self, class: OpenClass, expected_bytes: u64) -> OpenCharge {
+        let charge = OpenCharge::from_bytes(expected_bytes.max(MIN_CHARGED_BYTES));
         let _class_permit = self.class_queues[class as usize].acquire().await;
         let _turn_guard = self.turn.lock().await;
-        while !self.bucket.lock().try_take_token(Instant::now(), self.max_opens_per_s) {
+        while !self.bucket.lock().try_take_token(charge, Instant::now(), self.max_opens_per_s) {
             let deadline = Instant::now() + POLL_INTERVAL;
             sleep_until(deadline).await;
             self.bucket.lock().record_lateness(deadline.elapsed());
         }
+        charge
     }
 }
 
@@ -158,7 +173,7 @@ impl TokenBucket {
         self.scheduling_delay = self.scheduling_delay.mul_f64(1.0 - SAMPLE_WEIGHT) + sample.mul_f64(SAMPLE_WEIGHT);
     }
 
-    fn try_take_token(&mut self, now: Instant, max_opens_per_s: f64) -> bool {
+    fn try_take_token(&mut self, charge: OpenCharge, now: Instant, max_opens_per_s: f64) -> bool {
         let slowdown = 1.0 + self.scheduling_delay.div_duration_f64(HALF_RATE_DELAY).powi(2);
         let opens_per_s = (max_opens_per_s / slowdown).max(MIN_OPENS_PER_S).min(max_opens_per_s);
         let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
@@ -166,7 +181,7 @@ impl TokenBucket {
         while self.window.pop_front_if(|started_at| now - *started_at >= WINDOW_TIMEOUT).is_some() {}
         let may_start = self.token_count >= 1.0 && self.window.len() as f64 * self.mean_open_bytes < self.window_bytes;
         if may_start {
-            self.token_count -= 1.0;
+            self.token_count -= charge.0;
             self.window.push_back(now);
         }
         may_start
@@ -188,7 +203,7 @@ mod tests {
 
     /// Starts as many opens as need no wait.
     fn start_opens(pacer: &OpenPacer) -> usize {
-        std::iter::from_fn(|| pacer.wait_for_turn(async { OpenClass::Hot }).now_or_never()).count()
+        std::iter::from_fn(|| pacer.wait_for_turn(async { (OpenClass::Hot, 0) }).now_or_never()).count()
     }
 
     #[tokio::test(start_paused = true)]
@@ -199,8 +214,31 @@ mod tests {
         assert_eq!(start_opens(&pacer), 0);
         sleep(WINDOW_TIMEOUT / 2).await;
         assert_eq!(start_opens(&pacer), 4);
-        (0..4).for_each(|_| pacer.refund_open(None));
+        (0..4).for_each(|_| pacer.refund_open(OpenCharge(1.0), None));
         assert_eq!(start_opens(&pacer), 13);
+    }
+
+    /// Returns the most opens that are in flight at once, if each takes 50 ms and loads nothing.
+    async fn count_concurrent_opens(class: OpenClass, hot_bytes: u64) -> u32 {
+        let (pacer, open_count) = (OpenPacer::new(Some(40), 2), AtomicU32::new(0));
+        let open_session = async |_| {
+            let charge = pacer.wait_for_turn(async { (class, hot_bytes) }).await;
+            let concurrent_count = open_count.fetch_add(1, Ordering::Relaxed) + 1;
+            sleep(WINDOW_TIMEOUT / 2).await;
+            open_count.fetch_sub(1, Ordering::Relaxed);
+            pacer.refund_open(charge, None);
+            concurrent_count
+        };
+        join_all((0..2_000).map(open_session)).await.into_iter().max().unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_offloaded_sessions_without_hot_bytes_open_by_the_hundred() {
+        assert!(count_concurrent_opens(OpenClass::Offloaded, 0).await >= 256);
+        for (class, hot_bytes) in [(OpenClass::Offloaded, FULL_OPEN_BYTES), (OpenClass::Hot, 0), (OpenClass::Bulk, 0)] {
+            let open_count = count_concurrent_opens(class, hot_bytes).await;
+            assert!(open_count <= 64, "{open_count} opens of class {} were in flight", class as usize);
+        }
     }
 
     #[tokio::test(start_paused = true)]
@@ -209,7 +247,7 @@ mod tests {
         for class in classes {
             let (pacer, open_count) = (OpenPacer::new(Some(50), 2), AtomicU32::new(0));
             let open_session = async |class| {
-                pacer.wait_for_turn(async { class }).await;
+                pacer.wait_for_turn(async { (class, FULL_OPEN_BYTES) }).await;
                 open_count.fetch_add(1, Ordering::Relaxed)
             };
             let other_classes = classes.iter().filter(|other| **other != class).cycle();

@@ -84,16 +84,16 @@ impl Pages {
         let preload_bytes = config.preload_bytes;
         let fetch_class = async {
             match store.query(shard, Query::GetSession(session.clone())).await {
-                Ok(Reply::Status(status)) => OpenClass::from_manifest(&status.manifest),
-                _ => OpenClass::Hot,
+                Ok(Reply::Status(status)) => (OpenClass::from_manifest(&status.manifest), status.hot_bytes),
+                _ => (OpenClass::Hot, 0),
             }
         };
-        open_pacer.wait_for_turn(fetch_class).await;
+        let charge = open_pacer.wait_for_turn(fetch_class).await;
         let request = OpenRequest { session, server: *server, assignment_version, create, preload_bytes };
         let reply = store.submit(shard, Command::Open(request));
         credit.prefetch(shard);
         let reply = reply.await;
-        open_pacer.refund_open(if let Ok(Reply::Opened { image, .. }) = &reply { Some(image) } else { None });
+        open_pacer.refund_open(charge, if let Ok(Reply::Opened { image, .. }) = &reply { Some(image) } else { None });
         expect_reply!(Reply::Opened { epoch, image } = reply?);
         quirelog_faults::reach("open.accepted");
         metrics::counter!("quirelog_session_opens_total").increment(1);
