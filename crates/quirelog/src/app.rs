@@ -141,7 +141,8 @@ impl App {
         quirelog_process::reserve_descriptors();
         self.registry.release.build_id =
             compute_build_id().inspect_err(|error| tracing::warn!(%error, "cannot read the executable")).ok();
-        let heartbeats = HeartbeatRuntime::start()?;
+        let heartbeats = DedicatedRuntime::start("heartbeat")?;
+        let archivers = DedicatedRuntime::start("archiver")?;
         let (heartbeat_runtime, mut shutdown_signal) = (&heartbeats.handle, std::pin::pin!(shutdown_signal));
         let security = Security::load(&options.tls, options.tokens.as_deref())?;
         security.check_listen_address(options.listen)?;
@@ -161,6 +162,11 @@ impl App {
             let heartbeat_client = heartbeat_runtime.spawn(connect_store(transport.clone(), store_config)).await?;
             let clock = CheckedClock::start(transport, heartbeat_client.watch_map()).await;
             let store = Arc::new(heartbeat_client.fork_client());
+            let archiver_client = {
+                let _context = archivers.handle.enter();
+                heartbeat_client.fork_client()
+            };
+            config.archiver_channel = Some((archivers.handle.clone(), Arc::new(archiver_client)));
             config.heartbeat_channel = Some((heartbeat_runtime.clone(), Arc::new(heartbeat_client)));
             let (name, url) = (config.name.clone(), config.url.clone());
             server.join_cluster(self, store, bulk, clock, config).await?;
@@ -187,19 +193,19 @@ fn run_before_exit<T>(runtime: Runtime, future: impl Future<Output = T>) -> T {
 }
 
 /// A runtime that SQL cannot starve. Unlike a `Runtime`, it may be dropped in async code.
-struct HeartbeatRuntime {
+struct DedicatedRuntime {
     handle: Handle,
     runtime: Option<Runtime>,
 }
 
-impl HeartbeatRuntime {
-    fn start() -> std::io::Result<Self> {
-        let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("heartbeat").enable_all().build()?;
+impl DedicatedRuntime {
+    fn start(thread_name: &str) -> std::io::Result<Self> {
+        let runtime = Builder::new_multi_thread().worker_threads(1).thread_name(thread_name).enable_all().build()?;
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
     }
 }
 
-impl Drop for HeartbeatRuntime {
+impl Drop for DedicatedRuntime {
     fn drop(&mut self) {
         self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }

@@ -216,10 +216,15 @@ impl Engine {
     pub(crate) fn spawn_backup_tasks(self: &Arc<Self>, runtime: &Handle) {
         self.spawn_task(runtime, create_cuts);
         self.spawn_task(runtime, record_latest_cuts);
+        let (archiver_runtime, archiver_store) = match &self.config.archiver_channel {
+            Some((runtime, store)) => (runtime, self.bucket_verifier.create_fenced_store(store.clone())),
+            None => (runtime, self.store.clone()),
+        };
         for shard in self.list_shards() {
-            let archiver = self.create_archiver(shard);
+            let archiver =
+                Archiver::new(archiver_store.clone(), self.get_shard_archive(shard), self.config.backup_interval);
             let upload_count = archiver.watch_upload_count();
-            self.spawn_task(runtime, |engine| archive_shard(engine, shard, archiver));
+            self.spawn_task(archiver_runtime, |engine| archive_shard(engine, shard, archiver));
             self.spawn_task(runtime, |engine| write_digests(engine, shard, upload_count));
             self.spawn_task(runtime, |engine| clean_up_archive(engine, shard));
             self.spawn_task(runtime, |engine| watch_release(engine, shard));

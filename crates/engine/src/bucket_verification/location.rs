@@ -42,9 +42,9 @@ fn includes_location(recorded: &RecordedLocation, own: &BulkLocation) -> bool {
 }
 
 impl BucketVerifier {
-    /// The store for all commands that report a change of objects.
-    pub(crate) fn create_fenced_store(&self) -> Arc<dyn Store> {
-        Arc::new(FencedStore { store: self.store.clone(), confirmed_version: self.confirmed_version.clone() })
+    /// Wraps `store` for all commands that report a change of objects.
+    pub(crate) fn create_fenced_store(&self, store: Arc<dyn Store>) -> Arc<dyn Store> {
+        Arc::new(FencedStore { store, confirmed_version: self.confirmed_version.clone() })
     }
 
     pub(super) async fn watch_location(&self, membership: &Membership) {

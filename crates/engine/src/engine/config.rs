@@ -47,6 +47,8 @@ pub struct EngineConfig {
     pub build_id: Option<String>,
     /// A runtime and a store client that SQL cannot starve. Without them, heartbeats share the engine's.
     pub heartbeat_channel: Option<(Handle, Arc<dyn Store>)>,
+    /// The same for the archivers, whose round trips would otherwise each wait behind a saturated process's steps.
+    pub archiver_channel: Option<(Handle, Arc<dyn Store>)>,
 }
 
 impl Default for EngineConfig {
@@ -73,6 +75,7 @@ impl Default for EngineConfig {
             receipt_directory: None,
             build_id: None,
             heartbeat_channel: None,
+            archiver_channel: None,
         }
     }
 }

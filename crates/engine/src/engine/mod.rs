@@ -95,7 +95,7 @@ impl Engine {
         let settings = membership.get_routes().map.settings;
         let gate = BulkGate::default();
         let bucket_verifier = Arc::new(BucketVerifier::new(
-            store,
+            store.clone(),
             ClusterMetadata::new(bulk.clone(), settings.cluster_id),
             gate.clone(),
             membership.server,
@@ -104,7 +104,7 @@ impl Engine {
         ));
         let rollback_detector = RollbackDetector::new(bucket_verifier.clone(), config.receipt_directory.clone());
         rollback_detector.start().await?;
-        let store = bucket_verifier.create_fenced_store();
+        let store = bucket_verifier.create_fenced_store(store);
         config.pages.read.bulk.gate = gate;
         let bucket = Bucket::with_config(bulk.clone(), config.pages.read.bulk.clone());
         let backup = Backup::new(store.clone(), bucket, settings.shard_count);

@@ -1,6 +1,7 @@
 //! The HTTP API over real sockets, with several engines that share one in-memory store.
 
 mod absent_sessions;
+mod archiver_channel;
 mod backup_fixture;
 mod backup_verification;
 mod bad_input;
