@@ -8,9 +8,23 @@ from uuid import UUID
 import pytest
 from books.models import Document, Invoice
 from django.db import DataError, NotSupportedError, connection, models
-from django.db.models import Avg, ExpressionWrapper, F, Func, Max, OuterRef, Q, Subquery, Sum, Value, Window
+from django.db.models import Avg, ExpressionWrapper, F, Func, Lookup, Max, OuterRef, Q, Subquery, Sum, Value, Window
 from django.db.models.expressions import RawSQL
-from django.db.models.functions import Abs, Cast, Coalesce, Concat, Now, Replace, Round, Sqrt
+from django.db.models.functions import (
+    Abs,
+    ACos,
+    ASin,
+    Cast,
+    Coalesce,
+    Concat,
+    Ln,
+    Log,
+    Now,
+    Power,
+    Replace,
+    Round,
+    Sqrt,
+)
 
 MICROSECONDS_PER_HOUR = 3_600_000_000
 HOURS = F("term") / MICROSECONDS_PER_HOUR
@@ -227,9 +241,77 @@ def test_text_literal_takes_the_type_that_it_is_compared_with(invoice: Invoice) 
         assert invoices.filter(condition).count() == 1, condition
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="SQLite gives NULL, or the first row")
-@pytest.mark.parametrize("expression", [Sqrt(-F("quantity")), Subquery(Invoice.objects.values("cents"))])
-def test_update_without_a_defined_value_is_refused(invoice: Invoice, expression: Any) -> None:
+@pytest.mark.parametrize(
+    ("function", "valid_argument", "expected", "invalid_argument"),
+    [
+        (Sqrt, 0, 0, -1),
+        (Ln, 1, 0, 0),
+        (ACos, 1, 0, 2),
+        (ASin, 0, 0, -2),
+        (lambda value: Log(2, value), 8, 3, -8),
+        (lambda value: Log(value / 4.0, 8), 2, -3, 4),
+        (lambda value: Power(value, 0.5), 9, 3, -9),
+        (lambda value: value**0.5, 9, 3, -9),
+        (lambda value: Coalesce(Sqrt(Sqrt(value) - 1), Sqrt(value)), 25, 2, 0),
+    ],
+)
+def test_argument_outside_the_domain_is_refused(
+    invoice: Invoice, function: Any, valid_argument: int, expected: float, invalid_argument: int
+) -> None:
+    Invoice.objects.update(cents=valid_argument, weight=None)
+    assert Invoice.objects.values_list(function(F("weight")), flat=True).get() is None
+    Invoice.objects.update(weight=function(F("cents")))
+    Invoice.objects.update(cents=invalid_argument)
+    with pytest.raises(DataError, match="outside its domain"):
+        Invoice.objects.update(weight=function(F("cents")))
+    assert Invoice.objects.get().weight == pytest.approx(expected)
+
+
+def test_nested_domain_checks_do_not_double_the_sql(invoice: Invoice) -> None:
+    expression: Any = F("cents")
+    for _ in range(20):
+        expression = Sqrt(expression + 1)
+    assert len(str(Invoice.objects.values(root=expression).query)) < 20_000
+
+
+@pytest.mark.parametrize(
+    "use_value",
+    [
+        lambda rows: Invoice.objects.update(weight=Subquery(rows)),
+        lambda rows: Invoice.objects.update(weight=rows),
+        lambda rows: Invoice.objects.create(cents=Coalesce(Subquery(rows), 0)),
+        lambda rows: Invoice.objects.filter(cents=Subquery(rows)).count(),
+        lambda rows: Invoice.objects.filter(cents__in=[Subquery(rows), 7]).count(),
+        lambda rows: Invoice.objects.alias(value=Subquery(rows)).filter(value__in=rows).count(),
+        lambda rows: list(Invoice.objects.order_by(Subquery(rows))),
+        lambda rows: Invoice.objects.aggregate(total=Sum(F("cents") + Subquery(rows))),
+    ],
+)
+def test_subquery_with_several_rows_is_no_value(invoice: Invoice, use_value: Any) -> None:
     Invoice.objects.create(cents=1)
-    with pytest.raises(DataError):
-        Invoice.objects.update(weight=expression)
+    rows = Invoice.objects.values("cents")
+    with pytest.raises(DataError, match="several rows"):
+        use_value(rows)
+    for single_row in (rows.filter(id=invoice.id), rows.filter(id=-1), rows.order_by("id")[1:2]):
+        use_value(single_row)
+
+
+class NotIn(Lookup):
+    def as_sql(self, compiler: Any, connection: Any) -> Any:
+        left, left_parameters = self.process_lhs(compiler, connection)
+        right, right_parameters = self.process_rhs(compiler, connection)
+        return f"{left} NOT IN {right}", [*left_parameters, *right_parameters]
+
+
+def test_subquery_keeps_its_rows_where_a_set_is_expected(invoice: Invoice) -> None:
+    Invoice.objects.create(cents=1)
+    rows = Invoice.objects.values("cents")
+    for operand in (rows, Subquery(rows), [Subquery(rows)], ExpressionWrapper(Subquery(rows), models.IntegerField())):
+        assert Invoice.objects.filter(cents__in=operand).count() == 2
+    assert Invoice.objects.filter(NotIn(F("cents"), Subquery(rows))).count() == 0
+    assert (
+        Invoice.objects.filter(
+            Func(Subquery(rows), template="EXISTS %(expressions)s", output_field=models.BooleanField())
+        ).count()
+        == 2
+    )

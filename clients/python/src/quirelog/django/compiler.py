@@ -1,5 +1,6 @@
 """Django's SQL compilers, which it loads by name. They store a value only in the form that its column declares."""
 
+from collections.abc import Sequence
 from contextlib import suppress
 from decimal import ROUND_HALF_UP, Context, Decimal
 from typing import Any
@@ -14,7 +15,8 @@ from django.db.transaction import TransactionManagementError
 from ..dbapi.client_connection import FOR_UPDATE_COMMENT
 from .binding import check_query_session
 from .expressions import StoredValue, compile_as_type, compile_expression
-from .value_types import DATE_TYPES, JSON, TIMESTAMP, ValueType, get_field_type, infer_value_type
+from .subqueries import check_single_row, list_row_set_operands
+from .value_types import DATE_TYPES, JSON, TIMESTAMP, ValueType, get_field_type, infer_value_type, is_plain_subquery
 
 # Its precision exceeds that of every finite float.
 _ROUNDING_CONTEXT = Context(prec=400, rounding=ROUND_HALF_UP)
@@ -44,13 +46,23 @@ def _has_subquery(node: Any) -> bool:
 class SQLCompiler(compiler.SQLCompiler):
     timestamp_indexes: frozenset[int] = frozenset()
     """The columns in which the parts of a union, an intersection or a difference have both dates and timestamps."""
+    row_set_operands: Sequence[Any] = ()
+    """The operands of which an enclosing expression may use every row."""
 
     def __init__(self, query: Any, connection: Any, *arguments: Any, **options: Any) -> None:
         check_query_session(query, connection)
         super().__init__(query, connection, *arguments, **options)
 
     def compile(self, node: Any) -> Any:
-        return compile_expression(node, self) or super().compile(node)
+        outer_operands = self.row_set_operands
+        self.row_set_operands = list_row_set_operands(node) or outer_operands
+        try:
+            fragment = compile_expression(node, self) or super().compile(node)
+        finally:
+            self.row_set_operands = outer_operands
+        if is_plain_subquery(node) and not any(node is operand for operand in outer_operands):
+            return check_single_row(node, fragment)
+        return fragment
 
     def as_sql(self, *arguments: Any, **options: Any) -> Any:
         sql, parameters = super().as_sql(*arguments, **options)

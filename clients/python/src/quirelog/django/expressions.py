@@ -20,7 +20,23 @@ from django.db.models import (
     Window,
 )
 from django.db.models.expressions import Col, CombinedExpression, DatabaseDefault, ExpressionList, SQLiteNumericMixin
-from django.db.models.functions import Abs, Cast, Ceil, ConcatPair, Floor, Mod, Now, Random, Round
+from django.db.models.functions import (
+    Abs,
+    ACos,
+    ASin,
+    Cast,
+    Ceil,
+    ConcatPair,
+    Floor,
+    Ln,
+    Log,
+    Mod,
+    Now,
+    Power,
+    Random,
+    Round,
+    Sqrt,
+)
 from django.db.models.sql import InsertQuery, UpdateQuery
 from django.db.models.sql.where import WhereNode
 
@@ -72,6 +88,8 @@ _DECIMAL_OPERATORS = ("+", "-", "*", "/", "%%")
 _COMPARISON_NAMES = ("exact", "gt", "gte", "lt", "lte", "in", "range")
 _ORDERED_TYPES = {*NUMBER_TYPES, *DATE_TYPES, TIME, DURATION}
 _MATH_MODULE = Abs.__module__
+# SQLite returns NULL for an argument outside their domain.
+_PARTIAL_FUNCTIONS = (ACos, ASin, Ln, Log, Power, Sqrt)
 
 
 class FinalExpression(ExpressionWrapper):
@@ -244,9 +262,27 @@ def _compile_operation(node: Any, compiler: Any) -> Fragment:
     if isinstance(node, (*SELECTING_CLASSES, Abs, Ceil, Floor)):
         node = _convert_operands(node, infer_result_type(node))
     elif type(node).__module__ == _MATH_MODULE:
-        node = node.copy()
-        node.set_source_expressions([Conversion(operand, FLOAT) for operand in node.get_source_expressions()])
+        return _compile_math_function(node, compiler)
     return _compile_with_django(node, compiler)
+
+
+def _compile_math_function(node: Any, compiler: Any) -> Fragment:
+    function, operands = node.copy(), [Conversion(operand, FLOAT) for operand in node.get_source_expressions()]
+    function.set_source_expressions(operands)
+    if isinstance(node, Log):
+        # SQLite's LOG is also NULL for a base below 1.
+        result = fill_template("(LN({1}) / LN({0}))", *map(compiler.compile, operands))
+    else:
+        result = _compile_with_django(function, compiler)
+    return _check_domain(compiler, node, node.function, result) if isinstance(node, _PARTIAL_FUNCTIONS) else result
+
+
+def _check_domain(compiler: Any, node: Any, function_name: str, result: Fragment) -> Fragment:
+    """Fails if `result` is NULL although no operand of `node` is."""
+    operands = [compiler.compile(operand) for operand in _list_arithmetic_operands(node)]
+    conditions = " AND ".join(f"({{{index + 1}}}) IS NOT NULL" for index in range(len(operands)))
+    failure = build_failure(f"an argument of {function_name} is outside its domain")
+    return fill_template(f"coalesce({{0}}, CASE WHEN {conditions} THEN {failure} END)", result, *operands)
 
 
 @_compile_operation.register(Conversion)
@@ -284,12 +320,14 @@ def _compile_arithmetic(node: Any, compiler: Any) -> Fragment:
     if not is_integral:
         templates |= {"/": "(CAST({0} AS REAL) / {1})", "%%": "MOD({0}, {1})"}
     result = fill_template(templates.get(operator, f"({{0}} {operator} {{1}})"), left, right)
+    if operator == "^":
+        return _check_domain(compiler, node, "POWER", result)
     return fill_template(CHECK_OVERFLOW, result) if is_integral and operator == "*" else result
 
 
 def _list_arithmetic_operands(node: Any) -> list[Any]:
     """`node` is NULL if one of these is."""
-    if isinstance(node, CombinedExpression | Round) or type(node) is ExpressionWrapper:
+    if isinstance(node, CombinedExpression | Round) or type(node) in (ExpressionWrapper, *_PARTIAL_FUNCTIONS):
         return [operand for source in node.get_source_expressions() for operand in _list_arithmetic_operands(source)]
     return [node]
 
@@ -449,6 +487,12 @@ def _compile_lookup(node: Any, compiler: Any) -> Fragment:
     """Gives the operands one type. As text, a date is less than its own midnight, and greater than every number."""
     if node.lookup_name not in _COMPARISON_NAMES or not hasattr(node.rhs, "resolve_expression"):
         return _compile_with_django(node, compiler)
+    if node.lookup_name == "in" and isinstance(node.rhs, ExpressionList):
+        first_element, *other_elements = node.rhs.get_source_expressions()
+        if is_plain_subquery(first_element) and not other_elements:
+            # That means the same in SQL, and Django would compile a copy, which `row_set_operands` lacks.
+            node = copy(node)
+            node.rhs = first_element
     is_list = isinstance(node.rhs, ExpressionList)
     operands = [node.lhs, *(node.rhs.get_source_expressions() if is_list else [node.rhs])]
     ordered_types = _ORDERED_TYPES.intersection(map(infer_value_type, operands))

@@ -1,0 +1,43 @@
+"""Fails a subquery that yields several rows where one value is expected. SQLite would use its first row."""
+
+from typing import Any
+
+from django.db.models import ExpressionWrapper, Func, Lookup
+from django.db.models.expressions import ExpressionList
+from django.db.models.lookups import In
+
+from .conversions import build_failure
+from .operations import Fragment, fill_template
+from .value_types import Conversion, list_value_operands
+
+# The result is a bare column, which keeps the affinity and the declared type of the subquery's.
+_SINGLE_ROW_TEMPLATE = (
+    "(WITH unchecked(value) AS {0} SELECT value FROM "
+    "(SELECT value, count(*) AS row_count FROM (SELECT value FROM unchecked LIMIT 2)) "
+    f"WHERE CASE WHEN row_count > 1 THEN {build_failure('a subquery that is used as a value has several rows')} ELSE 1 END)"
+)
+
+
+def list_row_set_operands(node: Any) -> list[Any]:
+    """Returns the operands of which `node` may use every row. The SQL of an application's own class is unknown."""
+    if not isinstance(node, Lookup | Func):
+        return []
+    if isinstance(node, In):
+        return [_unwrap_operand(node.rhs)]
+    if type(node) is Func or not type(node).__module__.startswith("django."):
+        return [_unwrap_operand(operand) for operand in node.get_source_expressions()]
+    return []
+
+
+def check_single_row(node: Any, fragment: Fragment) -> Fragment:
+    """`fragment` is the SQL of `node`, which is a plain subquery."""
+    query = getattr(node, "query", node)
+    is_limited = query.high_mark is not None and query.high_mark - query.low_mark <= 1
+    return fragment if is_limited or not list_value_operands(query) else fill_template(_SINGLE_ROW_TEMPLATE, fragment)
+
+
+def _unwrap_operand(node: Any) -> Any:
+    """`IN ((SELECT ...))` uses every row too."""
+    while isinstance(node, Conversion | ExpressionWrapper | ExpressionList) and len(node.get_source_expressions()) == 1:
+        (node,) = node.get_source_expressions()
+    return node
