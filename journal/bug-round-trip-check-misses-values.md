@@ -14,4 +14,5 @@
 **Cost.** A private attribute that caches a result looks like a lost value, and pauses. A `cached_property` does not. The check of an output of 40,000 dataclasses takes 0.3 s of CPU time.
 
 **Open.** The contents of a private attribute with a `default_factory`, such as a list, are still lost without a pause. A cache looks the same, and must not pause.
+Watching the reader does not separate them either, since a cache is read too, and storing the attribute would change the JSON that other readers get.
 The expected failure is `test_known_issue_lost_contents_of_a_private_list_are_refused`.
