@@ -8,9 +8,9 @@
 
 **Fix.** The driver keeps a stack of savepoints, and sends nothing for one that has ended. `db` itself refuses writes during a rollback. It serves a `SELECT`, and the rollback then lasts until no branch reads any more, so a branch cannot reach a write through reads.
 
-At first it refused whatever did not begin with `SELECT`, which paused a workflow for a `WITH ... SELECT`. It now refuses only statements whose first keyword cannot begin a read.
-A write that begins with `WITH` or a comment therefore passes, as in 0.4.0 (`known_issue_late_drizzle_with`).
+At first it refused whatever did not begin with `SELECT`, which paused a workflow for a `WITH ... SELECT`. Then it read only the first word, so a write that began with `WITH` or a comment committed.
+`statement-kind.ts` now skips comments and table expressions to reach the statement's own keyword.
 
-**Test.** `transactions.test.ts`: "keeps nothing of random branches of a failed Drizzle transaction, and serves reads beside it", with 150 seeds, and "serves every form of read during a Drizzle rollback".
+**Test.** `transactions.test.ts`: "keeps nothing of random branches of a failed Drizzle transaction, and serves reads beside it", with 150 seeds, "refuses ... from a branch of a failed Drizzle transaction", and "serves every form of read during a Drizzle rollback".
 
 **Cost.** One more round trip for each read during a rollback. A branch that reads without end keeps the rollback from returning.

@@ -1,11 +1,9 @@
 import { QuirelogError } from "./errors.js";
+import { isWriteStatement } from "./statement-kind.js";
 import type { EncodedStatement, Result, SqlParameters, SqlValue, Statement, ValueCodec } from "./values.js";
 
 /** The key of a method for drivers. */
 export const ROLL_BACK_SAVEPOINT = Symbol("rollBackSavepoint");
-
-/** No read begins with one of these keywords. `WITH` is absent, since it can begin a read or a write. */
-const WRITE_PATTERN = /^\s*(?:insert|replace|update|delete|create|alter|drop|savepoint|release|rollback)\b/i;
 
 /** The statements of an interactive transaction, in a client or in a workflow's step. */
 export abstract class StatementRunner {
@@ -104,7 +102,7 @@ export abstract class StatementRunner {
   #checkRollback(statements: readonly Statement[]): void {
     for (const statement of this.#rollback === undefined ? [] : statements) {
       const sql = typeof statement === "string" ? statement : "sql" in statement ? statement.sql : statement[0];
-      if (WRITE_PATTERN.test(sql)) {
+      if (isWriteStatement(sql)) {
         throw new Error(
           `a Drizzle transaction on the same db has failed, so the statement ${JSON.stringify(sql)} is refused`,
         );

@@ -324,7 +324,12 @@ describe("a transact step", { concurrency: 4 }, () => {
   });
 
   test("serves every form of read during a Drizzle rollback", async (test) => {
-    const reads = ["WITH one AS (SELECT 1 AS n) SELECT n FROM one", "VALUES (1)", "/* report */ SELECT 1"];
+    const reads = [
+      "WITH one AS (SELECT 1 AS n) SELECT n FROM one",
+      "VALUES (1)",
+      "/* report */ SELECT 1",
+      "WITH replace(n) AS (SELECT replace('1', ') delete', '')), [update] AS (SELECT 2) SELECT (n) replace FROM replace",
+    ];
     const { output, error } = await runWorkflow(test, (context) =>
       context.transact("post", async (db) => {
         const sumReads = async (sql: string) => {
@@ -340,27 +345,33 @@ describe("a transact step", { concurrency: 4 }, () => {
         return await Promise.all([posting.catch(() => "undone"), ...reads.map(sumReads)]);
       }),
     );
-    assert.deepEqual(output, ["undone", 6, 6, 6], String(error));
+    assert.deepEqual(output, ["undone", 6, 6, 6, 6], String(error));
   });
 
-  test("known_issue_late_drizzle_with: a branch's write that begins with WITH is undone by the rollback", async (test) => {
-    const { status, balances } = await runWorkflow(test, (context) =>
-      context.transact("post", async (db) => {
-        const posting = drizzle(createDrizzleDriver(db)).transaction(async (transaction) => {
-          const postValidLines = async () => {
-            for (const cents of [-500, 500]) {
-              await db.execute("WITH line AS (SELECT ?) INSERT INTO account (cents) SELECT * FROM line", [cents]);
-            }
-          };
-          const postInvalidLine = async () => await transaction.insert(accounts).values({ id: 1, cents: 0 });
-          await Promise.all([postInvalidLine(), db.query("SELECT 1").then(postValidLines)]);
-        });
-        await posting.catch(() => {});
-      }),
-    );
-    assert.equal(status, "completed");
-    assert.throws(() => assert.deepEqual(balances, [100]), assert.AssertionError);
-  });
+  for (const sql of [
+    "WITH line AS (SELECT ?) INSERT INTO account (cents) SELECT * FROM line",
+    "with recursive a(n) as (select (?)), [)] as materialized (select ') select') replace into account (cents) select n from a",
+    "/* select */ -- select\n ; INSERT INTO account (cents) VALUES (?)",
+  ]) {
+    test(`refuses ${JSON.stringify(sql)} from a branch of a failed Drizzle transaction`, async (test) => {
+      const { status, balances } = await runWorkflow(test, (context) =>
+        context.transact("post", async (db) => {
+          const posting = drizzle(createDrizzleDriver(db)).transaction(async (transaction) => {
+            const postValidLines = async () => {
+              for (const cents of [-500, 500]) {
+                await db.execute(sql, [cents]);
+              }
+            };
+            const postInvalidLine = async () => await transaction.insert(accounts).values({ id: 1, cents: 0 });
+            await Promise.all([postInvalidLine(), db.query("SELECT 1").then(postValidLines)]);
+          });
+          await posting.catch(() => {});
+          await db.execute(sql, [7]);
+        }),
+      );
+      assert.deepEqual([status, balances], ["completed", [100, 7]]);
+    });
+  }
 
   /** It asserts the wrong result of an entry in docs/known-issues.md, so it fails once that is fixed. */
   test("known_issue_late_drizzle_branch: a branch that awaits no statement during the rollback writes after it", async (test) => {
