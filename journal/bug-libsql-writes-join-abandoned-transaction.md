@@ -1,6 +1,6 @@
 # After a lost `ROLLBACK`, `libsql` for Node adds later writes to the abandoned transaction
 
-**Status.** Open.
+**Status.** Fixed for a restart of the client's serving process. Open for a request that the network or a load balancer loses.
 
 **Found by** an independent model tester of the clients and connectors.
 
@@ -10,6 +10,18 @@ Three later plain inserts each returned `changes: 1`, and none was stored. If th
 **Cause.** By reading: the client keeps its last baton after a network error. The baton has the whole state of the connection (`crates/http/src/libsql/state.rs`), so it continues
 the transaction on any process, until that has been silent for 60 s.
 
-**Not fixed.** Not yet attempted. The server never sees the `ROLLBACK`, so it may be unable to tell these writes from the transaction's own.
+**Fix.** The baton of an open transaction names the process that gave it out, and that run's id. If the same name meets it with another id, the next statement rolls the transaction back. That statement and each later one fail with
+`SQLITE_BUSY` until a `ROLLBACK`, as after a restart of the owner. A `COMMIT` still goes to the owner, and so does an empty request before the rollback, since the statement may be a copy of one that has committed.
 
-**Test.** `known_issue_native_client_commits_a_write_after_a_lost_rollback` in `tools/libsql/test/known-issues.test.ts`.
+| Option | Why not |
+| --- | --- |
+| Commit the later writes by themselves | A program that retries its statement would commit half a transaction |
+| Refuse a baton that arrives on another TCP connection | A load balancer changes connections between any two requests |
+| Refuse it after any change of the serving processes | The balancer's 502 is faster than the cluster map, and a rolling upgrade would end every open transaction at each step |
+| A shorter idle timeout | The next write usually follows at once |
+
+**Cost.** A transaction fails if its serving process restarts between two of its requests, even if none was lost. A baton in a transaction is about 100 bytes longer.
+
+**Open.** If only the `ROLLBACK` is lost, the server receives exactly the requests of a program that continues its transaction, and that program must get its results. Only the client can know the difference.
+
+**Tests.** `libsql::no_write_joins_a_transaction_whose_serving_process_has_restarted`, and for the open case `known_issue_native_client_commits_a_write_after_a_lost_rollback` in `tools/libsql/test/known-issues.test.ts`.

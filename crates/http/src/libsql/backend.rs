@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::error::HranaError;
 use super::output::{RawResult, StepResult};
+use super::state::ProcessIdentity;
 
 /// Several times the size of the ids that the service generates.
 const MAX_TRANSACTION_ID_BYTES: usize = 256;
@@ -139,6 +140,11 @@ impl<'a> Backend<'a> {
 
     pub fn get_session(&self) -> &SessionId {
         &self.session
+    }
+
+    pub fn get_process_identity(&self) -> ProcessIdentity {
+        let engine = &self.service.engine;
+        ProcessIdentity { name: engine.config.name.clone(), server_id: engine.membership.server.0 }
     }
 
     pub fn get_limits(&self) -> &Limits {

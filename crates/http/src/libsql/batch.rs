@@ -98,6 +98,7 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
                 Ok(())
             }
             (_, Aborted(error)) => Err(self.backend.repeat_abort(error)),
+            (_, Open(handle)) if self.state.is_interrupted => Err(self.abort_after_restart(handle.clone()).await),
             (_, Open(_)) if self.is_transaction_doomed => refuse(
                 "this request also closes the connection, which rolls back the open transaction; with `libsql` for Node, \
                  prepare the statement inside the transaction",
@@ -227,6 +228,18 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
         };
         self.state.transaction = TransactionState::Open(handle);
         reply.error.map_or(Ok(()), |error| Err(error.into()))
+    }
+
+    /// `libsql` for Node keeps its baton after a failed `ROLLBACK`, so the next statement may be one that its program
+    /// expects to commit by itself.
+    async fn abort_after_restart(&mut self, handle: TransactionHandle) -> HranaError {
+        let mut cause = Error::new(ErrorCode::TransactionLost, "the serving process restarted during the transaction");
+        if handle.has_begun() {
+            // This request may be the copy of one that has committed, which only the owner's error tells.
+            cause = self.backend.execute_in_transaction(&handle, Vec::new()).await.err().unwrap_or(cause);
+            self.backend.roll_back_transaction(&handle).await;
+        }
+        self.abort_transaction(cause.into())
     }
 
     /// Returns `cause`.

@@ -96,14 +96,15 @@ struct Stream<'a> {
 
 impl<'a> Stream<'a> {
     fn open(backend: Backend<'a>, baton: Option<&str>) -> Result<Self> {
-        let (state, sql_budget_bytes) =
+        let (mut state, sql_budget_bytes) =
             (StreamState::decode_baton(baton, backend.get_session())?, backend.get_limits().max_request_bytes);
+        state.detect_restart(&backend.get_process_identity());
         Ok(Self { backend, state, is_closed: false, sql_budget_bytes, output: Output::default() })
     }
 
     /// `infix` goes between the fields that both endpoints start with and the output.
     fn build_response(mut self, infix: &str, content_type: &'static str) -> Response {
-        let baton = json!((!self.is_closed).then(|| self.state.encode_baton()));
+        let baton = json!((!self.is_closed).then(|| self.state.encode_baton(self.backend.get_process_identity())));
         self.output.prepend_text(format!(r#"{{"baton":{baton},"base_url":null{infix}"#));
         let mut response = Response::new(self.output.into_body(self.backend.into_permit()));
         response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));

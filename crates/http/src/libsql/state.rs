@@ -25,6 +25,16 @@ pub struct StreamState {
     session: String,
     pub stored_sql: BTreeMap<i32, String>,
     pub connection: ConnectionState,
+    /// The process that gave out the baton, if its transaction is open.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    issuer: Option<ProcessIdentity>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ProcessIdentity {
+    pub name: String,
+    /// Differs after a restart.
+    pub server_id: u64,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -36,6 +46,9 @@ pub struct ConnectionState {
     /// whose error would replace that of the commit.
     #[serde(default)]
     pub has_failed_commit: bool,
+    /// The client's serving process has restarted during the open transaction, so it may have missed a `ROLLBACK`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_interrupted: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -58,6 +71,13 @@ impl StreamState {
             .ok_or_else(|| Error::invalid_request("baton is not from a reply for this session"))
     }
 
+    /// Call once for each request, with the process that serves it.
+    pub fn detect_restart(&mut self, process: &ProcessIdentity) {
+        let has_restarted =
+            |issuer: ProcessIdentity| issuer.name == process.name && issuer.server_id != process.server_id;
+        self.connection.is_interrupted |= self.issuer.take().is_some_and(has_restarted);
+    }
+
     fn is_within_limits(&self) -> bool {
         let is_transaction_valid = match &self.connection.transaction {
             TransactionState::Autocommit => true,
@@ -69,8 +89,9 @@ impl StreamState {
             && self.stored_sql.values().map(String::len).sum::<usize>() <= MAX_STORED_SQL_BYTES
     }
 
-    pub fn encode_baton(&self) -> String {
-        BASE64_URL_SAFE_NO_PAD.encode(serde_json::to_vec(self).expect("the state serializes to JSON"))
+    pub fn encode_baton(mut self, process: ProcessIdentity) -> String {
+        self.issuer = matches!(self.connection.transaction, TransactionState::Open(_)).then_some(process);
+        BASE64_URL_SAFE_NO_PAD.encode(serde_json::to_vec(&self).expect("the state serializes to JSON"))
     }
 }
 
@@ -91,6 +112,7 @@ impl ConnectionState {
     /// Returns the state that it had.
     pub fn end_transaction(&mut self) -> TransactionState {
         self.pragmas.remove(&Pragma::DeferForeignKeys);
+        self.is_interrupted = false;
         std::mem::take(&mut self.transaction)
     }
 }

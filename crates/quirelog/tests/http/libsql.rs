@@ -118,3 +118,46 @@ async fn script_that_has_committed_a_part_does_not_fail_as_busy() {
         assert_eq!(send_pipeline(&api, None, script).await.expect_ok()["results"][0]["error"]["code"], expected_code);
     }
 }
+
+/// Sends one statement, and replaces `baton` with that of the reply.
+async fn continue_stream(api: &Api, baton: &mut Option<String>, sql: &str) -> Value {
+    let mut reply = send_pipeline(api, baton.take(), json!([build_execute(sql)])).await.expect_ok();
+    *baton = reply["baton"].as_str().map(str::to_owned);
+    reply["results"][0].take()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_write_joins_a_transaction_whose_serving_process_has_restarted() {
+    const INSERT: &str = "INSERT INTO items VALUES (1)";
+    let mut cluster = Cluster::start(2).await;
+    cluster.create_ledger("a", 0).await;
+    let [mut idle, mut empty, mut committed, mut abandoned] = [None, None, None, None];
+    let api = cluster.api(1);
+    continue_stream(&api, &mut idle, "SELECT 1").await;
+    continue_stream(&api, &mut empty, "BEGIN").await;
+    for sql in ["BEGIN", INSERT] {
+        continue_stream(&api, &mut committed, sql).await;
+    }
+    assert_eq!(continue_stream(&api, &mut committed.clone(), "COMMIT").await["type"], "ok");
+    for sql in ["BEGIN", INSERT] {
+        assert_eq!(continue_stream(&api, &mut abandoned, sql).await["type"], "ok");
+    }
+    cluster.crash_node(1);
+    cluster.add_node("server-1", quirelog::App::new(), |_| {}).await;
+    let api = cluster.api(1);
+
+    for baton in [&mut abandoned, &mut empty] {
+        // The reply to a request without a statement must not make the transaction valid again.
+        assert_eq!(continue_stream(&api, baton, "BEGIN").await["type"], "error");
+        for _ in 0..2 {
+            assert_eq!(continue_stream(&api, baton, INSERT).await["error"]["code"], "SQLITE_BUSY");
+        }
+        for sql in ["ROLLBACK", "BEGIN", INSERT, "COMMIT"] {
+            assert_eq!(continue_stream(&api, baton, sql).await["type"], "ok", "{sql}");
+        }
+    }
+    assert_eq!(continue_stream(&api, &mut idle, INSERT).await["type"], "ok");
+    assert_eq!(continue_stream(&api, &mut committed.clone(), "COMMIT").await["type"], "ok");
+    assert_eq!(continue_stream(&api, &mut committed, INSERT).await["error"]["code"], "INVALID_REQUEST");
+    assert_eq!(api.query_value("a", "SELECT count(*) FROM items").await, 4);
+}
