@@ -1,6 +1,6 @@
 # Deleted rows stay in the journal's replies, and so in exports
 
-**Status.** Open.
+**Status.** Fixed for transactions without a key, which includes all of libSQL's. Open for those with one.
 
 **Found by** an independent model tester of the clients and connectors.
 
@@ -10,6 +10,13 @@ _quirelog_journal`. A clone lacked them. They stay until the entry is pruned, wh
 **Cause.** `crates/service/src/transactions.rs` stores all results of a writing step under its key, to answer a repeat. That includes libSQL's steps, whose generated keys no client
 can send again.
 
-**Not fixed.** Not yet attempted. A repeat needs the reply. An export without the engine's state, and a libSQL step that has been answered, do not.
+**Fix.** The reply under a generated key is stored with a leading space, which 0.4.0 reads as whitespace. A vacuum empties each such reply that has rows, in its own commit, and keeps the entry. An attempt of the server
+that arrives after that gets an error with an unknown outcome, and does not commit again.
 
-**Test.** `known_issue_export_lacks_a_deleted_row_that_a_step_has_returned` in `crates/quirelog/tests/http/known_issues.rs`.
+Storing no rows for these steps was rejected. The server repeats a step after a failover, and every such write of Prisma would then end as `OUTCOME_UNKNOWN`.
+
+**Cost.** One byte for each such entry. Entries of earlier releases have no mark, and stay until they are pruned.
+
+**Open.** A client's key is promised its first reply for `--retention`, and that reply is the rows. Both promises cannot hold, and the ledger's comes first. The shipped clients always send a key. A clone has no journal.
+
+**Tests.** `databases::vacuum_erases_the_returned_rows_that_no_client_can_ask_for_again`, and for the open case `known_issue_export_lacks_a_deleted_row_that_a_step_has_returned` in `crates/quirelog/tests/http/known_issues.rs`.

@@ -87,13 +87,13 @@ impl SessionService {
         };
         session.warm_up_statements(&list.borrow_dependent().statements).await;
         if !session.is_busy() {
-            let sender = (key.as_str(), context.token_name.as_deref());
+            let sender = (key.as_str(), context.has_client_key, context.token_name.as_deref());
             return commit_statements(engine, &session, sender, &context.reply_memory, list, actions, migration).await;
         }
         let (engine, queued_session, key) = (engine.clone(), session.clone(), key.clone());
-        let token_name = context.token_name.clone();
+        let (has_client_key, token_name) = (context.has_client_key, context.token_name.clone());
         let step = async move {
-            let sender = (key.as_str(), token_name.as_deref());
+            let sender = (key.as_str(), has_client_key, token_name.as_deref());
             let reply_memory = ReplyMemory::new(queued_session.get_key());
             (
                 commit_statements(&engine, &queued_session, sender, &reply_memory, list, actions, migration).await,
@@ -130,7 +130,7 @@ impl SessionService {
 async fn commit_statements(
     engine: &Engine,
     session: &Arc<Session>,
-    (key, token_name): (&str, Option<&str>),
+    (key, has_client_key, token_name): (&str, bool, Option<&str>),
     reply_memory: &ReplyMemory,
     decoded: Arc<DecodedStatements>,
     actions: Option<PreparedActions>,
@@ -143,7 +143,7 @@ async fn commit_statements(
     let find_recorded_reply = |step: &mut Step<'_>| {
         let Some(recorded) = step.find_keyed_step(key, request_hash)? else { return Ok(None) };
         let mut reply = start_reply(recorded.lsn);
-        reply.extend(restore_results(&recorded.reply));
+        reply.extend(restore_results(journal::unmark_reply(&recorded)?));
         finish_reply(engine, reply_memory, reply).map(Some)
     };
     let run_statements = |step: &mut Step<'_>| {
@@ -162,7 +162,11 @@ async fn commit_statements(
         append_timeline(&mut reply, timeline);
         writer.as_mut().map_or(Ok(()), |writer| writer.write_actions(step))?;
         let kind = StepKind::new("transaction", token_name);
-        step.append_keyed_journal(kind, key, request_hash, &shorten_results(&reply[results_offset..]))?;
+        let mut stored_reply = shorten_results(&reply[results_offset..]);
+        if !has_client_key {
+            journal::mark_keyless_reply(&mut stored_reply);
+        }
+        step.append_keyed_journal(kind, key, request_hash, &stored_reply)?;
         finish_reply(engine, reply_memory, reply)
     };
     let gated = match session.write_with_prefetch(run_statements, Some(&|| start_prefetch(session, &decoded))).await {

@@ -57,7 +57,21 @@ impl Database {
 
     /// Rebuilds the database without free pages. Needs a blocking source.
     pub fn vacuum(&self, source: Arc<dyn PageSource>, limits: &Limits) -> Result<Option<WriteSet>, Error<Infallible>> {
-        self.run_transaction(source, limits, Access::Autocommit, |transaction| transaction.vacuum())
+        self.vacuum_after(source, limits, |_| Ok(()))
+    }
+
+    /// As `vacuum`. `prepare` gets the engine's connection first, and its changes are part of the result.
+    pub fn vacuum_after(
+        &self,
+        source: Arc<dyn PageSource>,
+        limits: &Limits,
+        prepare: impl FnOnce(&rusqlite::Connection) -> rusqlite::Result<()>,
+    ) -> Result<Option<WriteSet>, Error<Infallible>> {
+        let rebuild = |transaction: &mut Transaction<'_>| {
+            prepare(transaction.get_engine_connection())?;
+            transaction.vacuum()
+        };
+        self.run_transaction(source, limits, Access::Autocommit, rebuild)
             .map(|((), write_set)| write_set)
             .map_err(|error| error.replace_body(Error::Sqlite))
     }

@@ -15,7 +15,7 @@ use quirelog_watchdog::run_watched;
 use super::step_error::classify_result;
 use super::{Session, Step};
 use crate::error::{Error, ErrorCode, Outcome, Result};
-use crate::journal::drop_engine_tables;
+use crate::journal::{drop_engine_tables, erase_keyless_replies};
 
 /// Execution timeout of an import, a clone and a vacuum, whose work grows with the database.
 const REBUILD_TIMEOUT: Duration = Duration::from_secs(3_600);
@@ -138,7 +138,9 @@ impl Session {
         let pages = view.create_blocking_source();
         let vacuum = {
             let pages = pages.clone();
-            move |session: &Self, limits: &Limits| session.executor.database.vacuum(pages, limits)
+            move |session: &Self, limits: &Limits| {
+                session.executor.database.vacuum_after(pages, limits, erase_keyless_replies)
+            }
         };
         let Some(write_set) = self.run_blocking(&pages, vacuum).await? else {
             return self.gate_on_view(view.state().lsn, &view).wait().await;

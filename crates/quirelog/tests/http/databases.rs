@@ -302,3 +302,32 @@ async fn import_that_exceeds_the_work_memory_leaves_capacity_for_a_small_clone()
     stream.read_line(&mut reply).await.unwrap();
     assert!(reply.contains("200 OK"), "the clone waited until the import had timed out: {reply}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn vacuum_erases_the_returned_rows_that_no_client_can_ask_for_again() {
+    const KEYLESS: [&str; 1] = ["INSERT INTO items VALUES ('keyless-secret') RETURNING value"];
+    const KEYED: [&str; 1] = ["INSERT INTO items VALUES ('keyed') RETURNING value"];
+    let cluster = Cluster::start(2).await;
+    for (session, owner_index) in [("direct", 0), ("forwarded", 1)] {
+        cluster.create_ledger(session, owner_index).await;
+        let api = cluster.api(0);
+        let keyless_reply = api.transact(session, &KEYLESS).await;
+        let keyed_reply = api.transact_with_key(session, "key", &KEYED).await;
+        let statement = json!({"sql": "INSERT INTO items VALUES ('libsql-secret') RETURNING value"});
+        let pipeline = json!({"requests": [{"type": "execute", "stmt": statement}]});
+        let reply = api.post(&format!("/libsql/{session}/db/v2/pipeline"), pipeline).await.expect_ok();
+        assert_eq!(reply["results"][0]["type"], "ok");
+        api.transact(session, &["DELETE FROM items"]).await.expect_ok();
+        // With the generated key, a request is like a late attempt of the server.
+        let key = api.query_value(session, "SELECT name FROM _quirelog_journal WHERE lsn = 2").await;
+        let repeat_keyless = async || api.transact_with_key(session, key.as_str().unwrap(), &KEYLESS).await;
+        assert_eq!(repeat_keyless().await.body, keyless_reply.body);
+
+        api.run_maintenance(session, "vacuum").await;
+        let export = crate::restore::export_session(&api, session).await;
+        assert!(!String::from_utf8_lossy(&export).contains("-secret"));
+        assert_eq!(api.transact_with_key(session, "key", &KEYED).await.body, keyed_reply.body);
+        assert_eq!(repeat_keyless().await.expect_error(500, "internal_error")["outcome"], "unknown");
+        assert_eq!(api.query_value(session, "SELECT count(*) FROM items").await, 0);
+    }
+}
