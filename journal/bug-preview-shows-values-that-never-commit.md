@@ -1,4 +1,4 @@
-**Status.** Fixed before any release, with one open case.
+**Status.** Fixed before any release.
 
 # A read of an absent ledger returned a seeded id that never existed
 
@@ -8,11 +8,12 @@
 
 **Cause.** A transaction that only reads sees the migrations' result from memory, with its own random values and time, and commits nothing.
 
-**Fix.** The migrations run in memory twice, with other random values and another time. If the results differ, they commit before the first statement, as in 0.4.0. A read therefore still creates a ledger with such migrations.
+**Fix.** The SQLite layer records whether a migration drew a random value or used `'now'`. If one did, they commit before the first statement, as in 0.4.0. A read therefore still creates a ledger with such migrations.
 A seed for each session would keep random values, but not times.
 
-**Cost.** The first transaction on an absent session runs its migrations once more.
+**What failed.** The first fix ran the migrations twice, with other random values and another time, and compared the results. Two runs can agree by chance: a tester saw `abs(random()) % 4` change in 19 of 80 ledgers.
+Counting every call of the VFS's clock was wrong too, because SQLite reads it for the profile callback of each DDL statement. A call counts only if its output is a statement's `iCurrentTime`.
 
-**Open.** Two runs can agree by chance, as with `random() % 2`: a tester saw `abs(random()) % 4` change in 19 of 80 ledgers. Counting the draws in the SQLite layer would be exact, and has not been tried.
+**Cost.** The first transaction on an absent session runs its migrations once more, with the same inputs. That remains a sample, and serves only for what SQL does not see: a value that a Rust migration draws itself.
 
-**Test.** `read_of_a_random_value_or_a_time_of_a_migration_stays_true`.
+**Tests.** `read_of_a_random_value_or_a_time_of_a_migration_stays_true` and `read_commits_exactly_the_migrations_that_read_a_random_value_or_the_time`.

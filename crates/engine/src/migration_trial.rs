@@ -23,6 +23,8 @@ pub(crate) struct MemoryDatabase {
     state: DatabaseState,
     pages: BTreeMap<PageNumber, Page>,
     cancellation: Option<CancellationToken>,
+    /// Whether a migration has read the time or the random values of its `MigrationInputs`.
+    pub depends_on_inputs: bool,
 }
 
 impl PageSource for MemoryDatabase {
@@ -100,14 +102,16 @@ impl MigrationTrial {
                 body(connection).map_err(|reason| Error::new(ErrorCode::SqlError, reason))?;
                 Ok(record_schema_version(connection, schema.version, schema.min_version)?)
             });
-            result.map_err(|error: Error| {
+            result.map(|()| transaction.has_read_time_or_seed()).map_err(|error: Error| {
                 Vec::from_iter([Some(error.detail), transaction.take_denial_reason()].into_iter().flatten()).join(": ")
             })
         };
         let run = || self.database.write(self.pages.clone(), &self.limits, migrate);
         match if can_block() { run_blocking(run) } else { run() } {
-            Ok(((), write_set)) => {
-                let result = write_set.map_or(Ok(()), |writes| Arc::make_mut(&mut self.pages).apply_writes(writes));
+            Ok((has_read_inputs, write_set)) => {
+                let pages = Arc::make_mut(&mut self.pages);
+                pages.depends_on_inputs |= has_read_inputs;
+                let result = write_set.map_or(Ok(()), |writes| pages.apply_writes(writes));
                 result.map(Ok).map_err(|error| Error::unavailable(format!("cannot read a temporary file: {error}")))
             }
             Err(SqliteError::Body(reason)) => Ok(Err(reason)),

@@ -7,7 +7,7 @@ use std::any::Any;
 use std::cell::{Cell, RefCell, RefMut};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::atomic::AtomicI64;
+use std::sync::atomic::{AtomicI64, AtomicPtr};
 use std::time::{Duration, Instant};
 
 use quirelog_format::{Page, PageNumber, PageReadError, PageSource};
@@ -48,6 +48,10 @@ pub(crate) struct Context {
     pub total_changes_at_start: Cell<Option<i64>>,
     /// The Unix time that SQL reads in this transaction instead of the system clock.
     pub fixed_time_ms: Cell<Option<u64>>,
+    /// Whether a statement has used `'now'`.
+    pub has_read_time: Cell<bool>,
+    /// For the VFS, whose callbacks do not get the connection. Null until that is open.
+    pub database: AtomicPtr<rusqlite::ffi::sqlite3>,
     pub random: RandomSource,
     /// A panic of the page source, which must not unwind through SQLite.
     pub source_panic: Cell<Option<Box<dyn Any + Send>>>,
@@ -77,6 +81,8 @@ impl Context {
             has_run_step: Cell::new(false),
             total_changes_at_start: Cell::new(Some(0)),
             fixed_time_ms: Cell::new(None),
+            has_read_time: Cell::new(false),
+            database: AtomicPtr::default(),
             random: RandomSource::default(),
             source_panic: Cell::new(None),
             vacuum_output: RefCell::new(None),
@@ -94,6 +100,7 @@ impl Context {
         self.borrow_overlay().reset(source.state(), self.options.page_size);
         self.upper_pages.take();
         self.fixed_time_ms.take();
+        self.has_read_time.set(false);
         self.random.set_seed(None);
         self.failure.take();
         self.failed_statements.reset();

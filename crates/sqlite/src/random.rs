@@ -21,6 +21,11 @@ impl RandomSource {
         self.generator.take();
     }
 
+    /// Since the seed was set.
+    pub fn has_drawn_from_seed(&self) -> bool {
+        self.generator.borrow().is_some()
+    }
+
     pub fn fill_bytes(&self, bytes: &mut [u8]) {
         let Some(seed) = self.seed.get() else { return rand::fill(bytes) };
         self.generator.borrow_mut().get_or_insert_with(|| Box::new(StdRng::from_seed(seed))).fill_bytes(bytes);

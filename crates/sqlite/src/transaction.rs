@@ -155,6 +155,12 @@ impl<'a> Transaction<'a> {
         self.handle.context().random.set_seed(seed);
     }
 
+    /// Whether SQL has read the time in this transaction, or drawn a value since `set_random_seed` set a seed.
+    pub fn has_read_time_or_seed(&self) -> bool {
+        let context = self.handle.context();
+        context.has_read_time.get() || context.random.has_drawn_from_seed()
+    }
+
     /// Lets this transaction grow the database past `Limits::max_database_size_bytes`.
     pub fn remove_size_limit(&mut self) {
         self.handle.context().limits.update(|limits| crate::Limits { max_database_size_bytes: u64::MAX, ..limits });

@@ -155,6 +155,22 @@ async fn read_of_a_random_value_or_a_time_of_a_migration_stays_true() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn read_commits_exactly_the_migrations_that_read_a_random_value_or_the_time() {
+    // Two sample runs agree on each of these values.
+    for (script, expected_creation) in [
+        ("INSERT INTO items VALUES (random() = 0)", true),
+        ("INSERT INTO items VALUES (randomblob(8) = x'0000000000000000')", true),
+        ("INSERT INTO items VALUES (date('now') > '2999')", true),
+        ("CREATE TABLE t(id DEFAULT (random()), at DEFAULT CURRENT_TIMESTAMP); UPDATE t SET at = date()", false),
+        ("INSERT INTO items VALUES (date('2027-01-31', '+1 day'))", false),
+    ] {
+        let cluster = start_cluster_with_scripts(&[SCRIPT, script, "CREATE TABLE last(value)"]).await;
+        let is_created = creates_session(&cluster.api(0), "a", "SELECT * FROM items").await;
+        assert_eq!(is_created, expected_creation, "{script}");
+    }
+}
+
 async fn creates_session(api: &Api, session: &str, sql: &str) -> bool {
     let mut transaction = Transaction::new(api, session, None);
     transaction.send(build_statements(&[sql])).await;

@@ -317,6 +317,7 @@ impl Owner {
                 LOOKASIDE_SLOT_BYTES,
                 LOOKASIDE_SLOT_COUNT,
             ))?;
+            (*self.context).database.store(self.raw, std::sync::atomic::Ordering::Relaxed);
             install_hooks(self.raw, self.context)?;
             install_counters(self.raw, self.context)?;
             install_random_functions(self.raw, self.context)?;

@@ -99,6 +99,16 @@ void quirelog_unmark_external_content_tables(sqlite3 *database) {
     }
 }
 
+/* Whether `output`, an argument of `xCurrentTimeInt64`, is the 'now' of a statement. A profile callback reads the clock too. */
+int quirelog_is_statement_time(const sqlite3 *database, const sqlite3_int64 *output) {
+    for (const Vdbe *program = database ? database->pVdbe : 0; program; program = program->pVNext) {
+        if (output == &program->iCurrentTime) {
+            return 1;
+        }
+    }
+    return 0;
+}
+
 /* Whether a `DROP TABLE main.name` that the authorizer allows will compile. SQLite makes these checks only afterwards. */
 int quirelog_is_droppable_table(sqlite3 *database, const char *name) {
     Table *table = sqlite3FindTable(database, name, "main");

@@ -5,6 +5,7 @@
 //! writing.
 
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::SystemTime;
 use std::{ptr, slice};
 
@@ -152,11 +153,19 @@ unsafe extern "C" fn resolve_path(_: *mut sqlite3_vfs, name: *const c_char, size
     ffi::SQLITE_OK
 }
 
+unsafe extern "C" {
+    /// Defined in `sqlite.c`.
+    fn quirelog_is_statement_time(database: *const ffi::sqlite3, output: *const i64) -> c_int;
+}
+
 unsafe extern "C" fn get_current_time(vfs: *mut sqlite3_vfs, julian_ms: *mut i64) -> c_int {
     // SAFETY: `pAppData` is the context, which outlives the connection.
     let context = unsafe { &*(*vfs).pAppData.cast::<Context>() };
     let read_system_clock = || SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64);
     let time_ms = context.fixed_time_ms.get().unwrap_or_else(read_system_clock);
+    // SAFETY: the connection is the caller, so it is open and this thread has it.
+    let is_statement_time = || unsafe { quirelog_is_statement_time(context.database.load(Relaxed), julian_ms) != 0 };
+    context.has_read_time.update(|has_read_time| has_read_time || is_statement_time());
     // SAFETY: SQLite passes a valid output pointer.
     unsafe { *julian_ms = UNIX_EPOCH_JULIAN_MS.saturating_add_unsigned(time_ms) };
     ffi::SQLITE_OK

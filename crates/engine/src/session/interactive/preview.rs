@@ -2,7 +2,7 @@
 //!
 //! It reads the result of those migrations from memory, under the lock if it takes one. Before its first write it commits them,
 //! with the same time and random values and without giving up its turn, and runs its log again on the session.
-//! If the result differs for other random values or another time, it commits them at once, since a later transaction would see another.
+//! If they read the time or a random value, it commits them at once, since a later transaction would see another result.
 
 use std::sync::Arc;
 
@@ -18,9 +18,6 @@ use crate::migration_trial::MemoryDatabase;
 use crate::session::migration::Creator;
 use crate::session::{MigrationInputs, Migrations};
 use crate::sql::Statement;
-
-/// 401 days, an hour, a minute, a second and a millisecond, which changes every field of a timestamp.
-const TIME_OFFSET_MS: u64 = 401 * 86_400_000 + 3_661_001;
 
 pub(super) struct Preview {
     migrations: Migrations,
@@ -70,12 +67,11 @@ impl InteractiveTransaction {
         let mut database = None;
         if !self.session.exists() {
             let result = self.session.preview_migrations(&migrations, inputs).await?;
-            let other_inputs = MigrationInputs {
-                random_seed: quirelog_random::draw_value(),
-                time_ms: inputs.time_ms + TIME_OFFSET_MS,
-            };
-            let other_result = self.session.preview_migrations(&migrations, other_inputs).await;
-            database = other_result.is_ok_and(|other| other.state() == result.state()).then_some(result);
+            if !result.depends_on_inputs {
+                // A migration in Rust can take values from outside SQL, such as a UUID, which only a second run reveals.
+                let other_result = self.session.preview_migrations(&migrations, inputs).await;
+                database = other_result.is_ok_and(|other| other.state() == result.state()).then_some(result);
+            }
         }
         let view = self.session.get_view().await?;
         if view.state().lsn != Lsn(0) || database.is_none() {
