@@ -307,3 +307,8 @@ In the periods without an asterisk the fixes cost 5 to 6% of the CPU time, nearl
 | Store cores: computing; in the kernel; idle with disk I/O pending; idle | 17; 23; 23; 37% | 32; 21; 21; 26% | 43; 19; 21; 17% |
 
 The slowest 1% are no particular ledgers: the ten busiest have 9% of all steps, and 9 or 10% of those. Half of them lie in 2% of the 10 ms windows, so the tail is still stalls, mostly in the quorum's round trip.
+
+## A million ledgers at `d70ffc8e`
+
+**Question.** With the [waste of overload](month-end-waste.md) removed on one process, what binds month end and the wakes at full size? One machine cannot show costs that grow with the product of ledgers, serving processes and shards, nor those of a real network.
+The smallest cluster that carries 60,000 steps a second is the target's: 60 serving machines and 12 store machines.
