@@ -120,7 +120,7 @@ pub struct ServeOptions {
     #[arg(long, env = "QUIRELOG_STEP_TIMEOUT", value_name = "DURATION", value_parser = parse_duration, default_value = "30s")]
     pub step_timeout: Duration,
     /// How long a transaction function that runs again after conflicts may pause and keep its session's lock. Raise it if slow
-    /// or distant functions do not commit on busy rows. The session's other steps then wait for as long
+    /// or distant functions often run again on busy rows. The session's other steps then wait for as long
     #[arg(long, env = "QUIRELOG_RERUN_LOCK_TIMEOUT", value_name = "DURATION", value_parser = parse_duration, default_value = "40ms")]
     pub rerun_lock_timeout: Duration,
     /// How long a planned stop waits for external calls in progress, before the next owner repeats them

@@ -102,7 +102,7 @@ pub struct Limits {
     /// How long an interactive transaction stays open without a request.
     pub transaction_idle_timeout: Duration,
     /// How long the silent client of a transaction that runs again after conflicts may keep the session's lock. A longer one
-    /// lets a slower function commit on a row that others keep changing, and delays the session's other steps by as much.
+    /// lets a slower function commit sooner on a row that others keep changing, and delays the session's other steps by as much.
     /// See journal/interactive-transactions.md.
     pub rerun_lock_timeout: Duration,
     /// How long a client may keep a request's body or a reply waiting.

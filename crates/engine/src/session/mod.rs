@@ -31,8 +31,10 @@ use execution::TransactionRetryState;
 pub use execution::{RunHistory, SessionExecutor, TransactionResources};
 pub use gate::Gated;
 pub use interactive::{
-    Ending, Execution, InteractiveTransaction, TransactionAccess, TransactionMemory, TransactionOptions,
+    Ending, Execution, InteractiveTransaction, MAX_ORDINARY_CONFLICT_COUNT, TransactionAccess, TransactionMemory,
+    TransactionOptions,
 };
+use interactive::{ExtendedLockQueue, FunctionQueue};
 use journal_tasks::JournalTaskQueue;
 pub use lifecycle::SMALL_IMPORT_BYTES;
 use migration::MigrationState;
@@ -80,6 +82,8 @@ pub struct Session {
     update_lock: Arc<Mutex<()>>,
     /// The runs of transaction functions without the lock. One counts only if a step has overtaken it, and fails by a conflict.
     optimistic_runs: SkipBackoff,
+    function_queue: OnceLock<Arc<FunctionQueue>>,
+    extended_locks: OnceLock<ExtendedLockQueue>,
     step_queue: StepQueue,
     /// The total time for which holders of the write lock have waited for the page layer to admit them.
     throttled_us: AtomicU64,
@@ -115,6 +119,8 @@ impl Session {
             transaction_turn: Arc::default(),
             update_lock: Arc::default(),
             optimistic_runs: SkipBackoff::default(),
+            function_queue: OnceLock::new(),
+            extended_locks: OnceLock::new(),
             step_queue: StepQueue::default(),
             throttled_us: AtomicU64::new(0),
             closed,

@@ -457,6 +457,25 @@ async fn stalled_client_loses_the_lock_and_is_validated_at_its_commit() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn function_that_pauses_for_a_second_commits_although_a_batch_arrives_in_every_pause() {
+    let (_cluster, api) = start_cluster().await;
+    for conflict_count in 0..12 {
+        let mut transaction = Transaction::new(&api, "a", Some(conflict_count));
+        assert_eq!(transaction.query_value(COUNT).await, conflict_count);
+        let mut batch = Box::pin(api.transact("a", &[INSERT]));
+        let is_overtaken = timeout(Duration::from_secs(1), &mut batch).await.is_ok();
+        let status = transaction.commit(&[INSERT]).await.status;
+        if !is_overtaken {
+            batch.await.expect_ok();
+        }
+        if status == 200 {
+            return assert_eq!(api.query_value("a", COUNT).await, conflict_count + 2);
+        }
+    }
+    panic!("the function has conflicted in all of its runs");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn client_that_keeps_sending_statements_loses_the_lock() {
     let (_cluster, api) = start_cluster().await;
     let mut transaction = Transaction::new(&api, "a", None);

@@ -101,8 +101,12 @@ impl SessionService {
         if !defers_migrations && (session.exists() || !caller.is_read_only) {
             session.require_migrations(migrations).await?;
         }
-        let mut transaction =
-            session.begin_transaction(TransactionOptions { access, time_ms: None, is_gated: true })?;
+        let mut transaction = session.begin_transaction(TransactionOptions {
+            access,
+            time_ms: None,
+            is_gated: true,
+            always_takes_turn: false,
+        })?;
         if defers_migrations {
             transaction.defer_migrations(migrations);
         }
@@ -227,7 +231,7 @@ async fn execute_request(
     request: &InteractiveRequest<'_>,
 ) -> Result<(Result<Bytes>, bool)> {
     let execution = open.transaction.execute(&request.statements, request.deferred_count).await?;
-    context.is_reply_urgent.store(open.transaction.has_lock(), Ordering::Relaxed);
+    context.is_reply_urgent.store(open.transaction.is_blocking_others(), Ordering::Relaxed);
     let mut reply = ReplyBuilder::new(&execution.results);
     if execution.is_open {
         reply = reply.add_field("transaction_id", &open.id.to_string());

@@ -16,7 +16,6 @@ mod import_pause;
 mod inbox_index;
 mod indexer;
 mod loader;
-mod long_locks;
 mod recorder;
 mod resumption;
 mod retry;
@@ -37,7 +36,6 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 pub use hang::HangGuard;
 use hang::HungWorkflows;
-use long_locks::LongLocks;
 use parking_lot::Mutex;
 use quirelog_admission::Class;
 use quirelog_engine::error::{Error, Result};
@@ -169,7 +167,6 @@ pub struct SessionState {
     /// Whether a task was refused for lack of room.
     has_backlog: AtomicBool,
     dispatch_state: DispatchState,
-    long_locks: LongLocks,
     /// By workflow key, with the number of watchers. Unlike a `watch` channel, `Notify` wakes them in a fixed order.
     watchers: Mutex<FxHashMap<i64, (Arc<Notify>, usize)>>,
 }
@@ -203,7 +200,6 @@ impl Default for SessionState {
             has_current_tables: AtomicBool::new(false),
             has_backlog: AtomicBool::new(false),
             dispatch_state: DispatchState::default(),
-            long_locks: LongLocks::default(),
             watchers: Mutex::default(),
         }
     }

@@ -64,7 +64,7 @@ pub async fn serve_request<'a>(
                 }
             };
             send_results(instance, step, execution)?;
-            if transaction.has_lock() {
+            if transaction.is_blocking_others() {
                 instance.expedite_messages();
             }
             return Ok(None);

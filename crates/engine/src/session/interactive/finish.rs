@@ -76,7 +76,14 @@ impl InteractiveTransaction {
         let run_step = |execution: &TransactionRetryState<'_>, view: &View, lock: Option<&ReleasableLock>| {
             self.run_step(execution, view, lock, &conclusion, &mut body)
         };
-        session.run_write(execution, write_guard, &has_read_early_time, run_step).await
+        let result = session.run_write(execution, write_guard, &has_read_early_time, run_step).await;
+        // The next function need not wait for this one's gate.
+        match (self.turn.take(), self.has_conflicted) {
+            (Some(turn), Some(true)) => turn.record_conflict(),
+            (Some(turn), Some(false)) => turn.record_commit(self.get_lock_idle_timeout().is_some()),
+            _ => {}
+        }
+        result
     }
 
     fn run_step<T, E: BodyError>(
@@ -105,6 +112,7 @@ impl InteractiveTransaction {
         if let Conclusion::Rollback(error) = conclusion
             && (is_validated || self.log.is_empty())
         {
+            self.has_conflicted = Some(error.is_some());
             return write_without_sql(get_rollback_result(error), body);
         }
         let mut is_result_taken = true;
@@ -115,9 +123,10 @@ impl InteractiveTransaction {
             let database = &session.executor.database;
             let commit = database.commit_suspended(suspended, source, limits, run_sql, |transaction, result| {
                 let mut step = execution.create_step(transaction.reborrow(), view, session.summary());
+                let is_conflict =
+                    matches!(&result, Err(Undo::Failed(error)) if error.code == ErrorCode::TransactionConflict);
+                self.has_conflicted = Some(is_conflict);
                 if is_overtaken {
-                    let is_conflict =
-                        matches!(&result, Err(Undo::Failed(error)) if error.code == ErrorCode::TransactionConflict);
                     session.optimistic_runs.record_attempt(!is_conflict);
                 }
                 step.has_transaction_written = matches!(result, Ok((_, true)));

@@ -10,6 +10,7 @@ use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::extended_lock::ExtendedLockGrant;
 use crate::error::Result;
 use crate::session::Session;
 
@@ -20,6 +21,8 @@ pub(super) const MAX_HOLD_DURATION: Duration = Duration::from_secs(5);
 pub(super) struct TransactionLock {
     pub write_guard: OwnedMutexGuard<()>,
     pub turn_guard: OwnedMutexGuard<()>,
+    /// Raises the idle timeout.
+    pub grant: Option<ExtendedLockGrant>,
     deadline: Instant,
 }
 
@@ -44,7 +47,7 @@ impl TransactionLock {
         } else {
             session.admit_and_lock().await?
         };
-        Ok(Self { write_guard, turn_guard, deadline: Instant::now() + MAX_HOLD_DURATION })
+        Ok(Self { write_guard, turn_guard, grant: None, deadline: Instant::now() + MAX_HOLD_DURATION })
     }
 
     /// The time that the engine has spent so far does not count as the client's.
@@ -53,6 +56,7 @@ impl TransactionLock {
     }
 
     pub fn start_idle_timer(self, session: &Session, idle_timeout: Duration) -> IdleLock {
+        let idle_timeout = self.grant.as_ref().map_or(idle_timeout, |grant| grant.idle_timeout.max(idle_timeout));
         let deadline = self.deadline.min(Instant::now() + idle_timeout);
         let lock = Arc::new(Mutex::new(Some(self)));
         let (timed_lock, closed) = (Arc::downgrade(&lock), session.closed.clone());

@@ -4,7 +4,9 @@
 //! The log and the view define the transaction. The open SQLite transaction only caches the effect of the first on the
 //! second, so it can be discarded at any time, as after a page miss, and rebuilt by a run of the log.
 
+mod extended_lock;
 mod finish;
+mod function_queue;
 mod lock;
 mod log;
 mod memory;
@@ -16,7 +18,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(super) use extended_lock::ExtendedLockQueue;
+pub use extended_lock::MAX_ORDINARY_CONFLICT_COUNT;
+use extended_lock::{ExtendedLockGrant, get_extended_idle_timeout};
 pub use finish::Ending;
+pub(super) use function_queue::FunctionQueue;
+use function_queue::FunctionTurn;
 use lock::{IdleLock, MAX_HOLD_DURATION, TransactionLock};
 use log::{BatchRun, StatementBatch, StatementLog};
 pub use memory::TransactionMemory;
@@ -37,7 +44,7 @@ use crate::sql::Statement;
 
 /// After the first conflict. It doubles with each further one, up to `Limits::rerun_lock_timeout`.
 const MIN_LOCK_IDLE_TIMEOUT: Duration = Duration::from_millis(10);
-/// For a client that cannot run its transaction again.
+/// For a client that cannot run its transaction again, and for the turn of a function with `always_takes_turn`.
 const LOCKING_IDLE_TIMEOUT: Duration = Duration::from_millis(750);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +82,8 @@ pub struct TransactionOptions {
     pub time_ms: Option<u64>,
     /// Whether results wait for the output gate. Only code without outside effects may run ahead of it.
     pub is_gated: bool,
+    /// Whether a function waits for its turn even if no conflict is expected. It suits one whose rerun costs a replay.
+    pub always_takes_turn: bool,
 }
 
 /// The reply to one request's statements.
@@ -106,6 +115,12 @@ pub struct InteractiveTransaction {
     /// Why the transaction has rolled back.
     fatal_error: Option<Error>,
     lock: Option<IdleLock>,
+    has_waited_for_turn: bool,
+    turn: Option<FunctionTurn>,
+    /// Until the transaction has the lock, which then owns it.
+    extended_lock_grant: Option<ExtendedLockGrant>,
+    /// Whether the last validation has failed. `None` before the first.
+    has_conflicted: Option<bool>,
     /// Of the session's `update_lock`.
     update_guard: Option<OwnedMutexGuard<()>>,
     /// Whether the transaction takes the lock with the longest idle timeout, because the session's last overtaken ones had conflicts.
@@ -141,6 +156,10 @@ impl Session {
             has_written: false,
             fatal_error: None,
             lock: None,
+            has_waited_for_turn: false,
+            turn: None,
+            extended_lock_grant: None,
+            has_conflicted: None,
             update_guard: None,
             expects_conflict,
         }
@@ -152,9 +171,32 @@ impl InteractiveTransaction {
         &self.session
     }
 
-    /// Whether the last request has left the transaction with the session's lock, so that other steps wait for its client.
-    pub fn has_lock(&self) -> bool {
-        self.lock.is_some()
+    /// Whether the last request has left the transaction with the session's lock, or with a turn that others wait for.
+    pub fn is_blocking_others(&self) -> bool {
+        self.lock.is_some() || self.turn.as_ref().is_some_and(FunctionTurn::has_waiters)
+    }
+
+    /// Waits for the functions that are ahead of this one. The first `execute` calls it too.
+    pub async fn wait_for_turn(&mut self) -> Result<()> {
+        let TransactionAccess::Rerunnable { conflict_count } = self.options.access else { return Ok(()) };
+        let min_idle_timeout = self.options.always_takes_turn.then_some(LOCKING_IDLE_TIMEOUT);
+        let idle_timeout = self.get_lock_idle_timeout().max(min_idle_timeout);
+        let Some(idle_timeout) = idle_timeout.filter(|_| !self.has_waited_for_turn) else { return Ok(()) };
+        let extended_timeout =
+            get_extended_idle_timeout(conflict_count).filter(|&timeout| Some(timeout) > self.get_lock_idle_timeout());
+        let session = &self.session;
+        let acquire = async {
+            let grant = match extended_timeout {
+                Some(timeout) => {
+                    Some(session.extended_locks.get_or_init(Default::default).acquire_grant(timeout).await)
+                }
+                None => None,
+            };
+            (grant, session.function_queue.get_or_init(Arc::default).acquire_turn(idle_timeout).await)
+        };
+        let (grant, turn) = session.run_until_closed(Box::pin(acquire)).await?;
+        (self.extended_lock_grant, self.turn, self.has_waited_for_turn) = (grant, Some(turn), true);
+        Ok(())
     }
 
     /// What another run should reserve, if `execute` has failed for lack of memory. A caller that retries without a timeout
@@ -211,6 +253,7 @@ impl InteractiveTransaction {
         let lock = lock.or_else(|| timed_lock?.resume());
         let lock = lock.zip(self.get_lock_idle_timeout()).filter(|_| execution.is_open);
         self.lock = lock.map(|(lock, idle_timeout)| lock.start_idle_timer(&self.session, idle_timeout));
+        self.turn.iter().for_each(FunctionTurn::renew);
         Ok(execution)
     }
 
@@ -253,13 +296,16 @@ impl InteractiveTransaction {
     /// Returns the lock unless another step has committed since the transaction's view. To take it even then would need a run
     /// of the whole log, possibly for every request.
     async fn resume_lock(&mut self) -> Result<Option<TransactionLock>> {
+        self.wait_for_turn().await?;
+        self.turn.iter().for_each(FunctionTurn::renew);
         if let Some(lock) = self.lock.take().and_then(IdleLock::resume) {
             return Ok(Some(lock));
         }
         if self.get_lock_idle_timeout().is_none() || (self.is_overtaken() && !self.log.is_empty()) {
             return Ok(None);
         }
-        let lock = TransactionLock::acquire(&self.session).await?;
+        let mut lock = TransactionLock::acquire(&self.session).await?;
+        lock.grant = self.extended_lock_grant.take().map(ExtendedLockGrant::start_charging);
         if self.is_overtaken() && self.log.is_empty() {
             (self.view, self.suspended) = (None, None);
         }
@@ -418,7 +464,7 @@ impl InteractiveTransaction {
 
     /// It keeps the log, which `finish` can still validate.
     fn roll_back(&mut self, error: Error, results: Vec<u8>) -> Execution {
-        (self.lock, self.update_guard) = (None, None);
+        (self.lock, self.turn, self.extended_lock_grant, self.update_guard) = Default::default();
         self.discard_suspended();
         self.fatal_error = Some(error.clone());
         Execution { results, error: Some(error), is_open: false }

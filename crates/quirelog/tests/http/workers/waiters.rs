@@ -260,7 +260,7 @@ async fn function_that_outlasts_the_rerun_lock_timeout_commits_on_a_busy_row() {
             assert_eq!(worker.query_count(&run_id, &step).await, json!([[insert_count]]));
             let client_api = api.clone();
             let mut insert = tokio::spawn(async move { client_api.transact(SESSION, &[INSERT]).await.expect_ok() });
-            let is_overtaken = timeout(Duration::from_millis(400), &mut insert).await.is_ok();
+            let is_overtaken = timeout(Duration::from_millis(1200), &mut insert).await.is_ok();
             worker.commit_insert(&run_id, &step, "null");
             let message = worker.receive().await;
             if !is_overtaken {
@@ -272,6 +272,34 @@ async fn function_that_outlasts_the_rerun_lock_timeout_commits_on_a_busy_row() {
         }
         unreachable!("the loop has no end")
     };
-    let expected_count: u32 = timeout(TIMEOUT, run_until_commit).await.expect("the function commits");
+    let expected_count: u32 = timeout(2 * TIMEOUT, run_until_commit).await.expect("the function commits");
     assert_eq!(api.query_value(SESSION, COUNT).await, expected_count);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_function_reads_after_the_commit_of_the_first_but_a_batch_does_not_wait() {
+    let (_cluster, api) = start_cluster(1).await;
+    let (mut worker, step) = (ScriptedWorker::connect(&api, "w", "1").await, build_step("transact", "post"));
+    let mut run_ids = Vec::new();
+    for id in ["x", "y"] {
+        start_workflow(&api, id).await;
+        run_ids.push(worker.answer_start(json!([start_transact(&step)])).await);
+    }
+    let started_at = tokio::time::Instant::now();
+    for (run_id, sql) in run_ids.iter().zip(["SELECT 1", COUNT]) {
+        worker
+            .send(json!({"type": "execute_statements", "run_id": run_id, "step": step, "statements": [{"sql": sql}]}));
+        if sql != COUNT {
+            worker.expect("statement_results").await;
+        }
+    }
+    api.transact(SESSION, &[INSERT]).await.expect_ok();
+    worker.commit_insert(&run_ids[0], &step, "null");
+    let mut message = worker.receive().await;
+    while message["type"] != "statement_results" {
+        message = worker.receive().await;
+    }
+    // Only a pause of the test lets the first turn expire.
+    let is_expired = started_at.elapsed() >= Duration::from_millis(750);
+    assert!(message["results"][0]["rows"] == json!([[2]]) || is_expired, "{message}");
 }

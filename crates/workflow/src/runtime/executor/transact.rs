@@ -1,7 +1,7 @@
 //! Commits a `transact` step: the application's SQL and the journal entry, in one transaction.
 
 use quirelog_engine::error::{Error, ErrorCode, Result};
-use quirelog_engine::session::{RunHistory, Step, StepError};
+use quirelog_engine::session::{MAX_ORDINARY_CONFLICT_COUNT, RunHistory, Step, StepError};
 
 use super::{CONTINUE, Executor, Progress, STOP, build_entry};
 use crate::Run;
@@ -92,7 +92,12 @@ impl Executor<'_> {
             transaction.step.append_journal("workflow_step", &entry.step.name)?;
             Ok(entry)
         });
-        match write.await {
+        let result = write.await;
+        // The workflow's next function may be fast, so it waits for no extended lock.
+        if matches!(result, Ok(_) | Err(Rollback::Application(_))) {
+            self.reruns.conflict_count = self.reruns.conflict_count.min(MAX_ORDINARY_CONFLICT_COUNT);
+        }
+        match result {
             Ok(Some(entry)) => Ok(self.deliver(entry)),
             Ok(None) => Ok(STOP),
             Err(Rollback::DatabaseFull(_)) if self.writer.has_buffered_entries() => self.repeat_after_replay().await,

@@ -2,13 +2,13 @@
 
 use quirelog_engine::error::Result;
 use quirelog_engine::session::{InteractiveTransaction, TransactionAccess, TransactionMemory, TransactionOptions};
+use quirelog_workflow_protocol::worker::MessageType;
 use tokio::time::Instant;
 
 use super::transact::StepSql;
 use super::{Executor, Progress};
 use crate::entry::Defect;
 use crate::operations::{Exit, OperationId};
-use crate::runtime::WorkflowSession;
 use crate::runtime::worker_transaction::serve_request;
 use crate::runtime::writer::InteractiveCommit;
 use crate::workers::{Failure, WorkerInstance};
@@ -29,8 +29,11 @@ impl Executor<'_> {
         let mut message =
             self.get_worker_instance().receive_transaction_message(&step, Instant::now() + max_duration).await?;
         let memory = self.session.reserve_transaction_memory(self.reruns.reserved_bytes).await;
-        let long_lock = self.session.workflows().long_locks.try_grant(self.reruns.conflict_count);
-        let mut transaction = self.begin_transaction(memory, long_lock.is_some());
+        let mut transaction = self.begin_transaction(memory);
+        // This wait does not count as the function's duration.
+        if message.message_type == MessageType::ExecuteStatements {
+            transaction.wait_for_turn().await?;
+        }
         let deadline = Instant::now() + max_duration;
         let retry_limit = &self.get_worker_instance().create_retry_limit(deadline);
         let result = loop {
@@ -49,7 +52,7 @@ impl Executor<'_> {
         };
         let next_reservation_bytes = transaction.get_next_reservation_bytes();
         if let Some(size_bytes) = next_reservation_bytes.filter(|&size_bytes| size_bytes > self.reruns.reserved_bytes) {
-            drop((transaction, message, long_lock));
+            drop((transaction, message));
             self.reruns.reserved_bytes = size_bytes;
             return Ok(self.repeat_after_replay().await?);
         }
@@ -61,13 +64,10 @@ impl Executor<'_> {
         result
     }
 
-    fn begin_transaction(&self, memory: TransactionMemory, has_long_lock: bool) -> InteractiveTransaction {
+    fn begin_transaction(&self, memory: TransactionMemory) -> InteractiveTransaction {
         let time_ms = Some(self.runtime.engine.clock.now_ms().max(self.writer.min_time_ms));
-        let access = match has_long_lock {
-            true => TransactionAccess::Locking,
-            false => TransactionAccess::Rerunnable { conflict_count: self.reruns.conflict_count },
-        };
-        let options = TransactionOptions { access, time_ms, is_gated: false };
+        let access = TransactionAccess::Rerunnable { conflict_count: self.reruns.conflict_count };
+        let options = TransactionOptions { access, time_ms, is_gated: false, always_takes_turn: true };
         self.session.begin_reserved_transaction(options, memory).remove_duration_limit()
     }
 

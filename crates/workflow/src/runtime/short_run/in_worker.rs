@@ -94,7 +94,8 @@ impl ShortRun {
         let run = async {
             wait_for_clock_check(&*runtime.engine.clock).await;
             let (access, time_ms) = (TransactionAccess::Rerunnable { conflict_count }, runtime.engine.clock.now_ms());
-            let options = TransactionOptions { access, time_ms: Some(time_ms), is_gated: false };
+            let options =
+                TransactionOptions { access, time_ms: Some(time_ms), is_gated: false, always_takes_turn: true };
             let mut transaction = WorkerTransaction { short_run: self, options, deadline, ended: None };
             let instance =
                 WorkerInstance::new(runtime, session, assignment, self.build_input(), time_ms, RunMode::Short);

@@ -1,0 +1,65 @@
+# Contended transaction functions
+
+## Problem
+
+A tester posted gapless invoice numbers through SQLAlchemy, with ten workflows at once on each ledger, and each commit took 4.6 runs of the function. Another showed that a worker's function that pauses
+for over 750 ms, or a client's for over 40 ms, never commits while batches change what it reads.
+
+`clients/python/benchmark_contention.py` has these loads, and checks each ledger's numbers. The figures are from optimized builds on five cores of a machine with a load average of 20 to 100.
+
+Three causes, from the code and the counts:
+
+1. A session locks only after two conflicts. In a burst of ten, all ten have read by then, so nine run again: 1.9 runs for each commit at best.
+2. A rerun keeps the lock for 10 to 40 ms of silence. A Python worker with hundreds of threads pauses for longer, so the next function gets the lock, and one of the two conflicts. The reruns then add to the worker's load.
+3. One lock did two jobs. It kept other functions out, which costs nothing if they would conflict anyway, and it kept all other steps out, which is why its timeout must be short.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A longer `--rerun-lock-timeout` | Not built: it leaves the first cause, and every batch and workflow start waits for a slow function |
+| Wait at a statement that an open transaction has run with the same parameters | Not built: it misses inserts that return a rowid, which every ORM makes, and serializes on a row that all only read |
+| All functions of a session one at a time | Not built: 100 independent functions of 100 ms would fall from 600 a second to 10 |
+| **A queue of functions with an adaptive limit** | Chosen |
+
+`FunctionQueue` admits one function at first. After four commits with others waiting it admits one more, and each further rise needs half as many. A conflict halves the limit and doubles that number, up to 256.
+So a burst of ten on one row costs one rerun, and a long series under 1%. A turn delays no other kind of step. It expires, so a holder that waits for a client, the bucket or memory cannot block the queue, and no cycle of waits lasts.
+
+A worker's function always takes a turn, because its rerun costs a replay. A client's takes one only when it takes the lock: programs that open two transactions on one ledger from one thread would otherwise wait for a timeout.
+A client's turn is as short as its lock at first, since [a long one makes every stall a delay for all](interactive-transactions.md). It doubles when a function conflicts after its turn has expired, and shrinks by a sixteenth at each commit.
+
+## Starvation
+
+A function that is silent for T, while batches change what it reads, either delays them by T or does not commit. So the choice is only the bound, and who pays how often.
+
+The earlier grant of 750 ms was for workers alone, and went to whoever asked at the right moment. A stream of functions of 100 ms could take every grant from one of 700 ms. Now functions of clients and workers wait for
+it in order, after four conflicts. The second grant allows 5 s, which was already the bound for a client that keeps sending statements. Grants take at most a sixth of a session's time. A function that outlasts 5 s gets that
+again only after 7, 11, 19 and 35 conflicts, so it soon costs the others what it did before.
+
+**This raises the longest wait of a step for a silent transaction from 750 ms to 5 s**, after five conflicts of one function. Holding back only the steps whose pages the function has read would spare the others. It was not built:
+SQLite's cache hides reads, and a step that is discarded after its run costs a Rust workflow a replay.
+
+## Result
+
+Runs of the function for each commit, and commits a second, in three alternating runs with two Python workers. "Before" is `99929255`.
+
+| Scenario | Runs before | After | Commits/s before | After |
+| --- | --- | --- | --- | --- |
+| `orm`: 10 workflows at once on each of 100 new ledgers | 2.45, 2.60, 4.56 | **1.11, 1.10, 1.10** | 123, 97, 76 | 216, 247, 245 |
+| `orm-awaited`: the same, with `wait_ms` in the start | 4.42, 2.80, 4.43 | **1.84, 1.82, 1.95** | 68, 143, 86 | 206, 203, 151 |
+| `orm-steady`: 100 invoices on each of 10 ledgers, 10 at once | 1.10, 1.13, 1.11 | 1.04, 1.04, 1.04 | 228, 200, 235 | 221, 208, 157 |
+| `orm-steady-awaited`, two runs | 1.10, 1.12 | 1.04, 1.04 | 181, 225 | 221, 179 |
+| `worker-100ms`: 10 functions of 100 ms on one row | 3.52, 3.50, 3.53 | 1.06, 1.06, 1.06 | 31, 31, 32 | 38, 39, 38 |
+| `client-100ms`: the same from a client, 50 on each ledger | 3.08, 3.08, 3.08 | 1.45, 1.44, 1.45 | 31, 31, 31 | 32, 32, 32 |
+| `worker-independent`: 100 functions of 100 ms on different rows | 1.00 | 1.00 | 610, 689, 772 | **413, 397, 410** |
+
+- The cost is the last row. A session that was just opened needs about a dozen durations of a function to raise its limit to 100, so the slowest of those took 1.3 s instead of 0.2.
+- `orm-awaited` misses the target of 1.5. An awaited start [runs before it commits](one-record-workflows.md), for at most 1 s, and the workers need 4 s for that burst. So most functions begin, are discarded while they wait for
+  their first statement, and run again on the ordinary path. Taking the turn before the code starts would avoid that, but doubles the time for which a busy row is held. It was not built.
+
+With a batch every 50 ms, one run each:
+
+| Scenario | Before | After | The slowest batch |
+| --- | --- | --- | --- |
+| A worker's function of 2 s | No commit in 20 runs | Commits in run 6, after 14.5 s | 1.97 s |
+| Three clients' functions of 200 ms | No commit in 584 runs | Each commits in run 5, within 3.8 s | 0.20 s |
