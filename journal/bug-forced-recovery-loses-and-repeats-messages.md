@@ -1,7 +1,5 @@
 # A forced recovery loses and repeats messages, and lists neither
 
-**Status.** Open.
-
 **Found by** an independent model tester of suspected bugs.
 
 **Symptom.** One replica of a shard stopped. The shard then received one credit and sent another, and its two other disks were lost. After `recover-store` on the first replica, the
@@ -10,6 +8,9 @@ received credit did not exist, and the sent one existed twice. No session was he
 **Cause.** `recover-store` (`crates/store/src/node/recovery.rs`) compares no messages. The sender of the first has pruned it after its acknowledgement. The recovered workflow sends
 the second again as a new message.
 
-**Not fixed.** Not yet attempted. [A shard restore](shard-restore.md) settles such messages from the backup, and a forced recovery could do the same.
+**Fix.** A recovered shard is paused like one that was restored in place. `backup compare-messages` plans the same settlement, and the release is refused without it while the backup is on.
+[The design](settling-a-forced-recovery.md) has the options and the limits. The tester's script now waits for a workflow that does not run before the release.
 
-**Test.** `known_issue_forced_recovery_delivers_the_message_of_a_lost_step_again` in `crates/quirelog/tests/http/known_issues.rs`. The repeated message has none yet.
+**Test.** `recovered_messages` in `crates/quirelog/tests/http`, which has a seeded test, and ledger `shard_restore::messages_of_a_forced_recovery_are_delivered_again_or_listed`.
+
+**Cost.** After every forced recovery, the workflows of the recovered shards wait for the operator.

@@ -1,5 +1,3 @@
-**Status.** Open.
-
 # After a shard's restore, a message with another position and another target does not pause
 
 **Found by** an independent model tester of [the check of changed messages](bug-restored-shard-repeats-changed-message.md).
@@ -8,4 +6,9 @@
 
 **Cause.** Only the messages to other shards are listed. So that an unchanged sender does not pause, `may_replace_start` in `runtime/recorder.rs` compares a new message only with a listed one of the same target or position. Nothing looks for listed messages that are unrepeated when the run ends.
 
-**Untried fix.** Pause at the end of such a run. There is no expected failure.
+**Fix.** A workflow pauses before it ends without a listed message. Pausing before the second credit was rejected: an unlisted message to another target can also be one that was
+still in the lost outbox, so an unchanged sender would pause. **So the second credit still takes effect**, and the pause names the first for the operator to reverse.
+
+**Test.** `recovered_messages::recovered_sender_pauses_unless_it_repeats_its_listed_messages`.
+
+**Cost.** A rerun that rightly takes another path pauses once too, since its lost message stays in effect.

@@ -7,9 +7,10 @@ successor.
 
 **Cause.** A callee's id covers its input. A session restore records the undone messages, so that a rerun pauses before a changed one. The shard's settlement only listed them.
 
-**Fix.** The release writes the same rows for each listed start whose parent was restored. **Still open:** a changed signal, a message of a run after a lost `continue_as_new`, and a sender that is
-`(lost)` or `(unknown)`.
+**Fix.** The release writes the same rows for each listed start whose parent was restored. A later fix added signals, whose receipt in the target's outbox names the sending workflow,
+and passes the unrepeated rows to the next run, for a lost `continue_as_new`. **Still open:** a sender that is `(lost)` or `(unknown)`, or that sent a signal and is started by a redelivered message. It is held and listed,
+but a client's repeated start creates a workflow that nothing connects with the lost one.
 
-**Test.** ledger `shard_restore::restored_sender_pauses_if_it_cannot_repeat_its_lost_message`.
+**Test.** ledger `shard_restore::restored_sender_pauses_if_it_cannot_repeat_its_lost_message`, and `recovered_messages::recovered_sender_pauses_unless_it_repeats_its_listed_messages`.
 
 **Cost.** Messages within the restored shards are not listed. [The first version paused for them](bug-restored-shard-pauses-unchanged-sender.md).

@@ -88,6 +88,10 @@ pub struct LsnReply {
 pub struct MigrationReply {
     /// The session's last migration. It can be later than the last one that its owner has.
     pub schema_version: u32,
+    /// That of the state which has `schema_version`.
+    pub lsn: Option<u64>,
+    /// The session's epoch at that state.
+    pub epoch: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -15,6 +15,7 @@ use object_store::path::Path;
 use quirelog_format::{PinId, SessionUid, ShardId};
 use quirelog_protocol::shard::{
     ArchiveCommand, ArchiveEvent, ArchiveQuery, ArchiveStatus, Catalog, Query, Rejection, Reply,
+    is_survivor_queue_position,
 };
 use quirelog_protocol::{Store, StoreError};
 use tokio::sync::{SemaphorePermit, watch};
@@ -87,6 +88,8 @@ struct SegmentDraft<'a> {
 /// What one process has found done. It only spares requests.
 #[derive(Default)]
 pub struct CleanupState {
+    /// That of the last cleanup outside a restore.
+    generation: u64,
     deleted_position: u64,
     is_erased: bool,
     targets: Targets,
@@ -174,7 +177,10 @@ impl Archiver {
         let path = self.archive.layout.get_segment_path(SegmentKey { start, end });
         let upload_time = upload.finish().await?;
         drop(memory_permit);
-        self.segment_record.write_line(path.filename().unwrap_or_default(), status.announced.time_ms).await?;
+        // The record of the gap before the next base must name the last segment of the lost history.
+        if !is_survivor_queue_position(start) {
+            self.segment_record.write_line(path.filename().unwrap_or_default(), status.announced.time_ms).await?;
+        }
         quirelog_faults::reach("archive.uploaded");
         metrics::counter!("quirelog_backup_bytes_total").increment(size_bytes);
         self.upload_count.send_modify(|count| *count += 1);
@@ -363,6 +369,11 @@ impl Archiver {
     /// the one at `common_cut_ms` does not expire.
     pub async fn clean_up(&self, now_ms: u64, common_cut_ms: u64, state: &mut CleanupState) -> Result<()> {
         let mut status = fetch_status(&*self.store, self.shard).await?;
+        if !status.restore_stage.is_incomplete()
+            && std::mem::replace(&mut state.generation, status.generation) != status.generation
+        {
+            state.request_sweep();
+        }
         let now_ms = now_ms.min(common_cut_ms.saturating_add(status.retention_ms).saturating_sub(1));
         if status.next_expiry_ms.is_some_and(|expiry_ms| expiry_ms <= now_ms) {
             state.recorded_positions.clear();
@@ -416,10 +427,12 @@ impl Archiver {
                 Err(error) => tracing::warn!(shard = %self.shard, %error, "cannot record a retained base"),
             }
         }
-        let purges = status.purges.iter().filter(|purge| purge.position <= status.start_position);
+        // The queue of a survivor has moved above the positions of the purges that wait for it.
+        let may_purge = !is_survivor_queue_position(status.start_position);
+        let purges = status.purges.iter().filter(|purge| may_purge && purge.position <= status.start_position);
         let mut records: Vec<_> =
             purges.map(|purge| PurgeRecord { purge: purge.clone(), expired_until_ms: None }).collect();
-        if status.retention_ms > 0 && retention.needed_position < retention.shortened_position {
+        if status.retention_ms > 0 && retention.needed_position < retention.shortened_position && may_purge {
             let (position, cutoff_ms) = (retention.needed_position, get_cutoff_ms(&status, now_ms));
             records.extend(
                 self.find_expired_deletes(position, status.generation, cutoff_ms, &mut state.oldest_deletes).await?,
@@ -443,6 +456,7 @@ impl Archiver {
         if status.generation > 0 && !requested_purges.is_empty() {
             let known_uids = self.fetch_retention().await?.purged_uids;
             self.delete_lost_packs(&requested_purges, known_uids, &state.targets).await?;
+            self.sweep_discarded_history(&status, true).await?;
         }
         for record in records {
             self.finish_purge(&record.purge, &state.targets).await?;
@@ -454,13 +468,18 @@ impl Archiver {
         if let Err(error) = self.abort_obsolete_uploads(status.start_position).await {
             tracing::warn!(shard = %self.shard, %error, "cannot abort the obsolete multipart uploads of segments");
         }
+        // A shard that was restored in place lacks the purges that were pending, but the bucket has their records.
+        let recorded_purges = state.targets.list_requested_purges();
+        if status.generation > 0 && !status.restore_stage.is_incomplete() && !recorded_purges.is_empty() {
+            self.delete_lost_packs(&recorded_purges, Vec::new(), &state.targets).await?;
+        }
         if retention.expired_uids != state.swept_uids {
             let ShardArchive { bucket, layout, .. } = &self.archive;
             let is_expired = |uid| retention.expired_uids.binary_search(&uid).is_ok();
             delete_orphan_packs(&*self.store, bucket, layout.cluster, self.shard, is_expired).await?;
             state.swept_uids = retention.expired_uids;
         }
-        self.sweep_discarded_history(&status).await
+        self.sweep_discarded_history(&status, false).await
     }
 
     /// Deletes the retention records of the bases before `position`, before the shard releases their packs. It fails

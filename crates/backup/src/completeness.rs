@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use quirelog_protocol::shard::{ArchiveQuery, ArchiveStatus, Query, Rejection, Reply};
+use quirelog_protocol::shard::{ArchiveQuery, ArchiveStatus, Query, Rejection, Reply, is_survivor_queue_position};
 use quirelog_protocol::{Store, StoreError};
 
 use crate::segment::take_event;
@@ -22,7 +22,11 @@ impl ShardArchive {
         let reached_positions: BTreeSet<_> = segments.iter().map(|(key, _)| key.end).chain(base_positions).collect();
         // A gap discards the queue, so its start then follows no segment.
         let queue_start = Some(status.start_position).filter(|_| !status.lacks_base);
-        let starts = segments.iter().map(|(key, _)| key.start).chain(queue_start);
+        let starts = segments
+            .iter()
+            .map(|(key, _)| key.start)
+            .chain(queue_start)
+            .filter(|start| !is_survivor_queue_position(*start));
         let mut ends: BTreeSet<_> =
             starts.filter(|start| *start > status.expired_position && !reached_positions.contains(start)).collect();
         // The base after a gap can be complete before its first segment is uploaded.

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use futures::{Stream, stream};
 use quirelog_format::{Lsn, SessionId, SessionUid};
-use quirelog_protocol::shard::SessionImage;
+use quirelog_protocol::shard::{SessionImage, get_first_position};
 
 use crate::chain::{Blobs, Chain};
 use crate::layout::SegmentKey;
 use crate::plan::{BATCH_BYTES, MarkSearch, ShardPlan};
 use crate::segment::Entry;
+use crate::survivor_queue::SurvivorQueue;
 use crate::{Error, Result, ShardArchive};
 
 /// Consecutive states of one session.
@@ -22,6 +23,7 @@ pub struct StateRange {
 }
 
 /// The states of some sessions of one shard.
+#[derive(Clone)]
 pub struct SessionStates {
     archive: ShardArchive,
     /// In order of uid, and then of LSN.
@@ -53,18 +55,47 @@ impl SessionStates {
 
     /// Every state of each session that changed between the two cuts, with its states at both.
     pub(crate) async fn read_interval(archive: ShardArchive, first_number: u64, last_number: u64) -> Result<Self> {
-        let mut fold = IntervalFold::default();
-        let problem = match fold.read_entries(&archive, first_number, last_number).await {
-            Ok(()) => None,
-            Err(error @ (Error::BulkUnavailable(_) | Error::Store(_))) => return Err(error),
-            Err(error) => Some(format!("shard {}: {error}", archive.layout.shard)),
-        };
-        let has_changed = |ranges: &Vec<StateRange>| match &ranges[..] {
-            [range] => range.ends_with_delete || range.first_lsn < range.chain.last_lsn,
-            _ => true,
-        };
-        let ranges = fold.ranges_by_uid.into_values().filter(has_changed).flatten().collect();
-        Ok(Self { archive, ranges, problems: fold.problems.into_iter().chain(problem).collect() })
+        let (mut fold, problem) = IntervalFold::read(&archive, first_number, IntervalEnd::Cut(last_number)).await?;
+        fold.problems.extend(problem);
+        Ok(fold.into_changed_states(archive))
+    }
+
+    /// For a shard that a forced recovery has moved to `generation`, and whose survivor had archived the cut `survivor_number`.
+    /// Returns the recovered state of each session, and the result of `read_interval` from `first_number` to the recovery.
+    pub(crate) async fn read_recovered(
+        archive: ShardArchive,
+        first_number: u64,
+        survivor_number: u64,
+        generation: u64,
+    ) -> Result<(Self, Self)> {
+        let (shard, mut problems, mut attempts) = (archive.layout.shard, Vec::new(), Vec::new());
+        let queue = archive.find_survivor_queue(generation, survivor_number).await?;
+        match &queue {
+            Some(queue) => {
+                attempts.extend([first_number, survivor_number].map(|number| (number, IntervalEnd::Recovery(queue))));
+            }
+            None => problems.push(format!(
+                "shard {shard}: its backup lacks the last steps that survived, so their messages may be listed as lost"
+            )),
+        }
+        attempts.extend([first_number, survivor_number].map(|number| (number, IntervalEnd::Cut(survivor_number))));
+        let (earlier_archive, mut fold) = (archive.clone().stop_at(get_first_position(generation) - 1), None);
+        for (number, end) in attempts {
+            match IntervalFold::read(&earlier_archive, number, end).await? {
+                (complete_fold, None) => {
+                    fold = Some(complete_fold);
+                    break;
+                }
+                (_, Some(problem)) if problems.contains(&problem) => {}
+                (_, Some(problem)) => problems.push(problem),
+            }
+        }
+        let mut fold = fold.unwrap_or_default();
+        fold.problems.extend(problems);
+        let last_ranges = fold.ranges_by_uid.values().filter_map(|ranges| ranges.last());
+        let chains = last_ranges.filter(|range| !range.ends_with_delete).map(|range| range.chain.clone());
+        let ranges = chains.map(StateRange::start_at_end).collect();
+        Ok((Self { archive: archive.clone(), ranges, problems: Vec::new() }, fold.into_changed_states(archive)))
     }
 
     pub fn retain_sessions(&mut self, is_retained: impl Fn(SessionUid) -> bool) {
@@ -111,9 +142,39 @@ struct IntervalFold {
     problems: Vec<String>,
 }
 
+#[derive(Clone, Copy)]
+enum IntervalEnd<'a> {
+    /// The first mark of a cut with this number or a higher one.
+    Cut(u64),
+    Recovery(&'a SurvivorQueue),
+}
+
 impl IntervalFold {
-    async fn read_entries(&mut self, archive: &ShardArchive, first_number: u64, last_number: u64) -> Result<()> {
-        let mut search = MarkSearch::start(archive.clone()).await?;
+    /// Also returns the problem that has ended the interval early, if any.
+    async fn read(archive: &ShardArchive, first_number: u64, end: IntervalEnd<'_>) -> Result<(Self, Option<String>)> {
+        let mut fold = Self::default();
+        match fold.read_entries(archive, first_number, end).await {
+            Ok(()) => Ok((fold, None)),
+            Err(error @ (Error::BulkUnavailable(_) | Error::Store(_))) => Err(error),
+            Err(error) => Ok((fold, Some(format!("shard {}: {error}", archive.layout.shard)))),
+        }
+    }
+
+    fn into_changed_states(self, archive: ShardArchive) -> SessionStates {
+        let has_changed = |ranges: &Vec<StateRange>| match &ranges[..] {
+            [range] => range.ends_with_delete || range.first_lsn < range.chain.last_lsn,
+            _ => true,
+        };
+        let ranges = self.ranges_by_uid.into_values().filter(has_changed).flatten().collect();
+        SessionStates { archive, ranges, problems: self.problems }
+    }
+
+    async fn read_entries(&mut self, archive: &ShardArchive, first_number: u64, end: IntervalEnd<'_>) -> Result<()> {
+        let (last_number, last_position) = match end {
+            IntervalEnd::Cut(number) => (number, u64::MAX),
+            IntervalEnd::Recovery(queue) => (u64::MAX, queue.original_position),
+        };
+        let mut search = MarkSearch::start(archive.clone().stop_at(last_position)).await?;
         let (plan, first_index) = search.plan_at_or_before(first_number).await?;
         for record in archive.read_all_purge_records().await? {
             if record.purge.tombstone > plan.mark.last_sequence {
@@ -124,6 +185,9 @@ impl IntervalFold {
         let ranges = plan.chains.into_iter().map(|chain| (chain.uid, vec![StateRange::start_at_end(chain)]));
         self.ranges_by_uid = ranges.collect();
         let (mut has_started, mut last_cut) = (false, plan.mark.cut);
+        if last_cut.number >= last_number {
+            return Ok(());
+        }
         for index in first_index.. {
             let next_position = search.find_base_position(index + 1);
             let period = search.load_period(index).await?;
@@ -134,6 +198,12 @@ impl IntervalFold {
                     Entry::Cut(mark) => last_cut = mark.cut,
                     _ => self.apply_entry(*segment, entry),
                 }
+            }
+            if let IntervalEnd::Recovery(queue) = end
+                && period.end_position == last_position
+            {
+                queue.entries.iter().for_each(|(segment, entry)| self.apply_entry(*segment, entry));
+                return Ok(());
             }
             if next_position != Some(period.end_position) {
                 break;

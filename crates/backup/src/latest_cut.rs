@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use object_store::path::Path;
 use quirelog_format::{ClusterId, ObjectKey};
+use quirelog_protocol::shard::is_survivor_queue_position;
 
 use crate::layout::{BaseKey, SegmentKey};
 use crate::plan::ShardPlan;
@@ -59,7 +60,10 @@ impl ShardPlan {
     pub(crate) fn describe_holes(&self, bases: &[BaseKey], segments: &[(SegmentKey, u64)]) -> Vec<String> {
         let starts = bases.iter().map(|base| base.position).chain(segments.iter().map(|(key, _)| key.end));
         let known_starts: BTreeSet<_> = starts.collect();
-        let keys = segments.iter().map(|(key, _)| *key).filter(|key| !known_starts.contains(&key.start));
+        let keys = segments
+            .iter()
+            .map(|(key, _)| *key)
+            .filter(|key| !known_starts.contains(&key.start) && !is_survivor_queue_position(key.start));
         let describe_hole =
             |key| format!("the segment or catalog before {} is missing", self.archive.layout.get_segment_path(key));
         keys.map(describe_hole).collect()

@@ -13,6 +13,7 @@ mod confirmations;
 mod cut_times;
 mod cutoff;
 mod cuts;
+mod deleted_sessions;
 mod digest;
 mod digest_writer;
 mod error;
@@ -43,7 +44,9 @@ mod rotating_record;
 mod segment;
 mod segment_rewrite;
 mod segment_upload;
+mod settlement_states;
 mod shards;
+mod survivor_queue;
 mod verify;
 
 pub use archiver::{Archiver, CleanupState};
@@ -64,6 +67,7 @@ pub use pacing::wait_until_upload_is_due;
 pub use plan::RestorePlan;
 pub use restore_records::{RestoreRecord, SettlementStage};
 pub use rotating_record::RotatingRecord;
+pub use settlement_states::SettlementStates;
 pub use shards::{fetch_retention, fetch_status, submit_command};
 pub use verify::{Verification, VerifyOptions};
 

@@ -58,16 +58,19 @@ impl ShardArchive {
 }
 
 impl Archiver {
-    /// A lost history can name the packs of any generation before its own, so this waits until all of them are discarded, have
-    /// expired from the backup, and have no snapshot.
-    pub(crate) async fn sweep_discarded_history(&self, status: &ArchiveStatus) -> Result<()> {
+    /// A lost history can name the packs of any generation before its own, so this waits until all of them have expired from the
+    /// backup, and have no snapshot. Until they are discarded, it deletes only the objects of `read_deleted_uids`. For a purge
+    /// it deletes no others.
+    pub(crate) async fn sweep_discarded_history(&self, status: &ArchiveStatus, is_for_purge: bool) -> Result<()> {
         let Some(previous_generation) = status.generation.checked_sub(1) else { return Ok(()) };
         let lost_end_position = get_first_position(status.generation) - 1;
         // A restore copies a session's packs before the shard knows them.
-        if status.restore_stage.is_incomplete()
-            || status.expired_position < lost_end_position
-            || !self.archive.is_generation_discarded(previous_generation).await?
-        {
+        if status.restore_stage.is_incomplete() || status.expired_position < lost_end_position {
+            return Ok(());
+        }
+        let is_discarded = !is_for_purge && self.archive.is_generation_discarded(previous_generation).await?;
+        let deleted_uids = self.archive.read_deleted_uids(status.generation).await?;
+        if !is_discarded && deleted_uids.is_empty() {
             return Ok(());
         }
         for pin in self.fetch_retention().await?.detached_pins {
@@ -78,8 +81,10 @@ impl Archiver {
                 Err(error) => return Err(error.into()),
             }
         }
-        let is_discarded = |key: &ObjectKey| get_generation(key.pack.sequence()) < status.generation;
+        let is_included = |key: &ObjectKey| {
+            get_generation(key.pack.sequence()) < status.generation && (is_discarded || deleted_uids.contains(&key.uid))
+        };
         let ShardArchive { bucket, layout, .. } = &self.archive;
-        delete_unknown_packs(&*self.store, bucket, layout.cluster, self.shard, status.generation, is_discarded).await
+        delete_unknown_packs(&*self.store, bucket, layout.cluster, self.shard, status.generation, is_included).await
     }
 }

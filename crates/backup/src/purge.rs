@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, stream};
 use object_store::ObjectMeta;
 use quirelog_format::{SessionId, SessionUid};
-use quirelog_protocol::shard::{ArchiveCommand, Purge, get_first_position, get_position_generation};
+use quirelog_protocol::shard::{
+    ArchiveCommand, Purge, get_first_position, get_position_generation, is_survivor_queue_position,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::chain::READ_CONCURRENCY;
@@ -44,6 +46,11 @@ impl Targets {
             self.records.entry(record.purge.session.clone()).or_default().push(record);
         }
         self.sessions_by_uid.retain(|_, session| self.records.contains_key(session));
+    }
+
+    pub fn list_requested_purges(&self) -> Vec<&Purge> {
+        let records = self.records.values().flatten().filter(|record| record.expired_until_ms.is_none());
+        records.map(|record| &record.purge).collect()
     }
 
     fn add_incarnation(&mut self, session: &SessionId, uid: SessionUid) {
@@ -90,7 +97,8 @@ fn find_listed_position(bases: &[BaseKey], segments: &[(SegmentKey, ObjectMeta)]
     let mut known_starts: BTreeSet<_> = bases.iter().map(|base| base.position).collect();
     let mut position = expired_position;
     for (key, object) in segments.iter().filter(|(key, _)| key.start >= expired_position) {
-        if !known_starts.contains(&key.start) && newest_seconds - get_seconds(object) < MAX_LISTING_DELAY_SECONDS {
+        let is_connected = known_starts.contains(&key.start) || is_survivor_queue_position(key.start);
+        if !is_connected && newest_seconds - get_seconds(object) < MAX_LISTING_DELAY_SECONDS {
             break;
         }
         known_starts.insert(key.end);
@@ -190,7 +198,7 @@ impl Archiver {
         let bases = archive.list_bases().await?;
         let listed_position = find_listed_position(&bases, &segments, expired_position);
         let mut erased_position = listed_position;
-        segments.retain(|(key, _)| key.start < end_position);
+        segments.retain(|(key, _)| key.start < end_position || is_survivor_queue_position(key.start));
         let mut clean_segments = BTreeMap::new();
         segments.retain(|(key, object)| {
             let version = targets.clean_segments.get(key).filter(|version| **version == hash_version(object));

@@ -6,7 +6,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use quirelog_format::{SessionId, SessionUid};
-use quirelog_protocol::shard::Purge;
+use quirelog_protocol::shard::{Purge, get_position_generation, is_survivor_queue_position};
 use serde::{Deserialize, Serialize};
 
 use crate::chain::READ_CONCURRENCY;
@@ -25,7 +25,10 @@ impl PurgeRecord {
     /// Whether it erases the incarnation's events from `position`. A forced recovery can undo a delete, but the events of
     /// the new generation lie above the purge.
     pub fn covers_events(&self, session: &SessionId, uid: SessionUid, position: u64) -> bool {
-        position < self.purge.position && self.purge.covers_incarnation(session, uid)
+        // The queue of a survivor has moved above the purges of its generation.
+        let is_moved = is_survivor_queue_position(position)
+            && get_position_generation(position) == get_position_generation(self.purge.position);
+        (position < self.purge.position || is_moved) && self.purge.covers_incarnation(session, uid)
     }
 }
 

@@ -363,10 +363,11 @@ impl Target<'_> {
         }
         // The backup of a history of this cluster that a forced recovery lost names the packs of the sessions that it
         // created, whose uids follow the cut.
-        // An admitted session may have dropped a pack that was copied again afterwards.
+        // An admitted session may have dropped a pack that was copied again afterwards. No purge finds the copies of
+        // an omitted session.
         let (admitted_ids, cut_generation) = (self.list_admitted_ids(shard).await?, self.find_cut_generation(shard));
         let is_purged = |uid: SessionUid| match chains.get(&uid) {
-            Some(chain) => admitted_ids.contains(&chain.session),
+            Some(chain) => admitted_ids.contains(&chain.session) || omissions.contains_key(&chain.uid),
             None => get_generation(uid.sequence()) <= cut_generation,
         };
         delete_orphan_packs(self.store, &self.sources[0].archive.bucket, self.cluster, shard, is_purged).await

@@ -46,6 +46,23 @@ impl ShardArchive {
         }
     }
 
+    /// Removes the messages from the records before `generation`, whose own settlement has replaced them. A purge does not
+    /// visit these records.
+    pub async fn erase_earlier_settlements(&self, generation: u64) -> Result<()> {
+        for generation in 1..generation {
+            match self.read_restore_record(generation).await {
+                Ok(Some(RestoreRecord { cut_number, stage: SettlementStage::Planned(_) })) => {
+                    let record = RestoreRecord { cut_number, stage: SettlementStage::Unplanned };
+                    self.write_restore_record(generation, &record).await?;
+                }
+                // The verification reports a damaged record.
+                Ok(_) | Err(Error::Corrupt(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the cut of the earliest restore up to `generation` whose settlement the state at `cut_number` lacks.
     pub(crate) async fn find_unsettled_cut(&self, generation: u64, cut_number: u64) -> Result<Option<u64>> {
         let mut earliest_number = None;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use quirelog_format::{PackInfo, SessionId, SessionUid};
+use quirelog_format::{PackInfo, SessionId, SessionUid, get_generation};
 use quirelog_pages::ImageVerifier;
 use quirelog_protocol::codec::decode_message;
 use quirelog_protocol::shard::{
@@ -77,6 +77,11 @@ impl RestorePlan {
         while let Some(Verification { problems }) = checks.try_next().await? {
             total.problems.extend(problems);
         }
+        let (archive, last_ms) = (&self.shards[0].archive, self.point.cut.time_ms);
+        let oldest_base =
+            if options.include_history { archive.list_retained_bases().await?.first().copied() } else { None };
+        let first_ms = oldest_base.map_or(last_ms, |base| base.time_ms);
+        total.problems.extend(archive.bucket.verify_migrations(self.point.source, first_ms, last_ms).await?);
         Ok(total)
     }
 
@@ -96,6 +101,9 @@ impl ShardPlan {
     ) -> Result<Verification> {
         let mut verification = Verification::default();
         self.verify_segments(options, is_for_latest, &mut verification).await?;
+        for generation in 1..=get_generation(self.mark.last_sequence.0) {
+            verification.record_result(None, self.archive.read_restore_record(generation).await)?;
+        }
         let verifier = ImageVerifier::new(self.archive.bucket.store.clone(), self.archive.layout.cluster);
         for chains in self.iterate_batches() {
             let LoadedImages { images, lost_sessions } =

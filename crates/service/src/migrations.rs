@@ -19,11 +19,15 @@ impl SessionService {
             }
             let migrate = async {
                 let migration = session.migrate(&self.registry.migrations).await?;
-                session.read(|step| migration.clone().and_then(|()| step.read_schema_version())).await?.wait().await?
+                let read = session.read(|step| {
+                    let (lsn, epoch) = (Some(step.lsn().0), Some(step.epoch().0));
+                    let schema = migration.clone().and_then(|()| step.read_schema_version());
+                    schema.map(|schema| MigrationReply { schema_version: schema.version, lsn, epoch })
+                });
+                read.await?.wait().await?
             };
             // Each migration is a step of its own, so those before the error may have committed.
-            let schema = migrate.await.map_err(|error| error.with_outcome(Outcome::Unknown))?;
-            Ok(Reply::Value(MigrationReply { schema_version: schema.version }))
+            migrate.await.map(Reply::Value).map_err(|error| error.with_outcome(Outcome::Unknown))
         };
         let serve = || Box::pin(self.engine.visit_session(&context.session, migrate_on_owner));
         self.router.route_to_owner(context, OwnerRequest::MigrateSession, serve).await

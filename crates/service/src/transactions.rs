@@ -117,7 +117,7 @@ impl SessionService {
             }
             migration = session.migrate(&self.registry.migrations).await?;
         }
-        let timeline = session.pages().get_timeline();
+        let timeline = session.get_timeline();
         let run_statements = |step: &mut Step<'_>| {
             migration.clone().and_then(|()| read_statements(engine, &context.reply_memory, step, timeline, list))
         };
@@ -137,7 +137,7 @@ async fn commit_statements(
     migration: MigrationStatus,
 ) -> Result<Reply<StepReply>> {
     let list = decoded.borrow_dependent();
-    let (statements_hash, timeline) = (hash_statements(list), session.pages().get_timeline());
+    let (statements_hash, timeline) = (hash_statements(list), session.get_timeline());
     let request_hash = actions.as_ref().map_or(statements_hash, |actions| actions.extend_hash(statements_hash));
     let mut writer = actions.as_ref().map(|actions| actions.create_writer(session));
     let find_recorded_reply = |step: &mut Step<'_>| {

@@ -94,10 +94,20 @@ impl MemoryStore {
         storage.clone()
     }
 
-    /// Acts as a forced recovery from a replica of `shard` that holds only `storage`.
+    /// Acts as `recover_and_pause_shard`, and as a release of that shard without a settlement.
     pub fn recover_shard(&self, shard: ShardId, storage: MemoryStorage) {
+        self.replace_shard(shard, storage, ShardMachine::release_after_recovery);
+    }
+
+    /// Acts as a forced recovery from a replica of `shard` that holds only `storage`.
+    pub fn recover_and_pause_shard(&self, shard: ShardId, storage: MemoryStorage) {
+        self.replace_shard(shard, storage, |_| {});
+    }
+
+    fn replace_shard(&self, shard: ShardId, storage: MemoryStorage, finish: fn(&mut ShardMachine)) {
         let mut machine = ShardMachine::load(&storage).ok().flatten().expect("storage is a result of copy_shard");
-        machine.start_generation();
+        machine.recover_from_survivor(0);
+        finish(&mut machine);
         *self.shards[usize::from(shard.0)].lock() = Shard { machine, supervisor: ShardSupervisor::default(), storage };
     }
 

@@ -257,14 +257,20 @@ pub struct MessageBatch {
     pub lost_starts: Vec<LostStart>,
 }
 
-/// A `send` or a `call` that a lost step of the restored workflow `parent_id` made, and that another shard has received.
-#[derive(Serialize, Deserialize)]
+/// A `send`, a `call` or a signal that a lost step of the restored workflow `parent_id` made, and that a surviving step has received.
+/// For a signal, `workflow_id` is its id, and `input` is the result of `format_signal_arguments`.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct LostStart {
     pub parent_id: String,
     pub name: String,
     pub workflow_id: String,
     pub target: SessionId,
     pub input: String,
+}
+
+/// What the id of a signal covers besides its step and its target.
+pub fn format_signal_arguments(workflow_id: &str, payload: &str) -> String {
+    format!("{} {workflow_id}{payload}", workflow_id.len())
 }
 
 /// Marks a batch that the release of a restored shard sends; see `shard_restore`. The target's workflows, with those that

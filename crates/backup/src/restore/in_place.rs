@@ -1,25 +1,14 @@
-//! Plans the restore of lost shards into their own cluster, and finds what the other shards did since. See
-//! journal/shard-restore.md.
+//! Plans the restore of lost shards into their own cluster. See journal/shard-restore.md.
 //!
 //! The shards keep their sessions' ids and objects. `RestorePlan::restore_cluster` fills them.
 
-use std::time::Duration;
-
 use futures::future::try_join_all;
 use quirelog_format::{ShardId, get_generation};
-use quirelog_protocol::Store;
 use quirelog_protocol::control::ClusterSettings;
-use quirelog_protocol::shard::{ArchiveQuery, Cut, Query, Reply, RestorePoint, get_position_generation};
-use tokio::time::{Instant, sleep};
+use quirelog_protocol::shard::{Cut, RestorePoint, get_position_generation};
 
 use crate::plan::ShardPlan;
-use crate::{
-    Bucket, Error, RestorePlan, RestoreRecord, Result, SessionStates, SettlementStage, ShardArchive, fetch_status,
-    format_time,
-};
-
-const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(60);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+use crate::{Bucket, Error, RestorePlan, RestoreRecord, Result, SettlementStage, format_time};
 
 impl RestorePlan {
     /// Plans for the last cut up to `max_time_ms` that all of `shards` have archived, or for `interrupted_point`.
@@ -55,7 +44,7 @@ impl RestorePlan {
         Ok(sequences.map(|sequence| get_generation(sequence.0)).fold(get_position_generation(base_position), u64::max))
     }
 
-    fn get_shard_plan(&self, shard: ShardId) -> &ShardPlan {
+    pub(crate) fn get_shard_plan(&self, shard: ShardId) -> &ShardPlan {
         self.shards.iter().find(|plan| plan.archive.layout.shard == shard).expect("the caller names a planned shard")
     }
 
@@ -75,49 +64,4 @@ impl RestorePlan {
         };
         Ok(try_join_all(self.shards.iter().map(find_cut)).await?.into_iter().flatten().collect())
     }
-
-    /// The restored state of each session, by shard.
-    pub fn list_restored_states(&self) -> Vec<SessionStates> {
-        self.shards.iter().map(SessionStates::from_plan).collect()
-    }
-
-    /// Returns every state that the sessions of `other_shards` have had from the restored cut until now. It waits until the bucket
-    /// has a cut that follows this call.
-    pub async fn read_later_states(&self, store: &dyn Store, other_shards: &[ShardId]) -> Result<Vec<SessionStates>> {
-        let unsettled_numbers = self.list_unsettled_shards().await?.into_iter().map(|(_, number)| number);
-        let first_number = unsettled_numbers.fold(self.point.cut.number, u64::min);
-        let statuses = try_join_all(other_shards.iter().map(|shard| fetch_status(store, *shard))).await?;
-        let last_number = statuses.iter().map(|status| status.announced.number + 1).max().unwrap_or_default();
-        try_join_all(other_shards.iter().map(|shard| wait_for_archived_cut(store, *shard, last_number))).await?;
-        let mut states = Vec::new();
-        for &shard in other_shards {
-            let archive = ShardArchive::new(self.shards[0].archive.bucket.clone(), self.point.source, shard);
-            states.push(SessionStates::read_interval(archive, first_number, last_number).await?);
-        }
-        Ok(states)
-    }
-}
-
-async fn wait_for_archived_cut(store: &dyn Store, shard: ShardId, number: u64) -> Result<()> {
-    let deadline = Instant::now() + ARCHIVE_TIMEOUT;
-    let wait_for_next_poll = async || {
-        sleep(POLL_INTERVAL).await;
-        (Instant::now() < deadline).then_some(()).ok_or_else(|| {
-            Error::Refused(format!(
-                "the backup of shard {shard} has not caught up within {ARCHIVE_TIMEOUT:?}; it needs a serving process and the bucket"
-            ))
-        })
-    };
-    loop {
-        match store.query(shard, Query::Archive(ArchiveQuery::GetCuts)).await? {
-            Reply::Cuts { marked, .. } if marked.number >= number => break,
-            Reply::Cuts { .. } => wait_for_next_poll().await?,
-            _ => return Err(Error::from_unexpected_reply("GetCuts")),
-        }
-    }
-    let end_position = fetch_status(store, shard).await?.end_position;
-    while fetch_status(store, shard).await?.start_position < end_position {
-        wait_for_next_poll().await?;
-    }
-    Ok(())
 }

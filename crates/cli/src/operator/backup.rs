@@ -44,7 +44,9 @@ pub enum BackupCommand {
     Restore(Box<bucket::RestoreCommand>),
     /// Restore a shard of which every replica is lost, from its own backup, while the other shards serve. Its workflows stay paused
     RestoreShard(Box<shard_restore::RestoreShardCommand>),
-    /// Let the workflows of a restored cluster or shard run
+    /// After a forced recovery, find the messages that its lost steps received and sent. It precedes release-workflows
+    CompareMessages(Box<shard_restore::ClusterOptions>),
+    /// Let the workflows of a restored cluster, or of restored or recovered shards, run
     ReleaseWorkflows(ConnectionOptions),
     /// Give up the disks from before a forced recovery or a shard's restore, so that the objects that only they name are deleted
     DiscardLostHistory(lost_history::DiscardCommand),
@@ -61,6 +63,7 @@ pub async fn run_command(command: BackupCommand) -> anyhow::Result<()> {
         BackupCommand::Verify(command) => command.verify_backup().await,
         BackupCommand::Restore(command) => command.restore_cluster().await,
         BackupCommand::RestoreShard(command) => command.restore_shards().await,
+        BackupCommand::CompareMessages(options) => options.compare_messages().await,
         BackupCommand::DiscardLostHistory(command) => command.discard_lost_history().await,
         BackupCommand::Status(connection) => {
             let connection = connection.connect()?;

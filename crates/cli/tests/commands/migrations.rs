@@ -29,10 +29,8 @@ async fn directory_is_applied_to_its_prefix_and_all_of_its_sessions_are_migrated
     assert_eq!(cli.expect_text(&["migrations", "remove", "eu/"]), "the prefix \"eu/\" has 0 migrations");
 }
 
-/// See `journal/bug-progress-file-outlives-restore.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the restored session was skipped")]
-async fn known_issue_progress_file_skips_no_session_whose_migration_a_restore_has_undone() {
+async fn progress_file_skips_no_session_whose_migration_a_restore_has_undone() {
     let cluster = TestCluster::start(TestCluster::enable_backup).await.unwrap();
     let cli = Cli::new(cluster.directory()).with_variable("QUIRELOG_URL", &cluster.find_node("server-0").unwrap().url);
     let cli = cli.with_variable("QUIRELOG_RETRY_TIMEOUT", "60s");

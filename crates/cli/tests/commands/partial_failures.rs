@@ -69,8 +69,10 @@ fn a_progress_file_skips_no_session_after_a_forced_recovery() {
                 ([json!({"role": "server", "schema_version": 1})], MAP_VERSION.load(Ordering::Relaxed));
             (200, json!({"cluster_id": "07", "map_version": map_version, "nodes": nodes}))
         }
-        _ if request.contains("/migrate") => (200, json!({"schema_version": 1})),
-        _ if request.contains("prefix=") => (200, json!({"sessions": [{"id": "a", "uid": "01"}], "next_cursor": null})),
+        _ if request.contains("/migrate") => (200, json!({"schema_version": 1, "lsn": 2, "epoch": 3})),
+        _ if request.contains("prefix=") => {
+            (200, json!({"sessions": [{"id": "a", "uid": "01", "lsn": 2, "epoch": 3}], "next_cursor": null}))
+        }
         _ => (404, json!({"code": "not_found", "detail": "no such route", "retryable": false})),
     });
     let directory = tempfile::tempdir().unwrap();

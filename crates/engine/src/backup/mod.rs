@@ -154,7 +154,7 @@ impl Engine {
         held_shards.retain(|(_, status)| status.restore_stage != RestoreStage::Running);
         let release = async {
             for (shard, status) in held_shards.iter().filter(|(_, status)| self.is_restored_in_place(status)) {
-                self.settle_shard(*shard, status.generation, &apply_settlement).await?;
+                self.settle_shard(*shard, status, &apply_settlement).await?;
             }
             let command = ArchiveCommand::Restore(RestoreCommand::ReleaseWorkflows);
             let replies = held_shards.iter().map(|(shard, _)| submit_command(&*self.store, *shard, command.clone()));

@@ -128,6 +128,19 @@ pub struct SessionExecutor {
     pub(super) key: SessionKey,
 }
 
+impl super::Session {
+    /// Identifies the range in which no LSN of this id repeats. Two restores of one backup start the same generation, so the
+    /// cluster's id changes the lower bits. A generation that release 0.4.0 has opened keeps its timelines.
+    pub fn get_timeline(&self) -> u64 {
+        let timeline = self.pages().get_timeline();
+        if self.executor.restore_time_ms.is_none() {
+            return timeline;
+        }
+        let hash = xxhash_rust::xxh3::xxh3_64(&self.pages().get_cluster_id().0.to_le_bytes());
+        timeline ^ (hash - quirelog_format::get_generation_start(hash))
+    }
+}
+
 impl SessionExecutor {
     pub fn new(resources: &Arc<TransactionResources>, key: SessionKey, epoch: Epoch) -> Self {
         Self {

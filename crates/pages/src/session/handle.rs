@@ -26,6 +26,10 @@ impl OwnedSession {
         self.0.ownership.epoch
     }
 
+    pub fn get_cluster_id(&self) -> quirelog_format::ClusterId {
+        self.0.services.settings.cluster_id
+    }
+
     /// The delete that ended the previous incarnation of this id, if there was one.
     pub fn last_delete(&self) -> Option<ShardSequence> {
         self.0.last_delete

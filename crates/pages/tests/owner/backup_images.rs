@@ -8,7 +8,8 @@ use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use quirelog_backup::{
-    Archiver, Bucket, CleanupState, CutClock, RestorePlan, ShardArchive, VerifyOptions, fetch_status, submit_command,
+    Archiver, Bucket, CleanupState, CutClock, RestorePlan, SettlementStates, ShardArchive, VerifyOptions, fetch_status,
+    submit_command,
 };
 use quirelog_format::{DatabaseState, PageSource};
 use quirelog_pages::{ImageVerifier, OwnedSession, PagesConfig};
@@ -259,9 +260,10 @@ async fn later_states_of_a_backlog_are_read_in_bytes_proportional_to_its_segment
                 backlog.drain_queue(&archiver).await;
             }
         };
-        let (states, ()) = tokio::join!(plan.read_later_states(&*store, &[SHARD]), archive_cuts);
+        let archives = [ShardArchive::new(Bucket::new(bulk.clone()), cluster_id, SHARD)];
+        let (states, ()) = tokio::join!(SettlementStates::read(&*store, Some(&plan), &archives), archive_cuts);
         bulk.state.lock().transferred_bytes = 0;
-        let (states, verifier) = (states.unwrap().remove(0), ImageVerifier::new(bulk.clone(), cluster_id));
+        let (states, verifier) = (states.unwrap().later.remove(0), ImageVerifier::new(bulk.clone(), cluster_id));
         let images: Vec<_> = states.stream_batches().try_concat().await.unwrap();
         let stored_bytes = backlog.sum_segment_bytes().await;
         let read_bytes = bulk.state.lock().transferred_bytes;

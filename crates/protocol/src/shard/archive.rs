@@ -28,6 +28,12 @@ pub fn get_position_generation(position: u64) -> u64 {
     position >> POSITION_GENERATION_SHIFT
 }
 
+/// Whether `position` is in the queue of a forced recovery's survivor, which is moved to end at the first position of the new
+/// generation. No recording reaches the upper half of a generation's positions.
+pub fn is_survivor_queue_position(position: u64) -> bool {
+    (position >> (POSITION_GENERATION_SHIFT - 1)) & 1 == 1
+}
+
 /// A point in the history of all shards. Only `number` orders cuts. The cut has every step that was acknowledged before
 /// `time_ms`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -274,6 +280,14 @@ pub struct RestorePoint {
     pub cut: Cut,
 }
 
+impl RestorePoint {
+    /// The point of a shard after a forced recovery, whose survivor had archived the cut `cut_number`. It has no time, so it
+    /// equals the point of no restore.
+    pub fn from_recovery(source: quirelog_format::ClusterId, cut_number: u64) -> Self {
+        Self { source, cut: Cut { number: cut_number, time_ms: 0 } }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RestoreStage {
     /// The shard was not restored, or its workflows have been released since.
@@ -295,6 +309,14 @@ impl RestoreStage {
     /// Whether the shard opens no session that is not admitted.
     pub fn is_incomplete(self) -> bool {
         matches!(self, Self::Restoring(_) | Self::Awaiting | Self::Recovered { .. })
+    }
+
+    /// The `cut_number` of `RestorePoint::from_recovery`, if the shard awaits its release after a forced recovery.
+    pub fn get_recovery_cut_number(self) -> Option<u64> {
+        match self {
+            Self::Paused(RestorePoint { cut: Cut { number, time_ms: 0 }, .. }) => Some(number),
+            _ => None,
+        }
     }
 }
 

@@ -19,7 +19,7 @@ pub use archive::{
     ArchiveCommand, ArchiveEvent, ArchiveQuery, ArchiveStatus, Catalog, CatalogSession, Cut, CutMark, DeleteRecord,
     ImageObject, IncarnationKeys, MIN_THROTTLED_BYTES_PER_SECOND, Purge, ReleasedCatalog, RestoreCommand, RestorePoint,
     RestoreStage, RetentionLease, RetentionStatus, UnarchivedDelete, get_first_position, get_position_generation,
-    get_retention_cutoff_ms,
+    get_retention_cutoff_ms, is_survivor_queue_position,
 };
 pub use command::{Command, Edit, EditKind, LeaderCommand, MAX_BLOB_BYTES, NewPack, OpenRequest, Ownership};
 pub use comparison::{ComparisonCommand, StateHashes};

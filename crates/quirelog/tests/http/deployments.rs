@@ -76,7 +76,7 @@ async fn clones_and_imports_keep_their_schema_version() {
     cluster.nodes.remove(0).server.stop().await;
     let api = cluster.api(0);
     api.post("/v1/sessions/acme/clone", json!({"target": "old-clone"})).await.expect_ok();
-    assert_eq!(api.post("/v1/sessions/acme/migrate", json!({})).await.expect_ok(), json!({"schema_version": 2}));
+    assert_eq!(api.post("/v1/sessions/acme/migrate", json!({})).await.expect_ok()["schema_version"], 2);
     api.post("/v1/sessions/acme/clone", json!({"target": "new-clone"})).await.expect_ok();
     for state in ["keep", "drop"] {
         // The refused start leaves an open session that does not exist yet.

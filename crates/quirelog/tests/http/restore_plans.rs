@@ -333,6 +333,29 @@ async fn only_an_import_or_a_clone_creates_a_session_that_a_restore_left_out() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn restore_keeps_no_copy_of_a_session_that_it_leaves_out() {
+    let backup = BackupCluster::start().await;
+    backup.api.transact("a", &["CREATE TABLE items(value)", &build_bulk_insert(20_000)]).await.expect_ok();
+    backup.api.transact("a", &[&build_bulk_insert(20_000)]).await.expect_ok();
+    backup.wait_for_backup().await;
+    let list_packs = async |cluster| {
+        let is_pack = |path: &Path| path.as_ref().parse::<ObjectKey>().is_ok_and(|key| key.cluster == cluster);
+        Vec::from_iter(backup.list_all_paths().await.into_iter().filter(is_pack))
+    };
+    let (plan, source) = (backup.plan_restore(u64::MAX).await.unwrap(), backup.cluster.store.get_settings());
+    let settings = ClusterSettings { cluster_id: ClusterId(2), ..source };
+    plan.restore_cluster(&MemoryStore::new(settings), settings, &|_| {}).await.unwrap();
+    let copies = list_packs(settings.cluster_id).await;
+    assert!(copies.len() > 1, "{copies:?}");
+    let key = ObjectKey { cluster: source.cluster_id, ..copies[0].as_ref().parse().unwrap() };
+    backup.cluster.bulk.delete(&Path::from(key.to_string())).await.unwrap();
+
+    let settings = ClusterSettings { cluster_id: ClusterId(3), ..source };
+    assert_eq!(plan.restore_cluster(&MemoryStore::new(settings), settings, &|_| {}).await.unwrap().len(), 1);
+    assert_eq!(list_packs(settings.cluster_id).await, []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn continued_restore_adds_a_session_that_an_earlier_run_left_out() {
     let (backup, objects) = start_cluster_with_lost_packs().await;
     let plan = backup.plan_restore(u64::MAX).await.unwrap();

@@ -84,7 +84,7 @@ async fn failed_migration_holds_back_the_session_until_its_data_is_repaired() ->
         read_events(&mut engine, SESSION).await?,
         ["migration 1", "lock", "migration 2", "migration 3", "close"]
     );
-    assert_eq!(call_route(&mut engine, "POST", &["migrate"], "").await?, json!({"schema_version": 3}));
+    assert_eq!(call_route(&mut engine, "POST", &["migrate"], "").await?["schema_version"], 3);
     Ok(())
 }
 

@@ -44,8 +44,7 @@ impl SessionService {
         let session = open.transaction.get_session().clone();
         let needs_record = request.output.is_some() || !request.workflows.is_empty();
         let build_reply = |results: &[u8], Lsn(lsn)| {
-            let commit =
-                TransactionCommit { lsn, timeline: session.pages().get_timeline(), output: request.output.clone() };
+            let commit = TransactionCommit { lsn, timeline: session.get_timeline(), output: request.output.clone() };
             ReplyBuilder::new(results).add_field("commit", &commit).finish()
         };
         // Without a write, the transaction is serialized at the state that it read, and needs no validation.

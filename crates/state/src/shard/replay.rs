@@ -43,6 +43,8 @@ pub(super) enum Rule {
     ReuseIdleImages,
     /// A shard kept no trace of the commands that it refused during a restore.
     EarlyOpens,
+    /// A shard had queued events only while it was recording, so a forced recovery dropped those of its survivor.
+    KeepSurvivorQueue,
 }
 
 impl Rule {
@@ -58,6 +60,7 @@ impl Rule {
             | Self::RecordErasure => 4,
             Self::DeleteTimes | Self::EarlyOpens => 5,
             Self::ConfirmCuts | Self::QueueUsesFreeBudget | Self::RecordColdness | Self::ReuseIdleImages => 5,
+            Self::KeepSurvivorQueue => 6,
         };
         protocol_version >= first_version
     }

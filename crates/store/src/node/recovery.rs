@@ -191,10 +191,7 @@ pub fn recover_group(
                 // The buffer has checked that each record follows the one before.
                 let _ = machine.apply(Command::CommitBuffered(record));
             }
-            machine.start_generation();
-            while machine.get_generation() <= plan.used_generation {
-                machine.start_generation();
-            }
+            machine.recover_from_survivor(plan.used_generation);
         }
         Machine::Control(machine) => {
             machine.start_generation(lost_nodes);

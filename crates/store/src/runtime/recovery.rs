@@ -113,6 +113,10 @@ impl Survivor {
                 "node {node_id} recovers once the nodes {other_ids:?} have also run this command, and all are started"
             );
         }
+        println!(
+            "the workflows of each recovered shard then stay paused until you run `quirelog backup compare-messages`, if the \
+             backup is on, and `quirelog backup release-workflows`"
+        );
         Ok(())
     }
 }

@@ -239,7 +239,8 @@ impl Executor<'_> {
             return Action::ReportViolation(violation);
         }
         if let Some(exit) = operations.exit.take() {
-            return Action::Exit(exit);
+            let check = if matches!(exit, Exit::Returned(_)) { self.unrepeated_messages.check_end() } else { Ok(()) };
+            return Action::Exit(check.map_or_else(Exit::Paused, |()| exit));
         }
         // One index stays free for a cancellation.
         if self.writer.count_entries() >= journal::MAX_ENTRY_COUNT - 1 {
@@ -614,6 +615,7 @@ impl Executor<'_> {
                 }
                 Exit::ContinuedAsNew { input } => {
                     row.restart(db, input, transaction.time_ms)?;
+                    self.unrepeated_messages.keep_listed_rows(db, row.key)?;
                     next_mark.iter().try_for_each(|mark| mark.write_row(db, row.key))?;
                     transaction.tasks.push(Task::Execute(row.key));
                 }

@@ -14,6 +14,7 @@ use super::{RETRY_BACKOFF, Runtime, wait_for_retry};
 use crate::entry::{Outcome, StepId};
 use crate::message::{
     Binding, Caller, LostStart, Message, MessageSeed, OutgoingMessage, Signal, check_message, check_signal,
+    format_signal_arguments,
 };
 use crate::operations::{Operation, OperationId, Operations};
 use crate::run_identity::{RunIdentity, RunNumber};
@@ -192,7 +193,7 @@ impl<'a> Recorder<'a> {
         let target = check_signal(&step.name, workflow_id, request).map_err(Error::signal_refused)?;
         let binding = self.checked_targets.remove(&operation_id).expect("the target of a signal is checked")?;
         let payload = std::mem::take(&mut request.input);
-        let arguments = format!("{} {workflow_id}{payload}", workflow_id.len());
+        let arguments = format_signal_arguments(workflow_id, &payload);
         let id = self.message_seed.derive_callee_id(self.session.id(), step, &target, &arguments);
         let sender = Caller::new(self.session.id().clone(), self.workflow_key, None);
         let (workflow_id, name) = (workflow_id.to_owned(), step.name.to_string());

@@ -7,7 +7,9 @@
 //! - A message that a lost step sent has raised its target's position above the last sequence number of any surviving state. It
 //!   cannot be withdrawn, so it is listed, and its sender is held.
 //!
-//! The restore's command plans this with `Settlement::plan`, and the release of the shard's workflows applies it.
+//! A shard that a forced recovery has set back counts as restored, and its surviving states count among those of the other sessions.
+//!
+//! The operator's command plans this with `Settlement::plan`, and the release of the shard's workflows applies it.
 
 mod planning;
 mod redelivery;
@@ -17,6 +19,7 @@ mod visitors;
 
 use std::collections::BTreeMap;
 
+use quirelog_engine::error::{Error, Result};
 use quirelog_format::{SessionId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -70,12 +73,23 @@ pub struct InboxMessage {
     /// The JSON of the payload, the output or the error.
     pub value: String,
     pub is_error: bool,
+    /// The id of the workflow that has sent the signal, if its restored session has it.
+    pub sent_by: Option<String>,
+    #[serde(skip)]
+    pub(crate) receipt: Option<SignalReceipt>,
+}
+
+/// What the reply to a signal shows of its sender.
+pub(crate) struct SignalReceipt {
+    pub signal_id: String,
+    pub workflow_key: i64,
 }
 
 /// A message for an incarnation of `target`, or a signal for a workflow, that the restored shard does not have.
 #[derive(Serialize)]
 pub struct LostTarget {
-    pub sender: SessionId,
+    /// `None` if the backup has lost the sender since an earlier run of the command.
+    pub sender: Option<SessionId>,
     pub target: SessionId,
     pub message: serde_json::Value,
 }
@@ -88,6 +102,11 @@ struct SessionRepair {
     needs_hold: bool,
     /// Each has its `redelivery`. Those of one origin are in order.
     batches: Vec<MessageBatch>,
+}
+
+fn decode_repairs(bytes: &[u8]) -> Result<Repairs> {
+    serde_json::from_slice(bytes)
+        .map_err(|error| Error::internal(format!("invalid settlement of a shard's restore: {error}")))
 }
 
 impl Settlement {

@@ -3,16 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use quirelog_backup::{RestorePlan, SessionStates, StateRange};
+use quirelog_backup::{SessionStates, SettlementStates, StateRange};
 use quirelog_engine::error::Result;
 use quirelog_format::{SessionId, SessionUid, ShardId};
 use quirelog_pages::ImageVerifier;
 
 use super::redelivery::{Queue, build_batches, list_started_ids};
 use super::state_reader::StateReader;
-use super::visitors::{ArrivalSearch, OtherSession, RestoredSession, RestoredShards};
-use super::{LostTarget, Settlement, StartedWorkflow};
-use crate::message::{Binding, LostStart, MAX_PAYLOAD_BYTES, Message, MessageBatch, Redelivery};
+use super::visitors::{ArrivalSearch, OtherSession, RestoredSession, RestoredShards, SentMessages};
+use super::{LostTarget, Repairs, Settlement, StartedWorkflow, decode_repairs};
+use crate::message::{
+    Binding, LostStart, MAX_PAYLOAD_BYTES, Message, MessageBatch, Redelivery, format_signal_arguments,
+};
 use crate::tables::outbox::MAX_BATCH_MESSAGE_COUNT;
 use crate::tables::traffic::Positions;
 
@@ -48,10 +50,39 @@ fn take_queues(others: &mut OtherSessions) -> BTreeMap<SessionId, Vec<Queue>> {
         let mut outboxes = Vec::from_iter(std::mem::take(&mut session.outboxes));
         outboxes.sort_by_key(|(_, sent)| sent.first_lsn);
         for ((target, origin), sent) in outboxes {
-            queues_by_target.entry(target).or_default().push(Queue::new(sender.clone(), origin, sent));
+            queues_by_target.entry(target).or_default().push(Queue::new(Some(sender.clone()), origin, sent));
         }
     }
     queues_by_target
+}
+
+/// Adds the messages of `earlier_repairs` that the queues lack, unless their sender has lost them since.
+fn add_earlier_messages(
+    queues_by_target: &mut BTreeMap<SessionId, Vec<Queue>>,
+    earlier_repairs: &Repairs,
+    restored: &RestoredSessions,
+) {
+    let traffic = restored.values().map(|(_, session)| &session.traffic);
+    let last_sequences: BTreeMap<_, _> =
+        traffic.filter_map(|traffic| traffic.origin.as_ref().map(|origin| (origin, traffic.sent[origin]))).collect();
+    for (target, repair) in earlier_repairs {
+        for batch in repair.batches.iter().filter(|batch| !batch.messages.is_empty()) {
+            let queues = queues_by_target.entry(target.clone()).or_default();
+            let index = queues.iter().position(|queue| queue.origin == batch.origin).unwrap_or_else(|| {
+                let sent = SentMessages::from_first_origin(batch.first_origin.clone());
+                queues.push(Queue::new(None, batch.origin.clone(), sent));
+                queues.len() - 1
+            });
+            let (messages, last_sequence) = (&mut queues[index].messages, last_sequences.get(&batch.origin));
+            for (sequence, message) in &batch.messages {
+                if last_sequence.is_none_or(|last_sequence| sequence <= last_sequence)
+                    && let Err(index) = messages.binary_search_by_key(sequence, |(other, _)| *other)
+                {
+                    messages.insert(index, (*sequence, message.clone()));
+                }
+            }
+        }
+    }
 }
 
 /// The workflows that `queues` signal and do not start.
@@ -65,10 +96,11 @@ fn list_signalled_ids(queues: &[Queue]) -> BTreeSet<String> {
 }
 
 impl Settlement {
-    /// `later_states` is the result of `RestorePlan::read_later_states`. `shards` are those of `plan`.
+    /// `shards` are those of `restored_states`. `earlier_plans` are the results of `encode_repairs` that an earlier run has stored
+    /// for their present generations.
     pub async fn plan(
-        plan: &RestorePlan,
-        later_states: Vec<SessionStates>,
+        SettlementStates { restored: restored_states, later: later_states }: SettlementStates,
+        earlier_plans: &[Vec<u8>],
         verifier: ImageVerifier,
         shards: Vec<ShardId>,
         shard_count: u16,
@@ -80,22 +112,36 @@ impl Settlement {
             let create_visitor = |_: &_| OtherSession::new(restored_shards.clone());
             others.extend(reader.visit_sessions(states, create_visitor, &mut settlement.unchecked).await?);
         }
-        let (queues_by_target, mut restored) = (take_queues(&mut others), RestoredSessions::new());
-        for states in plan.list_restored_states() {
+        let (mut queues_by_target, mut restored) = (take_queues(&mut others), RestoredSessions::new());
+        for states in &restored_states {
             let create_visitor = |range: &StateRange| {
                 let ids = queues_by_target.get(range.get_session()).map(|queues| list_signalled_ids(queues));
                 RestoredSession { absent_workflow_ids: ids.unwrap_or_default(), ..RestoredSession::default() }
             };
-            let sessions = reader.visit_sessions(&states, create_visitor, &mut settlement.unchecked).await?;
+            let sessions = reader.visit_sessions(states, create_visitor, &mut settlement.unchecked).await?;
             restored.extend(sessions.into_iter().map(|(uid, (id, session))| (id, (uid, session))));
         }
         settlement.add_lost_sends(&reader, later_states, &restored_shards, &restored, &others).await?;
-        settlement.mark_restored_parents(&reader, plan, &restored, &queues_by_target).await?;
-        for (target, queues) in queues_by_target {
+        let mut earlier_repairs = Repairs::new();
+        // What this run cannot read may have been purged or have expired since an earlier one.
+        for bytes in earlier_plans.iter().filter(|_| !settlement.unchecked.is_empty()) {
+            earlier_repairs.extend(decode_repairs(bytes)?);
+        }
+        add_earlier_messages(&mut queues_by_target, &earlier_repairs, &restored);
+        settlement.mark_restored_parents(&reader, restored_states, &restored, &queues_by_target).await?;
+        // A session of a recovered shard can have received a message in a surviving step, and have been deleted afterwards.
+        let mut received_by_id = BTreeMap::<_, Vec<_>>::new();
+        for (id, session) in others.values() {
+            received_by_id.entry(id).or_default().push(&session.traffic.received);
+        }
+        for (target, mut queues) in queues_by_target {
+            for positions in received_by_id.get(&target).into_iter().flatten() {
+                queues.iter_mut().for_each(|queue| queue.remove_received(positions));
+            }
             settlement.add_redeliveries(&target, queues, restored.get(&target));
         }
-        settlement.add_lost_starts();
-        settlement.add_holds(&restored);
+        settlement.add_lost_starts(&earlier_repairs);
+        settlement.add_holds(&restored, &earlier_repairs);
         Ok(settlement)
     }
 
@@ -145,33 +191,43 @@ impl Settlement {
         Ok(())
     }
 
-    /// Sets `is_parent_restored` of each workflow in `lost_sends`.
+    /// Sets `is_parent_restored` of each workflow in `lost_sends`, and `sent_by` of each signal.
     async fn mark_restored_parents(
         &mut self,
         reader: &StateReader,
-        plan: &RestorePlan,
+        restored_states: Vec<SessionStates>,
         restored: &RestoredSessions,
         queues_by_target: &BTreeMap<SessionId, Vec<Queue>>,
     ) -> Result<()> {
         let mut parent_ids_by_uid = BTreeMap::<SessionUid, BTreeSet<String>>::new();
+        let mut workflow_ids_by_uid = BTreeMap::<SessionUid, BTreeMap<i64, Option<String>>>::new();
         for send in &self.lost_sends {
             let Some((uid, _)) = send.sender.as_ref().and_then(|sender| restored.get(sender)) else { continue };
             let ids = send.started_workflows.iter().filter_map(|workflow| workflow.parent.as_ref()?.id.clone());
             parent_ids_by_uid.entry(*uid).or_default().extend(ids);
+            let keys = send.inbox_messages.iter().filter_map(|message| Some(message.receipt.as_ref()?.workflow_key));
+            workflow_ids_by_uid.entry(*uid).or_default().extend(keys.map(|key| (key, None)));
         }
         let list_queued_ids = |(target, queues): (&SessionId, &Vec<Queue>)| (target.clone(), list_started_ids(queues));
         let mut restored_ids: BTreeMap<_, _> = queues_by_target.iter().map(list_queued_ids).collect();
-        for mut states in plan.list_restored_states() {
+        for mut states in restored_states {
             states.retain_sessions(|uid| parent_ids_by_uid.contains_key(&uid));
             let create_visitor = |range: &StateRange| RestoredSession {
                 absent_workflow_ids: parent_ids_by_uid[&range.get_uid()].clone(),
+                ids_by_key: workflow_ids_by_uid[&range.get_uid()].clone(),
                 ..RestoredSession::default()
             };
             for (uid, (id, session)) in reader.visit_sessions(&states, create_visitor, &mut self.unchecked).await? {
                 restored_ids.entry(id).or_default().extend(&parent_ids_by_uid[&uid] - &session.absent_workflow_ids);
+                workflow_ids_by_uid.insert(uid, session.ids_by_key);
             }
         }
         for send in &mut self.lost_sends {
+            let ids_by_key = send.sender.as_ref().and_then(|sender| workflow_ids_by_uid.get(&restored.get(sender)?.0));
+            for message in &mut send.inbox_messages {
+                message.sent_by =
+                    message.receipt.as_ref().and_then(|receipt| ids_by_key?.get(&receipt.workflow_key)?.clone());
+            }
             let Some(ids) = send.sender.as_ref().and_then(|sender| restored_ids.get(sender)) else { continue };
             for workflow in &mut send.started_workflows {
                 let parent_id = workflow.parent.as_ref().and_then(|parent| parent.id.as_ref());
@@ -197,8 +253,7 @@ impl Settlement {
                 || matches!(message, Message::Signal(signal) if session.absent_workflow_ids.contains(&signal.workflow_id))
         };
         for queue in &mut queues {
-            let position = restored.and_then(|(_, session)| session.traffic.received.get(&queue.origin).copied());
-            queue.messages.retain(|(sequence, _)| Some(*sequence) > position);
+            restored.into_iter().for_each(|(_, session)| queue.remove_received(&session.traffic.received));
             self.redelivered_message_count += queue.messages.len() as u64;
             for (_, message) in &queue.messages {
                 if lacks_receiver(message) {
@@ -219,7 +274,7 @@ impl Settlement {
 
     /// Tells each restored sender what it has sent, so that it pauses before a changed message. Call it after `add_redeliveries`,
     /// whose messages may start that sender.
-    fn add_lost_starts(&mut self) {
+    fn add_lost_starts(&mut self, earlier_repairs: &Repairs) {
         let mut starts_by_sender = BTreeMap::<_, Vec<_>>::new();
         for (sender, send) in self.lost_sends.iter().filter_map(|send| Some((send.sender.as_ref()?, send))) {
             for StartedWorkflow { id, name, input, parent, .. } in
@@ -235,7 +290,24 @@ impl Settlement {
                 });
                 starts_by_sender.entry(sender).or_default().extend(start);
             }
+            let signals = send.inbox_messages.iter().filter_map(|message| {
+                Some(LostStart {
+                    parent_id: message.sent_by.clone()?,
+                    name: message.name.strip_prefix("signal:")?.to_owned(),
+                    workflow_id: message.receipt.as_ref()?.signal_id.clone(),
+                    target: send.target.clone(),
+                    input: format_signal_arguments(&message.workflow_id, &message.value),
+                })
+            });
+            starts_by_sender.entry(sender).or_default().extend(signals);
         }
+        for (sender, repair) in earlier_repairs {
+            let starts = starts_by_sender.entry(sender).or_default();
+            let ids = BTreeSet::from_iter(starts.iter().map(|start| start.workflow_id.clone()));
+            let earlier_starts = repair.batches.iter().flat_map(|batch| &batch.lost_starts);
+            starts.extend(earlier_starts.filter(|start| !ids.contains(&start.workflow_id)).cloned());
+        }
+        starts_by_sender.retain(|_, starts| !starts.is_empty());
         for (sender, starts) in starts_by_sender {
             let (batches, mut starts) =
                 (&mut self.repairs.entry(sender.clone()).or_default().batches, starts.into_iter());
@@ -254,10 +326,11 @@ impl Settlement {
         }
     }
 
-    fn add_holds(&mut self, restored: &RestoredSessions) {
+    fn add_holds(&mut self, restored: &RestoredSessions, earlier_repairs: &Repairs) {
         let senders = self.lost_sends.iter().filter_map(|send| send.sender.clone());
         let mut held_ids: BTreeSet<_> =
             senders.chain(self.lost_targets.iter().map(|lost| lost.target.clone())).collect();
+        held_ids.extend(earlier_repairs.iter().filter(|(_, repair)| repair.needs_hold).map(|(id, _)| id.clone()));
         // The first arrival of a message that is delivered again may have created the origin of an unknown sender.
         if self.lost_sends.iter().any(|send| send.sender.is_none()) {
             let lacks_origin =

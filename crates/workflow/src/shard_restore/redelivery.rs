@@ -7,10 +7,12 @@ use quirelog_format::SessionId;
 use super::visitors::SentMessages;
 use crate::message::{MAX_PAYLOAD_BYTES, Message, MessageBatch, Redelivery};
 use crate::tables::outbox::MAX_BATCH_MESSAGE_COUNT;
+use crate::tables::traffic::Positions;
 
 /// The messages of one origin for one target.
 pub struct Queue {
-    pub sender: SessionId,
+    /// `None` if only the plan of an earlier run has the messages.
+    pub sender: Option<SessionId>,
     pub origin: String,
     first_origin: Option<String>,
     /// Each with its sequence number.
@@ -18,8 +20,18 @@ pub struct Queue {
 }
 
 impl Queue {
-    pub fn new(sender: SessionId, origin: String, SentMessages { first_origin, messages, .. }: SentMessages) -> Self {
+    pub fn new(
+        sender: Option<SessionId>,
+        origin: String,
+        SentMessages { first_origin, messages, .. }: SentMessages,
+    ) -> Self {
         Self { sender, origin, first_origin, messages: messages.into_iter().collect() }
+    }
+
+    /// Removes the messages that a target with `positions` has.
+    pub fn remove_received(&mut self, positions: &Positions) {
+        let position = positions.get(&self.origin);
+        self.messages.retain(|(sequence, _)| Some(sequence) > position);
     }
 }
 

@@ -3,10 +3,10 @@
 //! Until then such a shard refuses the messages of live outboxes, whose higher sequence numbers would make it drop the lost ones.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use quirelog_engine::error::{Error, Result};
+use quirelog_engine::error::Result;
 use quirelog_format::SessionId;
 
-use super::{Repairs, SessionRepair};
+use super::{SessionRepair, decode_repairs};
 use crate::message::{MessageBatch, Redelivery};
 use crate::runtime::Runtime;
 
@@ -16,8 +16,7 @@ impl Runtime {
     /// Ends the hold of a restored cluster, or of its restored shards. It can be repeated after a failure.
     pub async fn release_restored_shards(&self) -> Result<()> {
         let apply_repairs = |bytes: Vec<u8>| async move {
-            let repairs: Repairs = serde_json::from_slice(&bytes)
-                .map_err(|error| Error::internal(format!("invalid settlement of a shard's restore: {error}")))?;
+            let repairs = decode_repairs(&bytes)?;
             let repairs = stream::iter(repairs).map(|(session, repair)| self.repair_session(session, repair));
             repairs.buffer_unordered(SESSION_CONCURRENCY).try_collect::<()>().await
         };

@@ -23,6 +23,8 @@ pub struct RestoredSession {
     pub has_callee_with_deadline: bool,
     /// The ids of the workflows to look up. The visit removes those that the session has.
     pub absent_workflow_ids: BTreeSet<String>,
+    /// The keys of the workflows to look up. The visit sets the ids of those that the session has.
+    pub ids_by_key: BTreeMap<i64, Option<String>>,
 }
 
 /// Follows a session of another shard.
@@ -55,6 +57,12 @@ pub struct ArrivalSearch {
     pub arrivals: Vec<(String, LostSend)>,
 }
 
+impl SentMessages {
+    pub fn from_first_origin(first_origin: Option<String>) -> Self {
+        Self { first_origin, ..Self::default() }
+    }
+}
+
 fn raise_positions(positions: &mut Positions, others: Positions) {
     for (origin, sequence) in others {
         let position = positions.entry(origin).or_default();
@@ -67,6 +75,9 @@ impl SessionVisitor for RestoredSession {
         range.query_state(*range.get_lsns().end(), |db| {
             self.traffic = traffic::read_traffic(db)?;
             self.has_callee_with_deadline = traffic::has_callee_with_deadline(db)?;
+            for (key, id) in &mut self.ids_by_key {
+                *id = traffic::find_workflow_id(db, *key)?;
+            }
             for id in self.absent_workflow_ids.clone() {
                 if traffic::has_workflow(db, &id)? {
                     self.absent_workflow_ids.remove(&id);

@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 
 use quirelog_engine::error::{ErrorCode, Result};
 use quirelog_format::SessionId;
-use rusqlite::Connection;
+use rusqlite::{Connection, OptionalExtension};
 
-use super::{build_corruption_error, has_tables, lifecycle, lineage, outbox, query_value};
+use super::{Json, build_corruption_error, has_tables, lifecycle, lineage, outbox, query_value};
 use crate::message::{Message, MessageBatch};
+use crate::shard_restore::SignalReceipt;
 use crate::{InboxMessage, StartedWorkflow};
 
 /// Sequence numbers, by the origin of an outbox.
@@ -119,9 +120,24 @@ pub fn list_inbox_messages_after(db: &Connection, keys: LastKeys) -> Result<Vec<
     let mut statement = db.prepare_cached(sql)?;
     let messages = statement.query_map([keys.inbox], |row| {
         let (workflow_id, name, value, is_error) = row.try_into()?;
-        Ok(InboxMessage { workflow_id, name, value, is_error })
+        Ok(InboxMessage { workflow_id, name, value, is_error, sent_by: None, receipt: None })
     })?;
-    Ok(messages.collect::<rusqlite::Result<_>>()?)
+    let mut messages = messages.collect::<rusqlite::Result<Vec<_>>>()?;
+    // A signal is the last message of its step, so its receipt is the last one that the step has enqueued.
+    if let Some(signal) = messages.last_mut().filter(|message| message.name.starts_with("signal:")) {
+        let sql = "SELECT message FROM _quirelog_workflow_outbox ORDER BY sequence DESC LIMIT 1";
+        if let Some(Json(Message::Reply { workflow_key, callee_id, .. })) =
+            db.prepare_cached(sql)?.query_row([], |row| row.get(0)).optional()?
+        {
+            signal.receipt = Some(SignalReceipt { signal_id: callee_id, workflow_key });
+        }
+    }
+    Ok(messages)
+}
+
+pub fn find_workflow_id(db: &Connection, key: i64) -> Result<Option<String>> {
+    let sql = "SELECT (SELECT id FROM _quirelog_workflows WHERE key = ?1)";
+    if has_tables(db)? { query_value(db, sql, [key]) } else { Ok(None) }
 }
 
 /// Whether a caller may still cancel one of the session's workflows at a deadline.

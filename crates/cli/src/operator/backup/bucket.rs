@@ -155,7 +155,14 @@ impl RestoreCommand {
         claim.context(
             "cannot restore here; if another cluster has this id, create the new one with another --cluster-id",
         )?;
-        for (shard, _) in plan.list_unsettled_shards().await? {
+        let unsettled_shards = match plan.list_unsettled_shards().await {
+            Err(error @ quirelog_backup::Error::Corrupt(_)) => {
+                eprintln!("warning: cannot tell whether a shard awaited its release at that time: {error}");
+                Vec::new()
+            }
+            result => result?,
+        };
+        for (shard, _) in unsettled_shards {
             eprintln!(
                 "warning: shard {shard} had been restored in place and not released at that time, so it lacks the messages that the \
                  release delivers again; reconcile them, or restore a state from after that release"

@@ -1,4 +1,4 @@
-//! `quirelog backup restore-shard`. See journal/shard-restore.md.
+//! `quirelog backup restore-shard`, and `compare-messages`, which is its last stage alone. See journal/shard-restore.md.
 //!
 //! Its stages are: check that the shards are lost, plan, raise their generations, found them, fill them, and plan the settlement
 //! of their messages. A repeated command finds the stage from the store nodes, and continues there.
@@ -11,7 +11,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
-use quirelog_backup::{Bucket, RestorePlan, SettlementStage, fetch_status};
+use quirelog_backup::{
+    Bucket, RestorePlan, RestoreRecord, SettlementStage, SettlementStates, ShardArchive, fetch_status,
+};
 use quirelog_engine::RecoveryBucket;
 use quirelog_engine::clock::{format_time, parse_time};
 use quirelog_format::ShardId;
@@ -23,7 +25,7 @@ use quirelog_protocol::shard::{RestorePoint, RestoreStage, ShardFounding};
 use quirelog_protocol::{Store, StoreClient, StoreClientConfig};
 use quirelog_workflow::Settlement;
 
-use self::report::Report;
+use self::report::{Report, RestoredShards};
 use super::bucket::check_time;
 use crate::operator::output::{Output, start_progress};
 use crate::recovery::open_bucket;
@@ -40,12 +42,18 @@ pub struct RestoreShardCommand {
     /// Accept the loss of the steps that the backup of those shards lacks
     #[arg(long)]
     accept_data_loss: bool,
-    /// Addresses of some store nodes, separated by commas
-    #[arg(long, env = "QUIRELOG_STORES", value_name = "HOST:PORT", value_delimiter = ',', required = true)]
-    stores: Vec<String>,
     /// Use the last state without a step that began after this time, in RFC 3339 [default: the latest]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     at: Option<u64>,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+#[derive(clap::Args)]
+pub struct ClusterOptions {
+    /// Addresses of some store nodes, separated by commas
+    #[arg(long, env = "QUIRELOG_STORES", value_name = "HOST:PORT", value_delimiter = ',', required = true)]
+    stores: Vec<String>,
     /// Print one JSON document
     #[arg(long)]
     json: bool,
@@ -75,13 +83,13 @@ struct Progress {
 impl RestoreShardCommand {
     pub async fn restore_shards(self) -> anyhow::Result<()> {
         quirelog_process::reserve_descriptors();
-        let restore = self.connect().await?;
+        let (restore, bulk) = (self.cluster.connect(&self.shards).await?, &self.cluster.bulk);
         let (store, settings) = (&restore.store, restore.settings);
         let mut progress = restore.fetch_progress().await?;
         let retention_ms = restore.fetch_retention_ms().await?;
-        let metadata = open_bucket(&self.bulk, settings.cluster_id).await?;
-        restore.check_bucket(&metadata, &self.bulk).await?;
-        let bucket = Bucket::new(self.bulk.build_store().context("invalid bulk storage options")?);
+        let metadata = open_bucket(bulk, settings.cluster_id).await?;
+        restore.check_bucket(&metadata, bulk).await?;
+        let bucket = Bucket::new(bulk.build_store().context("invalid bulk storage options")?);
         let plan = RestorePlan::create_in_place(&bucket, settings, &restore.shards, self.at, progress.point).await?;
         check_time(self.at, &plan)?;
         let time = format_time(plan.point.cut.time_ms);
@@ -109,9 +117,30 @@ impl RestoreShardCommand {
         let omissions = restore.fill_shards(&plan, &progress.generations).await.context(incomplete)?;
         eprintln!("the sessions take queries and transactions again, as of {time}; comparing their messages");
 
-        let verifier = ImageVerifier::new(bucket.store.clone(), settings.cluster_id);
-        let settlement = restore.plan_settlement(&plan, &progress.generations, &metadata, verifier).await;
-        let report = Report::new(&plan, &restore.shards, omissions, settlement.context(incomplete)?);
+        for (&shard, &generation) in &progress.generations {
+            plan.record_deleted_sessions(shard, generation).await.context(incomplete)?;
+        }
+        let (settlement, recovered_shards) =
+            restore.plan_settlement(Some(&plan), progress.generations, &metadata, &bucket).await.context(incomplete)?;
+        let restored_shards = RestoredShards::new(&plan, &restore.shards, omissions);
+        self.cluster.print_report(Report { restored_shards: Some(restored_shards), recovered_shards, settlement })
+    }
+}
+
+impl ClusterOptions {
+    /// `quirelog backup compare-messages`.
+    pub async fn compare_messages(self) -> anyhow::Result<()> {
+        quirelog_process::reserve_descriptors();
+        let restore = self.connect(&[]).await?;
+        restore.fetch_retention_ms().await?;
+        let metadata = open_bucket(&self.bulk, restore.settings.cluster_id).await?;
+        restore.check_bucket(&metadata, &self.bulk).await?;
+        let bucket = Bucket::new(self.bulk.build_store().context("invalid bulk storage options")?);
+        let (settlement, recovered_shards) = restore.plan_settlement(None, BTreeMap::new(), &metadata, &bucket).await?;
+        self.print_report(Report { restored_shards: None, recovered_shards, settlement })
+    }
+
+    fn print_report(&self, report: Report) -> anyhow::Result<()> {
         Output { is_json: self.json }.print_message(&report, &report)?;
         eprintln!(
             "note: the shard's workflows, and messages to it, are held until you run `quirelog backup release-workflows`"
@@ -119,15 +148,15 @@ impl RestoreShardCommand {
         report.check_outcome()
     }
 
-    async fn connect(&self) -> anyhow::Result<ShardRestore> {
+    async fn connect(&self, lost_shards: &[u16]) -> anyhow::Result<ShardRestore> {
         let transport = Arc::new(TcpTransport::new(&self.tls)?);
         let store = StoreClient::connect(transport, StoreClientConfig::new(self.stores.clone())).await?;
         let settings = store.watch_map().borrow().settings;
-        if let Some(shard) = self.shards.iter().find(|shard| **shard >= settings.shard_count) {
+        if let Some(shard) = lost_shards.iter().find(|shard| **shard >= settings.shard_count) {
             bail!("there is no shard {shard}: the cluster has the shards 0 to {}", settings.shard_count - 1);
         }
         let (shards, other_shards): (_, Vec<_>) =
-            (0..settings.shard_count).map(ShardId).partition(|shard| self.shards.contains(&shard.0));
+            (0..settings.shard_count).map(ShardId).partition(|shard| lost_shards.contains(&shard.0));
         ensure!(!other_shards.is_empty(), "if every shard is lost, use `quirelog backup restore` with a new cluster");
         Ok(ShardRestore { store, settings, shards, other_shards })
     }
@@ -155,7 +184,8 @@ impl ShardRestore {
                 RestoreStage::Restoring(point)
                 | RestoreStage::Recovered { point, .. }
                 | RestoreStage::Paused(point)
-                    if point.source == self.settings.cluster_id =>
+                    if point.source == self.settings.cluster_id
+                        && status.restore_stage.get_recovery_cut_number().is_none() =>
                 {
                     let is_same = progress.point.replace(point).is_none_or(|other| other == point);
                     ensure!(is_same, "different commands have restored those shards; repeat each one by itself");
@@ -170,11 +200,14 @@ impl ShardRestore {
     /// Returns that of the other shards, and fails unless they serve.
     async fn fetch_retention_ms(&self) -> anyhow::Result<u64> {
         let fetch_retention_ms = async |&shard: &ShardId| {
-            let advice = "recover it first, or name it too if it has no replica left";
+            let advice = "recover it first, or name it in `restore-shard` if it has no replica left";
             let status = fetch_status(&self.store, shard)
                 .await
                 .with_context(|| format!("shard {shard} does not answer; {advice}"))?;
-            ensure!(!status.restore_stage.is_incomplete(), "shard {shard} awaits a restore too; name it as well");
+            ensure!(
+                !status.restore_stage.is_incomplete(),
+                "shard {shard} awaits a restore too; name it in `restore-shard`"
+            );
             ensure!(status.retention_ms > 0, "the backup of shard {shard} is off");
             Ok(status.retention_ms)
         };
@@ -215,30 +248,56 @@ impl ShardRestore {
         Ok([plan.describe_omissions(), omissions].concat())
     }
 
+    /// Plans and stores the settlement of the shards of `plan`, which have `generations`, and of all that a forced recovery has
+    /// paused. Their lost steps can have exchanged messages. It also returns the latter.
     async fn plan_settlement(
         &self,
-        plan: &RestorePlan,
-        generations: &BTreeMap<ShardId, u64>,
+        plan: Option<&RestorePlan>,
+        mut generations: BTreeMap<ShardId, u64>,
         metadata: &RecoveryBucket,
-        verifier: ImageVerifier,
-    ) -> anyhow::Result<Settlement> {
-        // From then on the other sessions refuse a message that a lost step had sent.
-        metadata.wait_for_open_generations(generations).await?;
-        let later_states = plan.read_later_states(&self.store, &self.other_shards).await?;
-        let shard_count = self.settings.shard_count;
-        let mut settlement = Settlement::plan(plan, later_states, verifier, self.shards.clone(), shard_count).await?;
+        bucket: &Bucket,
+    ) -> anyhow::Result<(Settlement, Vec<ShardId>)> {
+        let ClusterSettings { cluster_id, shard_count, .. } = self.settings;
+        let open_archive = |shard| ShardArchive::new(bucket.clone(), cluster_id, shard);
+        let (mut recovery_numbers, mut unchecked) = (BTreeMap::new(), Vec::new());
         for &shard in &self.other_shards {
-            let stage = fetch_status(&self.store, shard).await?.restore_stage;
-            if matches!(stage, RestoreStage::Paused(point) if point.source == self.settings.cluster_id) {
-                settlement.unchecked.push(format!(
+            let status = fetch_status(&self.store, shard).await?;
+            if let Some(number) = status.restore_stage.get_recovery_cut_number() {
+                recovery_numbers.insert(shard, number);
+                generations.insert(shard, status.generation);
+            } else if matches!(status.restore_stage, RestoreStage::Paused(point) if point.source == cluster_id) {
+                ensure!(
+                    plan.is_some(),
+                    "shard {shard} is restored and not released; repeat its `restore-shard` instead"
+                );
+                unchecked.push(format!(
                     "shard {shard} was restored by another command, and its release may deliver messages of these lost steps"
                 ));
             }
         }
-        for (&shard, &generation) in generations {
-            let stage = SettlementStage::Planned(settlement.encode_repairs(shard, shard_count));
-            plan.write_record(shard, generation, stage).await?;
+        ensure!(!generations.is_empty(), "no shard awaits its release after a forced recovery");
+        let mut earlier_plans = Vec::new();
+        for (&shard, &generation) in &generations {
+            match open_archive(shard).read_restore_record(generation).await {
+                Ok(Some(RestoreRecord { stage: SettlementStage::Planned(bytes), .. })) => earlier_plans.push(bytes),
+                // This run replaces a damaged record.
+                Ok(_) | Err(quirelog_backup::Error::Corrupt(_)) => {}
+                Err(error) => return Err(error.into()),
+            }
         }
-        Ok(settlement)
+        // From then on the other sessions refuse a message that a lost step had sent.
+        metadata.wait_for_open_generations(&generations).await?;
+        let archives = Vec::from_iter(self.other_shards.iter().copied().map(open_archive));
+        let states = SettlementStates::read(&self.store, plan, &archives).await?;
+        let (verifier, shards) = (ImageVerifier::new(bucket.store.clone(), cluster_id), generations.keys().copied());
+        let mut settlement = Settlement::plan(states, &earlier_plans, verifier, shards.collect(), shard_count).await?;
+        settlement.unchecked.extend(unchecked);
+        for (&shard, &generation) in &generations {
+            let cut_number = recovery_numbers.get(&shard).copied().or(plan.map(|plan| plan.point.cut.number));
+            let stage = SettlementStage::Planned(settlement.encode_repairs(shard, shard_count));
+            let record = RestoreRecord { cut_number: cut_number.unwrap_or_default(), stage };
+            open_archive(shard).write_restore_record(generation, &record).await?;
+        }
+        Ok((settlement, recovery_numbers.into_keys().collect()))
     }
 }

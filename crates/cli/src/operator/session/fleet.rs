@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use quirelog_client::api::session::MigrationReply;
 use quirelog_client::{Client, Method, ReleaseChoices, Request, Statement, encode_path_segment};
 use quirelog_format::get_generation;
 use serde::Deserialize;
@@ -42,6 +43,8 @@ pub struct FleetOptions {
 struct ListedSession {
     id: String,
     uid: String,
+    lsn: Option<u64>,
+    epoch: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -98,7 +101,7 @@ async fn is_unlisted(client: &Client, session: &ListedSession) -> bool {
     page.is_ok_and(|page| page.sessions.iter().all(|listed| listed.uid != session.uid))
 }
 
-/// One line for each migrated session. A line that a crash cut short only repeats that session's request.
+/// One line for each migrated state of a session. A line that a crash cut short lacks its final period, and only repeats that session's request.
 struct ProgressFile {
     file: File,
     lines: HashSet<String>,
@@ -164,12 +167,20 @@ pub async fn migrate_sessions(
     // A forced recovery keeps the cluster id and the uids, and may lose migrations. Each starts a generation of the map.
     let generation = get_generation(cluster["map_version"].as_u64().unwrap_or_default());
     let history_id = if generation == 0 { cluster_id.to_owned() } else { format!("{cluster_id}-{generation}") };
-    let format_line = |session: &ListedSession| format!("{history_id} {} {}", get_version(&session.id), session.uid);
+    // A restore of the session is a step, and one of its shard starts a generation of epochs. Release 0.4.0 reports no `lsn`.
+    let format_line = |session: &ListedSession, lsn: Option<u64>, epoch: Option<u64>| {
+        let (version, generation) = (get_version(&session.id), get_generation(epoch?));
+        Some(format!("{history_id} {version} {} {generation} {} .", session.uid, lsn?))
+    };
     let (mut migrated_count, mut skipped_count, mut errors) = (0_u64, 0_u64, Vec::new());
-    let visit = async |id: &str| client.session(id).migrate().await;
+    let visit = async |id: &str| {
+        let request = client.session(id).build_request(Method::POST, "/migrate")?;
+        client.call::<MigrationReply>(request.without_timeout()).await
+    };
     let run = async {
         let sessions = options.list_sessions(client, "").try_filter(|session| {
-            let is_done = progress_file.as_ref().is_some_and(|file| file.lines.contains(&format_line(session)));
+            let line = format_line(session, session.lsn, session.epoch);
+            let is_done = progress_file.as_ref().zip(line).is_some_and(|(file, line)| file.lines.contains(&line));
             skipped_count += u64::from(is_done);
             std::future::ready(!is_done)
         });
@@ -177,17 +188,19 @@ pub async fn migrate_sessions(
             (start_progress("listing", None), pin!(options.visit_sessions(client, sessions, &visit)));
         while let Some((session, result)) = results.try_next().await? {
             let version = get_version(&session.id);
-            let result = result.map_err(anyhow::Error::from).and_then(|session_version| {
-                ensure!(u64::from(session_version) >= version, "its owner lacks migration {version}");
-                Ok(())
+            let result = result.map_err(anyhow::Error::from).and_then(|reply| {
+                ensure!(u64::from(reply.schema_version) >= version, "its owner lacks migration {version}");
+                Ok(format_line(&session, reply.lsn, reply.epoch))
             });
-            if let Err(error) = result {
-                errors.push(json!({"session": session.id, "error": error.to_string()}));
-            } else {
-                migrated_count += 1;
-                if let Some(mut file) = progress_file.as_ref().map(|progress_file| &progress_file.file) {
-                    let line = format_line(&session) + "\n";
-                    file.write_all(line.as_bytes()).context("cannot write the progress file")?;
+            match result {
+                Err(error) => errors.push(json!({"session": session.id, "error": error.to_string()})),
+                Ok(line) => {
+                    migrated_count += 1;
+                    if let Some((mut file, line)) =
+                        progress_file.as_ref().map(|progress_file| &progress_file.file).zip(line)
+                    {
+                        file.write_all((line + "\n").as_bytes()).context("cannot write the progress file")?;
+                    }
                 }
             }
             progress.set_message(format!("{migrated_count} migrated, {} errors", errors.len()));

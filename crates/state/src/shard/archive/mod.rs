@@ -7,6 +7,7 @@
 mod backpressure;
 mod early_opens;
 mod erasure;
+mod forced_recovery;
 mod idle_images;
 mod lost_backup;
 mod queue;

@@ -1,5 +1,6 @@
 //! Turns the shard's changes into events, and decides when a session gets an image and when a base starts.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use quirelog_format::{CommitRecord, Lsn, PinId, SessionId, SessionUid, get_generation};
@@ -118,26 +119,40 @@ impl ShardMachine {
     }
 
     pub(super) fn start_recording(&mut self, time_ms: u64) {
-        let state = &mut self.archive.state;
+        let state = &self.archive.state;
         if state.retention_ms == 0 || state.recording.is_some() || state.restore_stage.is_incomplete() {
             return;
         }
-        // The unused position keeps a reader from taking the new events for the continuation of the old.
-        let first_position = get_first_position(get_generation(self.header.last_sequence));
-        state.end_position = (state.end_position + 1).max(first_position);
-        state.start_position = state.end_position;
-        state.recording = Some(Recording::default());
+        let (follows_survivor, pins) = (self.has_only_surviving_events(), self.list_surviving_pins().collect());
+        let state = &mut self.archive.state;
+        if !follows_survivor {
+            // The unused position keeps a reader from taking the new events for the continuation of the old.
+            let first_position = get_first_position(get_generation(self.header.last_sequence));
+            state.end_position = (state.end_position + 1).max(first_position);
+            state.start_position = state.end_position;
+        }
+        state.recording = Some(Recording { pins, ..Recording::default() });
         self.start_base(time_ms);
     }
 
     /// Drops the queue. The next cut starts a new recording.
     pub(in crate::shard) fn stop_recording(&mut self) {
-        let Some(recording) = self.archive.state.recording.take() else { return };
-        self.archive.state.start_position = self.archive.state.end_position;
+        self.drop_queue(&BTreeSet::new());
+    }
+
+    pub(super) fn drop_queue(&mut self, kept_pins: &BTreeSet<PinId>) {
+        let (follows_survivor, pins) = (self.has_only_surviving_events(), self.list_queued_pins());
+        let state = &mut self.archive.state;
+        if state.recording.take().is_none() && !follows_survivor {
+            return;
+        }
+        // The next recording still starts at the generation's first position.
+        state.end_position -= u64::from(follows_survivor);
+        state.start_position = state.end_position;
         self.archive.queue.trim(u64::MAX);
         self.archive.erasure.unarchived_deletes.drop_queued();
         self.abort_image_uploads(u64::MAX);
-        recording.pins.into_iter().for_each(|image| self.remove_pin(image.pin));
+        pins.into_iter().filter(|pin| !kept_pins.contains(pin)).for_each(|pin| self.remove_pin(pin));
     }
 
     /// Call it after every command.

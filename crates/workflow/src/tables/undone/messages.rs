@@ -6,6 +6,7 @@
 //!
 //! The restore of a shard knows only the messages that have arrived in other shards, so a message that it does not list need not
 //! be a changed one. It also stores each `LostStart`, as a row `repeat:start`, which shows the position of the listed ones.
+//! Those pass to the next run, and the workflow pauses before it ends without one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -109,6 +110,31 @@ impl UnrepeatedMessages {
             }
         }
         Ok(Self { outputs_by_name, lost_starts })
+    }
+
+    /// Those that the restore of a shard has listed, each with its name and its output.
+    fn iterate_listed(&self) -> impl Iterator<Item = (&String, &String)> {
+        let messages =
+            self.outputs_by_name.iter().flat_map(|(name, outputs)| outputs.iter().map(move |output| (name, output)));
+        messages.filter(|(_, output)| self.lost_starts.contains_key(*output))
+    }
+
+    /// Fails if the workflow would end without a listed message. `check_step` cannot tell that a message with another target and
+    /// another position replaces it.
+    pub fn check_end(&self) -> Result<(), Defect> {
+        let Some((name, output)) = self.iterate_listed().next() else { return Ok(()) };
+        Err(Defect(format!(
+            "{} before its restore it sent {output} to session {:?}, and now it ends without that message; resume it to end \
+             although the message stays in effect, or cancel it by force",
+            format_pause_prefix(name),
+            self.lost_starts[output].target.as_str()
+        )))
+    }
+
+    /// Call it after the workflow `key` has continued as new. The lost steps may have sent the listed messages in a later run.
+    pub fn keep_listed_rows(&self, db: &Connection, key: i64) -> Result<()> {
+        self.iterate_listed()
+            .try_for_each(|(name, output)| inbox::insert_row(db, key, &format!("sent:{name}"), &Ok(output.clone()), 0))
     }
 
     /// Fails if `step` sends a new message or cannot send one, before the run has repeated all messages of that name. A

@@ -3,6 +3,7 @@
 mod fixture;
 mod known_issues;
 mod load;
+mod records;
 
 use std::time::Duration;
 
@@ -486,6 +487,65 @@ async fn shard_is_restored_on_the_survivors_after_a_forced_recovery_of_the_contr
         fixture.read_transfers().await?,
         [(describe_transfer(&fixture.healthy[0], "credit"), vec![-11, 11])].into()
     );
+    Ok(())
+}
+
+/// With five store nodes, the loss of three leaves some shards without a replica, and others with one or two.
+#[tokio::test]
+async fn restore_of_a_shard_settles_the_messages_that_recovered_shards_had_not_uploaded() -> Result<()> {
+    let mut fixture = Fixture::start_with_stores(5, 5, 4, true).await?;
+    fixture.stop_backup().await?;
+    for (sender, target) in fixture.healthy.iter().zip(&fixture.lost) {
+        run_transfer(sender, "credit", target, 11).await?;
+    }
+    // The survivors must not upload their queues before they stop.
+    fixture.cluster.list_nodes(Role::Store).iter().try_for_each(|node| fixture.cluster.kill_node(&node.name))?;
+    fixture.lose_nodes().await?;
+    recover_survivors(&mut fixture.cluster, &fixture.lost_nodes).await?;
+    let report = wait_until("the recovered shards answer", async || fixture.restore_shards().await.ok()).await;
+    assert_ne!(report["recovered_shards"], json!([]), "{report}");
+    assert_eq!(report["unchecked"], json!([]), "{report}");
+    fixture.cluster.client.release_workflows().await?;
+    fixture.release_held_sessions(&report).await?;
+    fixture.wait_until_transfers_end().await;
+    // A survivor may lack the last steps of a transfer, or all of them.
+    let transfers = fixture.read_transfers().await?;
+    assert!(!transfers.is_empty() && transfers.values().all(|amounts| *amounts == [-11, 11]), "{transfers:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn messages_of_a_forced_recovery_are_delivered_again_or_listed() -> Result<()> {
+    let mut fixture = Fixture::start(2, 1, false).await?;
+    let (recovered, intact) = (fixture.lost[0].clone(), fixture.healthy[0].clone());
+    fixture.cluster.wait_for_backup().await;
+    fixture.cluster.wait_for_backup().await;
+    let survivor = fixture.lost_nodes.remove(0);
+    fixture.cluster.kill_node(&survivor)?;
+    run_transfer(&intact, "incoming", &recovered, 11).await?;
+    run_transfer(&recovered, "outgoing", &intact, 22).await?;
+    fixture.lose_nodes().await?;
+    recover_survivors(&mut fixture.cluster, &fixture.lost_nodes).await?;
+    commit_step(&recovered, 0).await?;
+    let error = fixture.cluster.client.release_workflows().await.unwrap_err();
+    assert!(error.to_string().contains("run `quirelog backup compare-messages`"), "{error}");
+    assert_refused(fixture.run_command(&["--accept-data-loss"]).await?, "is not lost");
+
+    let arguments = ["compare-messages", "--json", &fixture.cluster.get_stores_option()?];
+    let output = fixture.cluster.run_backup_command(&arguments).await?;
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+    assert_refused(output, "need your decision");
+    assert_eq!(report["unchecked"], json!([]), "{report}");
+    assert!(list_lost_sends(&report).contains(&json!([recovered.id(), intact.id(), 1])), "{report}");
+    fixture.cluster.client.release_workflows().await?;
+    fixture.release_held_sessions(&report).await?;
+    fixture.wait_until_transfers_end().await;
+    let expected_transfers = [
+        (describe_transfer(&intact, "incoming"), vec![-11, 11]),
+        (describe_transfer(&recovered, "outgoing"), vec![22]),
+    ];
+    assert_eq!(fixture.read_transfers().await?, expected_transfers.into());
+    assert_refused(fixture.cluster.run_backup_command(&arguments).await?, "no shard awaits its release");
     Ok(())
 }
 

@@ -1,4 +1,4 @@
-//! What the restore of a shard prints.
+//! What the restore of a shard prints, and the comparison after a forced recovery.
 
 use std::fmt;
 
@@ -13,6 +13,16 @@ use crate::operator::output::{escape_control_characters, format_items, format_ta
 
 #[derive(Serialize)]
 pub struct Report {
+    #[serde(flatten)]
+    pub restored_shards: Option<RestoredShards>,
+    /// Those that a forced recovery has paused.
+    pub recovered_shards: Vec<ShardId>,
+    #[serde(flatten)]
+    pub settlement: Settlement,
+}
+
+#[derive(Serialize)]
+pub struct RestoredShards {
     shards: Vec<ShardId>,
     at: String,
     /// No record shows which of them took steps after `at`.
@@ -22,8 +32,6 @@ pub struct Report {
     later_changed_sessions: Vec<SessionId>,
     /// One line for each session that is left out.
     problems: Vec<String>,
-    #[serde(flatten)]
-    settlement: Settlement,
 }
 
 #[derive(Serialize)]
@@ -32,21 +40,26 @@ struct RestoredSession {
     lsn: u64,
 }
 
-impl Report {
-    pub fn new(plan: &RestorePlan, shards: &[ShardId], problems: Vec<String>, settlement: Settlement) -> Self {
+impl RestoredShards {
+    pub fn new(plan: &RestorePlan, shards: &[ShardId], problems: Vec<String>) -> Self {
         let sessions = plan.iterate_sessions().map(|(id, lsn)| RestoredSession { session: id.clone(), lsn: lsn.0 });
         let mut sessions = Vec::from_iter(sessions);
         sessions.sort_by(|left, right| left.session.cmp(&right.session));
         let later_changed_sessions = plan.get_omitted_changes().sessions.into_iter().collect();
         let at = format_time(plan.point.cut.time_ms);
-        Self { shards: shards.to_vec(), at, sessions, later_changed_sessions, problems, settlement }
+        Self { shards: shards.to_vec(), at, sessions, later_changed_sessions, problems }
     }
+}
 
+impl Report {
     /// Fails if the operator has more to do than the release.
     pub fn check_outcome(&self) -> anyhow::Result<()> {
         let Settlement { lost_sends, lost_targets, unchecked, .. } = &self.settlement;
-        let count = self.problems.len() + lost_sends.len() + lost_targets.len() + unchecked.len();
-        ensure!(count == 0, "the shard is restored, but {count} of the listed items need your decision");
+        let problem_count = self.restored_shards.as_ref().map_or(0, |restored| restored.problems.len());
+        let count = problem_count + lost_sends.len() + lost_targets.len() + unchecked.len();
+        let outcome =
+            if self.restored_shards.is_some() { "the shard is restored" } else { "the messages are compared" };
+        ensure!(count == 0, "{outcome}, but {count} of the listed items need your decision");
         Ok(())
     }
 }
@@ -61,10 +74,16 @@ fn format_lost_sends(sends: &[LostSend]) -> String {
             let state = if *is_parent_restored { "restored" } else { "lost" };
             [id.clone(), format!("start:{name}"), format!("{parent_id} ({state})"), input.clone()]
         });
-        let others = inbox_messages.iter().map(|InboxMessage { workflow_id, name, value, is_error }| {
-            let value = if *is_error { format!("error {value}") } else { value.clone() };
-            [workflow_id.clone(), name.clone(), String::new(), value]
-        });
+        let others =
+            inbox_messages.iter().map(|InboxMessage { workflow_id, name, value, is_error, sent_by, .. }| {
+                let value = if *is_error { format!("error {value}") } else { value.clone() };
+                [
+                    workflow_id.clone(),
+                    name.clone(),
+                    sent_by.as_ref().map(|id| format!("{id} (restored)")).unwrap_or_default(),
+                    value,
+                ]
+            });
         let mut messages = Vec::from_iter(starts.chain(others));
         if messages.is_empty() {
             messages.push(["", "(other)", "", ""].map(String::from));
@@ -83,7 +102,11 @@ fn format_lines(lines: impl IntoIterator<Item = impl AsRef<str>>) -> String {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { shards, at, sessions, later_changed_sessions, problems, settlement } = self;
+        let Self { restored_shards, recovered_shards, settlement } = self;
+        let (sessions, later_changed_sessions, problems) =
+            restored_shards.as_ref().map_or_else(Default::default, |restored| {
+                (&restored.sessions[..], &restored.later_changed_sessions[..], &restored.problems[..])
+            });
         let Settlement { redelivered_message_count, lost_sends, lost_targets, unchecked, held_sessions, .. } =
             settlement;
         let format_ids = |ids: &[SessionId]| format_lines(ids.iter().map(SessionId::as_str));
@@ -107,11 +130,13 @@ impl fmt::Display for Report {
         for (title, count, text) in sections.into_iter().filter(|(_, count, _)| *count > 0) {
             writeln!(formatter, "{title} ({count}):\n{text}\n")?;
         }
-        let shards = Vec::from_iter(shards.iter().map(ShardId::to_string)).join(", ");
-        write!(
-            formatter,
-            "restored {} sessions of shard {shards} as of {at}; the release delivers {redelivered_message_count} messages again",
-            sessions.len()
-        )
+        let format_shards = |shards: &[ShardId]| Vec::from_iter(shards.iter().map(ShardId::to_string)).join(", ");
+        if let Some(RestoredShards { shards, at, .. }) = restored_shards {
+            write!(formatter, "restored {} sessions of shard {} as of {at}; ", sessions.len(), format_shards(shards))?;
+        }
+        if !recovered_shards.is_empty() {
+            write!(formatter, "compared the messages of the recovered shard {}; ", format_shards(recovered_shards))?;
+        }
+        write!(formatter, "the release delivers {redelivered_message_count} messages again")
     }
 }

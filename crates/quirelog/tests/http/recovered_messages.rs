@@ -1,0 +1,333 @@
+//! After a forced recovery, each transfer is complete, absent, or listed by the settlement.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::ObjectStoreExt;
+use quirelog::{App, Context};
+use quirelog_backup::{Bucket, RestoreRecord, SettlementStage, SettlementStates, ShardArchive, fetch_status};
+use quirelog_format::{SessionId, ShardId};
+use quirelog_pages::ImageVerifier;
+use quirelog_state::MemoryStorage;
+use quirelog_workflow::Settlement;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+
+use crate::backup_fixture::BackupCluster;
+use crate::harness::{HttpReply, wait_until};
+
+const RELEASE_PATH: &str = "/v1/cluster/release_workflows";
+
+async fn post_item(context: &Context, item: String) -> quirelog::Result<()> {
+    context.transact("post", |db| Ok(db.execute("INSERT INTO items VALUES (?1)", [&item]).map(drop)?)).await
+}
+
+fn create_app() -> App {
+    let credit = async |context: Context, id: String| post_item(&context, format!("credit {id}")).await;
+    let transfer = async |context: Context, target: String| {
+        let id = context.workflow_id().to_owned();
+        post_item(&context, format!("debit {id}")).await?;
+        context.send(&target, "credit", &id).await.map(drop)
+    };
+    // Each run sends the messages of its signal. An empty one makes it continue as new.
+    let relay = async |context: Context, (): ()| {
+        let messages = context.wait_for_signal::<Vec<(String, String, String)>>("messages").await?;
+        for (kind, target, value) in &messages {
+            match kind.as_str() {
+                "start" => drop(context.send(target, "credit", value).await?),
+                _ => context.send_signal(target, "relay", "note", value).await?,
+            }
+        }
+        if messages.is_empty() { context.continue_as_new(&()).await } else { Ok(()) }
+    };
+    App::new().workflow("credit", credit).workflow("transfer", transfer).workflow("relay", relay)
+}
+
+struct Fixture {
+    backup: BackupCluster,
+    /// Two of shard 0, and then two of shard 1.
+    sessions: Vec<String>,
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let backup = BackupCluster::start_app(1, create_app, |_| {}).await;
+        let shard_count = backup.cluster.store.get_settings().shard_count;
+        let list_ids = |shard| {
+            let ids = (0..).map(|index| format!("ledger-{index}"));
+            ids.filter(move |id| SessionId::new(id).unwrap().slot().shard(shard_count) == ShardId(shard)).take(2)
+        };
+        let fixture = Self { backup, sessions: list_ids(0).chain(list_ids(1)).collect() };
+        for session in &fixture.sessions {
+            fixture.backup.api.transact(session, &["CREATE TABLE items(value)"]).await.expect_ok();
+            fixture.start_workflow(session, "relay", "relay", Value::Null).await;
+        }
+        fixture.wait_until_idle().await;
+        fixture.backup.wait_for_backup().await;
+        fixture
+    }
+
+    /// A serving process answers 503 until it has noticed a forced recovery.
+    async fn send_request(&self, method: &str, session: &str, path: &str, body: Value) -> HttpReply {
+        let (path, mut reply) = (format!("/v1/sessions/{session}/{path}"), None);
+        let send = async || self.backup.api.send_bound(session, method, &path, None, body.to_string()).await;
+        wait_until(async || reply.insert(send().await).status != 503).await;
+        reply.unwrap()
+    }
+
+    async fn query_value(&self, session: &str, sql: &str) -> Value {
+        self.send_request("POST", session, "query", json!({"statements": [{"sql": sql}]})).await.get_first_value()
+    }
+
+    async fn start_workflow(&self, session: &str, id: &str, name: &str, input: Value) {
+        let body = json!({"name": name, "input": input});
+        self.send_request("PUT", session, &format!("workflows/{id}"), body).await.expect_ok();
+    }
+
+    async fn run_transfer(&self, id: &str, sender_index: usize, target_index: usize) {
+        self.start_workflow(&self.sessions[sender_index], id, "transfer", json!(self.sessions[target_index])).await;
+        self.wait_until_idle().await;
+    }
+
+    /// Returns once two passes find the same states, without a running workflow or a message.
+    async fn wait_until_idle(&self) {
+        let sql = "SELECT (SELECT count(*) FROM _quirelog_workflows WHERE status = 'running') \
+            + (SELECT count(*) FROM _quirelog_workflow_outbox)";
+        let mut previous_replies = Vec::new();
+        wait_until(async || {
+            let mut replies = Vec::new();
+            for session in &self.sessions {
+                let reply = self.send_request("POST", session, "query", json!({"statements": [{"sql": sql}]})).await;
+                if reply.get_first_value() != 0 {
+                    return false;
+                }
+                replies.push(reply.json());
+            }
+            std::mem::replace(&mut previous_replies, replies.clone()) == replies
+        })
+        .await;
+    }
+
+    fn set_upload_delay(&self, delay: Duration) {
+        self.backup.cluster.bulk.config_mut(|config| config.wait_put_per_call = delay);
+    }
+
+    fn copy_shard(&self, shard: u16) -> (ShardId, MemoryStorage) {
+        (ShardId(shard), self.backup.cluster.store.copy_shard(ShardId(shard)))
+    }
+
+    async fn recover_shards(&mut self, survivors: impl IntoIterator<Item = (ShardId, MemoryStorage)>) {
+        let link = Arc::downgrade(&self.backup.cluster.nodes[0].link);
+        self.backup.cluster.crash_node(0);
+        wait_until(async || link.strong_count() == 0).await;
+        self.set_upload_delay(Duration::ZERO);
+        let cluster = &mut self.backup.cluster;
+        survivors.into_iter().for_each(|(shard, storage)| cluster.store.recover_and_pause_shard(shard, storage));
+        cluster.add_node("server-0", create_app(), |config| config.backup_interval = Duration::from_millis(25)).await;
+        self.backup.api = cluster.api(0);
+    }
+
+    /// Does what `backup compare-messages` does, and returns its report.
+    async fn compare_messages(&self) -> Value {
+        let (store, bulk) = (&*self.backup.cluster.store, self.backup.cluster.bulk.clone());
+        let (settings, mut archives, mut records) = (store.get_settings(), Vec::new(), BTreeMap::new());
+        for shard in (0..settings.shard_count).map(ShardId) {
+            let status = fetch_status(store, shard).await.unwrap();
+            archives.push(ShardArchive::new(Bucket::new(bulk.clone()), settings.cluster_id, shard));
+            records.extend(
+                status.restore_stage.get_recovery_cut_number().map(|number| (shard, (status.generation, number))),
+            );
+        }
+        let states = SettlementStates::read(store, None, &archives).await.unwrap();
+        let (verifier, shards) = (ImageVerifier::new(bulk, settings.cluster_id), records.keys().copied().collect());
+        let settlement = Settlement::plan(states, &[], verifier, shards, settings.shard_count).await.unwrap();
+        for (shard, (generation, cut_number)) in records {
+            let stage = SettlementStage::Planned(settlement.encode_repairs(shard, settings.shard_count));
+            let record = RestoreRecord { cut_number, stage };
+            archives[usize::from(shard.0)].write_restore_record(generation, &record).await.unwrap();
+        }
+        json!(settlement)
+    }
+
+    /// Releases the shards, and then the held sessions of `report`.
+    async fn release_workflows(&self, report: &Value) {
+        wait_until(async || self.backup.api.post(RELEASE_PATH, json!({})).await.status == 200).await;
+        for session in report["held_sessions"].as_array().unwrap().iter().map(|id| id.as_str().unwrap()) {
+            let held_work = self.backup.api.get(&format!("/v1/sessions/{session}/held_work")).await.expect_ok();
+            let targets = held_work["targets"].as_array().unwrap().iter().map(|target| &target["session"]);
+            let choices = json!({"deliver_to": Vec::from_iter(targets)});
+            self.send_request("POST", session, "release_workflows", choices).await.expect_ok();
+        }
+        self.wait_until_idle().await;
+    }
+
+    async fn list_items(&self) -> Vec<String> {
+        let mut items = Vec::new();
+        for session in &self.sessions {
+            let json = self.query_value(session, "SELECT json_group_array(value) FROM items").await;
+            items.extend(serde_json::from_str::<Vec<String>>(json.as_str().unwrap()).unwrap());
+        }
+        items.sort();
+        items
+    }
+}
+
+/// The inputs of the workflows that the report's lost messages have started.
+fn list_lost_inputs(report: &Value) -> BTreeSet<String> {
+    let sends = report["lost_sends"].as_array().unwrap().iter();
+    let workflows = sends.flat_map(|send| send["started_workflows"].as_array().unwrap());
+    workflows.map(|workflow| serde_json::from_str(workflow["input"].as_str().unwrap()).unwrap()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn messages_that_only_the_queue_of_a_survivor_has_are_delivered_again_or_listed() {
+    // A second recovery before the release may find that queue uploaded or not.
+    for recovery_count in 1..=2 {
+        let mut fixture = Fixture::start().await;
+        fixture.set_upload_delay(Duration::from_secs(3_600));
+        fixture.run_transfer("kept", 2, 0).await;
+        let early_survivor = fixture.copy_shard(1);
+        // Only an image describes this step.
+        fixture.backup.api.run_maintenance(&fixture.sessions[0], "vacuum").await;
+        fixture.run_transfer("incoming", 0, 2).await;
+        fixture.run_transfer("outgoing", 3, 1).await;
+        fixture.recover_shards([fixture.copy_shard(0), early_survivor]).await;
+        for _ in 1..recovery_count {
+            fixture.recover_shards([0, 1].map(|shard| fixture.copy_shard(shard))).await;
+        }
+        let refusal = fixture.backup.api.post(RELEASE_PATH, json!({})).await.json();
+        assert!(refusal.to_string().contains("backup compare-messages"), "{refusal}");
+        let report = fixture.compare_messages().await;
+        assert_eq!((&report["redelivered_message_count"], &report["unchecked"]), (&json!(1), &json!([])), "{report}");
+        assert_eq!(list_lost_inputs(&report), ["outgoing".to_owned()].into());
+        assert_eq!(report["held_sessions"], json!([fixture.sessions[3]]));
+        fixture.release_workflows(&report).await;
+        let expected_items = ["credit incoming", "credit kept", "credit outgoing", "debit incoming", "debit kept"];
+        assert_eq!(fixture.list_items().await, expected_items);
+        fixture.backup.wait_for_backup().await;
+        assert_eq!(fixture.backup.list_problems().await, [] as [String; 0]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovered_shard_without_a_backup_runs_no_workflow_until_its_release() {
+    let mut fixture = Fixture::start().await;
+    fixture
+        .backup
+        .api
+        .send("PUT", "/v1/cluster/backup", None, json!({"retention_ms": 0}).to_string())
+        .await
+        .expect_ok();
+    fixture.recover_shards([fixture.copy_shard(1)]).await;
+    fixture.start_workflow(&fixture.sessions[2], "held", "transfer", json!(fixture.sessions[0])).await;
+    fixture.start_workflow(&fixture.sessions[0], "intact", "transfer", json!(fixture.sessions[1])).await;
+    wait_until(async || fixture.list_items().await.contains(&"credit intact".to_owned())).await;
+    assert_eq!(fixture.list_items().await, ["credit intact", "debit intact"]);
+    fixture.release_workflows(&json!({"held_sessions": []})).await;
+    assert_eq!(fixture.list_items().await, ["credit held", "credit intact", "debit held", "debit intact"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pending_purge_erases_the_queue_of_a_survivor() {
+    let mut fixture = Fixture::start().await;
+    fixture.set_upload_delay(Duration::from_secs(3_600));
+    let (api, path) = (&fixture.backup.api, format!("/v1/sessions/{}", fixture.sessions[0]));
+    api.transact(&fixture.sessions[0], &["INSERT INTO items VALUES ('purged-value')"]).await.expect_ok();
+    api.transact(&fixture.sessions[1], &["INSERT INTO items VALUES ('kept-value')"]).await.expect_ok();
+    api.send("DELETE", &path, None, "").await.expect_ok();
+    api.send("POST", &format!("{path}/purge"), None, "").await.expect_ok();
+    fixture.recover_shards([fixture.copy_shard(0)]).await;
+    let store = &*fixture.backup.cluster.store;
+    wait_until(async || fetch_status(store, ShardId(0)).await.unwrap().purges.is_empty()).await;
+    fixture.backup.wait_for_backup().await;
+    let mut contents = String::new();
+    for path in fixture.backup.list_all_paths().await.iter().filter(|path| path.as_ref().contains("/segments/")) {
+        contents +=
+            &String::from_utf8_lossy(&fixture.backup.cluster.bulk.get(path).await.unwrap().bytes().await.unwrap());
+    }
+    assert!(contents.contains("kept-value") && !contents.contains("purged-value"));
+}
+
+/// Each list of messages is that of one run.
+#[tokio::test(flavor = "multi_thread")]
+async fn recovered_sender_pauses_unless_it_repeats_its_listed_messages() {
+    let (start, signal) = (|target, value| ("start", target, value), |target, value| ("signal", target, value));
+    for (lost_runs, reruns, expected_status) in [
+        (vec![vec![start(3, "a"), start(0, "b")]], vec![vec![start(3, "a"), start(0, "b")]], "completed"),
+        (vec![vec![start(3, "a"), start(0, "b")]], vec![vec![start(1, "b")]], "paused"),
+        (vec![vec![signal(0, "a")]], vec![vec![signal(0, "a")]], "completed"),
+        (vec![vec![signal(0, "a")]], vec![vec![signal(0, "b")]], "paused"),
+        (vec![vec![], vec![start(0, "a")]], vec![vec![], vec![start(0, "a")]], "completed"),
+        (vec![vec![], vec![start(0, "a")]], vec![vec![], vec![start(0, "b")]], "paused"),
+    ] {
+        let mut fixture = Fixture::start().await;
+        let run_relay = async |fixture: &Fixture, runs: &[Vec<(&str, usize, &str)>]| {
+            for run in runs {
+                let messages = run.iter().map(|(kind, index, value)| json!([kind, fixture.sessions[*index], value]));
+                let path = "workflows/relay/signals/messages";
+                fixture.send_request("POST", &fixture.sessions[2], path, messages.collect()).await.expect_ok();
+                fixture.wait_until_idle().await;
+            }
+        };
+        let survivor = fixture.copy_shard(1);
+        run_relay(&fixture, &lost_runs).await;
+        fixture.recover_shards([survivor]).await;
+        let report = fixture.compare_messages().await;
+        fixture.release_workflows(&report).await;
+        run_relay(&fixture, &reruns).await;
+        let (sender, target) = (&fixture.sessions[2], &fixture.sessions[0]);
+        let status_sql = "SELECT status FROM _quirelog_workflows WHERE id = 'relay'";
+        assert_eq!(fixture.query_value(sender, status_sql).await, expected_status, "{lost_runs:?}, {reruns:?}");
+        let count_sql = "SELECT (SELECT count(*) FROM items) \
+            + (SELECT count(*) FROM _quirelog_workflow_inbox WHERE name = 'signal:note')";
+        assert_eq!(fixture.query_value(target, count_sql).await, 1, "{lost_runs:?}, {reruns:?}");
+        if expected_status == "paused" {
+            fixture.send_request("POST", sender, "workflows/relay/resume", json!({})).await.expect_ok();
+            fixture.wait_until_idle().await;
+            assert_eq!(fixture.query_value(sender, status_sql).await, "completed");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn random_recoveries_leave_each_transfer_complete_or_absent_or_listed() {
+    const TRANSFER_COUNT: usize = 12;
+    let (mut redelivered_count, mut listed_count) = (0, 0);
+    for seed in 0..8 {
+        let (mut random, mut fixture) = (StdRng::seed_from_u64(seed), Fixture::start().await);
+        let shards = *[&[0][..], &[1], &[0, 1], &[0, 1]].choose(&mut random).unwrap();
+        let copy_indexes = Vec::from_iter(shards.iter().map(|shard| (*shard, random.random_range(0..TRANSFER_COUNT))));
+        let (outage_index, mut survivors) = (random.random_range(0..2 * TRANSFER_COUNT), Vec::new());
+        for index in 0..TRANSFER_COUNT {
+            if index == outage_index {
+                fixture.set_upload_delay(Duration::from_secs(3_600));
+            }
+            let [sender, target] = [(); 2].map(|()| fixture.sessions.choose(&mut random).unwrap());
+            fixture.start_workflow(sender, &format!("t{index}"), "transfer", json!(target)).await;
+            if random.random_bool(0.5) {
+                fixture.wait_until_idle().await;
+            }
+            let due_shards = copy_indexes.iter().filter(|(_, copy_index)| *copy_index == index);
+            survivors.extend(due_shards.map(|(shard, _)| fixture.copy_shard(*shard)));
+        }
+        fixture.wait_until_idle().await;
+        fixture.recover_shards(survivors).await;
+        let report = fixture.compare_messages().await;
+        assert_eq!((&report["unchecked"], &report["lost_targets"]), (&json!([]), &json!([])), "seed {seed}");
+        fixture.release_workflows(&report).await;
+
+        let (items, listed_ids) = (fixture.list_items().await, list_lost_inputs(&report));
+        for id in (0..TRANSFER_COUNT).map(|index| format!("t{index}")) {
+            let counts =
+                ["debit", "credit"].map(|kind| items.iter().filter(|item| **item == format!("{kind} {id}")).count());
+            let allowed_counts = if listed_ids.contains(&id) { [[0, 1], [1, 1]] } else { [[0, 0], [1, 1]] };
+            assert!(allowed_counts.contains(&counts), "seed {seed}: {id} has {counts:?}, with {report}");
+        }
+        redelivered_count += report["redelivered_message_count"].as_u64().unwrap();
+        listed_count += listed_ids.len();
+    }
+    assert!(redelivered_count > 0 && listed_count > 0);
+}

@@ -1,0 +1,158 @@
+//! What `restore-shard` keeps in the bucket, and what purges and verifications do with it.
+
+use quirelog_testkit::StoredObject;
+
+use super::*;
+
+pub const MARKER: &str = "marker-of-a-stored-row";
+
+/// The random bytes around `MARKER` keep it from being compressed.
+pub async fn insert_marker(ledger: &Session) -> Result<()> {
+    let sql = format!("CREATE TABLE notes AS SELECT randomblob(300) || '{MARKER}' || randomblob(300)");
+    ledger.transact(&[Statement::new(sql)]).await?;
+    Ok(())
+}
+
+pub async fn find_objects(fixture: &Fixture, text: &str, key_part: &str) -> Result<Vec<StoredObject>> {
+    let mut objects = fixture.cluster.get_bulk_probe()?.find_objects(text).await?;
+    objects.retain(|object| object.key.contains(key_part));
+    Ok(objects)
+}
+
+/// Flips a bit of `text` in each object whose key has `key_part`.
+pub async fn damage_objects(fixture: &Fixture, text: &str, key_part: &str) -> Result<()> {
+    let objects = find_objects(fixture, text, key_part).await?;
+    assert!(!objects.is_empty(), "no object with key_part={key_part} has text={text}");
+    for mut object in objects {
+        let index = object.find_text(text).unwrap();
+        object.contents[index] ^= 1;
+        fixture.cluster.get_bulk_probe()?.put_object(&object.key, object.contents).await?;
+    }
+    Ok(())
+}
+
+pub async fn wait_for_purges(fixture: &Fixture) {
+    let is_purged =
+        async || (fixture.cluster.get_backup_status().await.ok()?["pending_purge_count"] == 0).then_some(());
+    wait_until("the purges are complete", is_purged).await;
+}
+
+pub async fn erase_session(fixture: &Fixture, ledger: &Session) -> Result<()> {
+    ledger.delete().await?;
+    ledger.purge().await?;
+    wait_for_purges(fixture).await;
+    Ok(())
+}
+
+pub async fn discard_history(fixture: &Fixture) -> Result<()> {
+    let body = json!({ "retention_ms": DAY.as_millis(), "discard_history": true });
+    fixture.cluster.client.send(Request::new(Method::PUT, "/v1/cluster/backup").with_body(body)).await?;
+    wait_for_purges(fixture).await;
+    Ok(())
+}
+
+pub async fn lose_shard(fixture: &mut Fixture) -> Result<()> {
+    fixture.cluster.wait_for_backup().await;
+    fixture.lose_nodes().await?;
+    fixture.replace_nodes().await
+}
+
+/// Returns the report.
+pub async fn restore_shard_at(fixture: &Fixture, time: &str) -> Result<Value> {
+    let output = fixture.run_command(&["--accept-data-loss", "--json", "--at", time]).await?;
+    anyhow::ensure!(!output.stdout.is_empty(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(serde_json::from_slice(&output.stdout)?)
+}
+
+/// Returns a time before the transfer `MARKER` to the lost shard.
+pub async fn run_lost_transfer(fixture: &Fixture) -> Result<String> {
+    fixture.cluster.wait_for_backup().await;
+    let earlier_time = fixture.cluster.wait_for_backup().await;
+    run_transfer(&fixture.healthy[0], MARKER, &fixture.lost[0], 11).await?;
+    Ok(earlier_time)
+}
+
+#[tokio::test]
+async fn repeated_command_keeps_the_message_of_a_sender_that_was_purged_since() {
+    let mut fixture = Fixture::start(2, 1, false).await.unwrap();
+    let earlier_time = run_lost_transfer(&fixture).await.unwrap();
+    lose_shard(&mut fixture).await.unwrap();
+    assert_eq!(restore_shard_at(&fixture, &earlier_time).await.unwrap()["redelivered_message_count"], 1);
+    erase_session(&fixture, &fixture.healthy[0]).await.unwrap();
+    let report = restore_shard_at(&fixture, &earlier_time).await.unwrap();
+    assert_ne!(report["redelivered_message_count"], 0, "the repeat dropped the planned message");
+    fixture.cluster.client.release_workflows().await.unwrap();
+    fixture.release_held_sessions(&report).await.unwrap();
+    let expected_transfers = [(describe_transfer(&fixture.healthy.remove(0), MARKER), vec![11])].into();
+    wait_until("the credit has arrived", async || {
+        (fixture.read_transfers().await.ok()? == expected_transfers).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn purge_leaves_no_message_of_a_shard_that_was_restored_twice() {
+    let mut fixture = Fixture::start(2, 1, false).await.unwrap();
+    let earlier_time = run_lost_transfer(&fixture).await.unwrap();
+    lose_shard(&mut fixture).await.unwrap();
+    restore_shard_at(&fixture, &earlier_time).await.unwrap();
+    lose_shard(&mut fixture).await.unwrap();
+    fixture.restore_shards().await.unwrap();
+    fixture.cluster.client.release_workflows().await.unwrap();
+    for ledger in [&fixture.healthy[0], &fixture.lost[0]] {
+        erase_session(&fixture, ledger).await.unwrap();
+    }
+    let records = find_objects(&fixture, MARKER, "/meta/restored-").await.unwrap();
+    assert!(records.is_empty(), "the record of a restore has a purged message");
+}
+
+#[tokio::test]
+async fn purge_deletes_the_pack_of_a_session_that_was_deleted_before_the_loss() {
+    let mut fixture = Fixture::start(2, 1, false).await.unwrap();
+    let ledger = fixture.lost[0].clone();
+    insert_marker(&ledger).await.unwrap();
+    ledger.run_maintenance("offload").await.unwrap();
+    ledger.delete().await.unwrap();
+    lose_shard(&mut fixture).await.unwrap();
+    fixture.restore_shards().await.unwrap();
+    fixture.cluster.client.release_workflows().await.unwrap();
+    discard_history(&fixture).await.unwrap();
+    ledger.purge().await.unwrap();
+    wait_for_purges(&fixture).await;
+    let packs = find_objects(&fixture, MARKER, ".pack").await.unwrap();
+    assert!(packs.is_empty(), "the bucket has the pack of the purged session");
+}
+
+#[tokio::test]
+async fn verification_reports_the_damaged_record_of_a_shard_restore() {
+    let mut fixture = Fixture::start(2, 1, false).await.unwrap();
+    lose_shard(&mut fixture).await.unwrap();
+    fixture.restore_shards().await.unwrap();
+    fixture.cluster.client.release_workflows().await.unwrap();
+    fixture.cluster.wait_for_backup().await;
+    let bucket = fixture.cluster.get_bulk_probe().unwrap();
+    let key = bucket.list_keys().await.unwrap().into_iter().find(|key| key.contains("/meta/restored-")).unwrap();
+    bucket.put_object(&key, vec![0; 100]).await.unwrap();
+    let verification = fixture.cluster.run_backup_command(&["verify", "--all-history"]).await.unwrap();
+    assert!(!verification.status.success(), "the damaged record was not reported");
+}
+
+#[tokio::test]
+async fn restored_shard_deletes_the_pack_of_a_purge_that_was_pending_at_the_loss() -> Result<()> {
+    let mut fixture = Fixture::start(2, 1, false).await?;
+    let ledger = fixture.lost[0].clone();
+    insert_marker(&ledger).await?;
+    ledger.run_maintenance("offload").await?;
+    let packs = find_objects(&fixture, MARKER, ".pack").await?;
+    assert!(!packs.is_empty());
+    erase_session(&fixture, &ledger).await?;
+    lose_shard(&mut fixture).await?;
+    // The bucket is now as before the purge's last stage.
+    for pack in packs {
+        fixture.cluster.get_bulk_probe()?.put_object(&pack.key, pack.contents).await?;
+    }
+    fixture.restore_shards().await?;
+    let is_deleted = async || find_objects(&fixture, MARKER, ".pack").await.ok()?.is_empty().then_some(());
+    wait_until("the pack is deleted", is_deleted).await;
+    Ok(())
+}
