@@ -10,6 +10,7 @@ the second again as a new message.
 
 **Fix.** A recovered shard is paused like one that was restored in place. `backup compare-messages` plans the same settlement, and the release is refused without it while the backup is on.
 [The design](settling-a-forced-recovery.md) has the options and the limits. The tester's script now waits for a workflow that does not run before the release.
+With the two commands added, each of its credits exists once, and the sender pauses before its changed message.
 
 **Test.** `recovered_messages` in `crates/quirelog/tests/http`, which has a seeded test, and ledger `shard_restore::messages_of_a_forced_recovery_are_delivered_again_or_listed`.
 
