@@ -157,6 +157,7 @@ impl App {
         let join_cluster = async {
             let store_config = StoreClientConfig {
                 is_receipt_sync_strict: options.strict_receipts,
+                read_busy_time: quirelog_watchdog::read_mean_busy_time,
                 ..StoreClientConfig::new(options.stores.clone())
             };
             let heartbeat_client = heartbeat_runtime.spawn(connect_store(transport.clone(), store_config)).await?;

@@ -28,4 +28,4 @@ pub use hang::HangListener;
 pub use section::{
     exclude_from_hang_timeout, extend_hang_timeout, pause_if_due, run_blocking, run_watched, run_with_hang_timeout,
 };
-pub use suspension::{get_suspended_time, suspend_spare_workers};
+pub use suspension::{get_suspended_time, read_mean_busy_time, suspend_spare_workers};

@@ -70,6 +70,14 @@ pub fn get_suspended_time() -> Duration {
     Duration::from_micros(SUSPENDED_US.load(Ordering::Acquire))
 }
 
+/// The mean time for which the workers of the current runtime have been busy, without their suspensions. It includes the time
+/// in which they were preempted.
+pub fn read_mean_busy_time() -> Duration {
+    let metrics = Handle::current().metrics();
+    let busy_time: Duration = (0..metrics.num_workers()).map(|index| metrics.worker_total_busy_duration(index)).sum();
+    busy_time.saturating_sub(get_suspended_time()) / metrics.num_workers() as u32
+}
+
 impl Suspension {
     fn suspend_current_worker(&self) {
         let (runtime, started_at) = (Handle::current(), Instant::now());

@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 
 use super::StoreClientConfig;
+use super::busy_meter::BusyMeter;
 use super::call::Call;
 use super::call_queue::{CallQueue, QueueKey, QueueKind};
 use super::congestion::Congestion;
@@ -180,11 +181,12 @@ impl Driver {
         let (mut events, mut paced_events, mut now) = (Vec::new(), Vec::new(), Instant::now());
         let (mut pacer, mut flush_timer) = (FlushPacer::new(self.config.flush_interval, now), pin!(sleep_until(now)));
         let mut next_expedited_flush_at = now;
+        let mut busy_meter = BusyMeter::new((self.config.read_busy_time)(), now);
         loop {
-            // With nothing in flight a wait would gather no more calls from a caller that awaits each reply.
-            let can_flush = now >= pacer.next_flush_at() || self.quorum_queues.values().all(QuorumQueue::is_idle);
-            if !can_flush && flush_timer.deadline() != pacer.next_flush_at() {
-                flush_timer.as_mut().reset(pacer.next_flush_at());
+            let next_flush_at = pacer.get_next_flush_time(!self.quorum_queues.values().all(QuorumQueue::is_idle));
+            let can_flush = now >= next_flush_at;
+            if !can_flush && flush_timer.deadline() != next_flush_at {
+                flush_timer.as_mut().reset(next_flush_at);
             }
             tokio::select! {
                 biased;
@@ -194,13 +196,14 @@ impl Driver {
                 1.. = paced_receiver.recv_many(&mut paced_events, MAX_EVENTS_PER_TURN), if can_flush => {}
             }
             now = Instant::now();
+            let busy_share = busy_meter.measure_busy_share(self.config.read_busy_time, now);
             let is_expedited =
                 now >= next_expedited_flush_at && events.iter().any(|event| matches!(event, Event::Flush));
             if is_expedited {
                 next_expedited_flush_at = now + self.config.flush_interval / MAX_EXPEDITED_FLUSH_COUNT;
             }
             // Other events must not starve a flush that is due.
-            if (is_expedited || now >= pacer.next_flush_at()) && paced_events.is_empty() {
+            if (is_expedited || now >= pacer.get_next_flush_time(true)) && paced_events.is_empty() {
                 paced_receiver.recv_many(&mut paced_events, MAX_EVENTS_PER_TURN).now_or_never();
             }
             let is_flush = !paced_events.is_empty();
@@ -210,7 +213,7 @@ impl Driver {
                 self.send_batches(key, now);
             }
             if is_flush {
-                pacer.record_flush(now, &std::mem::take(&mut self.flush_size));
+                pacer.record_flush(now, &std::mem::take(&mut self.flush_size), busy_share);
             }
         }
     }

@@ -1,6 +1,7 @@
 //! `Store` over the network. One driver task owns all routing state, so a call costs one channel send and one
 //! oneshot: no task, timer or lock per request.
 
+mod busy_meter;
 mod call;
 mod call_queue;
 mod congestion;
@@ -61,6 +62,9 @@ pub struct StoreClientConfig {
     /// The least mean time between two flushes of commits and epoch checks while a batch awaits votes. Sparse flushes to many
     /// nodes are further apart.
     pub flush_interval: Duration,
+    /// Returns the mean time for which the workers of the calling task's runtime have been busy so far. The faster it rises,
+    /// the further apart are sparse flushes, up to ten times `flush_interval`. The default returns zero.
+    pub read_busy_time: fn() -> Duration,
     /// Bound on the unanswered calls of one shard and kind. Further calls fail with `StoreError::Unavailable`.
     pub max_queued_bytes: usize,
     /// Whether a call completes only after the sync of its receipt, and not after the write. The evidence of a rollback then
@@ -82,6 +86,7 @@ impl StoreClientConfig {
             commit_window: 2,
             vote_window: 8,
             flush_interval: Duration::from_millis(1),
+            read_busy_time: || Duration::ZERO,
             max_queued_bytes: 128 << 20,
             is_receipt_sync_strict: false,
         }

@@ -88,6 +88,45 @@ async fn caller_that_awaits_each_reply_never_waits_for_a_flush() {
     assert_eq!(cluster.lock().vote_batch_sizes, Some(vec![1; 50]));
 }
 
+/// The busy time of workers that never rest, on the paused clock of the test's thread.
+fn read_saturated_busy_time() -> Duration {
+    thread_local!(static STARTED_AT: Instant = Instant::now());
+    STARTED_AT.with(Instant::elapsed)
+}
+
+fn create_saturated_config(flush_interval: Duration) -> StoreClientConfig {
+    StoreClientConfig { flush_interval, read_busy_time: read_saturated_busy_time, ..create_config() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn saturated_process_batches_calls_that_an_idle_one_sends_singly() {
+    let flush_interval = Duration::from_millis(10);
+    let idle_config = StoreClientConfig { flush_interval, ..create_config() };
+    for (config, expected_sizes) in
+        [(idle_config, vec![1; 13]), (create_saturated_config(flush_interval), vec![1, 3, 4, 3, 2])]
+    {
+        let (cluster, client) = start_voting_cluster(config, Duration::ZERO).await;
+        let mut replies = Vec::new();
+        for _ in 0..13 {
+            replies.push(check_epoch(&client));
+            sleep(Duration::from_millis(7)).await;
+        }
+        expect_success(replies).await;
+        assert_eq!(cluster.lock().vote_batch_sizes, Some(expected_sizes));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn expedited_call_of_a_saturated_process_waits_for_no_gap() {
+    let config = create_saturated_config(Duration::from_secs(1));
+    let (_cluster, client) = start_voting_cluster(config, Duration::ZERO).await;
+    expect_success(vec![check_epoch(&client)]).await;
+    let (started_at, reply) = (Instant::now(), check_epoch(&client));
+    client.expedite_calls();
+    expect_success(vec![reply]).await;
+    assert!(started_at.elapsed() < Duration::from_secs(1));
+}
+
 #[tokio::test(start_paused = true)]
 async fn batches_respect_the_byte_limit() {
     let (cluster, client) = start_cluster(StoreClientConfig { max_batch_bytes: 1100, ..create_config() }).await;
