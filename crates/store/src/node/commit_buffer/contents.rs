@@ -13,6 +13,10 @@ use rustc_hash::FxHashMap;
 use super::batch::{BatchId, RecordBatch, split_records};
 use super::chain::{BufferedRecord, Chain};
 
+/// A sweep checks this many batches at a time, or as many as cover the buffer in `SWEEP_CALL_COUNT` calls.
+const MIN_SWEPT_BATCH_COUNT: usize = 16;
+const SWEEP_CALL_COUNT: usize = 25;
+
 /// The batches of which a leader has proposed or applied every record, in ascending order.
 pub type BufferSummary = Vec<BatchId>;
 
@@ -68,6 +72,8 @@ pub struct BufferContents {
     batches: Batches,
     /// No proposal has visited the batches from this log index on.
     unvisited_index: u64,
+    /// The running sweep has yet to check the batches before this log index. It descends, so new batches do not prolong it.
+    sweep_end_index: Option<u64>,
 }
 
 type Chains = FxHashMap<Ownership, Chain>;
@@ -129,19 +135,36 @@ impl BufferContents {
         }
     }
 
-    /// Drops what `machine` has applied or would refuse, and the records after a gap whose batch `has_expired`.
+    /// Drops what `machine` has applied or would refuse, and the records after a gap whose batch `has_expired`. Nearly all
+    /// records leave with `drop_applied_records`, so one call checks only a part of a large buffer.
     pub(super) fn drop_dead_records(&mut self, machine: &ShardMachine, has_expired: impl Fn(Arrival) -> bool) {
-        self.chains.retain(|&ownership, chain| {
+        for ownership in self.advance_sweep() {
+            let hash_map::Entry::Occupied(mut entry) = self.chains.entry(ownership) else { continue };
+            let chain = entry.get_mut();
             let applied_records = chain.remove_applied_records(machine.get_epoch_status(ownership));
             applied_records.for_each(|buffered| self.batches.release_record(buffered));
             let batches = &self.batches.by_log_index;
             for buffered in chain.remove_records_after_gap(|record| has_expired(batches[&record.log_index].arrival)) {
                 self.batches.release_record(buffered);
             }
-            !chain.is_empty()
-        });
-        // A pass visits every bucket, so the table of a backlog must not outlast it.
+            if chain.is_empty() {
+                entry.remove();
+            }
+        }
+        // The table of a backlog must not outlast it.
         self.chains.shrink_to(4 * self.chains.len() + 1024);
+    }
+
+    /// Returns the distinct epochs of the sweep's next batches.
+    fn advance_sweep(&mut self) -> Vec<Ownership> {
+        let batch_count = self.batches.by_log_index.len().div_ceil(SWEEP_CALL_COUNT).max(MIN_SWEPT_BATCH_COUNT);
+        let mut batches = self.batches.by_log_index.range(..self.sweep_end_index.unwrap_or(u64::MAX)).rev();
+        let record_ids = batches.by_ref().take(batch_count).flat_map(|(_, buffered)| &buffered.record_ids);
+        let mut ownerships: Vec<_> = record_ids.map(|id| id.ownership).collect();
+        self.sweep_end_index = batches.next().map(|(log_index, _)| log_index + 1);
+        ownerships.sort_unstable();
+        ownerships.dedup();
+        ownerships
     }
 
     /// The size of the batches that no proposal has visited, among the writes up to `max_sequence`.
@@ -252,4 +275,52 @@ fn propose_complete_records(
         };
     }
     (records, is_complete)
+}
+
+#[cfg(test)]
+mod tests {
+    use quirelog_format::{ClusterId, Epoch, SessionUid, ShardId};
+    use quirelog_protocol::control::ClusterSettings;
+
+    use super::*;
+
+    /// The record lacks its predecessor, and its session is unknown, so only its expiry removes it.
+    fn add_record(contents: &mut BufferContents, log_index: u64) {
+        let record = CommitRecord {
+            uid: SessionUid(log_index),
+            epoch: Epoch(1),
+            previous_checksum: Default::default(),
+            state: DatabaseState { lsn: Lsn(2), ..Default::default() },
+            summary: Default::default(),
+            deltas: vec![1].into(),
+        };
+        let (records, arrival) = (vec![record], Arrival { write_sequence: log_index, tick: 0 });
+        contents.add_batch(log_index, RecordBatch::encode(&records), records, arrival);
+    }
+
+    #[test]
+    fn sweep_checks_a_part_of_a_large_buffer_and_reaches_every_record_while_new_ones_arrive() {
+        const BATCH_COUNT: u64 = 5_000;
+        let settings = ClusterSettings {
+            cluster_id: ClusterId(1),
+            shard_count: 1,
+            hot_budget_bytes: 1 << 30,
+            promotion_threshold_bytes: 1 << 20,
+        };
+        let (machine, mut contents) = (ShardMachine::create(ShardId(0), settings), BufferContents::default());
+        let mut log_indexes = 1..;
+        log_indexes.by_ref().take(BATCH_COUNT as usize).for_each(|log_index| add_record(&mut contents, log_index));
+        let has_expired = |log_index: u64| log_index <= BATCH_COUNT && log_index.is_multiple_of(7);
+        for _ in 0..SWEEP_CALL_COUNT {
+            let (batch_count, checked_count) = (contents.batches.by_log_index.len(), std::cell::Cell::new(0));
+            contents.drop_dead_records(&machine, |arrival| {
+                checked_count.set(checked_count.get() + 1);
+                has_expired(arrival.write_sequence)
+            });
+            assert!(checked_count.get() <= batch_count.div_ceil(SWEEP_CALL_COUNT), "{checked_count:?}");
+            log_indexes.by_ref().take(500).for_each(|log_index| add_record(&mut contents, log_index));
+        }
+        let expected_uids = (1..log_indexes.start).filter(|&log_index| !has_expired(log_index)).map(SessionUid);
+        assert!(contents.list_records().into_iter().map(|record| record.uid).eq(expected_uids));
+    }
 }
