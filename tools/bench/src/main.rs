@@ -31,7 +31,7 @@ enum Command {
     LongWorkflow(LongWorkflowOptions),
     /// Time the loss of a worker and a long replay, and measure a worker's memory with sleeping workflows
     Workers(WorkersOptions),
-    /// Offer twice the capacity, then flood one ledger beside ordinary ones
+    /// Offer multiples of the capacity, then flood one ledger beside ordinary ones
     Overload(OverloadOptions),
     #[command(flatten)]
     Fleet(FleetCommand),

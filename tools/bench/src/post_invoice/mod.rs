@@ -2,6 +2,7 @@
 //!
 //! A system is aged once and then runs all rates, so a higher rate finds older ledgers.
 
+mod libsql;
 mod measure;
 mod plot;
 mod postgres;
@@ -23,8 +24,7 @@ use postgres_cluster::{PostgresCluster, PostgresOptions};
 pub(crate) use quirelog::{QuirelogBackend, Transport};
 use quirelog_client::{Client, ClientOptions};
 pub use slow_steps::{SlowStepReport, StepTiming};
-use step::StepKind;
-pub(crate) use step::{WORKFLOW_NAME, run_invoice_workflow};
+pub(crate) use step::{StepKind, WORKFLOW_NAME, run_invoice_workflow};
 pub(crate) use workers::{WorkerOptions, Workers};
 pub(crate) use workload::create_invoice_generator;
 pub use workload::{Backend, ExpectedTotals, Invoice, LedgerTotals};

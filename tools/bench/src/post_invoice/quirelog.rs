@@ -6,6 +6,7 @@ use quirelog_client::{Client, Session, Statement, StepReply};
 use serde_json::json;
 use uuid::Uuid;
 
+use super::libsql;
 use super::step::{StepKind, build_statements, check_refusal, post_in_transaction, post_in_workflow};
 use super::workload::{Backend, Invoice, LedgerTotals};
 use crate::cluster::BenchCluster;
@@ -31,6 +32,8 @@ const EXPECTED_CHANGES: [u64; 5] = [1, 3, 1, 1, 1];
 
 pub enum Transport {
     Pool(HttpPool),
+    /// As `Pool`, but it posts invoices through the libSQL endpoint, where they have no idempotency key.
+    Libsql(HttpPool),
     /// The product's Rust client. Each ledger uses one of them, as if it belonged to one application process.
     Clients(Vec<Client>),
 }
@@ -93,13 +96,13 @@ impl QuirelogBackend {
     }
 
     /// Posts invoices as `step_kind`, and counts the CPU time of the workers too.
-    pub(super) fn with_step(mut self, step_kind: StepKind, worker_pids: &[u32]) -> Self {
+    pub(crate) fn with_step(mut self, step_kind: StepKind, worker_pids: &[u32]) -> Self {
         self.processes.extend(worker_pids.iter().map(|&pid| ("worker", pid)));
         Self { step_kind, ..self }
     }
 
     /// A ledger's first workflow creates the engine's tables for workflows, which is no part of a step's cost.
-    pub(super) async fn run_first_workflows(&self) -> anyhow::Result<()> {
+    pub(crate) async fn run_first_workflows(&self) -> anyhow::Result<()> {
         let run_workflow = async |index| {
             let (client, session) = self.get_session(index)?;
             check_refusal(client, &session).await.with_context(|| format!("cannot run a workflow in ledger {index}"))
@@ -137,6 +140,11 @@ impl QuirelogBackend {
         serde_json::from_value(row).with_context(|| format!("unexpected reply {reply:?}"))
     }
 
+    pub async fn has_invoice(&self, invoice: &Invoice) -> anyhow::Result<bool> {
+        let statement = Statement::new("SELECT count(*) FROM invoice WHERE invoice_id = ?").bind(invoice.invoice_id);
+        self.query_row(invoice.ledger_index, statement).await.map(|[row_count]: [u64; 1]| row_count == 1)
+    }
+
     /// Sends a transaction with `key`, or a query without one.
     async fn send_statements(
         &self,
@@ -147,7 +155,7 @@ impl QuirelogBackend {
     ) -> anyhow::Result<StepReply> {
         let session_id = self.format_session_id(ledger_index);
         match transport {
-            Transport::Pool(pool) => {
+            Transport::Pool(pool) | Transport::Libsql(pool) => {
                 let path =
                     format!("/v1/sessions/{session_id}/{}", if key.is_some() { "transactions" } else { "query" });
                 let body = format!(r#"{{"statements":{}}}"#, serde_json::to_string(statements)?);
@@ -168,6 +176,11 @@ impl QuirelogBackend {
     async fn send_invoice(&self, transport: &Transport, invoice: &Invoice) -> anyhow::Result<()> {
         let Invoice { ledger_index, idempotency_key, .. } = *invoice;
         let statements = build_statements(invoice, None);
+        if let Transport::Libsql(pool) = transport {
+            let path = format!("/libsql/{}/db/v2/pipeline", self.format_session_id(ledger_index));
+            let request = encode_request("POST", &path, None, &libsql::encode_batch(&statements));
+            return libsql::check_reply(&pool.send(&self.owners[ledger_index], &request).await?, &EXPECTED_CHANGES);
+        }
         let reply = self.send_statements(transport, ledger_index, Some(idempotency_key), &statements).await?;
         // The check resends a failed step and gets this reply again, which voids the run.
         ensure!(reply.results.iter().map(|result| result.changes).eq(EXPECTED_CHANGES), "wrong answer {reply:?}");
@@ -201,7 +214,7 @@ impl Backend for QuirelogBackend {
 
     fn get_retry_count(&self) -> u64 {
         match &self.transport {
-            Transport::Pool(_) => 0,
+            Transport::Pool(_) | Transport::Libsql(_) => 0,
             Transport::Clients(clients) => clients.iter().map(Client::get_retry_count).sum(),
         }
     }
