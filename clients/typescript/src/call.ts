@@ -1,10 +1,11 @@
 /** What each attempt of a request carries, and what follows its failure. This module does no I/O. */
 
 import { Backoff } from "./backoff.js";
-import type { QuirelogError } from "./errors.js";
+import { QuirelogError } from "./errors.js";
 import type { Headers, Request, Response } from "./messages.js";
 import type { Operation } from "./operations.js";
 import type { Sequences } from "./sequences.js";
+import { getAdmissionScope, type Targets } from "./throttle.js";
 
 const INITIAL_BACKOFF_MS = 10;
 const MAX_BACKOFF_MS = 1_000;
@@ -25,14 +26,16 @@ export class Call {
   /** All attempts of a write carry one sequence of this session, so that none runs in a later session with its id. */
   readonly boundId: string | undefined;
   request: Request;
-  readonly #deadline: number;
+  readonly deadline: number;
+  /** Orders the call in the throttle. If it is undefined, the call does not wait there. */
+  readonly queuedSince: number | undefined;
   readonly #backoff = new Backoff(INITIAL_BACKOFF_MS, MAX_BACKOFF_MS);
   #mayHaveCommitted = false;
 
   constructor(
     policy: RetryPolicy,
     private readonly sequences: Sequences,
-    sessionId: string | undefined,
+    private readonly sessionId: string | undefined,
     private readonly operation: Operation<unknown>,
   ) {
     const { method, path, body, statements, upload, download, key, requestId, waitMs = 0 } = operation;
@@ -51,7 +54,16 @@ export class Call {
     const needsHttp = operation.isLongRunning || download !== undefined;
     this.request = { method, path, timeoutMs, headers, body, statements, upload, download, needsHttp };
     this.boundId = method === "GET" || operation.needsNoSequence ? undefined : (operation.targetId ?? sessionId);
-    this.#deadline = performance.now() + waitMs + retryTimeoutMs;
+    const startedAt = performance.now();
+    this.deadline = startedAt + waitMs + retryTimeoutMs;
+    this.queuedSince = operation.continuesTransaction ? undefined : (operation.firstRunAt ?? startedAt);
+  }
+
+  /** A call without a session has none, and is never throttled. */
+  computeTargets(url: string, slot: number | undefined): Targets | undefined {
+    return slot === undefined
+      ? undefined
+      : { process: url, shard: this.sequences.computeShard(slot), session: this.sessionId };
   }
 
   /** Replaces the request, because a stalled attempt must keep its sequence. */
@@ -63,7 +75,7 @@ export class Call {
   /** Returns whether another attempt may run beside a stalled one. Two downloads would both replace the file. */
   tryStartCopy(): boolean {
     const isAllowed =
-      !this.operation.isSentOnce && this.request.download === undefined && performance.now() < this.#deadline;
+      !this.operation.isSentOnce && this.request.download === undefined && performance.now() < this.deadline;
     this.#mayHaveCommitted ||= isAllowed && !this.operation.cannotCommit;
     return isAllowed;
   }
@@ -78,7 +90,9 @@ export class Call {
         return 0;
       }
     }
-    return this.handleError(response.getError(), Number(parseDecimal(response.headers["retry-after"]) ?? 0) * 1000);
+    // After a refusal by admission control, the throttle decides when there is room for the next attempt.
+    const retryAfter = getAdmissionScope(response) ? undefined : parseDecimal(response.headers["retry-after"]);
+    return this.handleError(response.getError(), Number(retryAfter ?? 0) * 1000);
   }
 
   /** Returns the delay in milliseconds before the next attempt, or throws `error` with the outcome of all attempts. */
@@ -86,9 +100,18 @@ export class Call {
     this.#mayHaveCommitted ||= error.outcome === "unknown" && !this.operation.cannotCommit;
     const delayMs = this.#backoff.takeDelayMs(minDelayMs);
     const mayRepeat = !this.operation.isSentOnce || !this.#mayHaveCommitted;
-    if (error.retryable && mayRepeat && performance.now() + delayMs <= this.#deadline) {
+    if (error.retryable && mayRepeat && performance.now() + delayMs <= this.deadline) {
       return delayMs;
     }
+    this.#throwError(error);
+  }
+
+  handleThrottleTimeout(url: string): never {
+    const detail = `the client did not send the request, because ${url} is refusing similar ones`;
+    this.#throwError(new QuirelogError("overloaded", detail, true, "not_committed"));
+  }
+
+  #throwError(error: QuirelogError): never {
     error.outcome = this.#mayHaveCommitted ? "unknown" : "not_committed";
     error.idempotencyKey = this.operation.key;
     throw error;

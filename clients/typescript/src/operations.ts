@@ -33,6 +33,10 @@ export interface Operation<T>
   readsSequence?: boolean;
   /** A change of the cluster, which allocates a sequence first so that a late copy cannot undo a later change. */
   isClusterChange?: boolean;
+  /** The start of the first run of its transaction, which keeps its position in the throttle when it runs again. */
+  firstRunAt?: number;
+  /** It never waits in the throttle, because its transaction may hold a lock, or else is likelier to conflict. */
+  continuesTransaction?: boolean;
 }
 
 /** A route with pages. */

@@ -41,6 +41,11 @@ export class Sequences {
     return getMaximum(this.#byShard[slot % this.#byShard.length] ?? 0n, this.#bySession.get(sessionId) ?? 0n);
   }
 
+  /** Until the number of shards is known, each slot counts as one. */
+  computeShard(slot: number): number {
+    return this.#byShard.length > 0 ? slot % this.#byShard.length : slot;
+  }
+
   storeSequence(sessionId: string, sequence: bigint): void {
     if (this.#bySession.size >= SESSION_CACHE_CAPACITY) {
       this.#bySession.clear();

@@ -74,6 +74,7 @@ export class Transaction extends StatementRunner {
     private readonly sessionId: string,
     private readonly options: TransactionOptions,
     private readonly conflictCount: number,
+    private readonly firstRunAt: number,
   ) {
     super(transport.codec);
   }
@@ -88,10 +89,11 @@ export class Transaction extends StatementRunner {
     if (options.isReadOnly && options.key !== undefined) {
       throw new TypeError("a read-only transaction takes no key");
     }
-    const deadline = performance.now() + transport.policy.retryTimeoutMs;
+    const firstRunAt = performance.now();
+    const deadline = firstRunAt + transport.policy.retryTimeoutMs;
     const backoff = new Backoff(10, 1_000);
     for (let conflictCount = 0; ;) {
-      const transaction = new Transaction(transport, sessionId, options, conflictCount);
+      const transaction = new Transaction(transport, sessionId, options, conflictCount, firstRunAt);
       try {
         return await transaction.#runOnce(body);
       } catch (error) {
@@ -241,6 +243,8 @@ export class Transaction extends StatementRunner {
       body: `{${position},${fields}}`,
       // The id binds the later requests to the session.
       needsNoSequence: isReadOnly || !isFirst,
+      firstRunAt: this.firstRunAt,
+      continuesTransaction: !isFirst,
       decode: this.#decodeReply,
       ...operation,
     });

@@ -7,13 +7,14 @@ import { Call, type RetryPolicy } from "./call.js";
 import { IDENTITY_HEADER } from "./cluster-identity.js";
 import { ConnectionPool } from "./connections.js";
 import type { Endpoint } from "./endpoint.js";
-import { QuirelogError } from "./errors.js";
+import { QuirelogError, TransportError } from "./errors.js";
 import { type Exchange, type Headers, type JsonObject, type Request, Response } from "./messages.js";
 import { appendQuery, convertFieldNames, encodeId, getField, type Listing, type Operation } from "./operations.js";
 import { isConfidential, Router } from "./router.js";
 import { FETCH_ATTEMPT_COUNT, Sequences } from "./sequences.js";
 import { computeSlot } from "./slots.js";
 import { StreamConnection, type WorkerHandler } from "./stream.js";
+import { Throttle } from "./throttle.js";
 import { ValueCodec } from "./values.js";
 
 export interface ClientOptions {
@@ -38,6 +39,7 @@ export class Transport {
   readonly policy: RetryPolicy;
   readonly #router: Router;
   readonly #sequences = new Sequences();
+  readonly #throttle = new Throttle();
   readonly #ca: Buffer | undefined;
   readonly #pool: ConnectionPool;
   #isClosed = false;
@@ -129,7 +131,7 @@ export class Transport {
   }
 
   async #runAttempts<T>(call: Call, slot: number | undefined, { decode, signal }: Operation<T>): Promise<T> {
-    const attempts = new AttemptSet(this.#router, call, slot, signal, this.#startExchange);
+    const attempts = new AttemptSet(this.#router, this.#throttle, call, slot, signal, this.#startExchange);
     try {
       for (;;) {
         signal?.throwIfAborted();
@@ -160,6 +162,10 @@ export class Transport {
   }
 
   readonly #startExchange = (endpoint: Endpoint, request: Request): Exchange => {
+    // The call may have waited in the throttle meanwhile.
+    if (this.#isClosed) {
+      return { response: Promise.reject(new TransportError(endpoint.url, "the client is closed", false)), cancel() {} };
+    }
     return this.#pool.startExchange(endpoint, { ...request, headers: this.#addIdentity(request.headers) });
   };
 

@@ -22,8 +22,9 @@ const MAX_DEBT_UNITS: usize = 16 * TURN_UNITS;
 const MAX_WAIT: Duration = Duration::from_millis(200);
 /// Replaces `MAX_WAIT` under congestion.
 const CONGESTED_MAX_WAIT: Duration = Duration::from_millis(20);
-/// Congestion lasts this long after the last refusal.
-const CONGESTION_DURATION: Duration = Duration::from_millis(250);
+/// Congestion lasts this long after the last refusal. It must outlast the time in which the clients' throttles grow back, or
+/// they would overshoot to `MAX_WAIT` again and again.
+const CONGESTION_DURATION: Duration = Duration::from_secs(2);
 /// A request that has waited this long is refused unless it starts in its session's next turn.
 const WAIT_TIMEOUT: Duration = Duration::from_millis(400);
 /// Work that cannot be refused gets this multiple of its share once it has waited for `WAIT_TIMEOUT`. Its queue would otherwise

@@ -15,6 +15,7 @@ use crate::endpoint::Endpoint;
 use crate::parameter::StatementsBody;
 use crate::router::Router;
 use crate::stream::{PendingReply, StreamEnd};
+use crate::throttle::OverloadScope;
 use crate::{Error, Outcome, Problem, Request, TransportError};
 
 #[derive(Clone, Copy)]
@@ -35,8 +36,8 @@ pub(crate) struct Reply {
 pub(crate) struct ReplyHead {
     pub status: u16,
     pub owner_url: Option<String>,
-    /// Whether the process is refusing requests for all its sessions.
-    pub is_process_refusal: bool,
+    /// Set if admission control has refused the request.
+    pub overload_scope: Option<OverloadScope>,
     /// The session's current sequence, if the attempt was refused for an outdated one.
     pub current_sequence: Option<u64>,
     pub retry_after: Duration,
@@ -54,7 +55,12 @@ impl ReplyHead {
         Self {
             status,
             owner_url: get_header("quirelog-owner").map(String::from),
-            is_process_refusal: get_header("quirelog-overload-scope") == Some("process"),
+            overload_scope: match get_header("quirelog-overload-scope") {
+                Some("process") => Some(OverloadScope::Process),
+                Some("shard") => Some(OverloadScope::Shard),
+                Some("session") => Some(OverloadScope::Session),
+                _ => None,
+            },
             current_sequence: parse_header(crate::binding::BOUND_SEQUENCE),
             retry_after: Duration::from_secs(parse_header("retry-after").unwrap_or(0)),
         }

@@ -25,14 +25,12 @@ use crate::endpoint::Endpoint;
 use crate::export::check_export;
 use crate::parameter::StatementsBody;
 use crate::router::Router;
-use crate::throttle::Throttle;
+use crate::throttle::{OverloadScope, Permit, Throttle};
 use crate::upload::report_progress;
 use crate::{Error, Outcome, Problem, Session, SlotMap, StepReply};
 
 const SESSION_CACHE_CAPACITY: usize = 100_000;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
-/// As the server's `Retry-After`.
-const THROTTLED_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
@@ -147,8 +145,7 @@ struct ClientState {
     retry_count: AtomicU64,
     /// Only sessions that were once deleted have an entry.
     bound_sequences: Cache<String, u64>,
-    url_throttle: Throttle,
-    session_throttle: Throttle,
+    throttle: Throttle,
 }
 
 /// How one attempt failed.
@@ -158,6 +155,8 @@ pub(crate) struct Failure {
     pub retry_after: Duration,
     /// The session's current sequence, if the attempt was refused for an outdated one.
     pub current_sequence: Option<u64>,
+    /// Set if the attempt was refused with status 429.
+    pub overload_scope: Option<OverloadScope>,
 }
 
 /// What a call sends and expects, which decides the transports that can carry it.
@@ -178,7 +177,7 @@ impl<'a> Exchange<'a> {
 
 impl<E: Into<Error>> From<E> for Failure {
     fn from(error: E) -> Self {
-        Self { error: error.into(), retry_after: Duration::ZERO, current_sequence: None }
+        Self { error: error.into(), retry_after: Duration::ZERO, current_sequence: None, overload_scope: None }
     }
 }
 
@@ -195,8 +194,7 @@ impl Client {
             options,
             retry_count: 0.into(),
             bound_sequences: Cache::new(SESSION_CACHE_CAPACITY),
-            url_throttle: Throttle::new(),
-            session_throttle: Throttle::new(),
+            throttle: Throttle::new(),
         })))
     }
 
@@ -310,9 +308,8 @@ impl Client {
             id_header: None,
         };
         let send_request = pin!(attempt.send_over_http(&self.0.router, &endpoint, None, attach_body));
-        let attempt = async {
-            Ok(self.send_attempt(&request, &endpoint, &binding, false, send_request).await?.parse_json().await?)
-        };
+        let attempt =
+            async { Ok(self.send_attempt(&request, &endpoint, &binding, send_request).await?.parse_json().await?) };
         fail_on_silence(&endpoint, self.0.options.attempt_timeout, attempt).await.map_err(|failure| failure.error)
     }
 
@@ -352,7 +349,7 @@ impl Client {
             false => request.is_idempotent && has_time_for(Duration::ZERO),
         };
         let request_id = request.needs_request_id().then(|| uuid::Uuid::now_v7().to_string());
-        let run_attempt = |endpoint: Arc<Endpoint>, bound_sequence, timeout, is_retry| {
+        let run_attempt = |endpoint: Arc<Endpoint>, bound_sequence, timeout| {
             let (request, read_body, request_id) = (&request, &read_body, request_id.as_deref());
             Box::pin(async move {
                 let needs_attempt_id = request.is_long_running && request_id.is_none();
@@ -369,7 +366,7 @@ impl Client {
                         false => Box::pin(attempt.send_over_http(router, endpoint, timeout, |builder| builder))
                             .right_future(),
                     });
-                    let body = self.send_attempt(request, endpoint, binding, is_retry, send_request).await?;
+                    let body = self.send_attempt(request, endpoint, binding, send_request).await?;
                     Ok(read_body(body).await?)
                 };
                 if !request.is_long_running {
@@ -386,7 +383,7 @@ impl Client {
         };
         let mut attempt_timeout = self.0.options.attempt_timeout;
         let mut backoff = Backoff::new(INITIAL_BACKOFF, MAX_BACKOFF);
-        let (mut may_have_committed, mut is_retry) = (false, false);
+        let mut may_have_committed = false;
         let mut endpoint = router.choose_endpoint(session);
         if let Binding::CachedIncarnation(session) = binding
             && request.is_idempotent
@@ -397,21 +394,39 @@ impl Client {
         // The first attempt that stalled stays in progress, so that a wrong suspicion does not restart a slow step.
         let mut stalled_attempt = None;
         loop {
-            let mut attempt = run_attempt(endpoint.clone(), bound_sequence, attempt_timeout, is_retry);
+            let mut permit = None;
+            if let Some(session) = session.filter(|_| self.0.throttle.has_windows()) {
+                let wait = Box::pin(self.wait_for_permit(&mut endpoint, session, exchange, started_at));
+                let result = tokio::select! {
+                    biased;
+                    Some(Ok(value)) = OptionFuture::from(stalled_attempt.as_mut()) => return Ok(value),
+                    result = wait => result,
+                };
+                let outcome = if may_have_committed { Outcome::Unknown } else { Outcome::NotCommitted };
+                permit = Some(result.map_err(|error| error.with_outcome(outcome))?);
+            }
+            let mut attempt = run_attempt(endpoint.clone(), bound_sequence, attempt_timeout);
             let wait_for_stall = router.wait_for_stall(&endpoint, session, stalled_attempt.is_some());
-            let Failure { error, retry_after, current_sequence } = tokio::select! {
+            let result = tokio::select! {
                 biased;
                 Some(Ok(value)) = OptionFuture::from(stalled_attempt.as_mut()) => return Ok(value),
-                result = &mut attempt => match result {
-                    Ok(value) => return Ok(value),
-                    Err(failure) => failure,
-                },
+                result = &mut attempt => result,
+                Some(never) = OptionFuture::from(permit.as_mut().map(|permit| Box::pin(permit.release_after_timeout()))) => never,
                 Some(other) = wait_for_stall.map(|other| may_copy().then_some(other)), if may_copy() => {
                     stalled_attempt.get_or_insert(attempt.fuse());
                     (endpoint, may_have_committed) = (other, true);
                     self.0.retry_count.fetch_add(1, Ordering::Relaxed);
                     continue;
                 }
+            };
+            let overload_scope = result.as_ref().err().and_then(|failure| failure.overload_scope);
+            if let Some((session, scope)) = session.zip(overload_scope) {
+                self.0.throttle.record_refusal(router.compute_targets(&endpoint, session), scope);
+            }
+            permit.into_iter().for_each(|permit| permit.record_reply(overload_scope));
+            let Failure { error, retry_after, current_sequence, .. } = match result {
+                Ok(value) => return Ok(value),
+                Err(failure) => failure,
             };
             may_have_committed |= error.outcome() == Outcome::Unknown;
             if current_sequence.is_some() && current_sequence != bound_sequence && !may_have_committed {
@@ -428,9 +443,37 @@ impl Client {
                 return Err(if may_have_committed { error.with_outcome(Outcome::Unknown) } else { error });
             }
             tokio::time::sleep(delay).await;
-            is_retry = true;
             self.0.retry_count.fetch_add(1, Ordering::Relaxed);
             endpoint = router.choose_endpoint(session);
+        }
+    }
+
+    /// Waits in the throttle until the retry timeout. It replaces `endpoint` if that has stopped replying meanwhile.
+    async fn wait_for_permit(
+        &self,
+        endpoint: &mut Arc<Endpoint>,
+        session: &str,
+        exchange: Exchange<'_>,
+        started_at: Instant,
+    ) -> Result<Permit<'_>, Error> {
+        let ClientState { router, throttle, options, .. } = &*self.0;
+        let queued_since = exchange.get_statements().map_or(Some(started_at), |body| body.get_queue_time(started_at));
+        loop {
+            let targets = router.compute_targets(endpoint, session);
+            let mut acquisition = pin!(throttle.acquire_permit(targets, queued_since.map(Into::into)));
+            if let Some(permit) = acquisition.as_mut().now_or_never() {
+                return Ok(permit);
+            }
+            let timeout = options.retry_timeout.checked_sub(started_at.elapsed());
+            let permit = OptionFuture::from(timeout.map(|timeout| tokio::time::timeout(timeout, acquisition))).await;
+            let permit = permit.and_then(Result::ok).ok_or_else(|| Error::create_throttled(&endpoint.url))?;
+            if !endpoint.is_suspected() {
+                return Ok(permit);
+            }
+            let previous_endpoint = std::mem::replace(endpoint, router.choose_endpoint(Some(session)));
+            if Arc::ptr_eq(endpoint, &previous_endpoint) {
+                return Ok(permit);
+            }
         }
     }
 
@@ -449,30 +492,18 @@ impl Client {
         }
     }
 
-    /// Runs `send_request` within the throttles, and applies what the reply says about the cluster.
+    /// Runs `send_request`, and applies what the reply says about the cluster.
     async fn send_attempt(
         &self,
         request: &Request,
         endpoint: &Arc<Endpoint>,
         binding: &Binding,
-        is_retry: bool,
         send_request: Pin<&mut impl Future<Output = Result<Reply, Failure>>>,
     ) -> Result<ReplyBody, Failure> {
-        let (state, url) = (&self.0, endpoint.url.as_str());
-        let acquire_permits = |session| {
-            let permit = state.session_throttle.acquire_permit(session, is_retry);
-            permit.zip(state.url_throttle.acquire_permit(url, is_retry)).ok_or_else(|| Error::create_throttled(url))
-        };
-        // A long poll or a transfer would occupy the window without loading the server.
-        let permits = request.session.as_deref().filter(|_| !request.is_long_running).map(acquire_permits).transpose();
-        let permits = permits.map_err(|error| Failure { retry_after: THROTTLED_RETRY_DELAY, ..error.into() })?;
+        let state = &self.0;
         let Reply { head, body } = send_request.await?;
-        let ReplyHead { status, owner_url, is_process_refusal, current_sequence, retry_after } = head;
+        let ReplyHead { status, owner_url, overload_scope, current_sequence, retry_after } = head;
         endpoint.record_reply();
-        if let Some((session_permit, url_permit)) = permits {
-            url_permit.record_reply(is_process_refusal);
-            session_permit.record_reply(status == StatusCode::TOO_MANY_REQUESTS && !is_process_refusal);
-        }
         if let (Some(session), Some(owner_url)) = (&request.session, owner_url) {
             state.router.record_owner(endpoint, session, &owner_url);
         }
@@ -484,7 +515,11 @@ impl Client {
         }
         let error =
             body.parse_json().await.map_or_else(|error| error, |problem| Error::Problem(Problem { status, ..problem }));
-        Err(Failure { error, retry_after, current_sequence })
+        // After a refusal by admission control, the throttle decides when there is room for the next attempt.
+        let retry_after = if overload_scope.is_some() { Duration::ZERO } else { retry_after };
+        let overload_scope =
+            (status == StatusCode::TOO_MANY_REQUESTS).then(|| overload_scope.unwrap_or(OverloadScope::Session));
+        Err(Failure { error, retry_after, current_sequence, overload_scope })
     }
 }
 

@@ -4,6 +4,7 @@
 //! the client refuses to send, and that the server would refuse too.
 
 use std::borrow::Cow;
+use std::time::Instant;
 
 use quirelog_api::transaction::WorkflowActions;
 use serde::Serialize;
@@ -72,6 +73,13 @@ impl<'a> StatementsBody<'a> {
             }
         }
         Ok(Self { statements, fields })
+    }
+
+    /// Returns the time that orders the request in the throttle, or `None` if it must not wait there. A transaction that runs
+    /// again keeps the position of its first run.
+    pub fn get_queue_time(&self, call_started_at: Instant) -> Option<Instant> {
+        let first_run_at = self.fields.as_ref().and_then(|fields| fields.interactive?.first_run_at);
+        (!self.continues_transaction()).then(|| first_run_at.unwrap_or(call_started_at))
     }
 
     /// Such a transaction may hold its session's lock, and is otherwise more likely to conflict the longer it takes.

@@ -13,11 +13,13 @@ use parking_lot::{Mutex, RwLock};
 use reqwest::{RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
 use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster_identity::ClusterIdentity;
 use crate::endpoint::{Endpoint, LATE_REPLY_DELAY, Origin};
 use crate::pools::Pools;
 use crate::shard_sequences::{FETCH_ATTEMPT_COUNT, SEQUENCES_PATH, ShardSequences};
+use crate::throttle::Targets;
 use crate::{ClientOptions, Error, SlotMap};
 
 const SLOT_COUNT: usize = 16_384;
@@ -202,6 +204,13 @@ impl Router {
         self.sequences.get_sequence(compute_slot(session))
     }
 
+    /// Until the number of shards is known, each slot counts as one.
+    pub fn compute_targets(&self, endpoint: &Endpoint, session: &str) -> Targets {
+        let slot = compute_slot(session);
+        let shard = slot.checked_rem(self.sequences.count_shards()).unwrap_or(slot);
+        [xxh3_64(endpoint.url.as_bytes()), shard as u64, xxh3_64(session.as_bytes())]
+    }
+
     async fn fetch_sequences(&self, mut source: Arc<Endpoint>, timeout: Duration) -> Option<SlotMap> {
         for attempt_index in 0..FETCH_ATTEMPT_COUNT {
             let fetch = self.fetch_json(&source, SEQUENCES_PATH, timeout, attempt_index > 0);
@@ -269,7 +278,7 @@ impl Router {
 
 /// The same function as the server's, which is part of the API.
 fn compute_slot(session: &str) -> usize {
-    (xxhash_rust::xxh3::xxh3_64(session.as_bytes()) % SLOT_COUNT as u64) as usize
+    (xxh3_64(session.as_bytes()) % SLOT_COUNT as u64) as usize
 }
 
 /// Yields every item once, starting at index `turn` modulo their count.

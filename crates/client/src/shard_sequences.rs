@@ -49,6 +49,11 @@ impl ShardSequences {
         }
     }
 
+    /// Returns 0 before the first successful fetch.
+    pub fn count_shards(&self) -> usize {
+        self.0.lock().sequences.len()
+    }
+
     pub fn get_sequence(&self, slot: usize) -> u64 {
         let sequences = &self.0.lock().sequences;
         slot.checked_rem(sequences.len()).map_or(0, |shard| sequences[shard])

@@ -1,95 +1,382 @@
-//! Bounds the requests in flight to a process or session that is refusing some as `overloaded`.
+//! Keeps the excess of an overload in the client, in the order of the calls.
 //!
-//! A refusal costs a serving process about a third of a step, so a large excess, which retries multiply, would leave it no
-//! time for steps. journal/overload.md has the measurements.
+//! A refusal costs a serving process CPU time, so a large excess, which retries multiply, would leave it no time for steps.
+//! Each process, shard or session that has recently refused a request has a *window*: a limit on the attempts in flight,
+//! and a queue of the others. The Python and TypeScript clients have the same rules. See journal/past-saturation.md.
 
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use quick_cache::sync::Cache;
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
 
-const MAX_TARGET_COUNT: usize = 10_000;
 const INITIAL_LIMIT: f64 = 256.0;
 const MIN_LIMIT: f64 = 16.0;
 /// Added for each accepted request, while a refusal subtracts 1. So it is also the ratio of refused to accepted requests.
 const LIMIT_INCREMENT: f64 = 0.1;
-/// Retries may fill only this share of a window. They are late already, so under lasting overload first attempts go first.
-const RETRY_SHARE: f64 = 0.5;
-/// The limit is removed this long after the last refusal.
+/// An attempt leaves its windows after this long. A long poll or a cold read would occupy them without loading the server.
+const PERMIT_TIMEOUT: Duration = Duration::from_millis(250);
+/// A window without waiters ends this long after the last refusal.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The period over which a window compares its arrivals with its departures, and the age up to which a call is new.
+const RATE_INTERVAL: Duration = Duration::from_secs(1);
+/// While the arrivals are below this share of the departures, the overload has ended: new calls go first, and the backlog
+/// gets the rest. Otherwise the oldest call goes first.
+const MAX_NEW_CALL_SHARE: f64 = 0.75;
 
-/// Has a window for each target, a URL or a session, that has recently refused a request.
-pub struct Throttle(Cache<String, Arc<Mutex<Window>>>);
+/// What has refused a request, from the widest to the narrowest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum OverloadScope {
+    Process,
+    Shard,
+    Session,
+}
 
+const SCOPES: [OverloadScope; 3] = [OverloadScope::Process, OverloadScope::Shard, OverloadScope::Session];
+
+/// By `OverloadScope`, numbers that identify the process, the shard and the session of an attempt.
+pub type Targets = [u64; SCOPES.len()];
+/// The start of a waiter's call, and a unique number.
+type QueuePosition = (Instant, u64);
+
+pub struct Throttle {
+    has_windows: AtomicBool,
+    state: Mutex<State>,
+}
+
+struct State {
+    windows: FxHashMap<(OverloadScope, u64), Window>,
+    next_waiter_id: u64,
+    swept_at: Instant,
+}
+
+/// It has waiters only while it is full, so a departure always follows.
 struct Window {
     limit: f64,
     in_flight_count: u32,
+    waiters: BTreeMap<QueuePosition, oneshot::Sender<()>>,
     last_refused_at: Instant,
+    interval_started_at: Instant,
+    arrival_count: u32,
+    departure_count: u32,
+    prefers_new_calls: bool,
 }
 
-/// Counts one request as in flight.
+/// The slots of one attempt in its windows. Dropping it frees them.
 pub struct Permit<'a> {
     throttle: &'a Throttle,
-    target: &'a str,
-    window: Option<Arc<Mutex<Window>>>,
+    targets: Targets,
+    slots: [Slot; SCOPES.len()],
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Slot {
+    Absent,
+    /// It has been granted if the position is no longer in the queue.
+    Requested(QueuePosition),
+    Held,
+    /// Freed after `PERMIT_TIMEOUT`. The reply still adjusts the limit.
+    Expired,
 }
 
 impl Throttle {
     pub fn new() -> Self {
-        Self(Cache::new(MAX_TARGET_COUNT))
+        let state = State { windows: FxHashMap::default(), next_waiter_id: 0, swept_at: Instant::now() };
+        Self { has_windows: false.into(), state: state.into() }
     }
 
-    /// Returns `None` if the window of `target` is full.
-    pub fn acquire_permit<'a>(&'a self, target: &'a str, is_retry: bool) -> Option<Permit<'a>> {
-        let window = self.0.get(target);
-        if let Some(mut window) = window.as_ref().map(|window| window.lock()) {
-            if window.last_refused_at.elapsed() > IDLE_TIMEOUT {
-                self.0.remove(target);
-            } else if f64::from(window.in_flight_count) >= window.limit * if is_retry { RETRY_SHARE } else { 1.0 } {
-                return None;
-            }
-            window.in_flight_count += 1;
+    /// Otherwise an attempt needs no permit.
+    pub fn has_windows(&self) -> bool {
+        self.has_windows.load(Ordering::Relaxed)
+    }
+
+    /// Waits for a slot in each window of `targets`. Without `started_at`, the start of the call, it takes them at once.
+    pub async fn acquire_permit(&self, targets: Targets, started_at: Option<Instant>) -> Permit<'_> {
+        let mut permit = Permit { throttle: self, targets, slots: [Slot::Absent; _] };
+        while let Some(receiver) = permit.request_slots(started_at) {
+            _ = receiver.await;
         }
-        Some(Permit { throttle: self, target, window })
+        permit
+    }
+
+    /// Opens a window for the target of `scope`, or keeps it open.
+    pub fn record_refusal(&self, targets: Targets, scope: OverloadScope) {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        state.windows.entry((scope, targets[scope as usize])).or_insert_with(|| Window::new(now)).last_refused_at = now;
+        self.has_windows.store(true, Ordering::Relaxed);
     }
 }
 
 impl Permit<'_> {
-    pub fn record_reply(self, is_refusal: bool) {
-        match self.window.as_ref().map(|window| window.lock()) {
-            Some(mut window) if is_refusal => {
-                window.limit = (window.limit.min(window.in_flight_count.into()) - 1.0).max(MIN_LIMIT);
-                window.last_refused_at = Instant::now();
-            }
-            Some(mut window) => window.limit += LIMIT_INCREMENT,
-            None if is_refusal && !self.throttle.0.contains_key(self.target) => {
-                let window = Window { limit: INITIAL_LIMIT, in_flight_count: 0, last_refused_at: Instant::now() };
-                self.throttle.0.insert(self.target.into(), Arc::new(Mutex::new(window)));
-            }
-            None => {}
+    /// Returns the notification of a slot that it must wait for. Meanwhile it holds none in a wider window, so that a
+    /// flood of one session does not delay the others.
+    fn request_slots(&mut self, started_at: Option<Instant>) -> Option<oneshot::Receiver<()>> {
+        let (state, now) = (&mut *self.throttle.state.lock(), Instant::now());
+        if now - state.swept_at > IDLE_TIMEOUT {
+            state.windows.retain(|_, window| window.in_flight_count > 0 || !window.is_idle(now));
+            self.throttle.has_windows.store(!state.windows.is_empty(), Ordering::Relaxed);
+            state.swept_at = now;
         }
+        for (index, key) in SCOPES.into_iter().zip(self.targets).enumerate() {
+            if self.slots[index] != Slot::Absent {
+                self.slots[index] = Slot::Held;
+                continue;
+            }
+            let Some(window) = state.windows.get_mut(&key).filter(|window| !window.is_idle(now)) else { continue };
+            window.arrival_count += 1;
+            let Some(started_at) = started_at.filter(|_| window.is_full()) else {
+                window.in_flight_count += 1;
+                self.slots[index] = Slot::Held;
+                continue;
+            };
+            let (position, (sender, receiver)) = ((started_at, state.next_waiter_id), oneshot::channel());
+            state.next_waiter_id += 1;
+            window.waiters.insert(position, sender);
+            self.slots[index] = Slot::Requested(position);
+            (0..index).for_each(|index| self.release_slot(state, index, Slot::Absent, now, |_| {}));
+            return Some(receiver);
+        }
+        None
+    }
+
+    /// Never returns.
+    pub async fn release_after_timeout<T>(&mut self) -> T {
+        sleep(PERMIT_TIMEOUT).await;
+        let now = Instant::now();
+        // Long polls get no reply that would raise the limit, so it doubles with each timeout until a refusal.
+        self.release_slots(Slot::Expired, |_, window| {
+            window.limit += f64::from(now - window.last_refused_at > PERMIT_TIMEOUT);
+        });
+        std::future::pending().await
+    }
+
+    /// `refusal_scope` is `None` if the request was admitted.
+    pub fn record_reply(mut self, refusal_scope: Option<OverloadScope>) {
+        self.release_slots(Slot::Absent, |scope, window| match refusal_scope == Some(scope) {
+            true => window.limit = (window.limit.min(window.in_flight_count.into()) - 1.0).max(MIN_LIMIT),
+            false => window.limit += LIMIT_INCREMENT,
+        });
+    }
+
+    fn release_slots(&mut self, new_slot: Slot, adjust_limit: impl Fn(OverloadScope, &mut Window)) {
+        if self.slots != [Slot::Absent; _] {
+            let (state, now) = (&mut *self.throttle.state.lock(), Instant::now());
+            for (index, scope) in SCOPES.into_iter().enumerate() {
+                self.release_slot(state, index, new_slot, now, |window| adjust_limit(scope, window));
+            }
+        }
+    }
+
+    fn release_slot(
+        &mut self,
+        state: &mut State,
+        index: usize,
+        new_slot: Slot,
+        now: Instant,
+        adjust_limit: impl Fn(&mut Window),
+    ) {
+        let slot = self.slots[index];
+        if slot == Slot::Absent {
+            return;
+        }
+        self.slots[index] = new_slot;
+        let Some(window) = state.windows.get_mut(&(SCOPES[index], self.targets[index])) else { return };
+        adjust_limit(window);
+        let is_waiting = matches!(slot, Slot::Requested(position) if window.waiters.remove(&position).is_some());
+        if !is_waiting && slot != Slot::Expired {
+            window.in_flight_count -= 1;
+            window.departure_count += 1;
+        }
+        window.grant_slots(now);
     }
 }
 
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
-        if let Some(window) = &self.window {
-            window.lock().in_flight_count -= 1;
+        self.release_slots(Slot::Absent, |_, _| {});
+    }
+}
+
+impl Window {
+    fn new(now: Instant) -> Self {
+        Self {
+            limit: INITIAL_LIMIT,
+            in_flight_count: 0,
+            waiters: BTreeMap::new(),
+            last_refused_at: now,
+            interval_started_at: now,
+            arrival_count: 0,
+            departure_count: 0,
+            prefers_new_calls: false,
+        }
+    }
+
+    fn is_idle(&self, now: Instant) -> bool {
+        now - self.last_refused_at > IDLE_TIMEOUT && self.waiters.is_empty()
+    }
+
+    fn is_full(&self) -> bool {
+        f64::from(self.in_flight_count) >= self.limit
+    }
+
+    fn grant_slots(&mut self, now: Instant) {
+        if now - self.interval_started_at >= RATE_INTERVAL {
+            self.prefers_new_calls =
+                f64::from(self.arrival_count) < MAX_NEW_CALL_SHARE * f64::from(self.departure_count);
+            (self.interval_started_at, self.arrival_count, self.departure_count) = (now, 0, 0);
+        }
+        while !self.is_full() {
+            let first_new_position =
+                now.checked_sub(RATE_INTERVAL).filter(|_| self.prefers_new_calls).map(|at| (at, 0));
+            let new_call = first_new_position.and_then(|position| self.waiters.range(position..).next());
+            let Some((&position, _)) = new_call.or(self.waiters.first_key_value()) else { return };
+            self.in_flight_count += 1;
+            _ = self.waiters.remove(&position).map(|sender| sender.send(()));
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+    use futures::future::BoxFuture;
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+    use tokio::task::unconstrained;
+    use tokio::time::advance;
+
     use super::*;
 
-    #[test]
-    fn retries_leave_half_of_a_window_to_first_attempts() {
+    const TARGETS: Targets = [0, 0, 0];
+    const LIMIT: usize = INITIAL_LIMIT as usize;
+
+    /// Calls that wait in a throttle, and the permits of those that have started. Each has an id.
+    struct Calls<'a> {
+        throttle: &'a Throttle,
+        waiting: Vec<(usize, BoxFuture<'a, Permit<'a>>)>,
+        started: Vec<(usize, Permit<'a>)>,
+    }
+
+    impl<'a> Calls<'a> {
+        /// Fills the window of `scope` with calls whose id is 0.
+        fn fill_window(throttle: &'a Throttle, scope: OverloadScope) -> Self {
+            throttle.record_refusal(TARGETS, scope);
+            let mut calls = Self { throttle, waiting: Vec::new(), started: Vec::new() };
+            assert!((0..LIMIT).all(|_| calls.add_call(0, TARGETS, Some(Instant::now()))));
+            calls
+        }
+
+        /// Returns whether it has started at once.
+        fn add_call(&mut self, id: usize, targets: Targets, started_at: Option<Instant>) -> bool {
+            let mut acquisition = unconstrained(self.throttle.acquire_permit(targets, started_at)).boxed();
+            let Some(permit) = acquisition.as_mut().now_or_never() else {
+                self.waiting.push((id, acquisition));
+                return false;
+            };
+            self.started.push((id, permit));
+            true
+        }
+
+        /// Returns the ids of the calls that have started.
+        fn poll_calls(&mut self) -> Vec<usize> {
+            let previous_count = self.started.len();
+            self.waiting
+                .retain_mut(|(id, call)| call.now_or_never().map(|permit| self.started.push((*id, permit))).is_none());
+            self.started[previous_count..].iter().map(|(id, _)| *id).collect()
+        }
+
+        /// Ends one attempt without changing a limit.
+        fn end_attempt(&mut self) -> Vec<usize> {
+            self.started.remove(0);
+            self.poll_calls()
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn oldest_call_starts_first_although_its_retry_arrives_last() {
+        let (throttle, oldest_at) = (Throttle::new(), Instant::now());
+        let mut calls = Calls::fill_window(&throttle, OverloadScope::Process);
+        advance(Duration::from_millis(1)).await;
+        assert!(!calls.add_call(1, TARGETS, Some(Instant::now())) && !calls.add_call(2, TARGETS, Some(Instant::now())));
+        assert!(!calls.add_call(3, TARGETS, Some(oldest_at)));
+        assert_eq!([(); 3].map(|()| calls.end_attempt()), [[3], [1], [2]]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn new_calls_overtake_the_backlog_only_while_they_leave_it_a_share() {
+        for (arrival_count, expected_id) in [(70, 2), (80, 1)] {
+            let throttle = Throttle::new();
+            let mut calls = Calls::fill_window(&throttle, OverloadScope::Process);
+            (0..200).for_each(|_| _ = calls.add_call(1, TARGETS, Some(Instant::now())));
+            advance(2 * RATE_INTERVAL).await;
+            assert_eq!(calls.end_attempt(), [1]);
+            (1..arrival_count).for_each(|_| _ = calls.add_call(1, TARGETS, Some(Instant::now())));
+            (1..100).for_each(|_| assert_eq!(calls.end_attempt(), [1]));
+            advance(2 * RATE_INTERVAL).await;
+            calls.add_call(2, TARGETS, Some(Instant::now()));
+            assert_eq!([(); 2].map(|()| calls.end_attempt()), [[expected_id], [1]]);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn calls_of_a_full_session_or_shard_occupy_no_slot_of_their_process() {
+        for scope in [OverloadScope::Shard, OverloadScope::Session] {
+            let throttle = Throttle::new();
+            let mut calls = Calls::fill_window(&throttle, scope);
+            throttle.record_refusal(TARGETS, OverloadScope::Process);
+            assert!((0..2 * LIMIT).all(|_| !calls.add_call(1, TARGETS, Some(Instant::now()))));
+            assert!((0..LIMIT).all(|_| calls.add_call(2, [0, 1, 1], Some(Instant::now()))));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn long_poll_frees_its_slot_and_a_transaction_in_progress_needs_none() {
         let throttle = Throttle::new();
-        throttle.acquire_permit("a", false).unwrap().record_reply(true);
-        let permits = [true, false]
-            .map(|is_retry| Vec::from_iter((0..300).map_while(|_| throttle.acquire_permit("a", is_retry))));
-        assert_eq!(permits.each_ref().map(Vec::len), [128, 128]);
+        let mut calls = Calls::fill_window(&throttle, OverloadScope::Process);
+        assert!(!calls.add_call(1, TARGETS, Some(Instant::now())));
+        _ = tokio::time::timeout(2 * PERMIT_TIMEOUT, calls.started[0].1.release_after_timeout::<()>()).await;
+        assert_eq!(calls.poll_calls(), [1]);
+        assert!(calls.add_call(2, TARGETS, None));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn random_replies_and_cancellations_leak_no_slot_and_strand_no_call() {
+        for seed in 0..20 {
+            let (throttle, mut rng) = (Throttle::new(), SmallRng::seed_from_u64(seed));
+            let mut calls = Calls::fill_window(&throttle, OverloadScope::Process);
+            for _ in 0..2_000 {
+                let (targets, scope) = ([(); 3].map(|()| rng.random_range(0..2)), SCOPES[rng.random_range(0..3)]);
+                match rng.random_range(0..10) {
+                    0..5 => _ = calls.add_call(0, targets, rng.random_bool(0.9).then(Instant::now)),
+                    5 if !calls.waiting.is_empty() => {
+                        _ = calls.waiting.swap_remove(rng.random_range(0..calls.waiting.len()))
+                    }
+                    6..9 if !calls.started.is_empty() => {
+                        let (_, mut permit) = calls.started.swap_remove(rng.random_range(0..calls.started.len()));
+                        if rng.random_bool(0.02) {
+                            _ = tokio::time::timeout(2 * PERMIT_TIMEOUT, permit.release_after_timeout::<()>()).await;
+                        }
+                        throttle.record_refusal(permit.targets, scope);
+                        permit.record_reply(rng.random_bool(0.5).then_some(scope));
+                    }
+                    _ => _ = calls.poll_calls(),
+                }
+                assert!(
+                    throttle.state.lock().windows.values().all(|window| window.waiters.is_empty() || window.is_full())
+                );
+            }
+            for _ in 0..SCOPES.len() * calls.waiting.len() {
+                calls.started.clear();
+                calls.poll_calls();
+            }
+            assert!(calls.waiting.is_empty(), "seed {seed}");
+            drop(calls);
+            advance(2 * IDLE_TIMEOUT).await;
+            throttle.acquire_permit(TARGETS, None).await;
+            assert!(!throttle.has_windows(), "seed {seed}");
+        }
     }
 }

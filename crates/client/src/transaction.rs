@@ -10,7 +10,7 @@ use quirelog_api::transaction::{
 use quirelog_random::Backoff;
 use reqwest::Method;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 
@@ -39,6 +39,13 @@ struct RunSettings {
     is_read_only: bool,
     idempotency_key: Option<String>,
     conflict_count: u32,
+    first_run_at: Instant,
+}
+
+impl RunSettings {
+    fn new(is_read_only: bool, idempotency_key: Option<String>) -> Self {
+        Self { is_read_only, idempotency_key, conflict_count: 0, first_run_at: Instant::now() }
+    }
 }
 
 #[derive(Default)]
@@ -66,6 +73,8 @@ pub(crate) struct InteractiveFields {
     end: Option<TransactionEnd>,
     #[serde(skip_serializing_if = "Option::is_none")]
     output: Option<String>,
+    #[serde(skip)]
+    pub first_run_at: Option<Instant>,
 }
 
 impl Session {
@@ -114,8 +123,7 @@ impl Session {
         idempotency_key: &str,
         function: impl FnMut(Transaction) -> F,
     ) -> Result<T, E> {
-        let settings =
-            RunSettings { is_read_only: false, idempotency_key: Some(idempotency_key.into()), conflict_count: 0 };
+        let settings = RunSettings::new(false, Some(idempotency_key.into()));
         let encode_output = |value: &T| {
             let refuse = |error| Error::InvalidArgument(format!("the function's result is not JSON: {error}"));
             serde_json::to_string(value).map(Some).map_err(refuse)
@@ -133,7 +141,7 @@ impl Session {
         is_read_only: bool,
         function: impl FnMut(Transaction) -> F,
     ) -> Result<T, E> {
-        let settings = RunSettings { is_read_only, idempotency_key: None, conflict_count: 0 };
+        let settings = RunSettings::new(is_read_only, None);
         self.run_until_committed(settings, function, |_| Ok(None)).await?.0
     }
 
@@ -144,7 +152,7 @@ impl Session {
         mut function: impl FnMut(Transaction) -> F,
         encode_output: impl Fn(&T) -> Result<Option<String>, Error>,
     ) -> Result<(Result<T, E>, TransactionCommit), E> {
-        let (started_at, mut backoff) = (Instant::now(), RERUN_BACKOFF);
+        let mut backoff = RERUN_BACKOFF;
         loop {
             let shared =
                 Shared { session: self.clone(), settings: settings.clone(), turn: ().into(), state: Mutex::default() };
@@ -165,7 +173,7 @@ impl Session {
             let Some(failure) = failure.filter(allows_rerun) else {
                 return Err(result.err().or(commit_error.map(E::from)).expect("a commit without a reply has an error"));
             };
-            if started_at.elapsed() >= self.get_client().get_retry_timeout() {
+            if settings.first_run_at.elapsed() >= self.get_client().get_retry_timeout() {
                 return Err(Error::Problem(failure).into());
             }
             drop((result, run));
@@ -259,6 +267,7 @@ impl Transaction {
         };
         let is_begin = fields.transaction_id.is_none();
         fields.conflict_count = is_begin.then_some(settings.conflict_count);
+        fields.first_run_at = Some(settings.first_run_at);
         let call = async {
             let mut request = self.build_request()?;
             request.idempotency_key = settings.idempotency_key.clone().filter(|_| is_begin || is_commit);
@@ -336,7 +345,10 @@ impl Drop for RunGuard {
         };
         let (client, request) = (self.0.0.session.get_client().clone(), self.0.build_request());
         // If it fails, the server's timeout ends the transaction.
-        runtime.spawn(async move { client.call_without_result(request?.with_json(&fields)).await });
+        runtime.spawn(async move {
+            let body = StatementsBody::new(&[], Some(BodyFields { interactive: Some(&fields), ..Default::default() }))?;
+            client.call_with_statements::<IgnoredAny>(request?, &body).await
+        });
     }
 }
 

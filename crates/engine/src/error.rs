@@ -32,9 +32,34 @@ pub struct Error {
     /// Set with `overloaded` if this process refused a step because commits queue up at its shard.
     #[serde(skip)]
     pub is_shard_congested: bool,
+    /// Set with `overloaded` if admission control refused the request, here or at the session's owner.
+    #[serde(skip)]
+    pub overload_scope: Option<OverloadScope>,
     /// Set if the client bound its request to a sequence that was out of date on arrival. It may send it again with this.
     #[serde(skip)]
     pub current_sequence: Option<ShardSequence>,
+}
+
+/// What is saturated, and so which of its requests a client should hold back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OverloadScope {
+    Process,
+    Shard,
+    Session,
+}
+
+impl OverloadScope {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Process => "process",
+            Self::Shard => "shard",
+            Self::Session => "session",
+        }
+    }
+
+    pub fn parse_name(name: &[u8]) -> Option<Self> {
+        [Self::Process, Self::Shard, Self::Session].into_iter().find(|scope| scope.get_name().as_bytes() == name)
+    }
 }
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -52,8 +77,14 @@ impl Error {
             is_ownership_lost: false,
             is_awaiting_restore: false,
             is_shard_congested: false,
+            overload_scope: None,
             current_sequence: None,
         }
+    }
+
+    /// A refusal by admission control, which has cost little.
+    pub fn overloaded(scope: OverloadScope, detail: impl Into<String>) -> Self {
+        Self { overload_scope: Some(scope), ..Self::new(ErrorCode::Overloaded, detail) }
     }
 
     pub fn invalid_request(detail: impl Into<String>) -> Self {
@@ -167,7 +198,9 @@ impl From<quirelog_pages::Error> for Error {
             Internal(_) => ErrorCode::InternalError,
             Corrupt(_) => ErrorCode::CorruptData,
         };
-        Self { is_shard_congested: matches!(error, ShardOverloaded { .. }), ..Self::new(code, error.to_string()) }
+        let is_shard_congested = matches!(error, ShardOverloaded { .. });
+        let overload_scope = is_shard_congested.then_some(OverloadScope::Shard);
+        Self { is_shard_congested, overload_scope, ..Self::new(code, error.to_string()) }
     }
 }
 

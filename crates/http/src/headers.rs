@@ -11,6 +11,8 @@ use crate::route::encode_segment;
 /// Marks a forwarded request. See `Forwarding`.
 pub const ASSIGNMENT_VERSION: HeaderName = HeaderName::from_static("quirelog-assignment-version");
 pub const BOUND_SEQUENCE: HeaderName = HeaderName::from_static("quirelog-bound-sequence");
+/// The `OverloadScope` of a refusal.
+pub const OVERLOAD_SCOPE: HeaderName = HeaderName::from_static("quirelog-overload-scope");
 pub const CHANGE_SEQUENCE: HeaderName = HeaderName::from_static("quirelog-change-sequence");
 pub const CLUSTER_IDENTITY: HeaderName = HeaderName::from_static("quirelog-cluster-identity");
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");

@@ -13,7 +13,7 @@ use metrics::{Counter, counter};
 use quirelog_api::activity::ServerActivity;
 use quirelog_api::workflow::NewWorkflow;
 use quirelog_engine::Engine;
-use quirelog_engine::error::{Error, Outcome, Result};
+use quirelog_engine::error::{Error, Outcome, OverloadScope, Result};
 use quirelog_protocol::shard::ShardSequence;
 use quirelog_protocol::version::VersionRange;
 use quirelog_service::{OwnerRequest, PeerLink, ProcessDescription, RequestContext};
@@ -21,7 +21,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster_identity::{ClusterTransport, IdentityHeader};
-use crate::headers::{BOUND_SEQUENCE, write_forwarding_headers};
+use crate::headers::{BOUND_SEQUENCE, OVERLOAD_SCOPE, write_forwarding_headers};
 use crate::route::Route;
 use crate::session_routes::{encode_body, encode_request};
 use crate::transport::{Transport, TransportError};
@@ -133,7 +133,9 @@ impl HttpLink {
         if !parts.status.is_success() {
             let error = serde_json::from_slice(&body).unwrap_or_else(|error| fail(&error, Outcome::Unknown));
             let sequence = parts.headers.get(BOUND_SEQUENCE).and_then(|value| value.to_str().ok()?.parse().ok());
-            return Err(Error { current_sequence: sequence.map(ShardSequence), ..error });
+            let overload_scope =
+                parts.headers.get(OVERLOAD_SCOPE).and_then(|name| OverloadScope::parse_name(name.as_bytes()));
+            return Err(Error { current_sequence: sequence.map(ShardSequence), overload_scope, ..error });
         }
         // A proxy may answer by itself, or mark the end of a body only by closing the connection.
         if parts

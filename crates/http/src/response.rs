@@ -10,7 +10,7 @@ use quirelog_engine::error::Error;
 use serde::Serialize;
 use serde_json::json;
 
-use crate::headers::BOUND_SEQUENCE;
+use crate::headers::{BOUND_SEQUENCE, OVERLOAD_SCOPE};
 
 pub type Response = http::Response<Body>;
 
@@ -84,6 +84,9 @@ pub fn build_encoded_problem_response(error: &Error, body: Bytes) -> Response {
     }
     if let Some(sequence) = error.current_sequence {
         response.headers_mut().insert(BOUND_SEQUENCE, sequence.0.into());
+    }
+    if let Some(scope) = error.overload_scope {
+        response.headers_mut().insert(OVERLOAD_SCOPE, HeaderValue::from_static(scope.get_name()));
     }
     if error.is_retryable() {
         response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));

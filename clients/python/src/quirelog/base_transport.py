@@ -12,9 +12,10 @@ from .endpoint import PROBE_TIMEOUT_S, Endpoint
 from .messages import Request, Response
 from .process import get_process_token
 from .retries import Call, RetryPolicy
-from .router import MAP_FETCH_TIMEOUT_S, BackgroundTasks, Router
+from .router import MAP_FETCH_TIMEOUT_S, BackgroundTasks, Router, compute_slot
 from .sequences import FETCH_ATTEMPT_COUNT, SEQUENCES_PATH, ShardSequences
 from .stream_policy import StreamPolicy
+from .throttle import Permit, Targets, Throttle, get_refusal_scope
 from .values import parse_payload
 
 if TYPE_CHECKING:
@@ -47,6 +48,7 @@ class BaseTransport(BackgroundTasks, ABC):
         has_token = "authorization" in policy.headers
         self._create_router = partial(Router, self, self._cluster, list(urls), has_token, uses_only_given_urls)
         self._router = self._create_router()
+        self._throttle = Throttle()
         self._create_pool(tls_context)
         self._process_token = get_process_token()
 
@@ -58,8 +60,32 @@ class BaseTransport(BackgroundTasks, ABC):
         if (process_token := get_process_token()) != self._process_token:
             _inherited_states.append(dict(vars(self)))
             self._router = self._create_router()
+            self._throttle = Throttle()
             self._create_pool(self._tls_context)
             self._process_token = process_token
+
+    def _renew_permit(self, call: Call, endpoint: Endpoint) -> Permit | None:
+        """Returns None unless the next attempt must request slots in the throttle."""
+        call.release_permit()
+        if self._throttle.windows and call.session_id is not None:
+            call.permit = self._throttle.create_permit(self._compute_targets(endpoint, call.session_id))
+        return call.permit
+
+    def _replace_suspected_endpoint(self, call: Call, endpoint: Endpoint) -> Endpoint:
+        """Call after a wait in the throttle, during which the process may have stopped replying."""
+        if endpoint.is_suspected and (other := self._router.choose_endpoint(call.session_id)) is not endpoint:
+            self._renew_permit(call, other)
+            return other
+        return endpoint
+
+    def _adjust_throttle(self, call: Call, endpoint: Endpoint, response: Response) -> None:
+        if (scope := get_refusal_scope(response)) and call.session_id is not None:
+            self._throttle.record_refusal(self._compute_targets(endpoint, call.session_id), scope)
+        if call.permit:
+            call.permit.record_reply(scope)
+
+    def _compute_targets(self, endpoint: Endpoint, session_id: str) -> Targets:
+        return endpoint.url, self._sequences.compute_shard(compute_slot(session_id)), session_id
 
     def _start_sequence_fetch_if_due(self, call: Call) -> Request | None:
         if not call.needs_recent_sequence or (timeout_s := self._sequences.start_fetch_if_due()) is None:

@@ -66,6 +66,10 @@ class Operation(Generic[T]):
     is_purge: bool = False
     # Identifies the attempts of one call: a refused signal's key may be used again, and a snapshot has none.
     request_id: str | None = None
+    # The start of the first run of its transaction, which keeps its position in the throttle when it runs again.
+    first_run_at: float | None = None
+    # It never waits in the throttle, because its transaction may hold a lock, or else is likelier to conflict.
+    continues_transaction: bool = False
 
 
 @dataclass(slots=True)

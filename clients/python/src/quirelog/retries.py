@@ -3,13 +3,14 @@
 import re
 import time
 from dataclasses import replace
-from typing import Any
+from typing import Any, NoReturn
 
 from .backoff import Backoff
 from .messages import QuirelogError, Request, Response
 from .operations import Operation, encode_id
 from .router import compute_slot
 from .sequences import ShardSequences
+from .throttle import SCOPE_HEADER, SCOPES, Permit
 
 INITIAL_BACKOFF_S = 0.01
 MAX_BACKOFF_S = 1.0
@@ -103,7 +104,12 @@ class Call:
         self._is_idempotent = operation.is_idempotent
         self._is_purge = operation.is_purge
         self.session_id = session_id
-        self.deadline = time.monotonic() + wait_s + retry_timeout_s
+        started_at = time.monotonic()
+        self.deadline = started_at + wait_s + retry_timeout_s
+        # Orders the call in the throttle. With None it does not wait there.
+        self.queued_since = None if operation.continues_transaction else operation.first_run_at or started_at
+        # That of the current attempt, while a target of the client is overloaded.
+        self.permit: Permit | None = None
         self.may_have_committed = False
         self._policy = policy
         self._key = key
@@ -151,7 +157,9 @@ class Call:
                 self.request = replace(self.request, headers={**self.request.headers, BOUND_SEQUENCE_HEADER: sequence})
                 return 0
         retry_after = response.headers.get("retry-after", "")
-        min_delay_s = int(retry_after) if retry_after.isdecimal() else 0
+        # After a refusal by admission control, the throttle decides when there is room for the next attempt.
+        is_throttled = response.headers.get(SCOPE_HEADER) in SCOPES
+        min_delay_s = int(retry_after) if retry_after.isdecimal() and not is_throttled else 0
         return self.handle_error(response.parse_problem(), min_delay_s)
 
     def handle_error(self, error: QuirelogError, min_delay_s: float = 0) -> float:
@@ -161,6 +169,18 @@ class Call:
         may_repeat = self._is_idempotent or not self.may_have_committed
         if error.retryable and may_repeat and time.monotonic() + delay_s <= self.deadline:
             return delay_s
+        self._raise_error(error)
+
+    def handle_throttle_timeout(self, url: str) -> NoReturn:
+        detail = f"the client did not send the request, because {url} is refusing similar ones"
+        self._raise_error(QuirelogError("overloaded", detail, True, "not_committed"))
+
+    def release_permit(self) -> None:
+        if self.permit:
+            self.permit.release_slots()
+            self.permit = None
+
+    def _raise_error(self, error: QuirelogError) -> NoReturn:
         error.outcome = "unknown" if self.may_have_committed else "not_committed"
         error.idempotency_key = self._key
         raise error

@@ -42,6 +42,10 @@ class ShardSequences:
                 self._sequences = [max(pair) for pair in pairs]
         self._finished_at = time.monotonic()
 
+    def compute_shard(self, slot: int) -> int:
+        """Until the number of shards is known, each slot counts as one."""
+        return slot % len(self._sequences) if self._sequences else slot
+
     def get_sequence(self, slot: int) -> int:
         sequences = self._sequences
         return sequences[slot % len(sequences)] if sequences else 0

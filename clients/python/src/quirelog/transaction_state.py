@@ -80,6 +80,8 @@ class TransactionOptions:
     # None if the caller cannot run the transaction again.
     conflict_count: int | None = None
     statement_mode: StatementMode | None = None
+    # As `time.monotonic`, if the caller can run the transaction again.
+    first_run_at: float | None = None
 
     def __post_init__(self) -> None:
         if self.is_read_only and self.key is not None:
@@ -261,6 +263,8 @@ class TransactionState(BaseTransaction):
             # The id binds the later requests to the session.
             needs_sequence=self._id is None and not self._options.is_read_only,
             can_commit=can_commit,
+            first_run_at=self._options.first_run_at,
+            continues_transaction=self._id is not None,
         )
 
 
@@ -272,11 +276,12 @@ class FunctionRuns:
         self._key = key
         self._is_read_only = is_read_only
         self._conflict_count = 0
-        self._deadline = time.monotonic() + transport.policy.retry_timeout_s
+        self._first_run_at = time.monotonic()
+        self._deadline = self._first_run_at + transport.policy.retry_timeout_s
         self._backoff = Backoff(0.01, 1.0)
 
     def build_options(self) -> TransactionOptions:
-        return TransactionOptions(self._is_read_only, self._key, self._conflict_count)
+        return TransactionOptions(self._is_read_only, self._key, self._conflict_count, first_run_at=self._first_run_at)
 
     def encode_output(self, value: Any) -> str | None:
         return None if self._key is None else encode_payload(value).decode()

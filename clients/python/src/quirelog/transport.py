@@ -1,6 +1,7 @@
 """The blocking I/O of a client. `Call`, `Router` and `Endpoint` make the decisions."""
 
 import ssl
+import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, wait
@@ -30,6 +31,7 @@ class Transport(BaseTransport):
         try:
             return self._run_call(call, operation)
         finally:
+            call.release_permit()
             call.request.cancellation.cancel()
 
     def _run_call(self, call: Call, operation: Operation[T]) -> T:
@@ -49,6 +51,8 @@ class Transport(BaseTransport):
         # The first attempt that stalled can still succeed, so that a wrong suspicion does not restart a slow step.
         stalled_future: Future[Response] | None = None
         while True:
+            if self._renew_permit(call, endpoint):
+                endpoint = self._wait_for_slots(call, endpoint)
             attempt = Attempt(endpoint, session_id, is_copy=stalled_future is not None)
             try:
                 result = self._start_attempt(self._cluster.add_header(call.request), attempt)
@@ -58,8 +62,10 @@ class Transport(BaseTransport):
                         continue
                     result = (stalled_future if stalled_future and has_succeeded(stalled_future) else result).result()
             except TransportError as error:
+                call.release_permit()
                 delay_s = call.handle_error(error)
             else:
+                self._adjust_throttle(call, endpoint, result)
                 if result.is_success:
                     with suppress(*DECODING_ERRORS):
                         return operation.decode(result)
@@ -93,6 +99,16 @@ class Transport(BaseTransport):
         request = self._build_map_request(path)
         run_in_background(lambda: self._router.install_map(source, self._pool.send_request(source.url, request)))
 
+    def _wait_for_slots(self, call: Call, endpoint: Endpoint) -> Endpoint:
+        """Returns the endpoint for the attempt."""
+        grant = threading.Event()
+        while call.permit and not call.permit.request_slots(call.queued_since, grant.set):
+            if not grant.wait(min(call.deadline - time.monotonic(), threading.TIMEOUT_MAX)):
+                call.handle_throttle_timeout(endpoint.url)
+            grant.clear()
+            endpoint = self._replace_suspected_endpoint(call, endpoint)
+        return endpoint
+
     def _start_attempt(self, request: Request, attempt: Attempt) -> Response | Future[Response]:
         # The caller of a copy also waits for the stalled attempt.
         wait_s = 0 if attempt.is_copy else min(LATE_REPLY_DELAY_S, request.timeout_s)
@@ -118,6 +134,8 @@ class Transport(BaseTransport):
             pending = wait(pending, attempt.get_check_delay_s(), FIRST_COMPLETED).not_done
             if future.done() or (stalled_future and has_succeeded(stalled_future)):
                 return None
+            if call.permit:
+                call.permit.release_if_expired()
             if (other := self._router.check_late_attempt(attempt)) and call.try_start_copy():
                 return other
 

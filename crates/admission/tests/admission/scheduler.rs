@@ -70,6 +70,23 @@ async fn lasting_queue_refuses_requests_but_never_workflows() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn short_queue_refuses_requests_only_while_the_clients_throttles_last() {
+    for (pause_ms, expected) in [(1_500, Some(Err(Refusal::ProcessBusy))), (2_500, None)] {
+        let scheduler = Scheduler::new(&Handle::current());
+        let offer_after_wait = async |wait_ms| {
+            let requests = start_all((0..1_000).map(|session| scheduler.admit_request(get_key(session))));
+            tokio::time::advance(Duration::from_millis(wait_ms)).await;
+            let decision = scheduler.admit_request(get_key(1_000)).now_or_never();
+            join_all(requests).await;
+            decision
+        };
+        assert_eq!(offer_after_wait(300).await, Some(Err(Refusal::ProcessBusy)));
+        tokio::time::sleep(Duration::from_millis(pause_ms)).await;
+        assert_eq!(offer_after_wait(50).await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn workflows_get_half_as_many_starts_as_requests_and_twice_as_many_once_they_are_overdue() {
     for (wait_ms, expected_count) in [(300, 32), (500, 128)] {
         let scheduler = Scheduler::new(&Handle::current());

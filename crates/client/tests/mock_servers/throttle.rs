@@ -56,18 +56,21 @@ fn build_request(session: &str) -> Request {
 }
 
 async fn refusal_of_one_session_limits_only_that_session(transport: Transport) {
-    assert!(Fixture::start(transport, "").await.count_withheld_requests(build_request("a")).await > 0);
-    assert_eq!(Fixture::start(transport, "").await.count_withheld_requests(build_request("b")).await, 0);
+    for scope in ["", "session"] {
+        assert!(Fixture::start(transport, scope).await.count_withheld_requests(build_request("a")).await > 0);
+        assert_eq!(Fixture::start(transport, scope).await.count_withheld_requests(build_request("b")).await, 0);
+    }
 }
 
 async fn refusal_by_a_saturated_process_limits_all_its_sessions(transport: Transport) {
     assert!(Fixture::start(transport, "process").await.count_withheld_requests(build_request("b")).await > 0);
 }
 
-async fn long_running_and_cluster_requests_are_never_withheld(transport: Transport) {
-    for request in [build_request("a").without_timeout(), Request { session: None, ..build_request("a") }] {
-        assert_eq!(Fixture::start(transport, "process").await.count_withheld_requests(request).await, 0);
-    }
+async fn long_running_requests_are_withheld_but_cluster_requests_never(transport: Transport) {
+    let (long_request, cluster_request) =
+        (build_request("a").without_timeout(), Request { session: None, ..build_request("a") });
+    assert!(Fixture::start(transport, "process").await.count_withheld_requests(long_request).await > 0);
+    assert_eq!(Fixture::start(transport, "process").await.count_withheld_requests(cluster_request).await, 0);
 }
 
 async fn limit_rises_with_accepted_requests(transport: Transport) {
@@ -81,6 +84,6 @@ async fn limit_rises_with_accepted_requests(transport: Transport) {
 test_both_transports! {
     refusal_of_one_session_limits_only_that_session,
     refusal_by_a_saturated_process_limits_all_its_sessions,
-    long_running_and_cluster_requests_are_never_withheld,
+    long_running_requests_are_withheld_but_cluster_requests_never,
     limit_rises_with_accepted_requests,
 }

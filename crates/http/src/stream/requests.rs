@@ -15,7 +15,7 @@ use http::{HeaderName, HeaderValue, Method, StatusCode};
 use parking_lot::Mutex;
 use quirelog_admission::Permit;
 use quirelog_engine::cancellation::run_cancellable;
-use quirelog_engine::error::{Error, ErrorCode, Outcome, Result};
+use quirelog_engine::error::{Error, Outcome, OverloadScope, Result};
 use quirelog_format::SessionId;
 use quirelog_process::{Stage, StageTimer};
 use quirelog_stream::{ClientMessage, Delivery, MAX_REQUESTS_IN_PROGRESS, Outbox, write_json_string};
@@ -26,7 +26,6 @@ use super::transaction::DecodedTransaction;
 use crate::body::Payload;
 use crate::handler::{Connection, Handler, OWNER};
 use crate::listener::MAX_HEADER_BYTES;
-use crate::refusal::OVERLOAD_SCOPE;
 use crate::response::{Response, UrgentReply, build_problem_response, get_error_counter};
 
 const REPLY_HEAD_BYTES: usize = 192;
@@ -121,8 +120,7 @@ impl Requests {
         }
         drop(in_progress);
         let detail = format!("a stream can have {MAX_REQUESTS_IN_PROGRESS} requests in progress");
-        let mut response = build_error_response(&Error::new(ErrorCode::Overloaded, detail), is_write);
-        response.headers_mut().insert(OVERLOAD_SCOPE, HeaderValue::from_static("process"));
+        let response = build_error_response(&Error::overloaded(OverloadScope::Process, detail), is_write);
         self.finish_request(id, Some(response));
         Ok(None)
     }

@@ -89,7 +89,7 @@ async fn only_the_session_that_saturates_the_process_is_refused() {
     let queries = flood.send_requests(async |_| {
         let reply = api.query("flooded", EXPENSIVE_QUERY).await;
         assert_eq!(reply.json().get("outcome"), None);
-        assert!(!reply.headers.contains_key("quirelog-overload-scope"));
+        assert!(reply.status == 200 || reply.headers["quirelog-overload-scope"] == "session");
         reply
     });
     tokio::join!(queries, send_quiet_steps);
@@ -126,6 +126,7 @@ async fn saturated_shard_gets_steps_refused_without_running_them() {
         let reply = api.transact("a", &["INSERT INTO items VALUES (1)"]).await;
         if reply.json()["detail"].as_str().is_some_and(|detail| detail.contains("shard is saturated")) {
             assert_eq!(reply.json()["outcome"], "not_committed");
+            assert_eq!(reply.headers["quirelog-overload-scope"], "shard");
             flood.is_stopping.store(true, Ordering::Relaxed);
         }
         reply

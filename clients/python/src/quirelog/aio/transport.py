@@ -2,6 +2,7 @@
 
 import asyncio
 import ssl
+import time
 from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import suppress
 from typing import Any, TypeVar
@@ -46,6 +47,8 @@ class AsyncTransport(BaseTransport):
         tasks = []
         try:
             while True:
+                if self._renew_permit(call, endpoint):
+                    endpoint = await self._wait_for_slots(call, endpoint)
                 attempt = Attempt(endpoint, session_id, is_copy=stalled_task is not None)
                 tasks.append(
                     task := self._spawn_task(self._run_attempt(self._cluster.add_header(call.request), attempt))
@@ -56,8 +59,10 @@ class AsyncTransport(BaseTransport):
                 try:
                     response = (stalled_task if stalled_task and has_succeeded(stalled_task) else task).result()
                 except TransportError as error:
+                    call.release_permit()
                     delay_s = call.handle_error(error)
                 else:
+                    self._adjust_throttle(call, endpoint, response)
                     if response.is_success:
                         with suppress(*DECODING_ERRORS):
                             return operation.decode(response)
@@ -66,6 +71,7 @@ class AsyncTransport(BaseTransport):
                 await asyncio.sleep(delay_s)
                 endpoint = self._router.choose_endpoint(session_id)
         finally:
+            call.release_permit()
             for task in tasks:
                 task.cancel()
 
@@ -118,6 +124,19 @@ class AsyncTransport(BaseTransport):
         if not task.cancelled():
             task.exception()
 
+    async def _wait_for_slots(self, call: Call, endpoint: Endpoint) -> Endpoint:
+        """Returns the endpoint for the attempt."""
+        grant = asyncio.Event()
+        while call.permit and not call.permit.request_slots(call.queued_since, grant.set):
+            try:
+                async with asyncio.timeout(call.deadline - time.monotonic()):
+                    await grant.wait()
+            except TimeoutError:
+                call.handle_throttle_timeout(endpoint.url)
+            grant.clear()
+            endpoint = self._replace_suspected_endpoint(call, endpoint)
+        return endpoint
+
     async def _run_attempt(self, request: Request, attempt: Attempt) -> Response:
         with attempt.endpoint.suspect_on_connection_failure():
             if stream := await self._streams.find_stream(attempt.endpoint, request):
@@ -137,6 +156,8 @@ class AsyncTransport(BaseTransport):
             _, pending = await asyncio.wait(pending, timeout=delay_s, return_when=asyncio.FIRST_COMPLETED)
             if task.done() or (stalled_task and has_succeeded(stalled_task)):
                 return None
+            if call.permit:
+                call.permit.release_if_expired()
             if (other := self._router.check_late_attempt(attempt)) and call.try_start_copy():
                 return other
 

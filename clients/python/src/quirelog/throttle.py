@@ -1,0 +1,182 @@
+"""Keeps the excess of an overload in the client, in the order of the calls. This module does no I/O.
+
+A refusal costs a serving process CPU time, so a large excess, which retries multiply, would leave it no time for steps.
+Each process, shard or session that has recently refused a request has a window: a limit on the attempts in flight, and
+a queue of the others. The Rust and TypeScript clients have the same rules.
+"""
+
+import heapq
+import itertools
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from .messages import Response
+
+SCOPE_HEADER = "quirelog-overload-scope"
+# From the widest to the narrowest.
+SCOPES = ("process", "shard", "session")
+INITIAL_LIMIT = 256.0
+MIN_LIMIT = 16.0
+# Added for each accepted request, while a refusal subtracts 1. So it is also the ratio of refused to accepted requests.
+LIMIT_INCREMENT = 0.1
+# An attempt leaves its windows after this long. A long poll or a cold read would occupy them without loading the server.
+PERMIT_TIMEOUT_S = 0.25
+# A window without waiters ends this long after the last refusal.
+IDLE_TIMEOUT_S = 2.0
+# The period over which a window compares its arrivals with its departures, and the age up to which a call is new.
+RATE_INTERVAL_S = 1.0
+# While the arrivals are below this share of the departures, the overload has ended: new calls go first, and the backlog
+# gets the rest. Otherwise the oldest call goes first.
+MAX_NEW_CALL_SHARE = 0.75
+
+# The URL, the shard and the session of an attempt, in the order of `SCOPES`.
+Targets = tuple[str, int, str]
+
+
+def get_refusal_scope(response: Response) -> str | None:
+    if response.status != 429:
+        return None
+    scope = response.headers.get(SCOPE_HEADER)
+    return scope if scope in SCOPES else "session"
+
+
+@dataclass(slots=True)
+class Slot:
+    window: "Window"
+    # Set while the slot waits in its window's queue.
+    notify: Callable[[], None] | None = None
+    is_in_flight: bool = False
+
+
+@dataclass(slots=True)
+class Window:
+    """It has waiters only while it is full, so a departure always follows."""
+
+    last_refused_at: float
+    interval_started_at: float
+    limit: float = INITIAL_LIMIT
+    in_flight_count: int = 0
+    # Heaps by the start of the call. An entry whose slot no longer waits is skipped.
+    new_waiters: list[tuple[float, int, Slot]] = field(default_factory=list)
+    old_waiters: list[tuple[float, int, Slot]] = field(default_factory=list)
+    arrival_count: int = 0
+    departure_count: int = 0
+    prefers_new_calls: bool = False
+
+    def is_idle(self, now: float) -> bool:
+        return now - self.last_refused_at > IDLE_TIMEOUT_S and not self.new_waiters and not self.old_waiters
+
+    def is_full(self) -> bool:
+        return self.in_flight_count >= self.limit
+
+    def occupy_slot(self, slot: Slot) -> None:
+        slot.notify, slot.is_in_flight = None, True
+        self.in_flight_count += 1
+
+    def release_slot(self, slot: Slot, now: float) -> None:
+        self.in_flight_count -= slot.is_in_flight
+        self.departure_count += slot.is_in_flight
+        slot.notify, slot.is_in_flight = None, False
+        if now - self.interval_started_at >= RATE_INTERVAL_S:
+            self.prefers_new_calls = self.arrival_count < MAX_NEW_CALL_SHARE * self.departure_count
+            self.interval_started_at, self.arrival_count, self.departure_count = now, 0, 0
+        while self.new_waiters and now - self.new_waiters[0][0] > RATE_INTERVAL_S:
+            heapq.heappush(self.old_waiters, heapq.heappop(self.new_waiters))
+        for waiters in (self.old_waiters, self.new_waiters)[:: -1 if self.prefers_new_calls else 1]:
+            while waiters and not self.is_full():
+                *_, next_slot = heapq.heappop(waiters)
+                if notify := next_slot.notify:
+                    self.occupy_slot(next_slot)
+                    notify()
+
+
+class Throttle:
+    """Thread-safe."""
+
+    def __init__(self, get_time: Callable[[], float] = time.monotonic) -> None:
+        self.get_time = get_time
+        # The garbage collector can end an abandoned coroutine, and so release its permit, while this is held.
+        self.lock = threading.RLock()
+        # While it is empty, an attempt needs no permit.
+        self.windows: dict[tuple[str, object], Window] = {}
+        self.waiter_ids = itertools.count()
+        self._swept_at = get_time()
+
+    def create_permit(self, targets: Targets) -> "Permit":
+        with self.lock:
+            if (now := self.get_time()) - self._swept_at > IDLE_TIMEOUT_S:
+                windows, self._swept_at = self.windows.items(), now
+                self.windows = {key: window for key, window in windows if not window.is_idle(now)}
+        return Permit(self, targets)
+
+    def record_refusal(self, targets: Targets, scope: str) -> None:
+        """Opens a window for the target of `scope`, or keeps it open."""
+        with self.lock:
+            now = self.get_time()
+            self.windows.setdefault((scope, targets[SCOPES.index(scope)]), Window(now, now)).last_refused_at = now
+
+
+class Permit:
+    """The slots of one attempt in its windows. Its owner must call `release_slots` or `record_reply` in the end."""
+
+    def __init__(self, throttle: Throttle, targets: Targets) -> None:
+        self._throttle = throttle
+        self._targets = targets
+        self._slots: dict[str, Slot] = {}
+        self._expires_at: float | None = None
+
+    def request_slots(self, started_at: float | None, notify: Callable[[], None]) -> bool:
+        """Returns whether it has a slot in each window. Otherwise call it again after `notify` has been called.
+
+        While it waits, it holds no slot in a wider window, so that a flood of one session does not delay the others.
+        Without `started_at`, the start of the call, it never waits.
+        """
+        with self._throttle.lock:
+            now = self._throttle.get_time()
+            for index, key in enumerate(zip(SCOPES, self._targets, strict=True)):
+                window = self._throttle.windows.get(key)
+                if key[0] in self._slots or window is None or window.is_idle(now):
+                    continue
+                slot = self._slots[key[0]] = Slot(window, notify)
+                window.arrival_count += 1
+                if started_at is None or not window.is_full():
+                    window.occupy_slot(slot)
+                    continue
+                heapq.heappush(window.new_waiters, (started_at, next(self._throttle.waiter_ids), slot))
+                for scope in SCOPES[:index]:
+                    if wider_slot := self._slots.pop(scope, None):
+                        wider_slot.window.release_slot(wider_slot, now)
+                return False
+            self._expires_at = now + PERMIT_TIMEOUT_S
+            return True
+
+    def release_if_expired(self) -> None:
+        """The reply still adjusts the limits."""
+        with self._throttle.lock:
+            now = self._throttle.get_time()
+            if self._expires_at is None or now < self._expires_at:
+                return
+            self._expires_at = None
+            for slot in self._slots.values():
+                # Long polls get no reply that would raise the limit, so it doubles with each timeout until a refusal.
+                slot.window.limit += now - slot.window.last_refused_at > PERMIT_TIMEOUT_S
+                slot.window.release_slot(slot, now)
+
+    def record_reply(self, refusal_scope: str | None) -> None:
+        """`refusal_scope` is None if the request was admitted."""
+        with self._throttle.lock:
+            for scope, slot in self._slots.items():
+                window = slot.window
+                if scope == refusal_scope:
+                    window.limit = max(min(window.limit, window.in_flight_count) - 1, MIN_LIMIT)
+                else:
+                    window.limit += LIMIT_INCREMENT
+        self.release_slots()
+
+    def release_slots(self) -> None:
+        with self._throttle.lock:
+            while self._slots:
+                _, slot = self._slots.popitem()
+                slot.window.release_slot(slot, self._throttle.get_time())

@@ -1,0 +1,218 @@
+/**
+ * Keeps the excess of an overload in the client, in the order of the calls. This module does no I/O.
+ *
+ * A refusal costs a serving process CPU time, so a large excess, which retries multiply, would leave it no time for
+ * steps. Each process, shard or session that has recently refused a request has a window: a limit on the attempts in
+ * flight, and a queue of the others. The Rust and Python clients have the same rules.
+ */
+
+import { MinHeap } from "./heap.js";
+import type { Response } from "./messages.js";
+
+/** From the widest to the narrowest. */
+const SCOPES = ["process", "shard", "session"] as const;
+const INITIAL_LIMIT = 256;
+const MIN_LIMIT = 16;
+// Added for each accepted request, while a refusal subtracts 1. So it is also the ratio of refused to accepted requests.
+const LIMIT_INCREMENT = 0.1;
+// An attempt leaves its windows after this long. A long poll or a cold read would occupy them without loading the server.
+const PERMIT_TIMEOUT_MS = 250;
+// A window without waiters ends this long after the last refusal.
+const IDLE_TIMEOUT_MS = 2_000;
+// The period over which a window compares its arrivals with its departures, and the age up to which a call is new.
+const RATE_INTERVAL_MS = 1_000;
+// While the arrivals are below this share of the departures, the overload has ended: new calls go first, and the backlog
+// gets the rest. Otherwise the oldest call goes first.
+const MAX_NEW_CALL_SHARE = 0.75;
+
+export type Scope = (typeof SCOPES)[number];
+/** What identifies the process, the shard and the session of an attempt. */
+export type Targets = Record<Scope, string | number | undefined>;
+
+/** Returns undefined unless admission control has refused the request. */
+export function getAdmissionScope(response: Response): Scope | undefined {
+  return SCOPES.find((scope) => scope === response.headers["quirelog-overload-scope"]);
+}
+
+export function getRefusalScope(response: Response): Scope | undefined {
+  return response.status === 429 ? (getAdmissionScope(response) ?? "session") : undefined;
+}
+
+interface Slot {
+  window: Window;
+  /** The start of its call. */
+  priority: number;
+  /** Set while the slot waits in its window's queue. */
+  notify: (() => void) | undefined;
+  isInFlight: boolean;
+}
+
+/** It has waiters only while it is full, so a departure always follows. */
+class Window {
+  limit = INITIAL_LIMIT;
+  inFlightCount = 0;
+  /** A slot that no longer waits is skipped. */
+  readonly #newWaiters = new MinHeap<Slot>();
+  readonly #oldWaiters = new MinHeap<Slot>();
+  #intervalStartedAt: number;
+  #arrivalCount = 0;
+  #departureCount = 0;
+  #prefersNewCalls = false;
+
+  constructor(public lastRefusedAt: number) {
+    this.#intervalStartedAt = lastRefusedAt;
+  }
+
+  isIdle(now: number): boolean {
+    return now - this.lastRefusedAt > IDLE_TIMEOUT_MS && !this.#newWaiters.first && !this.#oldWaiters.first;
+  }
+
+  requestSlot(startedAt: number | undefined, notify: () => void): Slot {
+    const slot = { window: this, priority: startedAt ?? 0, notify, isInFlight: false };
+    this.#arrivalCount++;
+    if (startedAt === undefined || this.inFlightCount < this.limit) {
+      this.#occupySlot(slot);
+    } else {
+      this.#newWaiters.push(slot);
+    }
+    return slot;
+  }
+
+  releaseSlot(slot: Slot, now: number): void {
+    this.inFlightCount -= Number(slot.isInFlight);
+    this.#departureCount += Number(slot.isInFlight);
+    [slot.notify, slot.isInFlight] = [undefined, false];
+    if (now - this.#intervalStartedAt >= RATE_INTERVAL_MS) {
+      this.#prefersNewCalls = this.#arrivalCount < MAX_NEW_CALL_SHARE * this.#departureCount;
+      [this.#intervalStartedAt, this.#arrivalCount, this.#departureCount] = [now, 0, 0];
+    }
+    while (this.#newWaiters.first && now - this.#newWaiters.first.priority > RATE_INTERVAL_MS) {
+      this.#oldWaiters.push(this.#newWaiters.pop() as Slot);
+    }
+    if (this.#prefersNewCalls) {
+      this.#grantSlots(this.#newWaiters);
+    }
+    this.#grantSlots(this.#oldWaiters);
+    this.#grantSlots(this.#newWaiters);
+  }
+
+  #grantSlots(waiters: MinHeap<Slot>): void {
+    while (waiters.first && this.inFlightCount < this.limit) {
+      const slot = waiters.pop() as Slot;
+      const { notify } = slot;
+      if (notify) {
+        this.#occupySlot(slot);
+        notify();
+      }
+    }
+  }
+
+  #occupySlot(slot: Slot): void {
+    [slot.notify, slot.isInFlight] = [undefined, true];
+    this.inFlightCount++;
+  }
+}
+
+export class Throttle {
+  readonly #windows = new Map<string, Window>();
+  #sweptAt: number;
+
+  constructor(private readonly getTime = () => performance.now()) {
+    this.#sweptAt = getTime();
+  }
+
+  /** Otherwise an attempt needs no permit. */
+  get hasWindows(): boolean {
+    return this.#windows.size > 0;
+  }
+
+  createPermit(targets: Targets): Permit {
+    const now = this.getTime();
+    if (now - this.#sweptAt > IDLE_TIMEOUT_MS) {
+      this.#sweptAt = now;
+      for (const [key, window] of this.#windows) {
+        if (window.isIdle(now)) {
+          this.#windows.delete(key);
+        }
+      }
+    }
+    return new Permit((scope) => this.#windows.get(`${scope} ${targets[scope]}`), this.getTime);
+  }
+
+  /** Opens a window for the target of `scope`, or keeps it open. */
+  recordRefusal(targets: Targets, scope: Scope): void {
+    const key = `${scope} ${targets[scope]}`;
+    const window = this.#windows.get(key) ?? new Window(this.getTime());
+    window.lastRefusedAt = this.getTime();
+    this.#windows.set(key, window);
+  }
+}
+
+/** The slots of one attempt in its windows. Its owner must call `releaseSlots` or `recordReply` in the end. */
+export class Permit {
+  readonly #slots = new Map<Scope, Slot>();
+  #expiresAt = Number.POSITIVE_INFINITY;
+
+  constructor(
+    private readonly findWindow: (scope: Scope) => Window | undefined,
+    private readonly getTime: () => number,
+  ) {}
+
+  /**
+   * Returns whether it has a slot in each window. Otherwise call it again once `notify` has been called.
+   *
+   * While it waits, it holds no slot in a wider window, so that a flood of one session does not delay the others. Without
+   * `startedAt`, the start of the call, it never waits.
+   */
+  requestSlots(startedAt: number | undefined, notify: () => void): boolean {
+    if ([...this.#slots.values()].some((slot) => slot.notify)) {
+      return false;
+    }
+    const now = this.getTime();
+    for (const [index, scope] of SCOPES.entries()) {
+      const window = this.#slots.has(scope) ? undefined : this.findWindow(scope);
+      if (window && !window.isIdle(now)) {
+        const slot = window.requestSlot(startedAt, notify);
+        this.#slots.set(scope, slot);
+        if (!slot.isInFlight) {
+          this.releaseSlots(SCOPES.slice(0, index));
+          return false;
+        }
+      }
+    }
+    this.#expiresAt = now + PERMIT_TIMEOUT_MS;
+    return true;
+  }
+
+  /** The reply still adjusts the limits. */
+  releaseIfExpired(): void {
+    const now = this.getTime();
+    if (now >= this.#expiresAt) {
+      this.#expiresAt = Number.POSITIVE_INFINITY;
+      for (const slot of this.#slots.values()) {
+        // Long polls get no reply that would raise the limit, so it doubles with each timeout until a refusal.
+        slot.window.limit += Number(now - slot.window.lastRefusedAt > PERMIT_TIMEOUT_MS);
+        slot.window.releaseSlot(slot, now);
+      }
+    }
+  }
+
+  /** `refusalScope` is undefined if the request was admitted. */
+  recordReply(refusalScope: Scope | undefined): void {
+    for (const [scope, { window }] of this.#slots) {
+      window.limit =
+        scope === refusalScope
+          ? Math.max(Math.min(window.limit, window.inFlightCount) - 1, MIN_LIMIT)
+          : window.limit + LIMIT_INCREMENT;
+    }
+    this.releaseSlots();
+  }
+
+  releaseSlots(scopes: readonly Scope[] = SCOPES): void {
+    for (const scope of scopes) {
+      const slot = this.#slots.get(scope);
+      this.#slots.delete(scope);
+      slot?.window.releaseSlot(slot, this.getTime());
+    }
+  }
+}

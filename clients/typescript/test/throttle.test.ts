@@ -1,0 +1,114 @@
+/** The order in which the throttle starts calls, on a simulated clock. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { MinHeap } from "../src/heap.js";
+import { type Permit, type Scope, type Targets, Throttle } from "../src/throttle.js";
+
+const TARGETS: Targets = { process: "url", shard: 0, session: "a" };
+const LIMIT = 256;
+
+/** Starts with the window of `scope` full. */
+class Calls {
+  now = 0;
+  readonly throttle = new Throttle(() => this.now);
+  readonly started: Permit[] = [];
+  readonly #resumptions: (() => string[])[] = [];
+
+  constructor(scope: Scope = "process") {
+    this.throttle.recordRefusal(TARGETS, scope);
+    assert.equal(this.addCalls(LIMIT, "", 0), LIMIT);
+  }
+
+  /** Returns how many have started at once. */
+  addCalls(callCount: number, name: string, startedAt: number | undefined, targets = TARGETS): number {
+    const requestSlots = (permit: Permit): string[] => {
+      if (!permit.requestSlots(startedAt, () => this.#resumptions.push(() => requestSlots(permit)))) {
+        return [];
+      }
+      this.started.push(permit);
+      return [name];
+    };
+    return Array.from({ length: callCount }, () => requestSlots(this.throttle.createPermit(targets))).flat().length;
+  }
+
+  /** Returns the names of the calls that have started. */
+  resumeCalls(): string[] {
+    return this.#resumptions.splice(0).flatMap((resume) => resume());
+  }
+
+  endAttempts(attemptCount: number): string[] {
+    return Array.from({ length: attemptCount }, () => {
+      this.started.shift()?.releaseSlots();
+      return this.resumeCalls();
+    }).flat();
+  }
+}
+
+test("the oldest call starts first although its retry arrives last", () => {
+  const calls = new Calls();
+  assert.equal(calls.addCalls(1, "second", 2) + calls.addCalls(1, "third", 3) + calls.addCalls(1, "retry", 1), 0);
+  assert.deepEqual(calls.endAttempts(3), ["retry", "second", "third"]);
+});
+
+test("new calls overtake the backlog only while they leave it a share", () => {
+  for (const [arrivalCount, expectedName] of [
+    [70, "new"],
+    [80, "old"],
+  ] as const) {
+    const calls = new Calls();
+    calls.addCalls(200, "old", 0);
+    calls.now = 2_000;
+    calls.endAttempts(1);
+    calls.addCalls(arrivalCount - 1, "old", calls.now);
+    calls.endAttempts(99);
+    calls.now = 4_000;
+    calls.addCalls(1, "new", calls.now);
+    assert.deepEqual(calls.endAttempts(2), [expectedName, "old"]);
+  }
+});
+
+test("calls of a full session or shard occupy no slot of their process", () => {
+  for (const scope of ["shard", "session"] as const) {
+    const calls = new Calls(scope);
+    calls.throttle.recordRefusal(TARGETS, "process");
+    assert.equal(calls.addCalls(2 * LIMIT, "flood", 0), 0);
+    assert.equal(calls.addCalls(LIMIT, "other", 0, { ...TARGETS, shard: 1, session: "b" }), LIMIT);
+  }
+});
+
+test("a long poll frees its slot, and a transaction in progress needs none", () => {
+  const calls = new Calls();
+  calls.addCalls(1, "waiter", 0);
+  for (const [now, expectedNames] of [
+    [249, []],
+    [250, ["waiter"]],
+  ] as const) {
+    calls.now = now;
+    calls.started[0]?.releaseIfExpired();
+    assert.deepEqual(calls.resumeCalls(), expectedNames);
+  }
+  assert.equal(calls.addCalls(1, "commit", undefined), 1);
+});
+
+test("refusals lower the limit to its minimum, and the window ends after them", () => {
+  const calls = new Calls();
+  for (const permit of calls.started.splice(0)) {
+    permit.recordReply("process");
+  }
+  assert.equal(calls.addCalls(20, "", 0), 16);
+  assert.equal(calls.endAttempts(20).length, 4);
+  calls.now = 3_000;
+  assert.equal(calls.addCalls(2 * LIMIT, "", calls.now), 2 * LIMIT);
+  assert.equal(calls.throttle.hasWindows, false);
+});
+
+test("a heap returns its items in the order of their priorities", () => {
+  const heap = new MinHeap<{ priority: number }>();
+  const priorities = Array.from({ length: 1_000 }, (_, index) => (index * 7_919) % 331);
+  for (const priority of priorities) {
+    heap.push({ priority });
+  }
+  const expected = priorities.toSorted((left, right) => left - right);
+  assert.deepEqual([...priorities.map(() => heap.pop()?.priority), heap.pop()], [...expected, undefined]);
+});
