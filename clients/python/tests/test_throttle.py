@@ -5,7 +5,7 @@ from functools import partial
 
 import pytest
 
-from quirelog.throttle import IDLE_TIMEOUT_S, INITIAL_LIMIT, PERMIT_TIMEOUT_S, SCOPES, Permit, Targets, Throttle
+from quirelog.throttle import IDLE_TIMEOUT_S, INITIAL_LIMIT, MIN_LIMIT, PERMIT_TIMEOUT_S, SCOPES, Permit, Targets, Throttle
 
 TARGETS: Targets = ("url", 0, "a")
 LIMIT = int(INITIAL_LIMIT)
@@ -90,6 +90,15 @@ def test_long_poll_frees_its_slot_and_a_transaction_in_progress_needs_none() -> 
     assert calls.add_call("commit", None)
 
 
+def test_refused_calls_keep_their_slots_until_they_retry() -> None:
+    calls = Calls()
+    assert not any(calls.add_call("waiter", 0) for _ in range(LIMIT))
+    for permit in calls.started:
+        permit.record_reply("process")
+    assert not calls.resume_calls()
+    assert len(calls.end_attempts(LIMIT)) == MIN_LIMIT
+
+
 @pytest.mark.parametrize("seed", range(10))
 def test_random_replies_and_cancellations_leak_no_slot_and_strand_no_call(seed: int) -> None:
     calls, rng = Calls(), random.Random(seed)
@@ -106,6 +115,7 @@ def test_random_replies_and_cancellations_leak_no_slot_and_strand_no_call(seed: 
             permit.release_if_expired()
             calls.throttle.record_refusal(targets, scope)
             permit.record_reply(rng.choice([scope, None]))
+            permit.release_slots()
         else:
             calls.resume_calls()
     calls.resume_calls()

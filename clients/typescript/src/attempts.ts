@@ -5,7 +5,7 @@ import type { Endpoint } from "./endpoint.js";
 import { TransportError } from "./errors.js";
 import { type Exchange, type Request, Response } from "./messages.js";
 import { Attempt, type Router } from "./router.js";
-import { getRefusalScope, type Permit, type Throttle } from "./throttle.js";
+import { getAdmissionScope, getRefusalScope, type Permit, type Throttle } from "./throttle.js";
 
 /** Longer delays overflow a timer. */
 const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
@@ -38,6 +38,7 @@ export class AttemptSet {
 
   /** Sends an attempt, and returns the result of its last copy or the success of the stalled one. */
   async runNext(): Promise<Response | TransportError> {
+    this.#permit?.releaseSlots();
     const endpoint = this.router.chooseEndpoint(this.slot);
     let current = this.#sendAttempt(this.throttle.hasWindows ? await this.#waitForSlots(endpoint) : endpoint);
     for (;;) {
@@ -109,6 +110,10 @@ export class AttemptSet {
       this.throttle.recordRefusal(targets, scope);
     }
     this.#permit?.recordReply(scope);
+    // A refusal for another cause, such as a full inbox, must not block the requests that would end it.
+    if (scope && !getAdmissionScope(result)) {
+      this.#permit?.releaseSlots();
+    }
   }
 
   #sendAttempt(endpoint: Endpoint): SentAttempt {

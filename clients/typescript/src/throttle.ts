@@ -148,7 +148,7 @@ export class Throttle {
   }
 }
 
-/** The slots of one attempt in its windows. Its owner must call `releaseSlots` or `recordReply` in the end. */
+/** The slots of one attempt in its windows. Its owner must call `releaseSlots` in the end. */
 export class Permit {
   readonly #slots = new Map<Scope, Slot>();
   #expiresAt = Number.POSITIVE_INFINITY;
@@ -197,7 +197,10 @@ export class Permit {
     }
   }
 
-  /** `refusalScope` is undefined if the request was admitted. */
+  /**
+   * `refusalScope` is undefined if the request was admitted. It keeps the slot of that scope, for the delay before the
+   * retry. At `MIN_LIMIT` each waiter would otherwise take the slot in turn, and be refused too.
+   */
   recordReply(refusalScope: Scope | undefined): void {
     for (const [scope, { window }] of this.#slots) {
       window.limit =
@@ -205,7 +208,7 @@ export class Permit {
           ? Math.max(Math.min(window.limit, window.inFlightCount) - 1, MIN_LIMIT)
           : window.limit + LIMIT_INCREMENT;
     }
-    this.releaseSlots();
+    this.releaseSlots(SCOPES.filter((scope) => scope !== refusalScope));
   }
 
   releaseSlots(scopes: readonly Scope[] = SCOPES): void {

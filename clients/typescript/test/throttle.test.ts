@@ -91,12 +91,13 @@ test("a long poll frees its slot, and a transaction in progress needs none", () 
   assert.equal(calls.addCalls(1, "commit", undefined), 1);
 });
 
-test("refusals lower the limit to its minimum, and the window ends after them", () => {
+test("refused calls keep their slots and lower the limit, and the window ends after them", () => {
   const calls = new Calls();
-  for (const permit of calls.started.splice(0)) {
+  for (const permit of calls.started) {
     permit.recordReply("process");
   }
-  assert.equal(calls.addCalls(20, "", 0), 16);
+  assert.equal(calls.addCalls(20, "", 0), 0);
+  assert.equal(calls.endAttempts(LIMIT).length, 16);
   assert.equal(calls.endAttempts(20).length, 4);
   calls.now = 3_000;
   assert.equal(calls.addCalls(2 * LIMIT, "", calls.now), 2 * LIMIT);

@@ -31,12 +31,14 @@ pub enum Class {
     Workflow,
     /// The reply to a refused request. While it waits, an HTTP/1.1 connection is not read.
     Refusal,
+    /// The same on a stream, where it costs much less, and where a client's throttle needs it promptly.
+    StreamRefusal,
     /// A new connection while refusals are backlogged.
     Connection,
 }
 
 impl Class {
-    const ALL: [Self; 4] = [Self::Request, Self::Workflow, Self::Refusal, Self::Connection];
+    const ALL: [Self; 5] = [Self::Request, Self::Workflow, Self::Refusal, Self::StreamRefusal, Self::Connection];
 
     /// The units that each worker may start in a round.
     fn get_share_units(self) -> usize {
@@ -45,6 +47,7 @@ impl Class {
             Self::Workflow => 32,
             // A prompt refusal brings the next request or a retry, which would leave no time for steps.
             Self::Refusal => 8,
+            Self::StreamRefusal => 64,
             // A new connection costs about as much as a step, and would only be refused.
             Self::Connection => 4,
         }
@@ -133,7 +136,7 @@ impl Scheduler {
             let result = match class {
                 Class::Request => queue.check_wait(session, now).map(|()| Some(queue.enqueue(session, now))),
                 // The streams of HTTP/2 connections could make these take any amount of memory.
-                Class::Refusal if queue.is_full() => Ok(None),
+                Class::Refusal | Class::StreamRefusal if queue.is_full() => Ok(None),
                 _ => Ok(Some(queue.enqueue(session, now))),
             };
             if state.round_started_at.is_some_and(|started_at| now - started_at > MAX_ROUND_DURATION) {

@@ -423,7 +423,7 @@ impl Client {
             if let Some((session, scope)) = session.zip(overload_scope) {
                 self.0.throttle.record_refusal(router.compute_targets(&endpoint, session), scope);
             }
-            permit.into_iter().for_each(|permit| permit.record_reply(overload_scope));
+            permit.iter_mut().for_each(|permit| permit.record_reply(overload_scope));
             let Failure { error, retry_after, current_sequence, .. } = match result {
                 Ok(value) => return Ok(value),
                 Err(failure) => failure,
@@ -442,6 +442,8 @@ impl Client {
             if !error.is_retryable() || !is_retry_safe || !has_time_for(delay) {
                 return Err(if may_have_committed { error.with_outcome(Outcome::Unknown) } else { error });
             }
+            // A refusal for another cause, such as a full inbox, must not block the requests that would end it.
+            permit.take_if(|_| !retry_after.is_zero());
             tokio::time::sleep(delay).await;
             self.0.retry_count.fetch_add(1, Ordering::Relaxed);
             endpoint = router.choose_endpoint(session);

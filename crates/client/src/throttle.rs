@@ -147,26 +147,29 @@ impl Permit<'_> {
         sleep(PERMIT_TIMEOUT).await;
         let now = Instant::now();
         // Long polls get no reply that would raise the limit, so it doubles with each timeout until a refusal.
-        self.release_slots(Slot::Expired, |_, window| {
+        self.release_slots(Slot::Expired, |window| {
             window.limit += f64::from(now - window.last_refused_at > PERMIT_TIMEOUT);
         });
         std::future::pending().await
     }
 
-    /// `refusal_scope` is `None` if the request was admitted.
-    pub fn record_reply(mut self, refusal_scope: Option<OverloadScope>) {
-        self.release_slots(Slot::Absent, |scope, window| match refusal_scope == Some(scope) {
-            true => window.limit = (window.limit.min(window.in_flight_count.into()) - 1.0).max(MIN_LIMIT),
-            false => window.limit += LIMIT_INCREMENT,
-        });
+    /// `refusal_scope` is `None` if the request was admitted. It keeps the slot of that scope, for the delay before the
+    /// retry. At `MIN_LIMIT` each waiter would otherwise take the slot in turn, and be refused too.
+    pub fn record_reply(&mut self, refusal_scope: Option<OverloadScope>) {
+        let (state, now) = (&mut *self.throttle.state.lock(), Instant::now());
+        for (index, key) in SCOPES.into_iter().zip(self.targets).enumerate() {
+            if refusal_scope != Some(key.0) {
+                self.release_slot(state, index, Slot::Absent, now, |window| window.limit += LIMIT_INCREMENT);
+            } else if let Some(window) = state.windows.get_mut(&key).filter(|_| self.slots[index] != Slot::Absent) {
+                window.limit = (window.limit.min(window.in_flight_count.into()) - 1.0).max(MIN_LIMIT);
+            }
+        }
     }
 
-    fn release_slots(&mut self, new_slot: Slot, adjust_limit: impl Fn(OverloadScope, &mut Window)) {
+    fn release_slots(&mut self, new_slot: Slot, adjust_limit: impl Fn(&mut Window)) {
         if self.slots != [Slot::Absent; _] {
             let (state, now) = (&mut *self.throttle.state.lock(), Instant::now());
-            for (index, scope) in SCOPES.into_iter().enumerate() {
-                self.release_slot(state, index, new_slot, now, |window| adjust_limit(scope, window));
-            }
+            (0..SCOPES.len()).for_each(|index| self.release_slot(state, index, new_slot, now, &adjust_limit));
         }
     }
 
@@ -196,7 +199,7 @@ impl Permit<'_> {
 
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
-        self.release_slots(Slot::Absent, |_, _| {});
+        self.release_slots(Slot::Absent, |_| {});
     }
 }
 
@@ -340,6 +343,17 @@ mod tests {
         _ = tokio::time::timeout(2 * PERMIT_TIMEOUT, calls.started[0].1.release_after_timeout::<()>()).await;
         assert_eq!(calls.poll_calls(), [1]);
         assert!(calls.add_call(2, TARGETS, None));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refused_calls_keep_their_slots_until_they_retry() {
+        let throttle = Throttle::new();
+        let mut calls = Calls::fill_window(&throttle, OverloadScope::Shard);
+        (0..LIMIT).for_each(|_| _ = calls.add_call(1, TARGETS, Some(Instant::now())));
+        calls.started.iter_mut().for_each(|(_, permit)| permit.record_reply(Some(OverloadScope::Shard)));
+        assert!(calls.poll_calls().is_empty());
+        calls.started.clear();
+        assert_eq!(calls.poll_calls().len(), MIN_LIMIT as usize);
     }
 
     #[tokio::test(start_paused = true)]

@@ -138,8 +138,8 @@ impl Handler {
         let is_libsql = parts.uri.path().starts_with(LIBSQL_PREFIX);
         let normalization = if is_libsql { libsql::normalize_uri(&mut parts.uri) } else { Ok(()) };
         let route = normalization.and_then(|()| Route::resolve(&parts.method, parts.uri.path()));
-        let route =
-            if matches!(body, Payload::Stream(_)) { route.and_then(Route::check_stream_support) } else { route };
+        let is_on_stream = matches!(body, Payload::Stream(_));
+        let route = if is_on_stream { route.and_then(Route::check_stream_support) } else { route };
         let is_write = route.as_ref().map_or(!parts.method.is_safe(), |route| route.is_write());
         let build_error_response = |mut error: Error| {
             get_error_counter(error.code).increment(1);
@@ -198,7 +198,7 @@ impl Handler {
                 }
             }
         };
-        self.finish_session_response(&admission, &session, response).await
+        self.finish_session_response(&admission, &session, response, is_on_stream).await
     }
 
     /// As `serve_request`. Returns the body of a small success, and any other response as the error.
@@ -229,7 +229,7 @@ impl Handler {
             get_error_counter(error.code).increment(1);
             build_problem_response(&Error { is_ownership_lost: false, ..error }, true)
         });
-        Err(Box::new(Box::pin(self.finish_session_response(&admission, &context.session, response)).await))
+        Err(Box::new(Box::pin(self.finish_session_response(&admission, &context.session, response, true)).await))
     }
 
     async fn finish_session_response(
@@ -237,9 +237,10 @@ impl Handler {
         admission: &RequestAdmission<'_>,
         session: &SessionId,
         mut response: Response,
+        is_on_stream: bool,
     ) -> Response {
         if response.status() == http::StatusCode::TOO_MANY_REQUESTS {
-            admission.wait_for_refusal_turn().await;
+            admission.wait_for_refusal_turn(is_on_stream).await;
         }
         self.visit_owner_url(session, |url| response.headers_mut().extend(url.map(|url| (OWNER, url.clone()))));
         response

@@ -38,8 +38,9 @@ impl RequestAdmission<'_> {
     }
 
     /// Call it before sending any `overloaded` error, so that clients that retry at once cannot starve admitted requests.
-    pub async fn wait_for_refusal_turn(&self) {
-        self.admission.cpu.wait_for_turn(Class::Refusal, self.session).await;
+    pub async fn wait_for_refusal_turn(&self, is_on_stream: bool) {
+        let class = if is_on_stream { Class::StreamRefusal } else { Class::Refusal };
+        self.admission.cpu.wait_for_turn(class, self.session).await;
     }
 }
 

@@ -156,10 +156,13 @@ class Call:
                 # A stalled attempt may not have sent its headers yet, and must keep its sequence.
                 self.request = replace(self.request, headers={**self.request.headers, BOUND_SEQUENCE_HEADER: sequence})
                 return 0
-        retry_after = response.headers.get("retry-after", "")
         # After a refusal by admission control, the throttle decides when there is room for the next attempt.
-        is_throttled = response.headers.get(SCOPE_HEADER) in SCOPES
-        min_delay_s = int(retry_after) if retry_after.isdecimal() and not is_throttled else 0
+        if response.headers.get(SCOPE_HEADER) in SCOPES:
+            return self.handle_error(response.parse_problem())
+        # One for another cause, such as a full inbox, must not block the requests that would end it.
+        self.release_permit()
+        retry_after = response.headers.get("retry-after", "")
+        min_delay_s = int(retry_after) if retry_after.isdecimal() else 0
         return self.handle_error(response.parse_problem(), min_delay_s)
 
     def handle_error(self, error: QuirelogError, min_delay_s: float = 0) -> float:

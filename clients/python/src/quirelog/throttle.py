@@ -119,7 +119,7 @@ class Throttle:
 
 
 class Permit:
-    """The slots of one attempt in its windows. Its owner must call `release_slots` or `record_reply` in the end."""
+    """The slots of one attempt in its windows. Its owner must call `release_slots` in the end."""
 
     def __init__(self, throttle: Throttle, targets: Targets) -> None:
         self._throttle = throttle
@@ -165,15 +165,19 @@ class Permit:
                 slot.window.release_slot(slot, now)
 
     def record_reply(self, refusal_scope: str | None) -> None:
-        """`refusal_scope` is None if the request was admitted."""
+        """`refusal_scope` is None if the request was admitted.
+
+        It keeps the slot of that scope, for the delay before the retry. At `MIN_LIMIT` each waiter would otherwise take
+        the slot in turn, and be refused too.
+        """
         with self._throttle.lock:
-            for scope, slot in self._slots.items():
+            for scope, slot in list(self._slots.items()):
                 window = slot.window
                 if scope == refusal_scope:
                     window.limit = max(min(window.limit, window.in_flight_count) - 1, MIN_LIMIT)
                 else:
                     window.limit += LIMIT_INCREMENT
-        self.release_slots()
+                    window.release_slot(self._slots.pop(scope), self._throttle.get_time())
 
     def release_slots(self) -> None:
         with self._throttle.lock:

@@ -129,3 +129,14 @@ async fn under_overload_refusals_and_connections_give_way_to_requests() {
     assert!(refusal_count > 0 && remove_finished(&mut requests) >= 8 * refusal_count);
     join_all(refusals).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn round_starts_as_many_refusals_on_streams_as_requests() {
+    let scheduler = Scheduler::new(&Handle::current());
+    let mut refusals =
+        start_all((0..1_000).map(|session| scheduler.wait_for_turn(Class::StreamRefusal, get_key(session))));
+    let mut requests = start_all((0..1_000).map(|session| scheduler.admit_request(get_key(session))));
+    tokio::task::yield_now().await;
+    tokio::task::yield_now().await;
+    assert_eq!((remove_finished(&mut refusals), remove_finished(&mut requests)), (64, 64));
+}
