@@ -5,7 +5,16 @@ from functools import partial
 
 import pytest
 
-from quirelog.throttle import IDLE_TIMEOUT_S, INITIAL_LIMIT, MIN_LIMIT, PERMIT_TIMEOUT_S, SCOPES, Permit, Targets, Throttle
+from quirelog.throttle import (
+    IDLE_TIMEOUT_S,
+    INITIAL_LIMIT,
+    MIN_LIMIT,
+    PERMIT_TIMEOUT_S,
+    SCOPES,
+    Permit,
+    Targets,
+    Throttle,
+)
 
 TARGETS: Targets = ("url", 0, "a")
 LIMIT = int(INITIAL_LIMIT)
