@@ -10,6 +10,8 @@ from conformance.proxy import Fault, Forward, Proxy, Reply
 
 PROBLEM = {"code": "overloaded", "detail": "refused by the proxy", "retryable": True, "outcome": "not_committed"}
 CALL_COUNT = 100
+# Enough to lower the limit below `CALL_COUNT`.
+REFUSAL_COUNT = 60
 
 
 def create_refusal(scope: str | None) -> Fault:
@@ -33,7 +35,7 @@ def test_retry_waits_for_retry_after_only_if_the_refusal_has_no_scope(proxy: Pro
 
 @pytest.mark.parametrize("scope", ["process", "shard", "session"])
 def test_calls_that_wait_in_the_throttle_commit_once_each(proxy: Proxy, session: Session, scope: str) -> None:
-    proxy.inject(*[create_refusal(scope)] * CALL_COUNT * 2)
+    proxy.inject(*[create_refusal(scope)] * REFUSAL_COUNT)
     with ThreadPoolExecutor(CALL_COUNT) as executor:
         lsns = executor.map(lambda _: session.transact("INSERT INTO t VALUES (1)").lsn, range(CALL_COUNT))
         assert sorted(lsns) == list(range(2, CALL_COUNT + 2))
