@@ -198,6 +198,8 @@ async fn messages_that_only_the_queue_of_a_survivor_has_are_delivered_again_or_l
         for _ in 1..recovery_count {
             fixture.recover_shards([0, 1].map(|shard| fixture.copy_shard(shard))).await;
         }
+        // The process uses the bucket only once the marker has the recovery.
+        wait_until(async || fixture.backup.api.post(RELEASE_PATH, json!({})).await.status != 503).await;
         let refusal = fixture.backup.api.post(RELEASE_PATH, json!({})).await.json();
         assert!(refusal.to_string().contains("backup compare-messages"), "{refusal}");
         let report = fixture.compare_messages().await;
