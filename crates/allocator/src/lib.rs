@@ -31,9 +31,11 @@ pub use release::{defer_heap_collection, start_release_thread};
 const ALIGNMENT_BYTES: usize = 16;
 const MAX_CLASS_SIZE_BYTES: usize = 16 << 10;
 const CLASS_COUNT: usize = compute_class_index(MAX_CLASS_SIZE_BYTES) + 1;
-/// With these two, a thread keeps at most 1.3 MiB.
+/// With these three, a thread keeps at most 1.6 MiB.
 const MAX_STACK_BLOCK_COUNT: usize = 63;
 const MAX_STACK_SIZE_BYTES: usize = 64 << 10;
+/// The class of a page in SQLite's cache, with its header. A step uses dozens, so `MAX_STACK_SIZE_BYTES` does not apply.
+const CACHED_PAGE_BLOCK_SIZE_BYTES: usize = 5 << 10;
 
 /// The global allocator of the `quirelog` binary, recommended for every serving process.
 ///
@@ -44,16 +46,28 @@ const MAX_STACK_SIZE_BYTES: usize = 64 << 10;
 pub struct Allocator;
 
 /// Multiples of 16 bytes up to 64, then four classes per power of two, like mimalloc's own.
+#[inline]
 const fn compute_class_index(size_bytes: usize) -> usize {
     let last_offset = size_bytes - 1;
     let shift = (last_offset | 64).ilog2() as usize - 2;
     (shift - 4) * 4 + (last_offset >> shift)
 }
 
+#[inline]
 const fn compute_class_size(class_index: usize) -> usize {
     match class_index {
         0..4 => (class_index + 1) << 4,
         _ => (class_index % 4 + 5) << (class_index / 4 + 3),
+    }
+}
+
+/// The size of the block that `Allocator` uses for `size_bytes`. A layout of that size gets a block of the same size.
+#[inline]
+pub fn compute_block_size(size_bytes: usize) -> usize {
+    match size_bytes {
+        1..=MAX_CLASS_SIZE_BYTES => compute_class_size(compute_class_index(size_bytes)),
+        // SAFETY: it accepts any size.
+        _ => unsafe { libmimalloc_sys::mi_good_size(size_bytes) },
     }
 }
 
@@ -112,7 +126,8 @@ impl Stack {
     #[inline]
     fn push_block(&self, block: *mut u8, size_bytes: usize) -> bool {
         let index = self.block_count.get();
-        let has_capacity = index < MAX_STACK_BLOCK_COUNT && index * size_bytes < MAX_STACK_SIZE_BYTES;
+        let has_capacity = index < MAX_STACK_BLOCK_COUNT
+            && (index * size_bytes < MAX_STACK_SIZE_BYTES || size_bytes == CACHED_PAGE_BLOCK_SIZE_BYTES);
         if has_capacity {
             self.blocks[index].set(block);
             self.block_count.set(index + 1);

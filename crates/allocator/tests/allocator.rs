@@ -70,3 +70,21 @@ fn blocks_outlive_their_thread_and_are_freed_during_thread_exit() {
     drop(sender);
     assert_eq!(receiver.iter().filter(|(index, block)| *block == [*index; 100]).count(), 16 * 200);
 }
+
+#[test]
+fn block_size_is_a_fixed_point_that_covers_the_request() {
+    for size_bytes in (1..MAX_SIZE_BYTES).chain([1 << 20, (1 << 30) + 8]) {
+        let block_size_bytes = quirelog_allocator::compute_block_size(size_bytes);
+        assert!((size_bytes..=size_bytes * 5 / 4 + 16).contains(&block_size_bytes), "{size_bytes}");
+        assert_eq!(quirelog_allocator::compute_block_size(block_size_bytes), block_size_bytes);
+    }
+}
+
+#[test]
+fn the_cached_pages_of_a_step_are_reused_by_the_next() {
+    let allocate_pages = || [(); 48].map(|()| std::hint::black_box(Vec::<u8>::with_capacity(5 << 10)));
+    let list_addresses = |pages: [Vec<u8>; 48]| pages.each_ref().map(|page| page.as_ptr().addr());
+    let mut expected_addresses = list_addresses(allocate_pages());
+    expected_addresses.reverse();
+    assert_eq!(list_addresses(allocate_pages()), expected_addresses);
+}

@@ -20,7 +20,7 @@
 #define SQLITE_ENABLE_MATH_FUNCTIONS 1
 #define SQLITE_ENABLE_PREUPDATE_HOOK 1
 
-/* No global mutex for each allocation, or for each page beyond a connection's first 32. */
+/* No global mutex for each allocation, or for each cached page. */
 #define SQLITE_DEFAULT_MEMSTATUS 0
 #define SQLITE_DISABLE_PAGECACHE_OVERFLOW_STATS 1
 /* No checks for a shared cache in B-tree operations. */
