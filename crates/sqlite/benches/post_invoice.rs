@@ -290,7 +290,7 @@ fn main() -> rusqlite::Result<()> {
             }
         }
     }
-    // This case needs 16 GiB. Its pools are leaked, because closing a connection scans SQLite's list of all VFSes.
-    run_case("connection per session", LEDGER_COUNT, 1, history, || Box::leak(Box::new(create_pool(1))).clone());
+    // This case needs several GiB. Each `Database` keeps its pool alive.
+    run_case("connection per session", LEDGER_COUNT, 1, history, || create_pool(1));
     Ok(())
 }

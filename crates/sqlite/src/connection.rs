@@ -1,7 +1,7 @@
 //! A pooled connection: runs one transaction at a time, on any database whose schema fingerprint matches.
 //!
-//! Between transactions it keeps its parsed schema, its prepared statements and, tagged with the exact state that they
-//! belong to, its cached pages. A connection in which anything else may have changed is closed instead of reused.
+//! Between transactions it keeps its parsed schema and its prepared statements. A busy one also keeps its cached pages, tagged
+//! with the exact state that they belong to. A connection in which anything else may have changed is closed instead of reused.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
@@ -89,6 +89,9 @@ pub(crate) struct PooledConnection {
     /// Net allocation of all its transactions: mostly cached statements and pages.
     retained_bytes: i64,
     pub is_reusable: bool,
+    /// Whether its pages stay cached after the current or last transaction. A connection that alternates with others frees
+    /// them while they are in the CPU's cache, so that its thread's next transaction reuses that memory.
+    pub keeps_pages: bool,
 }
 
 impl PooledConnection {
@@ -110,6 +113,7 @@ impl PooledConnection {
             initial_bytes: budget.get_used_bytes(),
             retained_bytes: 0,
             is_reusable: false,
+            keeps_pages: true,
         })
     }
 
@@ -124,9 +128,11 @@ impl PooledConnection {
 
     /// Frees the page cache, and returns the memory that remains: mostly the parsed schema and cached statements.
     pub fn shrink_memory(&mut self) -> u64 {
-        let budget = MemoryBudget::start_unlimited();
-        self.handle.release_page_cache();
-        self.retained_bytes += budget.get_used_bytes();
+        if self.keeps_pages {
+            let budget = MemoryBudget::start_unlimited();
+            self.handle.reset_page_cache();
+            self.retained_bytes += budget.get_used_bytes();
+        }
         (self.initial_bytes + self.retained_bytes).max(MIN_CONNECTION_BYTES) as u64
     }
 
@@ -198,9 +204,9 @@ impl PooledConnection {
         // A rollback may need memory even when the transaction has exhausted its budget.
         let (used_bytes, has_exhausted_memory) = (budget.get_used_bytes(), get_exceeded_memory_limit().is_some());
         let cleanup_budget = MemoryBudget::start_unlimited();
-        let is_idle = roll_back_if_open(handle).is_ok() && !handle.get_engine_connection().is_busy();
+        let is_idle = roll_back_if_open(handle).is_ok() && !handle.has_running_statement();
         // A rollback does not restore free pages byte for byte, so the cache matches no state after one.
-        if result.is_err() || handle.get_page_cache_size_bytes() > MAX_IDLE_CACHE_SIZE_BYTES {
+        if result.is_err() || !self.keeps_pages || handle.get_page_cache_size_bytes() > MAX_IDLE_CACHE_SIZE_BYTES {
             handle.reset_page_cache();
         }
         handle.remove_trace_callbacks();

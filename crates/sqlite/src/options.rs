@@ -7,7 +7,7 @@ const MIB: u64 = 1 << 20;
 
 #[derive(Clone, Debug)]
 pub struct PoolOptions {
-    /// Connections kept between transactions, with their cached pages. With 0, every transaction opens its own.
+    /// Connections kept between transactions, which may hold cached pages. With 0, every transaction opens its own.
     pub max_idle_connections: usize,
     /// Memory for further idle connections, which keep only their parsed schema and prepared statements.
     pub schema_cache_bytes: u64,

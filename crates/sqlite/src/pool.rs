@@ -38,12 +38,13 @@ struct Shared {
 struct Shard(Mutex<Vec<(SchemaFingerprint, Box<PooledConnection>)>>);
 
 impl Shard {
-    fn take_connection(&self, request: &Request) -> Option<Box<PooledConnection>> {
+    /// Also returns whether it was the most recently used one.
+    fn take_connection(&self, request: &Request) -> Option<(Box<PooledConnection>, bool)> {
         let mut connections = self.0.lock();
         let index = connections
             .iter()
             .rposition(|(schema, connection)| *schema == request.schema && connection.can_serve(request))?;
-        Some(connections.remove(index).1)
+        Some((connections.remove(index).1, index == connections.len()))
     }
 
     /// Returns the connection that no longer fits.
@@ -90,9 +91,10 @@ impl ConnectionPool {
     pub(crate) fn acquire_connection(&self, request: &Request) -> Result<Box<PooledConnection>, Failure> {
         let Shared { shards, schema_cache, open_count, options, .. } = &*self.shared;
         let idle_connection = (shards[self.get_shard_index()].take_connection(request))
-            .or_else(|| schema_cache.lock().take_connection(request))
+            .or_else(|| Some((schema_cache.lock().take_connection(request)?, false)))
             .or_else(|| shards.iter().find_map(|shard| shard.take_connection(request)));
-        if let Some(connection) = idle_connection {
+        if let Some((mut connection, is_most_recent)) = idle_connection {
+            connection.keeps_pages = is_most_recent;
             return Ok(connection);
         }
         open_count.fetch_add(1, Ordering::Relaxed);

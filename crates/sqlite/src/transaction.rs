@@ -55,7 +55,7 @@ impl<'a> Transaction<'a> {
             connection.execute_batch("DELETE FROM sqlite_stat4")?;
         }
         context.vacuum_output.replace(Some(context.borrow_overlay().create_empty()));
-        let result = connection.execute_batch("VACUUM INTO 'vacuum-output'");
+        let result = self.handle.run_with_registered_vfs(|| connection.execute_batch("VACUUM INTO 'vacuum-output'"));
         let output = context.vacuum_output.take().expect("only this function takes the output");
         result.map(|()| *context.borrow_overlay() = output)
     }

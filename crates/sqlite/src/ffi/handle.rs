@@ -35,6 +35,8 @@ unsafe extern "C" {
     fn quirelog_unmark_external_content_tables(database: *mut ffi::sqlite3);
     /// Defined in `sqlite.c`.
     fn quirelog_skip_change_counter(database: *mut ffi::sqlite3);
+    /// Defined in `sqlite.c`.
+    fn quirelog_has_running_statement(database: *mut ffi::sqlite3) -> c_int;
 }
 
 pub(crate) struct Handle {
@@ -105,13 +107,6 @@ impl Handle {
         };
     }
 
-    /// Like `reset_page_cache`, and also frees the preallocated pages.
-    pub fn release_page_cache(&self) {
-        self.reset_page_cache();
-        // SAFETY: the connection is open.
-        unsafe { ffi::sqlite3_db_release_memory(self.owner.raw) };
-    }
-
     pub fn get_page_cache_size_bytes(&self) -> c_int {
         self.get_status(ffi::SQLITE_DBSTATUS_CACHE_USED)
     }
@@ -166,6 +161,16 @@ impl Handle {
     pub fn skip_change_counter(&self) {
         // SAFETY: `raw` is open, so it has a main database.
         unsafe { quirelog_skip_change_counter(self.owner.raw) };
+    }
+
+    pub fn has_running_statement(&self) -> bool {
+        // SAFETY: the connection is open.
+        unsafe { quirelog_has_running_statement(self.owner.raw) != 0 }
+    }
+
+    /// Runs `code`, in which the engine may attach a database, as `VACUUM` does.
+    pub fn run_with_registered_vfs<T>(&self, code: impl FnOnce() -> rusqlite::Result<T>) -> rusqlite::Result<T> {
+        self.owner.vfs.as_ref().expect("an open connection has a VFS").run_registered(code)
     }
 
     pub fn has_written(&self) -> bool {
@@ -301,12 +306,13 @@ impl Owner {
         // SAFETY: `drop` frees the context and the VFS only after the connection has closed. The two non-owning
         // connections drop before the owner.
         unsafe {
-            let vfs = self.vfs.insert(Vfs::register(self.context)?);
+            let vfs = self.vfs.insert(Vfs::new(self.context)?);
             let flags = OpenFlags::SQLITE_OPEN_READ_WRITE
                 | OpenFlags::SQLITE_OPEN_NO_MUTEX
                 | OpenFlags::SQLITE_OPEN_PRIVATE_CACHE;
             let connection =
-                self.connection.insert(Connection::open_with_flags_and_vfs("quirelog", flags, vfs.name())?);
+                vfs.run_registered(|| Connection::open_with_flags_and_vfs("quirelog", flags, vfs.name()))?;
+            let connection = self.connection.insert(connection);
             self.raw = connection.handle();
             connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
             let (option, no_buffer) = (ffi::SQLITE_DBCONFIG_LOOKASIDE, ptr::null_mut::<u8>());

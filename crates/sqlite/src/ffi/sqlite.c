@@ -101,6 +101,10 @@ void quirelog_unmark_external_content_tables(sqlite3 *database) {
 
 /* Whether `output`, an argument of `xCurrentTimeInt64`, is the 'now' of a statement. A profile callback reads the clock too. */
 int quirelog_is_statement_time(const sqlite3 *database, const sqlite3_int64 *output) {
+    /* The search takes a cache miss for each statement of the connection. */
+    if (database && !(database->mTrace & (SQLITE_TRACE_PROFILE | SQLITE_TRACE_XPROFILE))) {
+        return 1;
+    }
     for (const Vdbe *program = database ? database->pVdbe : 0; program; program = program->pVNext) {
         if (output == &program->iCurrentTime) {
             return 1;
@@ -145,6 +149,11 @@ void quirelog_skip_change_counter(sqlite3 *database) {
 /* The setter of `changes()`, which SQLite has only for `last_insert_rowid()`. */
 void quirelog_set_changes(sqlite3 *database, sqlite3_int64 change_count) {
     database->nChange = change_count;
+}
+
+/* Whether `sqlite3_stmt_busy` is true for any statement, without reading each one. */
+int quirelog_has_running_statement(sqlite3 *database) {
+    return database->nVdbeActive > 0;
 }
 
 typedef void (*SchemaVisitor)(void *, const char *type, const char *name, const char *table_name, Pgno root_page, int is_virtual);

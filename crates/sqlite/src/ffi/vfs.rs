@@ -20,7 +20,7 @@ use crate::temporary_file::TemporaryFile;
 /// The Unix epoch on SQLite's time scale: Julian day 2440587.5, in milliseconds.
 const UNIX_EPOCH_JULIAN_MS: i64 = 210_866_760_000_000;
 
-/// A registered VFS. Each connection has its own, because `xOpen` has no other way to find the connection.
+/// Each connection has its own VFS, because `xOpen` has no other way to find the connection.
 pub(super) struct Vfs {
     raw: *mut sqlite3_vfs,
     name: CString,
@@ -29,10 +29,10 @@ pub(super) struct Vfs {
 impl Vfs {
     /// # Safety
     /// `context` and the result must outlive every connection that is opened with this VFS.
-    pub unsafe fn register(context: *const Context) -> rusqlite::Result<Self> {
+    pub unsafe fn new(context: *const Context) -> rusqlite::Result<Self> {
         let name = CString::new(format!("quirelog-{context:p}"))?;
         // SAFETY: the platform's VFS is static. Its sleep and randomness methods, which the copy inherits, ignore
-        // their VFS argument. The box and `name` stay allocated until `drop` has unregistered them.
+        // their VFS argument. The box and `name` stay allocated until `drop`.
         unsafe {
             let platform = ffi::sqlite3_vfs_find(c"unix".as_ptr()).as_ref().expect("SQLite has a unix VFS");
             let raw = Box::into_raw(Box::new(sqlite3_vfs {
@@ -50,10 +50,19 @@ impl Vfs {
                 xCurrentTimeInt64: Some(get_current_time),
                 ..std::mem::zeroed()
             }));
-            let vfs = Self { raw, name };
-            check_result_code(ffi::sqlite3_vfs_register(raw, 0))?;
-            Ok(vfs)
+            Ok(Self { raw, name })
         }
+    }
+
+    /// Runs `code`, in which SQLite can find the VFS by its name. SQLite scans the list of all registered ones under a
+    /// global mutex, so those of idle connections are not in it.
+    pub fn run_registered<T>(&self, code: impl FnOnce() -> rusqlite::Result<T>) -> rusqlite::Result<T> {
+        // SAFETY: `raw` is valid until `drop`, which unregisters it if `code` has panicked.
+        check_result_code(unsafe { ffi::sqlite3_vfs_register(self.raw, 0) })?;
+        let result = code();
+        // SAFETY: as above. A connection keeps its pointer to the VFS.
+        unsafe { ffi::sqlite3_vfs_unregister(self.raw) };
+        result
     }
 
     pub fn name(&self) -> &CStr {
@@ -63,7 +72,7 @@ impl Vfs {
 
 impl Drop for Vfs {
     fn drop(&mut self) {
-        // SAFETY: `raw` is the box from `register`, and by its contract no connection uses it any more.
+        // SAFETY: `raw` is the box from `new`, and by its contract no connection uses it any more.
         unsafe {
             ffi::sqlite3_vfs_unregister(self.raw);
             drop(Box::from_raw(self.raw));
@@ -282,4 +291,24 @@ extern "C" fn control_file(_: *mut sqlite3_file, _operation: c_int, _argument: *
 /// Without this flag SQLite would journal all pages of a sector together when pages are smaller than 4 KiB.
 extern "C" fn get_device_characteristics(_: *mut sqlite3_file) -> c_int {
     ffi::SQLITE_IOCAP_POWERSAFE_OVERWRITE
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ffi::Handle;
+
+    #[test]
+    fn vfs_of_an_open_connection_is_registered_only_on_request() {
+        crate::initialize_sqlite();
+        let context = Context::new(Default::default());
+        context.borrow_overlay().reset(Default::default(), 4096);
+        let handle = Handle::open(context).ok().unwrap();
+        let name = CString::new(format!("quirelog-{:p}", handle.context())).unwrap();
+        // SAFETY: `name` is a C string.
+        let is_registered = || !unsafe { ffi::sqlite3_vfs_find(name.as_ptr()) }.is_null();
+        assert!(!is_registered());
+        assert!(handle.run_with_registered_vfs(|| Ok(is_registered())).unwrap());
+        assert!(!is_registered());
+    }
 }
