@@ -35,6 +35,17 @@ impl Database {
         Self { pool, id: DATABASE_COUNT.fetch_add(1, Ordering::Relaxed), known_schema: Mutex::new(None) }
     }
 
+    /// A handle for the same states, which never uses the pages that a connection has cached for this one, nor the reverse.
+    /// It does not read a schema again that this one knows.
+    pub fn create_isolated_handle(&self) -> Self {
+        let handle = Self::new(self.pool.clone());
+        *handle.known_schema.lock() = self.known_schema.lock().as_ref().map(|known| KnownSchema {
+            states: known.states.map(|state| StateKey { database_id: handle.id, ..state }),
+            schema: known.schema,
+        });
+        handle
+    }
+
     /// Runs `body` in one transaction on `source`. The write set is `None` if no page changed.
     pub fn write<T, E>(
         &self,

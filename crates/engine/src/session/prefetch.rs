@@ -76,7 +76,7 @@ impl Session {
     ) -> Result<Vec<PageNumber>> {
         let source = SpeculativeSource::new(view.to_source());
         // No connection has cached pages of a new handle, and no later run uses those that it caches now.
-        let database = self.executor.resources.create_database();
+        let database = self.executor.database.create_isolated_handle();
         let attempt = execution.run(view, None, |_, limits| {
             database.write(source.clone(), limits, |transaction| {
                 let mut step = execution.create_step(transaction.reborrow(), view, self.summary());
