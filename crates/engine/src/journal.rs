@@ -18,6 +18,7 @@ pub use keyless_replies::{erase_keyless_replies, mark_keyless_reply, unmark_repl
 pub use kind::StepKind;
 use quirelog_api::session::StepEntry;
 use quirelog_format::Lsn;
+use quirelog_sqlite::has_schema_object;
 use rusqlite::{Connection, OptionalExtension, params};
 pub use undone::{copy_undone_entries, has_expired_entries};
 use uuid::Uuid;
@@ -329,7 +330,7 @@ fn remove_engine_statistics(connection: &Connection) -> Result<bool> {
 }
 
 fn has_schema(connection: &Connection) -> Result<bool> {
-    if !connection.prepare_cached("SELECT 1 FROM sqlite_schema WHERE name = '_quirelog_version'")?.exists([])? {
+    if !has_schema_object(connection, "_quirelog_version")? {
         return Ok(false);
     }
     match read_version(connection)? {
@@ -342,7 +343,7 @@ fn has_schema(connection: &Connection) -> Result<bool> {
 }
 
 fn has_filters(connection: &Connection) -> Result<bool> {
-    Ok(read_version(connection)? == SCHEMA_VERSION_WITH_FILTERS)
+    Ok(has_schema_object(connection, key_filters::TABLE_NAME)?)
 }
 
 fn read_version(connection: &Connection) -> Result<i64> {

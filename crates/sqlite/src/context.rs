@@ -15,7 +15,7 @@ use quirelog_format::{Page, PageNumber, PageReadError, PageSource};
 use crate::error::Failure;
 use crate::execution_timer::ExecutionTimer;
 use crate::failure_mode::{FailedStatementCounter, FailureMode};
-use crate::ffi::{postpone_allocation_check, take_long_pattern_flag};
+use crate::ffi::{ObjectLookups, postpone_allocation_check, take_long_pattern_flag};
 use crate::memory_budget::ProcessReservation;
 use crate::memory_budget::get_exceeded_memory_limit;
 use crate::overlay::Overlay;
@@ -58,6 +58,7 @@ pub(crate) struct Context {
     /// The file that `VACUUM INTO` writes, while it runs.
     pub vacuum_output: RefCell<Option<Overlay>>,
     pub failed_statements: FailedStatementCounter,
+    pub object_lookups: ObjectLookups,
     /// For `WriteSet::upper_pages`.
     pub upper_pages: RefCell<Vec<Page>>,
     source: RefCell<Option<Arc<dyn PageSource>>>,
@@ -87,6 +88,7 @@ impl Context {
             source_panic: Cell::new(None),
             vacuum_output: RefCell::new(None),
             failed_statements: FailedStatementCounter::default(),
+            object_lookups: ObjectLookups::default(),
             upper_pages: RefCell::default(),
             source: RefCell::new(None),
             overlay: RefCell::default(),

@@ -47,16 +47,21 @@ pub(super) unsafe fn reset_counters(database: *mut ffi::sqlite3, context: &Conte
     }
 }
 
+/// Returns `None` unless `connection` is a pooled one.
+pub(super) fn find_context(connection: &Connection) -> Option<&Context> {
+    // SAFETY: the connection is open, and its client data is null or the context from `install_counters`, which outlives it.
+    unsafe { ffi::sqlite3_get_clientdata(connection.handle(), CONTEXT_DATA_NAME.as_ptr()).cast::<Context>().as_ref() }
+}
+
 /// For the rest of the step on the pooled `connection`, makes each function fail while its value would depend on earlier
 /// steps. Only the first call in a step has an effect.
 pub fn forget_initial_counters(connection: &Connection) {
-    // SAFETY: the connection is open, and its client data is null or the live context from `install_counters`.
+    if find_context(connection).and_then(|context| context.total_changes_at_start.take()).is_none() {
+        return;
+    }
+    // SAFETY: the connection is open.
     unsafe {
         let database = connection.handle();
-        let context = ffi::sqlite3_get_clientdata(database, CONTEXT_DATA_NAME.as_ptr()).cast::<Context>().as_ref();
-        if context.and_then(|context| context.total_changes_at_start.take()).is_none() {
-            return;
-        }
         if ffi::sqlite3_last_insert_rowid(database) == 0 {
             ffi::sqlite3_set_last_insert_rowid(database, UNKNOWN_VALUE);
         }

@@ -8,6 +8,7 @@ mod exact_functions;
 mod failures;
 mod fixture;
 mod foreign_keys;
+mod idle_connections;
 mod import;
 mod indexed_trees;
 mod isolation;

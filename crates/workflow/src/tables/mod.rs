@@ -29,13 +29,14 @@ pub mod undone;
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::Step;
 use quirelog_format::{SessionId, WorkflowSummary};
+use quirelog_sqlite::has_schema_object;
 use rusqlite::types::{Assign, FromSql, FromSqlError, FromSqlResult, ValueRef};
 use rusqlite::{Connection, Params, Row, ToSql};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub fn has_tables(db: &Connection) -> Result<bool> {
-    if !db.prepare_cached("SELECT 1 FROM sqlite_schema WHERE name = '_quirelog_workflow_state'")?.exists([])? {
+    if !has_schema_object(db, "_quirelog_workflow_state")? {
         return Ok(false);
     }
     schema::read_version(db).map(|_| true)
