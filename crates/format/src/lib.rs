@@ -27,6 +27,5 @@ pub use pack::{
     StoredPage, verify_pack,
 };
 pub use page::{Checksum, Page, PageReadError, PageSource};
-pub use simd::{CACHE_LINE_BYTES, prefetch_address};
 pub use workflow_summary::{ListingVersion, StoredSchedule, WorkflowSummary};
 pub use write_set::{PageWrite, SpilledPages, WriteSet, WrittenPages};

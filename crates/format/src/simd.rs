@@ -4,7 +4,6 @@ use fearless_simd::prelude::*;
 use fearless_simd::u8x64;
 
 pub(crate) const CHUNK_BYTES: usize = 64;
-pub const CACHE_LINE_BYTES: usize = 64;
 
 /// Bit `i` of the result says whether byte `i` of the two chunks is equal.
 #[inline(always)]
@@ -47,22 +46,4 @@ pub(crate) fn prefetch_bytes(bytes: &[u8]) {
         }
     }
     std::hint::black_box([bytes.first(), bytes.get(bytes.len() / 2), bytes.last()].map(Option::<&u8>::copied));
-}
-
-/// Starts to load the cache line at `address`, which need not be mapped. It does nothing on other CPUs than x86-64.
-#[inline]
-pub fn prefetch_address(#[cfg_attr(not(target_arch = "x86_64"), allow(unused))] address: usize) {
-    #[cfg(target_arch = "x86_64")]
-    {
-        fearless_simd::kernel!(
-            #[inline]
-            fn prefetch_line(sse2: Sse2, address: usize) {
-                use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-                _mm_prefetch::<_MM_HINT_T1>(std::ptr::without_provenance(address));
-            }
-        );
-        if let Some(sse2) = fearless_simd::Level::baseline().as_sse2() {
-            prefetch_line(sse2, address);
-        }
-    }
 }

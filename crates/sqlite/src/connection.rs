@@ -12,7 +12,7 @@ use quirelog_format::{Checksum, PageSource, WriteSet};
 use crate::capture::{capture_write_set, zero_written_free_pages};
 use crate::context::Context;
 use crate::error::Failure;
-use crate::ffi::{Handle, WorkingSet, mark_non_utf8_schema, run_with_allocation_check};
+use crate::ffi::{Handle, mark_non_utf8_schema, run_with_allocation_check};
 use crate::foreign_keys::{RESET_VIOLATION_COUNT_SQL, has_orphan_list};
 use crate::memory_budget::{MemoryBudget, get_exceeded_memory_limit};
 use crate::sandbox::count_reserved_objects;
@@ -26,10 +26,6 @@ const MAX_IDLE_CACHE_SIZE_BYTES: i32 = 512 << 10;
 const MAX_RETAINED_BYTES: i64 = 4 << 20;
 /// Keeps the pool bounded in a process where SQLite's allocations cannot be measured.
 const MIN_CONNECTION_BYTES: i64 = 64 << 10;
-/// A working set is listed after this many transactions, and again whenever their number has doubled.
-const MIN_SAMPLE_TRANSACTION_COUNT: u32 = 2;
-/// A statement is in the working set if it runs once in this many transactions.
-const WORKING_SET_RUN_INTERVAL: u32 = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Access {
@@ -93,12 +89,9 @@ pub(crate) struct PooledConnection {
     /// Net allocation of all its transactions: mostly cached statements and pages.
     retained_bytes: i64,
     pub is_reusable: bool,
-    /// Whether its pages stay cached after the current or last transaction.
-    keeps_pages: bool,
-    transaction_count: u32,
-    /// The `transaction_count` at which `working_set` is listed again.
-    working_set_expiry_count: u32,
-    working_set: WorkingSet,
+    /// Whether its pages stay cached after the current or last transaction. A connection that alternates with others frees
+    /// them while they are in the CPU's cache, so that its thread's next transaction reuses that memory.
+    pub keeps_pages: bool,
 }
 
 impl PooledConnection {
@@ -121,9 +114,6 @@ impl PooledConnection {
             retained_bytes: 0,
             is_reusable: false,
             keeps_pages: true,
-            transaction_count: 0,
-            working_set_expiry_count: MIN_SAMPLE_TRANSACTION_COUNT,
-            working_set: WorkingSet::default(),
         })
     }
 
@@ -144,26 +134,6 @@ impl PooledConnection {
             self.retained_bytes += budget.get_used_bytes();
         }
         (self.initial_bytes + self.retained_bytes).max(MIN_CONNECTION_BYTES) as u64
-            + self.working_set.get_memory_bytes() as u64
-    }
-
-    /// Prepares an idle connection for a transaction. `is_most_recent` tells whether no other has run since its last one.
-    ///
-    /// A connection that takes turns with others frees its pages while they are still in the CPU's cache, so that the next
-    /// transaction of the thread reuses that memory.
-    pub fn prepare_reuse(&mut self, is_most_recent: bool) {
-        if !is_most_recent {
-            self.working_set.prefetch_lines();
-        }
-        self.keeps_pages = is_most_recent;
-    }
-
-    fn update_working_set(&mut self) {
-        self.transaction_count = self.transaction_count.wrapping_add(1);
-        if self.transaction_count == self.working_set_expiry_count {
-            self.working_set_expiry_count = self.transaction_count.wrapping_mul(2);
-            self.working_set = self.handle.list_working_set(self.transaction_count.div_ceil(WORKING_SET_RUN_INTERVAL));
-        }
     }
 
     /// Runs one transaction. Afterwards `is_reusable` tells whether the connection may return to the pool.
@@ -264,9 +234,6 @@ impl PooledConnection {
             && !context.sandbox.has_registered_code.get()
             && !context.sandbox.savepoint_names.is_full()
             && !handle.have_settings_changed();
-        if self.is_reusable {
-            self.update_working_set();
-        }
     }
 
     pub fn begin(&self, access: Access) -> Result<(), Failure> {

@@ -94,7 +94,7 @@ impl ConnectionPool {
             .or_else(|| Some((schema_cache.lock().take_connection(request)?, false)))
             .or_else(|| shards.iter().find_map(|shard| shard.take_connection(request)));
         if let Some((mut connection, is_most_recent)) = idle_connection {
-            connection.prepare_reuse(is_most_recent);
+            connection.keeps_pages = is_most_recent;
             return Ok(connection);
         }
         open_count.fetch_add(1, Ordering::Relaxed);

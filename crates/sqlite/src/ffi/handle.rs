@@ -10,13 +10,13 @@ use std::ptr;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags, ffi};
 
+use super::check_result_code;
 use super::counters::{install_counters, reset_counters};
 use super::excerpt_functions::install_excerpt_functions;
 use super::hooks::{install_hooks, install_trace_callback, remove_trace_callback, set_row_hook};
 use super::random::install_random_functions;
 use super::text_functions::{install_pattern_functions, install_text_functions};
 use super::vfs::Vfs;
-use super::{WorkingSet, check_result_code};
 use crate::context::Context;
 use crate::error::create_sql_error;
 use crate::exact_functions::install_exact_functions;
@@ -166,16 +166,6 @@ impl Handle {
     pub fn has_running_statement(&self) -> bool {
         // SAFETY: the connection is open.
         unsafe { quirelog_has_running_statement(self.owner.raw) != 0 }
-    }
-
-    /// It includes the statements that have run at least `min_run_count` times.
-    pub fn list_working_set(&self, min_run_count: u32) -> WorkingSet {
-        let mut working_set = WorkingSet::default();
-        working_set.add_block(ptr::from_ref(self).addr(), size_of::<Self>());
-        working_set.add_block(self.owner.context.addr(), size_of::<Context>());
-        // SAFETY: the connection is open.
-        unsafe { working_set.add_connection(self.owner.raw, min_run_count) };
-        working_set
     }
 
     /// Runs `code`, in which the engine may attach a database, as `VACUUM` does.

@@ -17,7 +17,6 @@ mod stack;
 mod statement_log;
 mod text_functions;
 mod vfs;
-mod working_set;
 
 use std::ffi::{CStr, c_int};
 
@@ -36,7 +35,6 @@ pub(crate) use parsed_schema::{ParsedObject, list_parsed_objects};
 pub(crate) use row_change::{Column, Operation, OwnedValue, RowChange};
 pub(crate) use stack::run_on_sql_stack;
 pub use statement_log::record_statements;
-pub(crate) use working_set::WorkingSet;
 
 type ScalarFunction = unsafe extern "C" fn(*mut ffi::sqlite3_context, c_int, *mut *mut ffi::sqlite3_value);
 

@@ -156,59 +156,6 @@ int quirelog_has_running_statement(sqlite3 *database) {
     return database->nVdbeActive > 0;
 }
 
-typedef void (*MemoryVisitor)(void *, const void *start, size_t size_bytes);
-
-/* An operand may point to a schema that SQLite has discarded, so only the program's own memory is read. */
-static void visit_program_memory(const Op *instructions, int instruction_count, MemoryVisitor visit, void *argument) {
-    visit(argument, instructions, instruction_count * sizeof(Op));
-    for (const Op *instruction = instructions; instruction < instructions + instruction_count; instruction++) {
-        if (instruction->p4type != P4_NOTUSED && instruction->p4type != P4_INT32) {
-            visit(argument, instruction->p4.p, instruction->p4type == P4_DYNAMIC || instruction->p4type == P4_STATIC ? 1 : 64);
-        }
-    }
-}
-
-/* Calls `visit` for the memory that each transaction of `database` uses, and then for that of each statement which has run
- * at least `min_run_count` times. It changes nothing. `start` may be null. */
-void quirelog_visit_working_set(sqlite3 *database, unsigned min_run_count, MemoryVisitor visit, void *argument) {
-    const Btree *tree = database->aDb[0].pBt;
-    const Pager *pager = tree->pBt->pPager;
-    const PCache1 *cache = (const PCache1 *)pager->pPCache->pCache;
-    visit(argument, database, sizeof(sqlite3));
-    visit(argument, database->pErr, sizeof(Mem));
-    visit(argument, database->aDb[0].pSchema, sizeof(Schema));
-    visit(argument, database->pDfltColl, sizeof(CollSeq));
-    visit(argument, database->pVfs, sizeof(sqlite3_vfs));
-    for (const DbClientData *data = database->pDbData; data; data = data->pNext) {
-        visit(argument, data, SZ_DBCLIENTDATA(1));
-        visit(argument, data->pData, 1);
-    }
-    visit(argument, tree, sizeof(Btree));
-    visit(argument, tree->pBt, sizeof(BtShared));
-    visit(argument, tree->pBt->pTmpSpace, 256);
-    /* One allocation has the pager, its `PCache` and its files, and ends with the file's name. */
-    visit(argument, pager, pager->zFilename - (const char *)pager);
-    if (cache) {
-        visit(argument, cache, sizeof(PCache1) + sizeof(PGroup));
-        visit(argument, cache->apHash, cache->nHash * sizeof(PgHdr1 *));
-    }
-    for (const Vdbe *program = database->pVdbe; program; program = program->pVNext) {
-        if (program->aCounter[SQLITE_STMTSTATUS_RUN] < min_run_count || program->expired || !program->zSql) {
-            continue;
-        }
-        visit(argument, program, sizeof(Vdbe));
-        visit(argument, program->aMem, program->nMem * sizeof(Mem));
-        visit(argument, program->aVar, program->nVar * sizeof(Mem));
-        visit(argument, program->apCsr, program->nCursor * sizeof(VdbeCursor *));
-        visit(argument, program->aColName, program->nResColumn * sizeof(Mem));
-        visit(argument, program->pVList, 1);
-        visit_program_memory(program->aOp, program->nOp, visit, argument);
-        for (const SubProgram *trigger = program->pProgram; trigger; trigger = trigger->pNext) {
-            visit_program_memory(trigger->aOp, trigger->nOp, visit, argument);
-        }
-    }
-}
-
 typedef void (*SchemaVisitor)(void *, const char *type, const char *name, const char *table_name, Pgno root_page, int is_virtual);
 
 /* Calls `visit` for each object of the parsed main schema, which must be loaded, with the values that SQLite writes in its
