@@ -312,3 +312,26 @@ The slowest 1% are no particular ledgers: the ten busiest have 9% of all steps, 
 
 **Question.** With the [waste of overload](month-end-waste.md) removed on one process, what binds month end and the wakes at full size? One machine cannot show costs that grow with the product of ledgers, serving processes and shards, nor those of a real network.
 The smallest cluster that carries 60,000 steps a second is the target's: 60 serving machines and 12 store machines.
+
+One run, without link-time optimization, with TLS, the backup, 16 shards in three zones and the bucket on 14 machines. It has none of the later changes to clients, batches and steps. The audit of the 80,000 active ledgers passed, and every timer fired.
+Cells of three are the median machine, the 90th percentile and the last.
+
+| | 60,000 steps/s, before the timers | With 10,000 timers a second | Limit |
+| --- | --- | --- | --- |
+| Small ledgers' p50; share that failed | 37 ms; 1.3% | 80 ms; 0.7% | The day's p50 was 9.8 ms |
+| Commits a second; a serving process's CPU time for each | 62,400; 940 us | 72,200; 853 us | 45 us |
+| A serving machine is busy, % | 87, 95, 97 | 84, 96, 98 | |
+| Its medians: computing; in system calls; the tunnel and interrupts; stolen | 39; 13; 19; 8% | 39; 13; 19; 8% | |
+| The most that a host stole of a serving machine; of a store machine | 42; 45% | 47; 50% | |
+| Batches a second from a serving machine; its commits | 1,040; 1,050 | 1,080; 1,190 | |
+| A store node computes, in cores | 0.66, 0.72, 0.76 | 0.86, 0.92, 1.04 | Its one Raft task: 1 |
+| The stores' queue, p50 and p99, at most | 1.5; 200 ms | 10; 200 ms | |
+| Calls a second that a process repeats through the leader; their p50 and p90, at most | 4; 0.5 and 1 s | 90; 1 and 10 s | |
+
+**Month end still collapsed.** 55,000 requests failed, 1.1 million were never sent, timers were 18 s late at p99, and the backup fell 48 s behind. The waste was gone: a process dispatched 181 workflows a second for 172 opens.
+
+- **Before the timers, the slowest serving machines bind.** The median one refused nothing, and the last 454 requests a second.
+- **With the timers, the store nodes' Raft tasks bind.** Each node has four cores and one such task. On the busiest node and on the two with the most steal time the queue's median was 50 to 75 ms, and leadership moved 51 times in three minutes.
+  On one node that task ran 66% of the time: 22 applying, 13 voting, 6 listing due sessions and 4 pruning commit buffers.
+- The watchdog still replaced 16 to 31 workers a second in the median process. Steal time is invisible to its check of the run queue.
+- The control group removed processes as slow 24 times in 13 minutes, on ten machines. One removal failed a clone, which ended the creation of the samples, so the wakes did not run.
