@@ -7,18 +7,21 @@
 //! Many processes with empty caches can send more demand reads than bulk storage delivers, and its throughput then
 //! falls. So `DemandLimit` keeps the excess waiting here instead of in the network.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use metrics::Gauge;
 use parking_lot::Mutex;
 use quirelog_format::SessionUid;
-use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use super::BulkConfig;
 use super::demand_limit::{DemandLimit, MAX_SAMPLED_READ_BYTES};
+use super::fair_queue::FairQueue;
+
+/// A turn is long from `BulkConfig::demand_timeout` divided by this.
+const LONG_TURN_DIVISOR: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Priority {
@@ -57,47 +60,15 @@ struct Waiter {
     sender: oneshot::Sender<Permit>,
 }
 
-/// Round-robin between sessions, first in first out within one. A session is in `turns` exactly if it has waiters.
-#[derive(Default)]
-struct FairQueue {
-    turns: VecDeque<SessionUid>,
-    waiters: FxHashMap<SessionUid, VecDeque<Waiter>>,
-}
-
-impl FairQueue {
-    fn push(&mut self, uid: SessionUid, waiter: Waiter) {
-        let waiters = self.waiters.entry(uid).or_default();
-        if waiters.is_empty() {
-            self.turns.push_back(uid);
-        }
-        waiters.push_back(waiter);
-    }
-
-    fn peek(&self) -> Option<&Waiter> {
-        self.waiters.get(self.turns.front()?)?.front()
-    }
-
-    fn pop(&mut self) -> Option<Waiter> {
-        let uid = self.turns.pop_front()?;
-        let waiters = self.waiters.get_mut(&uid)?;
-        let waiter = waiters.pop_front();
-        if waiters.is_empty() {
-            self.waiters.remove(&uid);
-        } else {
-            self.turns.push_back(uid);
-        }
-        waiter
-    }
-}
-
 struct State {
     usage: [Usage; 4],
-    queues: [FairQueue; 4],
+    queues: [FairQueue<Waiter>; 4],
     demand_limit: DemandLimit,
 }
 
 pub(super) struct Admission {
     limits: [Usage; 4],
+    demand_timeout: Duration,
     state: Mutex<State>,
     in_flight_gauges: [Gauge; 4],
 }
@@ -109,6 +80,8 @@ pub(super) struct Permit {
     size_bytes: u64,
     /// The requests of this priority that were in flight at the grant, including this one.
     in_flight_count: u64,
+    /// The session, if its turn took so long that a second one would probably exceed the step's time.
+    delayed_uid: Option<SessionUid>,
 }
 
 impl Admission {
@@ -121,9 +94,10 @@ impl Admission {
             true => metrics::gauge!("quirelog_bulk_requests_in_flight", "priority" => priority.as_str()),
             false => Gauge::noop(),
         });
-        let demand_limit = DemandLimit::new(limits[Priority::Demand as usize].request_count);
+        let demand_limit =
+            DemandLimit::new(limits[Priority::Demand as usize].request_count, config.max_demand_limit_factor);
         let state = State { usage: Default::default(), queues: Default::default(), demand_limit };
-        Arc::new(Self { limits, state: Mutex::new(state), in_flight_gauges })
+        Arc::new(Self { limits, demand_timeout: config.demand_timeout, state: Mutex::new(state), in_flight_gauges })
     }
 
     /// Waits for the request's turn. Dropping the future leaves the queue.
@@ -134,6 +108,15 @@ impl Admission {
         self.state.lock().queues[priority as usize].push(uid, Waiter { size_bytes, sender });
         self.grant_permits();
         receiver.await.expect("a waiter is dropped only after its receiver")
+    }
+
+    /// For a second copy of a demand read. It never waits, and a large one leaves half of the bytes to first copies, which would
+    /// otherwise be late when the latency rises and every read is hedged.
+    pub fn try_acquire_for_hedge(self: &Arc<Self>, uid: SessionUid, size_bytes: u64) -> Option<Permit> {
+        let used_bytes = self.state.lock().usage[Priority::Demand as usize].size_bytes;
+        let max_bytes = self.limits[Priority::Demand as usize].size_bytes / 2;
+        let has_capacity = size_bytes <= MAX_SAMPLED_READ_BYTES || used_bytes + size_bytes <= max_bytes;
+        has_capacity.then(|| self.acquire(uid, Priority::Demand, size_bytes).now_or_never())?
     }
 
     /// The time within which nearly all recent demand reads of a few blocks have finished, once they were sent.
@@ -173,11 +156,16 @@ impl Admission {
             if !is_cancelled && !self.has_capacity(state, priority, waiter.size_bytes) {
                 return;
             }
-            if let (Some(Waiter { size_bytes, sender }), false) = (state.queues[index].pop(), is_cancelled) {
+            if let (Some((turn, Waiter { size_bytes, sender })), false) = (state.queues[index].pop(), is_cancelled) {
+                let is_delayed = turn.queued_at.elapsed() >= self.demand_timeout / LONG_TURN_DIVISOR;
+                let delayed_uid = is_delayed.then_some(turn.uid);
                 state.usage[index].request_count += 1;
                 state.usage[index].size_bytes += size_bytes;
                 let in_flight_count = state.usage[index].request_count;
-                grants.push((sender, Permit { admission: self.clone(), priority, size_bytes, in_flight_count }));
+                grants.push((
+                    sender,
+                    Permit { admission: self.clone(), priority, size_bytes, in_flight_count, delayed_uid },
+                ));
             }
         }
     }
@@ -188,20 +176,30 @@ impl Admission {
             usage().map(|usage| usage.request_count).sum::<u64>() < limit.request_count
                 && usage().map(|usage| usage.size_bytes).sum::<u64>() + size_bytes <= limit.size_bytes
         };
-        let mut limit = self.limits[priority as usize];
+        let (mut limit, mut shared_limit) = (self.limits[priority as usize], self.limits[Priority::Demand as usize]);
+        shared_limit.request_count = shared_limit.request_count.max(state.demand_limit.get_request_count());
         if priority == Priority::Demand {
             limit.request_count = state.demand_limit.get_request_count();
         }
-        fits(&[priority], limit)
-            && (priority == Priority::Maintenance || fits(&Priority::SHARED, self.limits[Priority::Demand as usize]))
+        fits(&[priority], limit) && (priority == Priority::Maintenance || fits(&Priority::SHARED, shared_limit))
     }
 }
 
 impl Permit {
-    /// `latency` is that of a successful attempt, without its wait for this permit.
-    pub fn record_delivery(&self, latency: Duration) {
-        if self.priority == Priority::Demand && self.size_bytes <= MAX_SAMPLED_READ_BYTES {
-            self.admission.state.lock().demand_limit.record_delivery(latency, self.in_flight_count);
+    /// `latency` is that of a successful attempt, without its wait for this permit. `header_latency` ends with the first byte of
+    /// its response.
+    pub fn record_delivery(&self, latency: Duration, header_latency: Option<Duration>) {
+        if self.priority != Priority::Demand {
+            return;
+        }
+        let State { demand_limit, queues, .. } = &mut *self.admission.state.lock();
+        if let Some(uid) = self.delayed_uid {
+            queues[Priority::Demand as usize].grant_extra_turns(uid, self.admission.demand_timeout);
+        }
+        if self.size_bytes <= MAX_SAMPLED_READ_BYTES {
+            demand_limit.record_delivery(latency, self.in_flight_count);
+        } else if let Some(latency) = header_latency {
+            demand_limit.record_large_delivery(latency, self.in_flight_count);
         }
     }
 

@@ -9,6 +9,8 @@ pub struct BulkConfig {
     pub gate: BulkGate,
     /// Limit on requests in flight. A quarter is set aside for maintenance.
     pub max_requests: u64,
+    /// While bulk storage itself is slow, the limit on demand reads rises with its latency, up to this multiple.
+    pub max_demand_limit_factor: u64,
     /// Limit on the payload bytes in flight, divided in the same way.
     pub max_bytes: u64,
     /// A larger object is uploaded in parts of this size. S3 requires at least 5 MiB.
@@ -38,6 +40,7 @@ impl Default for BulkConfig {
         Self {
             gate: BulkGate::default(),
             max_requests: 256,
+            max_demand_limit_factor: 4,
             max_bytes: 128 << 20,
             part_size_bytes: 5 << 20,
             max_attempts: 10,

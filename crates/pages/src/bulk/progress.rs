@@ -11,13 +11,19 @@ tokio::task_local! {
     static CURRENT_PROGRESS: Progress;
 }
 
-/// The time at which an attempt last sent or received bytes. Clones share it.
+/// The times at which an attempt sent or received bytes. Clones share them.
 #[derive(Clone)]
-pub(super) struct Progress(Arc<Mutex<Instant>>);
+pub(super) struct Progress(Arc<Mutex<TransferTimes>>);
+
+struct TransferTimes {
+    first_at: Option<Instant>,
+    /// Before the first transfer, the start of the attempt.
+    last_at: Instant,
+}
 
 impl Progress {
     fn new() -> Self {
-        Self(Arc::new(Mutex::new(Instant::now())))
+        Self(Arc::new(Mutex::new(TransferTimes { first_at: None, last_at: Instant::now() })))
     }
 
     /// Outside `run_until_idle`, nothing reads the result.
@@ -26,11 +32,16 @@ impl Progress {
     }
 
     pub fn record_transfer(&self) {
-        *self.0.lock() = Instant::now();
+        let (mut times, now) = (self.0.lock(), Instant::now());
+        *times = TransferTimes { first_at: times.first_at.or(Some(now)), last_at: now };
     }
 
-    fn get_last_transfer_time(&self) -> Instant {
-        *self.0.lock()
+    pub fn get_first_transfer_time(&self) -> Option<Instant> {
+        self.0.lock().first_at
+    }
+
+    pub fn get_last_transfer_time(&self) -> Instant {
+        self.0.lock().last_at
     }
 }
 

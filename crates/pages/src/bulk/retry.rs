@@ -13,18 +13,17 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use quirelog_format::{FormatError, PackId, SessionUid, Tier};
 use quirelog_random::Backoff;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::admission::{Admission, Permit};
-use super::hedge::HedgeDelay;
-use super::progress::run_until_idle;
+use super::hedge::{HedgeDelay, Hedging};
+use super::progress::{Progress, run_until_idle};
 use super::rate_limit::RateLimit;
 use super::response::is_slow_down;
 use super::step_waits::StepWaits;
@@ -49,6 +48,8 @@ pub(super) struct Request {
     /// The pack to report as missing if the store answers "not found". With `None`, that answer means unavailable.
     pub required_pack: Option<PackId>,
     pub priority: Priority,
+    /// Applies only to `Priority::Demand`.
+    pub hedging: Hedging,
     pub size_bytes: u64,
 }
 
@@ -68,7 +69,8 @@ pub struct RequestRunner {
     pub(super) config: BulkConfig,
     store: Arc<dyn BulkStore>,
     admission: Arc<Admission>,
-    hedge_delay: HedgeDelay,
+    /// Indexed by `Hedging`.
+    hedge_delays: [HedgeDelay; 2],
     rate_limit: RateLimit,
     pub(super) step_waits: StepWaits,
     /// The `quirelog_bulk_` metrics cover only the requests for packs.
@@ -78,8 +80,8 @@ pub struct RequestRunner {
 impl RequestRunner {
     pub(super) fn new(store: Arc<dyn BulkStore>, config: BulkConfig, records_metrics: bool) -> Self {
         let (admission, rate_limit) = (Admission::new(&config, records_metrics), RateLimit::new());
-        let hedge_delay = HedgeDelay::new(config.hedged_read_share);
-        Self { config, store, admission, hedge_delay, rate_limit, step_waits: StepWaits::default(), records_metrics }
+        let hedge_delays = Hedging::ALL.map(|hedging| HedgeDelay::new(hedging, config.hedged_read_share));
+        Self { config, store, admission, hedge_delays, rate_limit, step_waits: StepWaits::default(), records_metrics }
     }
 
     /// A runner for objects other than packs, with limits of its own.
@@ -95,7 +97,7 @@ impl RequestRunner {
         size_bytes: u64,
         send: impl Fn() -> F,
     ) -> Result<T, String> {
-        let request = Request { operation, uid: SessionUid::default(), required_pack: None, priority, size_bytes };
+        let request = Request { priority, size_bytes, ..Request::for_maintenance(operation, SessionUid::default(), 0) };
         self.run_request(request, || async { Ok(send().await?) }).await.map_err(|error| match error {
             PackError::BulkUnavailable(cause) => cause,
             error => error.to_string(),
@@ -152,11 +154,15 @@ impl RequestRunner {
             self.config.gate.check()?;
             let permit = self.wait_for_permit(request, deadline - transfer_time).await?;
             let sent_at = Instant::now();
-            let result = run_until_idle(attempt_timeout, self.send_hedged(request, &send)).await;
+            let attempt = async {
+                let value = self.send_hedged(request, &send).await?;
+                Ok((value, Progress::get_current().get_first_transfer_time()))
+            };
+            let result = run_until_idle(attempt_timeout, attempt).await;
             let error = match result {
-                Some(Ok(value)) => {
+                Some(Ok((value, responded_at))) => {
                     self.rate_limit.record_success();
-                    permit.record_delivery(sent_at.elapsed());
+                    permit.record_delivery(sent_at.elapsed(), responded_at.map(|time| time - sent_at));
                     drop(permit);
                     if request.priority == Priority::Maintenance {
                         self.step_waits.record_success(request.uid);
@@ -258,7 +264,7 @@ impl RequestRunner {
         }
     }
 
-    /// Sends the request, and a slow demand read once more if there is room for it. The first success wins.
+    /// Sends the request, and a silent demand read again if there is room for it. The first success wins.
     async fn send_hedged<T, F>(&self, request: Request, send: &impl Fn() -> F) -> Result<T, AttemptError>
     where
         F: Future<Output = Result<T, AttemptError>>,
@@ -275,21 +281,82 @@ impl RequestRunner {
         {
             return send_counted().await;
         }
-        let started_at = Instant::now();
-        let mut first = pin!(send_counted());
-        let result = match timeout(self.hedge_delay.get(), &mut first).await {
-            Ok(result) => result,
-            Err(_) => match self.admission.acquire(request.uid, request.priority, request.size_bytes).now_or_never() {
-                Some(_permit) => {
-                    metrics::counter!("quirelog_bulk_hedges_total").increment(1);
-                    select_ok([first, pin!(send_counted())]).await.map(|(value, _)| value)
+        let (hedge_delay, progress) = (&self.hedge_delays[request.hedging as usize], Progress::get_current());
+        let (delay, mut checked_at, mut timeout_count) = (hedge_delay.get(), Instant::now(), 0);
+        let (mut copies, mut permits) = (FuturesUnordered::from_iter([send_counted()]), Vec::new());
+        loop {
+            let next = match timeout_count < request.hedging.get_max_hedge_count() {
+                true => timeout_at(checked_at + delay, copies.next()).await,
+                false => Ok(copies.next().await),
+            };
+            match next {
+                Ok(Some(Ok(value))) => {
+                    hedge_delay.record_read(timeout_count > 0);
+                    return Ok(value);
                 }
-                None => first.await,
-            },
-        };
-        if result.is_ok() {
-            self.hedge_delay.record_latency(started_at.elapsed());
+                Ok(Some(Err(error))) if copies.is_empty() => return Err(error),
+                Ok(_) => {}
+                Err(_) if progress.get_last_transfer_time() > checked_at => {
+                    checked_at = progress.get_last_transfer_time()
+                }
+                Err(_) => {
+                    (checked_at, timeout_count) = (Instant::now(), timeout_count + 1);
+                    if let Some(permit) = self.admission.try_acquire_for_hedge(request.uid, request.size_bytes) {
+                        metrics::counter!("quirelog_bulk_hedges_total").increment(1);
+                        permits.push(permit);
+                        copies.push(send_counted());
+                    }
+                }
+            }
         }
-        result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    /// Sends a demand read of 5 MiB whose body takes 5 s, and returns the number of its requests.
+    async fn count_requests_of_large_read(runner: &RequestRunner, header_latency: Duration) -> u32 {
+        let request_count = Cell::new(0);
+        let send = || async {
+            request_count.update(|count| count + 1);
+            sleep(header_latency).await;
+            for _ in 0..1_000 {
+                Progress::get_current().record_transfer();
+                sleep(Duration::from_millis(5)).await;
+            }
+            Ok(())
+        };
+        runner.run_operation("get", Priority::Demand, 5 << 20, send).await.unwrap();
+        request_count.get()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn large_read_is_hedged_and_sampled_by_its_wait_for_the_response() {
+        for (latency_ms, expected_count) in [(30, 1), (1_000, 2)] {
+            let runner = RequestRunner::without_metrics(Arc::new(InMemory::new()), BulkConfig::default());
+            let latency = Duration::from_millis(latency_ms);
+            assert_eq!(count_requests_of_large_read(&runner, latency).await, expected_count);
+            assert_eq!(runner.estimate_max_latency(), 2 * latency);
+        }
+    }
+
+    /// The 60 MiB of these reads and their copies would exceed the 96 MiB that demand reads may have in flight.
+    #[tokio::test(start_paused = true)]
+    async fn hedges_of_large_reads_leave_room_for_later_reads() {
+        let runner = RequestRunner::without_metrics(Arc::new(InMemory::new()), BulkConfig::default());
+        let (latency, started_at) = (Duration::from_secs(2), Instant::now());
+        let read_after_delay = async |index| {
+            let delay = index * Duration::from_millis(110);
+            sleep(delay).await;
+            count_requests_of_large_read(&runner, latency).await;
+            assert_eq!(started_at.elapsed(), delay + latency + Duration::from_secs(5));
+        };
+        futures::future::join_all((0..12).map(read_after_delay)).await;
     }
 }

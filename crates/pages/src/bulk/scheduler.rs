@@ -14,7 +14,7 @@ use quirelog_format::{FormatError, ObjectKey, SessionUid};
 use super::retry::{AttemptError, Request, RequestRunner};
 use super::s3_store::list_uploads;
 use super::step_waits::StepWaitGuard;
-use super::{BulkConfig, BulkStore, PackError, Priority, is_object_missing, is_range_missing};
+use super::{BulkConfig, BulkStore, Hedging, PackError, Priority, is_object_missing, is_range_missing};
 
 /// The most keys that S3 returns for one request.
 const LIST_PAGE_SIZE: usize = 1000;
@@ -36,7 +36,8 @@ pub(super) fn format_path(key: ObjectKey) -> Path {
 
 impl Request {
     pub(super) fn for_maintenance(operation: &'static str, uid: SessionUid, size_bytes: usize) -> Self {
-        Self { operation, uid, required_pack: None, priority: Priority::Maintenance, size_bytes: size_bytes as u64 }
+        let (priority, hedging) = (Priority::Maintenance, Hedging::Late);
+        Self { operation, uid, required_pack: None, priority, hedging, size_bytes: size_bytes as u64 }
     }
 }
 
@@ -60,11 +61,13 @@ impl BulkScheduler {
         key: ObjectKey,
         range: Range<u64>,
         priority: Priority,
+        hedging: Hedging,
         verify: impl Fn(Bytes) -> Result<T, FormatError>,
     ) -> Result<T, PackError> {
         let path = format_path(key);
         let size_bytes = range.end - range.start;
-        let request = Request { operation: "get", uid: key.uid, required_pack: Some(key.pack), priority, size_bytes };
+        let request =
+            Request { operation: "get", uid: key.uid, required_pack: Some(key.pack), priority, hedging, size_bytes };
         let send = || async {
             match self.store.get_range(&path, range.clone()).await {
                 Err(error) if is_range_missing(&error) => {

@@ -17,7 +17,7 @@ use super::promotion::{is_promotion_input, upload_pages};
 use super::runner::JobGuard;
 use super::warm_set::replace_warm_set;
 use super::{WarmSetBuilder, publish_edit};
-use crate::bulk::Priority;
+use crate::bulk::{Hedging, Priority};
 use crate::session::PageSession;
 use crate::{Error, Result};
 
@@ -86,7 +86,7 @@ pub(super) async fn onload_session(guard: &JobGuard) -> Result<()> {
     let view = get_packs_view(session).await?;
     let packs = &view.0.packs;
     for info in packs.manifest().packs.iter().filter(|info| info.tier == Tier::Cold && !info.is_warm_set) {
-        let index = packs.pack_store().read_bulk_index(view.0.uid, info, Priority::Maintenance).await;
+        let index = packs.pack_store().read_bulk_index(view.0.uid, info, Priority::Maintenance, Hedging::Late).await;
         let kind = EditKind::RestoreIndex { pack: info.id, index: view.check_read(index).await?.1 };
         publish_edit(session, kind, &[], &mut []).await.map_err(|error| error.cause)?;
     }

@@ -26,6 +26,8 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(125);
 const MIN_REQUEST_BYTES: u64 = 128 << 10;
 /// After a failover, the steps that queued for a session miss enough pages at once. They commit within this time.
 const START_DELAY: Duration = Duration::from_secs(2);
+/// An offloaded session needs this many times the misses. One step has about 30, and most wakes are for one step.
+const OFFLOADED_MISS_FACTOR: u64 = 8;
 const START_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// One session's claim on the filler. Dropping it ends the filling of that session.
@@ -70,7 +72,8 @@ impl PackSet {
         };
         let mut session = request.0.lock();
         session.miss_count += miss_count;
-        if session.miss_count < shared.config.fill_min_miss_count {
+        let factor = if self.manifest().has_cold_packs() { OFFLOADED_MISS_FACTOR } else { 1 };
+        if session.miss_count < factor * shared.config.fill_min_miss_count {
             return;
         }
         for pack in self.0.packs.iter().filter(|pack| pack.count_uncached_bulk_bytes() > 0) {

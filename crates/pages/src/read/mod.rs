@@ -18,6 +18,7 @@ mod read_ahead;
 mod read_ahead_budget;
 mod recent_blocks;
 mod scan_reader;
+mod wake_plan;
 mod whole_reads;
 
 pub use bulk_pack_writer::BulkPackWriter;

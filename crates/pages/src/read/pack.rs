@@ -13,6 +13,8 @@ use quirelog_format::{Block, FormatError, ObjectKey, PackIndex, PackInfo, Page, 
 use tokio::time::Instant;
 
 use super::cold::WholeReadState;
+use super::wake_plan::PackPlan;
+use super::wake_plan::WholeReadPolicy;
 use super::{PackError, PackStore, RecentBlocks};
 use crate::bulk::Priority;
 use crate::cache::{CachedPack, PackKey};
@@ -35,8 +37,7 @@ pub(super) struct Pack {
     /// Demand reads that went to the pack's tier.
     pub miss_count: AtomicU64,
     pub uid: SessionUid,
-    /// Whether the load of a cold pack's index may fetch its blocks too.
-    pub is_read_whole: bool,
+    pub plan: PackPlan,
     pub whole_read: Mutex<WholeReadState>,
     index: OnceLock<Arc<PackIndex>>,
     /// The load that is in progress.
@@ -46,7 +47,7 @@ pub(super) struct Pack {
 }
 
 impl Pack {
-    pub fn new(store: &PackStore, uid: SessionUid, info: PackInfo, is_read_whole: bool) -> Self {
+    pub fn new(store: &PackStore, uid: SessionUid, info: PackInfo, plan: PackPlan) -> Self {
         let (miss_count, whole_read, index, index_load, is_removed) = Default::default();
         let local_copy = store.0.disk.as_ref().map(|disk| disk.open_pack(uid, &info));
         Self {
@@ -55,7 +56,7 @@ impl Pack {
             local_copy,
             miss_count,
             uid,
-            is_read_whole,
+            plan,
             whole_read,
             index,
             index_load,
@@ -149,7 +150,7 @@ impl Pack {
 
     async fn read_index(&self, source: Tier, priority: Priority) -> Result<PackIndex, PackError> {
         if source.has_object() {
-            return Ok(self.store.read_bulk_index(self.uid, &self.info, priority).await?.0);
+            return Ok(self.store.read_bulk_index(self.uid, &self.info, priority, self.plan.hedging).await?.0);
         }
         let end = self.info.hot_size_bytes();
         let range = end.saturating_sub(self.info.index_size_bytes.into())..end;
@@ -215,14 +216,14 @@ impl Pack {
         priority: Priority,
     ) -> Result<Vec<Block>, PackError> {
         let (store, index, key, tier) = (self.store.clone(), index.clone(), self.get_object_key(), self.info.tier);
-        let id = (self.get_cache_key(), blocks.clone(), priority);
+        let (id, hedging) = ((self.get_cache_key(), blocks.clone(), priority), self.plan.hedging);
         let read = async move {
             let range = index.get_byte_range(blocks.clone());
             let verify = |bytes| index.verify_blocks(blocks.clone(), bytes);
             match tier {
                 Tier::Bulk | Tier::Cold => {
                     let started_at = Instant::now();
-                    let result = store.0.bulk.read_range(key, range, priority, verify).await;
+                    let result = store.0.bulk.read_range(key, range, priority, hedging, verify).await;
                     if let (Some(filler), Priority::Demand | Priority::Prefetch) = (&store.0.filler, priority) {
                         filler.rate.lock().record_latency(started_at.elapsed());
                     }
@@ -271,7 +272,9 @@ impl Pack {
             let is_demand = priority == Priority::Demand;
             self.miss_count.fetch_add(is_demand.into(), Ordering::Relaxed);
             let fetched = match (self.info.tier, priority) {
-                (Tier::Cold, Priority::Demand | Priority::Prefetch) if self.is_read_whole => {
+                (Tier::Cold, Priority::Demand | Priority::Prefetch)
+                    if self.plan.whole_read != WholeReadPolicy::Never =>
+                {
                     Box::pin(self.read_cold_blocks(index, missing.clone(), priority)).await?
                 }
                 _ => self.read_durable_blocks(index, missing.clone(), priority).await?,

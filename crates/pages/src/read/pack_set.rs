@@ -12,8 +12,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use quirelog_format::{Manifest, PackId, PackIndex, Page, PageNumber, SessionUid, Tier};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::cold::select_whole_packs;
 use super::pack::Pack;
+use super::wake_plan::WakePlan;
 use super::{PackError, PackStore, RecentBlocks};
 use crate::bulk::Priority;
 use crate::cache::CachedPack;
@@ -66,13 +66,13 @@ impl PackSet {
         known_packs: &[Arc<Pack>],
     ) -> Self {
         let mut packs = Vec::with_capacity(manifest.packs.len());
-        let whole_ids: Vec<_> = select_whole_packs(&manifest, store.0.config.wake_read_bytes).collect();
+        let plan = WakePlan::new(&store.0.config, &manifest);
         let known_packs: FxHashMap<_, _> = known_packs.iter().map(|pack| (pack.get_cache_key(), pack)).collect();
         for info in &manifest.packs {
             // A known pack keeps its earlier tier. The shard holds a bulk pack's index until the epoch ends.
             let known = known_packs.get(&info.into()).map(|pack| Arc::clone(pack));
             let pack =
-                known.unwrap_or_else(|| Arc::new(Pack::new(store, uid, info.clone(), whole_ids.contains(&info.id))));
+                known.unwrap_or_else(|| Arc::new(Pack::new(store, uid, info.clone(), plan.get_pack_plan(info.id))));
             if let Some((_, blob)) = blobs.iter().find(|(id, _)| *id == info.id) {
                 pack.preload_blob(blob);
             }

@@ -19,7 +19,7 @@ use super::whole_reads::WholeReads;
 use super::{PackError, ReadConfig};
 use crate::Damage;
 use crate::archived::ArchivedBlobs;
-use crate::bulk::{BulkScheduler, BulkStore, Priority};
+use crate::bulk::{BulkScheduler, BulkStore, Hedging, Priority};
 use crate::cache::{ColdIndexCache, DiskCache, MemoryCache};
 use crate::task::TaskHandle;
 
@@ -57,16 +57,17 @@ impl PackStore {
         let disk = disk.transpose()?.flatten();
         let filled_disk = disk.clone().filter(|_| config.fill_cluster_bytes_per_s > 0);
         let (filler, fill_task) = filled_disk.map(|disk| Filler::start(disk, &config)).unzip();
+        let bulk = BulkScheduler::new(bulk_store, config.bulk.clone());
         let shared = Shared {
             store,
-            bulk: BulkScheduler::new(bulk_store, config.bulk.clone()),
+            bulk: bulk.clone(),
             merged_reads: MergedReads::default(),
             cluster,
             memory: MemoryCache::new(config.memory_cache_bytes),
             cold_indexes: ColdIndexCache::new(config.memory_cache_bytes),
             disk,
             read_ahead_memory: create_read_ahead_pool(&config),
-            whole_reads: WholeReads::new(config.bulk.max_bytes),
+            whole_reads: WholeReads::new(bulk, config.bulk.max_bytes),
             filler,
             _fill_task: fill_task,
             config,
@@ -127,10 +128,11 @@ impl PackStore {
         uid: SessionUid,
         info: &PackInfo,
         priority: Priority,
+        hedging: Hedging,
     ) -> Result<(PackIndex, Bytes), PackError> {
         let range = info.size_bytes.saturating_sub(info.index_size_bytes.into())..info.size_bytes;
         let decode = |bytes: Bytes| Ok((PackIndex::decode(info, &bytes)?, bytes));
-        self.0.bulk.read_range(self.get_object_key(uid, info.id), range, priority, decode).await
+        self.0.bulk.read_range(self.get_object_key(uid, info.id), range, priority, hedging, decode).await
     }
 
     /// Reads `range` of the hot blob of `pack`, again if `verify` rejects the bytes.

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use quirelog_format::{DatabaseState, Lsn, PackInfo, Tier, WorkflowSummary, WriteSet};
 
 use super::PageSession;
-use crate::bulk::Priority;
+use crate::bulk::{Hedging, Priority};
 use crate::maintenance::{BuiltPack, PackBuilder, Removal, load_tail_pages, reserve_pack, reserve_rebuilt_pages};
 use crate::read::PackError;
 use crate::{CommitError, Error, Result, View};
@@ -104,9 +104,10 @@ impl PageSession {
         let pack_store = source.0.packs.pack_store();
         let hold = reserve_pack(self).await?;
         let blob = match pack_store.read_hot_blob(&info).await {
-            Err(PackError::Corrupt(_)) if info.tier == Tier::Bulk => {
-                pack_store.read_bulk_index(source.0.uid, &info, Priority::Maintenance).await.map(|(_, blob)| blob)
-            }
+            Err(PackError::Corrupt(_)) if info.tier == Tier::Bulk => pack_store
+                .read_bulk_index(source.0.uid, &info, Priority::Maintenance, Hedging::Late)
+                .await
+                .map(|(_, blob)| blob),
             result => result,
         };
         let blob = source.check_read(blob).await?;

@@ -11,3 +11,4 @@ mod reused_ids;
 mod s3_refusals;
 mod scheduler;
 mod slow_bucket;
+mod wakes;

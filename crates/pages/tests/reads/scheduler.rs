@@ -87,8 +87,16 @@ async fn backlog_of_one_session_delays_neither_another_session_nor_an_upload() {
 
 #[tokio::test(start_paused = true)]
 async fn fewer_reads_are_in_flight_only_while_more_deliver_no_more() {
-    let fixture = build_fixture(BulkConfig { max_requests: 32, hedged_read_share: 0.0, ..BulkConfig::default() });
-    let set = fixture.open_bulk_pack(700).await;
+    for (max_demand_limit_factor, expected_counts) in [(1, [24, 13, 24, 24]), (4, [24, 13, 24, 61])] {
+        let config =
+            BulkConfig { max_requests: 32, max_demand_limit_factor, hedged_read_share: 0.0, ..BulkConfig::default() };
+        assert_read_limits(build_fixture(config), expected_counts).await;
+    }
+}
+
+/// `expected_counts` are the reads that successive bursts send at once, after the latency has risen to 1 s.
+async fn assert_read_limits(fixture: Fixture, expected_counts: [usize; 4]) {
+    let set = fixture.open_bulk_pack(800).await;
     let mut numbers = 1..;
     let mut count_first_reads = async |latency_ms, bytes_per_s, page_count| {
         fixture.bulk.state.lock().median_latency = Duration::from_millis(latency_ms);
@@ -109,9 +117,9 @@ async fn fewer_reads_are_in_flight_only_while_more_deliver_no_more() {
         count_first_reads(1_000, None, 30).await,
         count_first_reads(1_000, None, 100).await,
         count_first_reads(1_000, None, 150).await,
-        count_first_reads(1_000, None, 30).await,
+        count_first_reads(1_000, None, 100).await,
     ];
-    assert_eq!(counts, [24, 13, 24, 24]);
+    assert_eq!(counts, expected_counts);
 }
 
 #[tokio::test(start_paused = true)]

@@ -22,7 +22,16 @@ const WINDOW_BYTES: u64 = 4 << 20;
 
 /// The limits on bytes are about a twentieth of the defaults.
 fn build_fixture(max_requests: u64) -> Fixture {
-    let bulk = BulkConfig { max_requests, max_bytes: 2 * WINDOW_BYTES, hedged_read_share: 0.0, ..Default::default() };
+    build_fixture_with_limits(BulkConfig { max_requests, ..Default::default() })
+}
+
+/// Its 24 reads in flight deliver 24 a second at a latency of 1 s.
+fn build_fixture_with_fixed_capacity() -> Fixture {
+    build_fixture_with_limits(BulkConfig { max_requests: 32, max_demand_limit_factor: 1, ..Default::default() })
+}
+
+fn build_fixture_with_limits(bulk: BulkConfig) -> Fixture {
+    let bulk = BulkConfig { max_bytes: 2 * WINDOW_BYTES, hedged_read_share: 0.0, ..bulk };
     let fixture = Fixture::new(ReadConfig {
         bulk,
         cold_request_bytes: 256 << 10,
@@ -88,7 +97,7 @@ async fn wakes_take_only_the_latency_of_a_slow_bucket() {
 
 #[tokio::test(start_paused = true)]
 async fn overloaded_bucket_delivers_every_read_that_is_sent() {
-    let fixture = build_fixture(32);
+    let fixture = build_fixture_with_fixed_capacity();
     let sets = create_offloaded_sessions(&fixture, 10, 6_000, 2).await;
     set_link(&fixture, 1_000, None);
     let results = run_steps_at_rate(&sets, 100).await;
@@ -97,6 +106,37 @@ async fn overloaded_bucket_delivers_every_read_that_is_sent() {
     assert!(success_count >= 24 * 60, "{success_count} steps succeeded");
     assert!(fixture.count_requests("get") <= success_count + success_count / 100);
     assert!(results.iter().all(|(_, duration)| *duration <= Duration::from_millis(15_010)));
+}
+
+/// The configured limit of 24 reads in flight would deliver a third of them.
+#[tokio::test(start_paused = true)]
+async fn limit_on_reads_rises_with_the_latency_of_a_bucket_that_delivers_them() {
+    let fixture = build_fixture(32);
+    let sets = create_offloaded_sessions(&fixture, 10, 4_200, 2).await;
+    set_link(&fixture, 1_000, None);
+    assert!(run_steps_at_rate(&sets, 70).await.iter().all(|(result, _)| result.is_ok()));
+}
+
+/// Each step needs three blocks, so the bucket can finish 8 of the 30 a second.
+#[tokio::test(start_paused = true)]
+async fn overloaded_bucket_finishes_the_steps_that_it_has_begun() {
+    let fixture = build_fixture_with_fixed_capacity();
+    let mut sets = create_offloaded_sessions(&fixture, 10, 30 * 120, 100).await;
+    // Nothing reads a pack whole that is not cold.
+    let index = fixture
+        .store
+        .read_hot_blob(&PackInfo { id: PackId(10), tier: Tier::Bulk, ..sets[0].manifest().packs[0].clone() })
+        .await
+        .unwrap();
+    for (id, set) in (11..).zip(&mut sets) {
+        let mut manifest = set.manifest().clone();
+        manifest.packs[0].tier = Tier::Bulk;
+        *set = PackSet::new(&fixture.store, SessionUid(id), manifest, &[(PackId(id), index.clone())]);
+    }
+    set_link(&fixture, 1_000, None);
+    let success_count = run_steps_at_rate(&sets, 30).await.iter().filter(|(result, _)| result.is_ok()).count();
+    let get_count = fixture.count_requests("get");
+    assert!(3 * success_count >= get_count * 9 / 10, "{success_count} steps succeeded with {get_count} GETs");
 }
 
 #[tokio::test(start_paused = true)]
@@ -205,9 +245,8 @@ async fn wake_that_finds_no_room_reads_its_pack_whole_if_the_step_keeps_missing(
     }
 }
 
-/// Known bug: see journal/bug-refused-whole-read-is-never-retried.md. The burst is five times the window.
+/// The burst is five times the window.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the burst took over five round trips")]
 async fn burst_of_wakes_beyond_the_window_takes_a_few_round_trips() {
     let fixture = build_fixture(256);
     let sets = create_offloaded_sessions(&fixture, 10, 100, 100).await;

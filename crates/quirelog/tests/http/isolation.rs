@@ -169,6 +169,7 @@ async fn endless_queries_block_neither_their_own_ledger_nor_the_only_worker() {
 async fn step_on_a_blocking_thread_does_not_wait_for_a_bulk_permit_of_its_own_prefetch() {
     let cluster = Cluster::start_with(2, |config| {
         (config.pages.read.bulk.max_requests, config.pages.warm_set_bytes) = (1, 0);
+        config.pages.read.bulk.max_demand_limit_factor = 1;
     });
     let cluster = cluster.await;
     cluster.create_ledger("a", 0).await;
