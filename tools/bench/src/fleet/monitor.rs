@@ -67,7 +67,7 @@ impl Monitor {
     }
 }
 
-async fn read_metrics<const COUNT: usize>(client: &Client, series: [&str; COUNT]) -> anyhow::Result<[f64; COUNT]> {
+pub async fn read_metrics<const COUNT: usize>(client: &Client, series: [&str; COUNT]) -> anyhow::Result<[f64; COUNT]> {
     let text = client.send(Request::new(Method::GET, "/metrics")).await?.text().await?;
     let mut values = [0.0; COUNT];
     for (value, series) in values.iter_mut().zip(series) {

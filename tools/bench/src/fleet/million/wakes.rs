@@ -15,6 +15,7 @@ use super::visit_indexes;
 use crate::fleet::cluster::{BYTES_PER_MIB, FleetCluster, FleetClusterOptions, build_normal_bulk_settings};
 use crate::fleet::ledger::Ledger;
 use crate::fleet::ledger_file::{KeyKind, LedgerSpec};
+use crate::fleet::monitor::read_metrics;
 use crate::fleet::population::has_session;
 use crate::fleet::run::{Fleet, print_stats};
 use crate::fleet::step::{Invoice, Operation};
@@ -22,6 +23,9 @@ use crate::load::{LatencyStats, LoadPlan, run_open_loop};
 
 /// Arrivals are random, so the period is this much longer than the samples last on average.
 const DURATION_MARGIN: f64 = 1.1;
+/// A session is indexed after two listings, which are 10 s apart, plus the time for the sessions of the first.
+const INDEXING_DELAY: Duration = Duration::from_secs(25);
+const INDEXING_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Wakes")]
@@ -97,7 +101,22 @@ pub async fn create_samples(
             commit_and_offload(&client, session.id(), &[Statement::new("SELECT 1")], build_sleepers(index)?).await
         }
     };
-    visit_indexes("creating samples", (options.samples, concurrency.div_ceil(4)), create_sample).await.map(drop)
+    visit_indexes("creating samples", (options.samples, concurrency.div_ceil(4)), create_sample).await?;
+    wait_for_workflow_index(cluster).await
+}
+
+/// The indexer reads each new sample, which after the restart would put it in the caches before its wake.
+async fn wait_for_workflow_index(cluster: &FleetCluster) -> anyhow::Result<()> {
+    let create_client = |url| cluster.create_client(url, INDEXING_DELAY, Duration::ZERO);
+    let clients: Vec<_> = cluster.base.urls.chunks(1).map(create_client).collect::<Result<_, _>>()?;
+    let read_counts =
+        || try_join_all(clients.iter().map(|client| read_metrics(client, ["quirelog_workflow_indexings_total"])));
+    tokio::time::sleep(INDEXING_DELAY).await;
+    let mut counts = Vec::new();
+    while std::mem::replace(&mut counts, read_counts().await?) != counts {
+        tokio::time::sleep(INDEXING_POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 fn format_template_id(spec: LedgerSpec) -> String {
