@@ -20,7 +20,7 @@ Ledgers over 128 KiB get the prefetch. A retry at the first miss would be faster
 
 **Cost.** A step that needs exactly four blocks of such a ledger fetches all of it.
 
-## Left open
+## The rest of it
 
-Such a burst is still slower than in 0.4.0: a refused wake spends four round trips before its retry, and the window delivers 64 MiB for each. `burst_of_wakes_beyond_the_window_takes_a_few_round_trips` is an expected failure.
-The 15 s for 1,271 GETs suggest a second cause, which was not confirmed: the [limit on reads](slow-bucket.md#the-number-of-reads-in-flight) falls to 24 before it learns that 1 s is the bucket's own latency, and takes nine round trips to return.
+Such a burst stayed slower than in 0.4.0: a refused wake spent four round trips before its retry, and the [limit on reads](slow-bucket.md#the-number-of-reads-in-flight) fell to 24 before it learned that 1 s is the bucket's own latency.
+[wake-cost.md](wake-cost.md#a-burst-on-a-slow-bucket) has the fixes of both, and `burst_of_wakes_beyond_the_window_takes_a_few_round_trips` is no longer an expected failure.
