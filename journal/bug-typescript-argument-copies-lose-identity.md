@@ -13,4 +13,4 @@ instead of three debits, since `debitAccounts.has(account)` was false for the co
 
 **Test.** `arguments.test.ts`: "an argument keeps its identity although another branch changes it".
 
-**Cost.** The earlier bug needed [another fix](bug-typescript-arguments-change-before-step.md).
+**Cost.** The earlier bug is open again.

@@ -6,19 +6,15 @@
 
 **Cause.** The step kept references, and its function runs after the turn.
 
-**Fix.** The worker reads the arguments at the call and again at the end of that turn, when all of the workflow's code awaits steps. A field that differs becomes an accessor while the function runs, and a read of it pauses the workflow before anything commits.
-The reads of an array, a map, a set or a date cannot be observed, so a changed one counts as a change of the field that holds it. If it is itself an argument, the workflow pauses at once.
+**Open.** Two fixes copied the arguments, and both [committed wrong amounts](bug-typescript-argument-copies-lose-identity.md) in correct programs, so they were removed.
+A pause for a changed argument would stop correct programs too, such as one that sets `line.isQueued` after the call, which the function never reads. The manual says to pass a copy.
 
-| Option | Result |
-| --- | --- |
-| Copy the arguments | Built twice and removed: it [committed wrong amounts](bug-typescript-argument-copies-lose-identity.md) in correct programs |
-| Pause for any change | Stops a program that sets `line.isQueued` after the call, which the function never reads |
-| Put the earlier contents back while the function runs | Other workflows and attempts that share the object would see them, and lose their own changes |
-| Compare at the function's start, not at the turn's end | Built first. It paused a tester's correct program, whose concurrent branches add each step's result to a total that the next function reads |
+**What failed.** A third fix recorded everything reachable from the arguments at the call, compared it at the end of the turn, and paused if the function read a changed field. An independent model tester showed, before a release, that it stopped correct programs of 0.4.0:
 
-**Open.** A change in a later turn is seen without a pause, since that total looks the same. In production, class instances are [not read](bounded-closure-checks.md#cost).
+- One step for each line of an invoice whose lines refer to it took quadratic time and memory: about 4 s of CPU time and 1.2 GiB for 2,000 lines, instead of 0.03 s and 67 MiB. The worker was dropped, and the workflow never posted.
+- It paused for changes that the function never used: a deleted or sealed field, a flag that `{ ...line }` copies, an array that only grows, a `Map` that gains other keys.
+- It missed a new key that `Object.hasOwn` tests.
 
-**Cost.** For each step with an object among its arguments, also in a replay: 6 µs for an invoice of 3 lines and 15 ms for 10,000 lines, beside 27 µs and 126 ms for the existing checks (the best of 12 timings on a loaded machine).
-Short runs, which skip those checks, pay it too. A program that fills an argument after the call on purpose now pauses.
+A bound on the snapshot would cure only the first, since the reads of a collection or a sealed record cannot be observed. It was removed.
 
-**Tests.** `arguments.test.ts`, above all "a workflow pauses exactly if its function reads what has changed since the call", which pairs seven reads with seven changes.
+**Test.** `known_issue_changed_argument` in `arguments.test.ts`, three expected failures.

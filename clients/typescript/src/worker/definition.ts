@@ -7,7 +7,7 @@ import { describeError, OutcomeUnknownError, truncateMessage } from "./errors.js
 import { describeEncodingError, describeExcess, encodePayload, type Parser } from "./payloads.js";
 import { type ExitCommand, MAX_VALUE_BYTES, type RunInput } from "./protocol.js";
 import type { WorkflowRun } from "./run.js";
-import { createMemberReader, VariableWatch } from "./variable-watch.js";
+import { VariableWatch } from "./variable-watch.js";
 
 export type WorkflowFunction<Input, Output> = (context: Context, input: Input) => Output | PromiseLike<Output>;
 
@@ -42,7 +42,6 @@ export async function callWorkflow(
     return { type: "pause", reason: truncateMessage(`invalid workflow input: ${describeError(error)}`) };
   }
   run.variables = run.isShort ? undefined : new VariableWatch(call, checksThoroughly);
-  run.createMemberReader = () => createMemberReader(call, checksThoroughly);
   const output = await call(new Context(runInput.session_id, runInput.workflow_id, run, codec), input as never);
   let json: string;
   try {

@@ -5,7 +5,6 @@
  * event, so a replay interleaves the code's branches as the first run did.
  */
 
-import { ArgumentSnapshot, isDataObject, type MemberReader } from "./argument-snapshot.js";
 import { describeBug, encodeError, findCallSite, truncateMessage, WorkflowError } from "./errors.js";
 import {
   type Activation,
@@ -36,9 +35,6 @@ export class WorkflowRun {
   timeMs = 0;
   /** Set before the workflow's function is called, unless the run is short. */
   variables: VariableWatch | undefined;
-  /** Set before the workflow's function is called. */
-  createMemberReader: (() => MemberReader) | undefined;
-  #memberReader: MemberReader | undefined;
   readonly #root = new Branch(this);
   readonly #table = new StepTable();
   #commands: Command[] = [];
@@ -157,13 +153,8 @@ export class WorkflowRun {
     branch.members?.add(step);
     const command = { type: "start" as const, step: id, request, argument_hash: argumentHash };
     this.#commands.push(command);
-    const parameters = step.getFunction()?.parameters;
-    if (parameters !== undefined) {
+    if (step.getFunction() !== undefined) {
       this.#unhashedSteps.push([step, command]);
-    }
-    if (parameters?.some(isDataObject) && this.createMemberReader !== undefined) {
-      this.#memberReader ??= this.createMemberReader();
-      step.argumentSnapshot = new ArgumentSnapshot(parameters, this.#memberReader);
     }
     return step;
   }
@@ -307,7 +298,6 @@ export class WorkflowRun {
     this.#table.removeStep(step);
     step.branch.members?.delete(step);
     step.execution?.abort();
-    step.argumentSnapshot = undefined;
   }
 
   #declareSuspensions(): void {
@@ -325,9 +315,6 @@ export class WorkflowRun {
     for (const [step, command] of this.#unhashedSteps) {
       if (step.isPending) {
         command.argument_hash = this.variables?.hashVariables(step.getFunction() as StepFunction);
-      }
-      if (step.argumentSnapshot?.recordChanges() === false) {
-        step.argumentSnapshot = undefined;
       }
     }
     this.#unhashedSteps.length = 0;

@@ -1,6 +1,5 @@
 /** A step in progress. */
 
-import type { ArgumentSnapshot } from "./argument-snapshot.js";
 import type { Outcome, StepId } from "./protocol.js";
 import type { Branch, Droppable } from "./scope.js";
 import type { StepFunction } from "./variable-watch.js";
@@ -34,8 +33,6 @@ export class Step implements Droppable, WaitSource {
   /** Whether a combinator has settled without it. */
   isLoser = false;
   execution: Execution | undefined;
-  /** What the arguments of its function held at the step's call. It outlasts that turn only if they have changed in it. */
-  argumentSnapshot: ArgumentSnapshot | undefined;
 
   /** `body` is what a `transact` or `run` step executes. */
   constructor(

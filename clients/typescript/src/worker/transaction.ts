@@ -6,7 +6,7 @@ import type { EncodedStatement, Result, ValueCodec } from "../values.js";
 import { describeBug, encodeError, listCauses, WorkflowError } from "./errors.js";
 import { describeEncodingError, encodeResult } from "./payloads.js";
 import { formatStep, type StatementResults } from "./protocol.js";
-import { runInScope, StepScope, scopes } from "./scope.js";
+import { runInScope, StepScope } from "./scope.js";
 import type { Execution, FunctionBody, Step } from "./step.js";
 
 /**
@@ -43,7 +43,6 @@ export class TransactionExecution implements Execution {
   /** The error with which SQLite has rolled the whole transaction back. */
   #rollbackError: QuirelogError | undefined;
   #endWatch: (() => void) | undefined;
-  #endArgumentGuard: (() => void) | undefined;
 
   constructor(
     readonly step: Step,
@@ -62,10 +61,6 @@ export class TransactionExecution implements Execution {
         return;
       }
       const { call } = body;
-      this.#guardArguments();
-      if (this.#scope.run === undefined) {
-        return;
-      }
       this.#endWatch = this.step.branch.run.watchCall(this.step);
       const value = await runInScope(this.#scope, () => call(db, ...body.parameters));
       const deferredStatements = await db.seal();
@@ -104,27 +99,10 @@ export class TransactionExecution implements Execution {
     this.abort();
   }
 
-  #guardArguments(): void {
-    this.#endArgumentGuard = runInScope(this.#scope, () =>
-      this.step.argumentSnapshot?.guardChanges((description) => {
-        const { run } = this.#scope;
-        if (run !== undefined && scopes.getStore() === this.#scope) {
-          this.#scope.run = undefined;
-          run.pause(
-            `the function of ${formatStep(this.step.id)} uses ${description}, which has changed since context.transact was ` +
-              "called; pass a copy, such as structuredClone(batch)",
-          );
-        }
-      }),
-    );
-  }
-
   /** After a mistake, this call sends nothing more. */
   #checkVariables(): void {
     this.#endWatch?.();
     this.#endWatch = undefined;
-    this.#endArgumentGuard?.();
-    this.#endArgumentGuard = undefined;
     const run = this.#scope.run;
     if (run?.variables?.mistake !== undefined) {
       this.#scope.run = undefined;

@@ -11,7 +11,6 @@ import { types } from "node:util";
 
 import { ExactNumber } from "../json.js";
 import { countFields, hashArguments, hashMembers, joinHash, joinShapes } from "./argument-hash.js";
-import { type MemberReader, readFieldValue } from "./argument-snapshot.js";
 import {
   type Binding,
   type Captures,
@@ -309,19 +308,6 @@ class ObjectGraph {
   }
 }
 
-/** Reads what a watch reads of an argument, except for functions. A value that the watch refuses has no members. */
-export function createMemberReader(workflow: object, isThorough: boolean): MemberReader {
-  const reader = ClosureReader.getReader(workflow);
-  const graph = new ObjectGraph(reader, (call) => reader.readCaptures(call), isThorough);
-  return (value) => {
-    try {
-      return graph.readValue(value, Number.POSITIVE_INFINITY).members;
-    } catch {
-      return [];
-    }
-  };
-}
-
 function getOwnShape(value: object, { members, isComplete }: Reading): string | number | undefined {
   const names = members.flatMap(([name]) => (name === "" ? [] : [name]));
   if (members.length === 0 && !isComplete) {
@@ -385,7 +371,7 @@ function listFirstElements(value: object, elementLimit: number): unknown[] | und
 
 /** It calls no getter. */
 function listFields(value: object): Binding[] {
-  return Object.keys(value).map((name) => [name, readFieldValue(value, name)]);
+  return Object.keys(value).map((name) => [name, Object.getOwnPropertyDescriptor(value, name)?.value]);
 }
 
 /** Returns the contents of a built-in collection or value. */
