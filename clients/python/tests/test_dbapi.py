@@ -13,7 +13,7 @@ from typing import Any
 
 import pytest
 import sqlalchemy as sa
-from sqlalchemy.orm import DeclarativeBase, Mapped, Session, mapped_column
+from sqlalchemy.orm import Session, registry
 
 from quirelog import Client, QuirelogError, dbapi
 from quirelog.client_transaction import ClientTransaction
@@ -216,15 +216,6 @@ def test_closed_connection_refuses_a_rollback(connection: dbapi.Connection) -> N
         connection.rollback()
 
 
-class PayoutBase(DeclarativeBase):
-    pass
-
-
-class Payout(PayoutBase):
-    __tablename__ = "payout"
-    id: Mapped[str] = mapped_column(primary_key=True)
-
-
 def start_payout(transaction: Any, workflow_id: str) -> None:
     transaction.start_workflow(workflow_id, "sql_script", {"steps": [{"statements": [{"sql": "SELECT 1"}]}]})
 
@@ -237,9 +228,6 @@ def test_failed_block_discards_its_workflow_starts(servers: list[dict[str, Any]]
             with pytest.raises(sa.exc.OperationalError), open_connection(transaction) as connection:
                 start_payout(transaction, "failed")
                 connection.exec_driver_sql("SELECT * FROM absent")
-            with pytest.raises(dbapi.OperationalError), dbapi.NestedConnection(transaction) as nested_connection:
-                start_payout(transaction, "failed-nested")
-                nested_connection.execute("SELECT * FROM absent")
             with open_connection(transaction):
                 start_payout(transaction, "kept")
         assert sorted(workflow.id for workflow in session.list_workflows()) == ["before", "kept"]
@@ -320,6 +308,7 @@ def test_workflow_start_begins_no_savepoint(servers: list[dict[str, Any]]) -> No
         assert {workflow.id for workflow in session.list_workflows()} == {"inner-block", "direct"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-workflow-start-preceded-lazy-savepoint.md")
 def test_orm_rollback_discards_a_start_before_its_first_statement(servers: list[dict[str, Any]]) -> None:
     with Client(servers[0]["url"]) as client:
         session = client.get_session("orm-rollback")
@@ -331,76 +320,22 @@ def test_orm_rollback_discards_a_start_before_its_first_statement(servers: list[
         assert not list(session.list_workflows())
 
 
-@pytest.mark.parametrize("seed", range(10))
-def test_start_before_its_row_follows_it_through_begun_transactions(servers: list[dict[str, Any]], seed: int) -> None:
-    generator, payout_ids = random.Random(seed), map(str, range(1000))
-
-    def run_block(runner: Any, begin: Any, depth: int) -> None:
-        if isinstance(runner, Session):
-            # The flush of `begin_nested` would fail the enclosing transaction.
-            runner.flush()
-        with suppress(ZeroDivisionError, sa.exc.IntegrityError), begin():
-            for _ in range(generator.randrange(4)):
-                if depth and generator.random() < 0.5:
-                    run_block(runner, runner.begin_nested, depth - 1)
-                    continue
-                start_payout(transaction, payout_id := next(payout_ids))
-                if generator.random() < 0.1:
-                    raise ZeroDivisionError
-                row_id = "taken" if generator.random() < 0.15 else payout_id
-                if isinstance(runner, Session) and generator.random() < 0.5:
-                    runner.add(Payout(id=row_id))
-                else:
-                    runner.execute(sa.insert(Payout).values(id=row_id))
-            if generator.random() < 0.3:
-                raise ZeroDivisionError
+def test_close_after_a_commit_keeps_a_start_although_the_orm_has_begun_again(servers: list[dict[str, Any]]) -> None:
+    @registry().mapped
+    class Payout:
+        __tablename__ = "payout"
+        id = sa.Column(sa.Integer, primary_key=True)
 
     with Client(servers[0]["url"]) as client:
-        session = client.get_session(f"start-before-row-{seed}")
-        with session.begin() as transaction:
-            transaction.execute_batch(["CREATE TABLE payout (id PRIMARY KEY)", "INSERT INTO payout VALUES ('taken')"])
-            for _ in range(6):
-                with open_session(transaction) as orm:
-                    run_block(orm, orm.begin, 2)
-                    run_block(orm, orm.begin_nested, 2)
-                with open_connection(transaction) as connection:
-                    run_block(connection, connection.begin, 2)
-                    with Session(connection) as orm:
-                        run_block(orm, orm.begin, 2)
-        expected_ids = {payout_id for (payout_id,) in session.query("SELECT id FROM payout").results[0].rows} - {
-            "taken"
-        }
-        assert {workflow.id for workflow in session.list_workflows()} == expected_ids
-        assert 0 < len(expected_ids) < int(next(payout_ids))
-
-
-def test_start_follows_an_added_object_until_the_rollback(servers: list[dict[str, Any]]) -> None:
-    with Client(servers[0]["url"]) as client:
-        session = client.get_session("added-object")
-        with session.begin() as transaction, open_session(transaction) as orm:
-            orm.add(Payout(id="closed"))
-            start_payout(transaction, "closed")
-            orm.close()
-            orm.add(Payout(id="failed"))
-            start_payout(transaction, "failed")
-            with pytest.raises(sa.exc.OperationalError, match="no such table"):
-                orm.flush()
-            start_payout(transaction, "after-failure")
-            orm.rollback()
-        assert [workflow.id for workflow in session.list_workflows()] == ["after-failure"]
-
-
-def test_rollback_that_would_separate_a_start_from_a_direct_write_is_refused(servers: list[dict[str, Any]]) -> None:
-    with Client(servers[0]["url"]) as client:
-        session = client.get_session("direct-write")
-        session.transact("CREATE TABLE payout (id)")
-        with pytest.raises(RuntimeError, match="move both out"), session.begin() as transaction:  # noqa: SIM117
-            with open_session(transaction) as orm, suppress(ZeroDivisionError), orm.begin_nested():
-                transaction.execute("INSERT INTO payout VALUES (1)")
-                start_payout(transaction, "direct")
-                raise ZeroDivisionError
-        assert not session.query("SELECT id FROM payout").results[0].rows
-        assert not list(session.list_workflows())
+        session, payout = client.get_session("repeated-add"), Payout()
+        session.transact("CREATE TABLE payout (id INTEGER PRIMARY KEY)")
+        with session.begin() as transaction, open_connection(transaction) as connection, Session(connection) as orm:
+            orm.add(payout)
+            orm.commit()
+            orm.add(payout)
+            start_payout(transaction, "kept")
+        assert len(session.query("SELECT id FROM payout").results[0].rows) == 1
+        assert [workflow.id for workflow in session.list_workflows()] == ["kept"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Core begins its transaction only at its first statement")

@@ -5,23 +5,20 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 from functools import cache
 from typing import Any
-from weakref import WeakKeyDictionary
 
-from sqlalchemy import URL, Connection, Engine, NullPool, create_engine, event
+from sqlalchemy import URL, Connection, Engine, NullPool, create_engine
 from sqlalchemy.dialects.sqlite.base import SQLiteCompiler, SQLiteDialect
 from sqlalchemy.exc import ArgumentError
-from sqlalchemy.orm import Session, SessionTransaction
+from sqlalchemy.orm import Session
 from sqlalchemy.util import asbool
 
 from . import dbapi
 from .dbapi.client_connection import FOR_UPDATE_COMMENT
-from .transaction import Transaction, TransactionMark
+from .transaction import Transaction
 
 DEFAULT_PORT = 7400
 
 _enclosing_transaction: ContextVar[Transaction] = ContextVar("enclosing_transaction")
-_transactions_by_connection: WeakKeyDictionary[Connection, Transaction] = WeakKeyDictionary()
-_begin_marks: WeakKeyDictionary[SessionTransaction, tuple[Transaction, TransactionMark]] = WeakKeyDictionary()
 
 
 class QuirelogCompiler(SQLiteCompiler):
@@ -72,47 +69,12 @@ class QuirelogDialect(SQLiteDialect):
     def detect_autocommit_setting(self, dbapi_connection: Any) -> bool:
         return bool(dbapi_connection.autocommit)
 
-    def do_begin(self, dbapi_connection: Any) -> None:
-        if isinstance(connection := getattr(dbapi_connection, "dbapi_connection", None), dbapi.NestedConnection):
-            connection._mark_begin()
-
     def do_ping(self, dbapi_connection: Any) -> bool:
         """A connection holds no socket that could be stale, and a statement would begin a transaction."""
         return True
 
     def _get_server_version_info(self, connection: Connection) -> tuple[int, ...]:
         return dbapi.sqlite_version_info
-
-
-@event.listens_for(Session, "after_transaction_create")
-def _mark_orm_begin(session: Session, transaction: SessionTransaction) -> None:
-    """The ORM tells its connection of a transaction only at the first statement, which a workflow start may precede."""
-    connection = session.bind
-    if not isinstance(connection, Connection) or (db := _transactions_by_connection.get(connection)) is None:
-        return
-    # A flush, and a session that joins the transaction of its connection, have no transaction of their own.
-    if transaction.nested or (transaction.parent is None and not connection.in_transaction()):
-        _begin_marks[transaction] = db, db._get_mark()
-
-
-@event.listens_for(Session, "after_commit")
-def _keep_orm_actions(session: Session) -> None:
-    if transaction := session.get_nested_transaction() or session.get_transaction():
-        _begin_marks.pop(transaction, None)
-
-
-@event.listens_for(Session, "after_rollback", insert=True)
-def _handle_orm_rollback(session: Session) -> None:
-    """After a failed flush, this precedes the transaction's end, and what the application starts in between stays."""
-    if transaction := session.get_nested_transaction() or session.get_transaction():
-        _discard_orm_actions(session, transaction)
-
-
-@event.listens_for(Session, "after_transaction_end", insert=True)
-def _discard_orm_actions(_: Session, transaction: SessionTransaction) -> None:
-    if entry := _begin_marks.pop(transaction, None):
-        db, mark = entry
-        db._discard_actions_since(mark)
 
 
 @cache
@@ -137,7 +99,6 @@ def open_connection(db: Transaction) -> Iterator[Connection]:
         _enclosing_transaction.reset(token)
     nested_connection = connection.connection.dbapi_connection
     assert isinstance(nested_connection, dbapi.NestedConnection)
-    _transactions_by_connection[connection] = db
     with connection, nested_connection._discard_actions_on_error():
         yield connection
         connection.commit()

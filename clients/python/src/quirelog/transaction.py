@@ -3,7 +3,7 @@
 from abc import ABC, abstractmethod
 from collections.abc import Iterable
 from threading import Lock
-from typing import Any, NamedTuple
+from typing import Any
 
 from .messages import EncodedStatement, QuirelogError, decode_problem
 from .values import (
@@ -18,13 +18,6 @@ from .values import (
 )
 
 
-class TransactionMark(NamedTuple):
-    """How many workflow actions, and how many statements that may have written, a transaction held at one point."""
-
-    action_count: int
-    write_count: int
-
-
 class BaseTransaction:
     def __init__(self, statement_mode: StatementMode | None = None) -> None:
         self._statement_mode = statement_mode
@@ -36,8 +29,6 @@ class BaseTransaction:
         self._nested_connection_count = 0
         # The workflows' starts and signals for the commit. Only a client's transaction has any.
         self._actions: list[tuple[str, str]] = []
-        # The statements that may have written, without those that are rolled back. Only a client's transaction counts.
-        self._write_count = 0
 
     def defer_statement(self, sql: str, parameters: Parameters = (), *, expect_changes: int | None = None) -> None:
         """Sends the statement with the next request or the commit.
@@ -47,12 +38,6 @@ class BaseTransaction:
         self._check_not_sealed()
         template = encode_template(sql, expect_changes, self._statement_mode)
         self._deferred_statements.append((template, encode_parameters(parameters)))
-
-    def _get_mark(self) -> TransactionMark:
-        return TransactionMark(len(self._actions), self._write_count)
-
-    def _discard_actions_since(self, mark: TransactionMark) -> None:
-        """Call once a driver has rolled back a transaction that began at `mark`, and whose savepoint began later."""
 
     def _start_request(self, statements: Iterable[Statement]) -> tuple[list[EncodedStatement], int]:
         """Returns the arguments of `_send_statements`. The caller releases `_request_lock` after that call."""

@@ -14,7 +14,7 @@ from .messages import EncodedStatement, Outcome, QuirelogError, Response
 from .operations import Operation, encode_id, generate_key
 from .payloads import encode_payload
 from .savepoints import parse_savepoint_statement
-from .transaction import BaseTransaction, TransactionMark, decode_statement_error
+from .transaction import BaseTransaction, decode_statement_error
 from .values import (
     CheckedStatement,
     Parameters,
@@ -96,8 +96,8 @@ class TransactionState(BaseTransaction):
         self._transport: Any = transport
         self._session_id = session_id
         self._options = options
-        # The name of each open savepoint, and where it began.
-        self._savepoints: list[tuple[bytes, TransactionMark]] = []
+        # The name of each open savepoint, and the number of `_actions` before it.
+        self._savepoints: list[tuple[bytes, int]] = []
         # Those of the current request, which take effect with their results.
         self._requested_statements: list[Statement] = []
         # Set while the server may have the transaction open.
@@ -136,32 +136,15 @@ class TransactionState(BaseTransaction):
     def _track_savepoint(self, statement: Statement) -> None:
         """A rollback to a savepoint discards the starts and signals that followed it."""
         sql = statement.sql if isinstance(statement, CheckedStatement) else statement
-        text = sql if isinstance(sql, str) else sql[0]
-        if not (parsed := parse_savepoint_statement(text)):
-            self._write_count += text.lstrip()[:6].upper() != "SELECT"
+        if not (parsed := parse_savepoint_statement(sql if isinstance(sql, str) else sql[0])):
             return
         indexes = [index for index, (name, _) in enumerate(self._savepoints) if name == parsed.name]
         if parsed.keyword == "SAVEPOINT":
-            self._savepoints.append((parsed.name, self._get_mark()))
+            self._savepoints.append((parsed.name, len(self._actions)))
         elif indexes and parsed.keyword == "RELEASE":
             del self._savepoints[indexes[-1] :]
         elif indexes:
-            action_count, self._write_count = self._savepoints[indexes[-1]][1]
-            del self._savepoints[indexes[-1] + 1 :], self._actions[action_count:]
-
-    def _discard_actions_since(self, mark: TransactionMark) -> None:
-        if len(self._actions) <= mark.action_count:
-            return
-        if self._write_count > mark.write_count:
-            self._failure = self._failure or RuntimeError(
-                "a rolled-back SQLAlchemy transaction contains a workflow start or signal, and a write through another "
-                "connection that precedes its first statement and so stays; move both out of that transaction"
-            )
-        del self._actions[mark.action_count :]
-        self._savepoints = [
-            (name, TransactionMark(min(action_count, mark.action_count), write_count))
-            for name, (action_count, write_count) in self._savepoints
-        ]
+            del self._savepoints[indexes[-1] + 1 :], self._actions[self._savepoints[-1][1] :]
 
     def _build_execution(self, statements: list[EncodedStatement], deferred_count: int) -> Operation[InteractiveReply]:
         if self._failure:

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from typing import Self
 
 from ..messages import QuirelogError
-from ..transaction import Transaction, TransactionMark
+from ..transaction import Transaction
 from ..values import Parameters, Result, Statement
 from .cursor import Cursor
 from .errors import InterfaceError, NotSupportedError, ProgrammingError, convert_error
@@ -82,12 +82,6 @@ class NestedConnection(Connection):
         self._savepoint_name = f"quirelog_dbapi_{transaction._nested_connection_count}"
         self._has_savepoint = False
         self._committed_action_count = len(transaction._actions)
-        self._begin_mark: TransactionMark | None = None
-
-    def __enter__(self) -> Self:
-        if not self._has_savepoint:
-            self._mark_begin()
-        return self
 
     @property
     def autocommit(self) -> bool:
@@ -107,17 +101,10 @@ class NestedConnection(Connection):
             del self._transaction._actions[self._committed_action_count :]
             raise
 
-    def _mark_begin(self) -> None:
-        """The savepoint begins only at the first statement, which a workflow start or signal may precede."""
-        self._begin_mark = self._transaction._get_mark()
-
     def _roll_back_transaction(self) -> None:
-        mark, self._begin_mark = self._begin_mark, None
         if self._has_savepoint:
             self._transaction.defer_statement(f"ROLLBACK TO {self._savepoint_name}")
             self._release_savepoint()
-        if mark is not None:
-            self._transaction._discard_actions_since(mark)
 
     def _send_statements(self, statements: list[Statement]) -> list[Result]:
         if not self._has_savepoint:
@@ -127,7 +114,6 @@ class NestedConnection(Connection):
 
     def _commit_transaction(self) -> None:
         self._committed_action_count = len(self._transaction._actions)
-        self._begin_mark = None
         self._release_savepoint()
 
     def _release_savepoint(self) -> None:
