@@ -9,10 +9,19 @@
 **Fix.** `Sqrt`, `Ln`, `Log`, `Power`, `**`, `ASin` and `ACos` fail if the result is NULL although no operand is. The check repeats only the innermost operands, so nested calls do not double the SQL.
 `Log` is a quotient of two `LN`, since SQLite's own is also NULL for a base below 1.
 
-A subquery counts up to two rows, and fails at the second. It keeps all rows on the right of `in`, and as the operand of a plain `Func` or of the application's own function or lookup, whose SQL may expect a set.
+A subquery counts up to two rows, and fails at the second. It keeps all rows on the right of `in`, and anywhere in a plain `Func` or an expression of the application's own class, whose SQL may expect a set.
 The result is a bare column and the check is in `WHERE`, because a `CASE` would lose the column's affinity and declared type.
 
-**Tests.** In `test_django_conversions.py`: `test_argument_outside_the_domain_is_refused`, `test_subquery_with_several_rows_is_no_value` and `test_subquery_keeps_its_rows_where_a_set_is_expected`.
+**What failed.** A second independent model tester found three regressions before the release:
+
+- The domain check [gave 0 for an empty `in` list](bug-django-empty-operand-gave-zero.md).
+- With the check in the schema, a row of 0.4.0 whose `Ln` was NULL failed every later rebuild of its table, so an unrelated migration could not run. The check was removed from the schema.
+- The row count exempted only the direct operands of the application's functions and lookups. It broke a `Subquery` subclass that passes its own template, and an `Expression` that compiles `x IN subquery`. One rule now exempts every class of the application.
+
+**Open.** A generated field, a default, an index and a constraint get NULL outside the domain, as in 0.4.0. A rebuild inserts the old rows as new ones, so its expression cannot tell them apart.
+The expected failure is `test_generated_field_refuses_a_new_argument_outside_the_domain`.
+
+**Tests.** In `test_django_conversions.py`: `test_argument_outside_the_domain_is_refused`, `test_table_with_a_row_outside_the_domain_can_be_rebuilt`, `test_subquery_with_several_rows_is_no_value`, `test_expression_class_of_the_application_gets_every_row` and `test_subquery_keeps_its_rows_where_a_set_is_expected`.
 The [seeded comparison with PostgreSQL](django-value-types.md#the-comparison-with-postgresql) has scalar subqueries of every type.
 
-**Cost.** A subquery without `[:1]` searches for a second row. An index that an earlier release created on one of these functions no longer matches its queries, until it is created again.
+**Cost.** A subquery without `[:1]` searches for a second row. An index on one of these functions no longer matches its queries, which have the check.

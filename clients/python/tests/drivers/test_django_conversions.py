@@ -8,7 +8,22 @@ from uuid import UUID
 import pytest
 from books.models import Document, Invoice
 from django.db import DataError, NotSupportedError, connection, models
-from django.db.models import Avg, ExpressionWrapper, F, Func, Lookup, Max, OuterRef, Q, Subquery, Sum, Value, Window
+from django.db.models import (
+    Avg,
+    Count,
+    Expression,
+    ExpressionWrapper,
+    F,
+    Func,
+    Lookup,
+    Max,
+    OuterRef,
+    Q,
+    Subquery,
+    Sum,
+    Value,
+    Window,
+)
 from django.db.models.expressions import RawSQL
 from django.db.models.functions import (
     Abs,
@@ -19,6 +34,7 @@ from django.db.models.functions import (
     Concat,
     Ln,
     Log,
+    Mod,
     Now,
     Power,
     Replace,
@@ -315,3 +331,104 @@ def test_subquery_keeps_its_rows_where_a_set_is_expected(invoice: Invoice) -> No
         ).count()
         == 2
     )
+
+
+class AnyRow(Subquery):
+    output_field = models.BooleanField()
+
+    def as_sql(self, compiler: Any, connection: Any) -> Any:
+        return super().as_sql(compiler, connection, template="EXISTS(%(subquery)s)")
+
+
+class ContainsOne(Expression):
+    def __init__(self, rows: Any) -> None:
+        super().__init__(models.BooleanField())
+        self.rows = rows
+
+    def get_source_expressions(self) -> list[Any]:
+        return [self.rows]
+
+    def set_source_expressions(self, expressions: list[Any]) -> None:
+        (self.rows,) = expressions
+
+    def as_sql(self, compiler: Any, connection: Any) -> Any:
+        sql, parameters = compiler.compile(self.rows)
+        return f"(1 IN {sql})", parameters
+
+
+def test_expression_class_of_the_application_gets_every_row(invoice: Invoice) -> None:
+    Invoice.objects.create(cents=1)
+    rows = Invoice.objects.values("cents")
+    for condition in (AnyRow(rows), ContainsOne(Subquery(rows))):
+        assert Invoice.objects.filter(condition).count() == 2
+        with pytest.raises(DataError, match="several rows"):
+            Invoice.objects.filter(condition, cents=Subquery(rows)).count()
+
+
+FUNCTIONS_OF_A_NUMBER = [
+    Abs,
+    ASin,
+    Sqrt,
+    Round,
+    lambda value: Round(value, 1),
+    lambda value: Power(2, value),
+    lambda value: Power(value, 2),
+    lambda value: Ln(Coalesce(value, 0, output_field=models.FloatField()) + 1),
+    lambda value: Mod(value, 7),
+    lambda value: Cast(value, models.IntegerField()),
+    lambda value: Cast(value, models.FloatField()),
+    lambda value: Cast(value, models.DecimalField(max_digits=9, decimal_places=2)),
+    lambda value: Round(value, 1) / Abs(Value(2)),
+    lambda value: Sqrt(value) / Abs(Value(2)),
+    lambda value: Round(value) ** 2,
+]
+
+
+@pytest.mark.parametrize("column", ["cents", "amount", "weight"])
+def test_function_of_an_empty_subquery_is_that_of_one_without_a_match(invoice: Invoice, column: str) -> None:
+    def compute_results(function: Any, ids: list[int]) -> list[Any]:
+        argument = Subquery(Invoice.objects.filter(id__in=ids).values(column))
+        value = Coalesce(function(argument), 5, output_field=models.FloatField())
+        return [
+            Invoice.objects.values_list(value, flat=True).get(),
+            Invoice.objects.update(weight=value, rate=function(argument)),
+            Invoice.objects.values_list("weight", "rate").get(),
+        ]
+
+    for index, function in enumerate(
+        [*FUNCTIONS_OF_A_NUMBER, lambda value: Log(2, value), lambda value: Mod(7, value)]
+    ):
+        assert compute_results(function, []) == compute_results(function, [-1]), index
+
+
+@pytest.mark.parametrize("aggregate", [Count, Sum])
+def test_function_of_an_empty_aggregate_is_that_of_one_without_a_match(invoice: Invoice, aggregate: Any) -> None:
+    def compute_total(function: Any, ids: list[int]) -> Any:
+        value = Coalesce(function(aggregate("cents", filter=Q(id__in=ids))), 5, output_field=models.FloatField())
+        return Invoice.objects.aggregate(total=Sum("cents") + value)["total"]
+
+    for index, function in enumerate(FUNCTIONS_OF_A_NUMBER):
+        assert compute_total(function, []) == compute_total(function, [-1]) >= 1050, index
+
+
+def test_cast_of_a_condition_that_always_holds_is_one(invoice: Invoice) -> None:
+    is_included = ExpressionWrapper(~Q(id__in=[]), models.BooleanField())
+    assert Invoice.objects.values_list(F("cents") * Cast(is_included, models.IntegerField()), flat=True).get() == 1050
+
+
+def test_union_of_dates_and_timestamps_keeps_a_part_with_an_empty_subquery(invoice: Invoice) -> None:
+    absent_dates = Invoice.objects.values_list(Subquery(Invoice.objects.none().values("issued_on")), flat=True)
+    assert set(Invoice.objects.values_list("posted_at", flat=True).union(absent_dates)) == {POSTING_TIME, None}
+
+
+@pytest.mark.parametrize("expression", [Ln("cents"), Log(10, "cents"), (F("cents") - 1) ** 0.5])
+def test_table_with_a_row_outside_the_domain_can_be_rebuilt(invoice: Invoice, expression: Any) -> None:
+    Invoice.objects.update(cents=0)
+    assert add_field("magnitude", build_generated_field(expression, models.FloatField())) == "NULL"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-django-stored-undefined-values.md")
+def test_generated_field_refuses_a_new_argument_outside_the_domain(invoice: Invoice) -> None:
+    add_field("magnitude", build_generated_field(Ln("cents"), models.FloatField()))
+    with pytest.raises(DataError):
+        Invoice.objects.update(cents=0)

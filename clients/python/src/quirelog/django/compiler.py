@@ -5,7 +5,7 @@ from contextlib import suppress
 from decimal import ROUND_HALF_UP, Context, Decimal
 from typing import Any
 
-from django.core.exceptions import FullResultSet
+from django.core.exceptions import EmptyResultSet, FullResultSet
 from django.db import DataError
 from django.db.models import Q, QuerySet, Subquery
 from django.db.models.expressions import ColPairs, RawSQL
@@ -15,7 +15,7 @@ from django.db.transaction import TransactionManagementError
 from ..dbapi.client_connection import FOR_UPDATE_COMMENT
 from .binding import check_query_session
 from .expressions import StoredValue, compile_as_type, compile_expression
-from .subqueries import check_single_row, list_row_set_operands
+from .subqueries import check_single_row, has_application_sql, list_row_set_operands
 from .value_types import DATE_TYPES, JSON, TIMESTAMP, ValueType, get_field_type, infer_value_type, is_plain_subquery
 
 # Its precision exceeds that of every finite float.
@@ -47,20 +47,23 @@ class SQLCompiler(compiler.SQLCompiler):
     timestamp_indexes: frozenset[int] = frozenset()
     """The columns in which the parts of a union, an intersection or a difference have both dates and timestamps."""
     row_set_operands: Sequence[Any] = ()
-    """The operands of which an enclosing expression may use every row."""
+    """The operands of which an enclosing expression uses every row."""
+    is_in_application_sql = False
+    """Whether the application defines the SQL of an enclosing expression."""
 
     def __init__(self, query: Any, connection: Any, *arguments: Any, **options: Any) -> None:
         check_query_session(query, connection)
         super().__init__(query, connection, *arguments, **options)
 
     def compile(self, node: Any) -> Any:
-        outer_operands = self.row_set_operands
+        outer_operands, was_in_application_sql = self.row_set_operands, self.is_in_application_sql
         self.row_set_operands = list_row_set_operands(node) or outer_operands
+        self.is_in_application_sql = is_unchecked = was_in_application_sql or has_application_sql(node)
         try:
             fragment = compile_expression(node, self) or super().compile(node)
         finally:
-            self.row_set_operands = outer_operands
-        if is_plain_subquery(node) and not any(node is operand for operand in outer_operands):
+            self.row_set_operands, self.is_in_application_sql = outer_operands, was_in_application_sql
+        if is_plain_subquery(node) and not is_unchecked and not any(node is operand for operand in outer_operands):
             return check_single_row(node, fragment)
         return fragment
 
@@ -76,7 +79,9 @@ class SQLCompiler(compiler.SQLCompiler):
         columns, *details = super().get_select(with_col_aliases)
         for index in self.timestamp_indexes:
             node, _, alias = columns[index]
-            columns[index] = node, compile_as_type(self, node, TIMESTAMP), alias
+            # For an empty subquery Django has selected NULL. The exception would remove this part from the union.
+            with suppress(EmptyResultSet):
+                columns[index] = node, compile_as_type(self, node, TIMESTAMP), alias
         return columns, *details
 
     def get_combinator_sql(self, combinator: str, all: bool) -> Any:

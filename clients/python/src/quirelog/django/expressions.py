@@ -5,6 +5,7 @@ from decimal import Decimal
 from functools import singledispatch
 from typing import Any
 
+from django.core.exceptions import EmptyResultSet, FullResultSet
 from django.db import NotSupportedError
 from django.db.models import (
     Aggregate,
@@ -90,6 +91,8 @@ _ORDERED_TYPES = {*NUMBER_TYPES, *DATE_TYPES, TIME, DURATION}
 _MATH_MODULE = Abs.__module__
 # SQLite returns NULL for an argument outside their domain.
 _PARTIAL_FUNCTIONS = (ACos, ASin, Ln, Log, Power, Sqrt)
+# Their SQL is built here, without `Func.as_sql`.
+_REWRITTEN_FUNCTIONS = (Cast, Log, Mod, Round)
 
 
 class FinalExpression(ExpressionWrapper):
@@ -108,7 +111,7 @@ class StoredValue(FinalExpression):
         field, node = self.output_field, self.expression
         column_type = get_field_type(field)
         if column_type is DECIMAL:
-            return fill_template(build_decimal_limit_check(field), compiler.compile(Cast(node, field)))
+            return fill_template(build_decimal_limit_check(field), _compile_cast(Cast(node, field), compiler))
         if infer_value_type(node) is not column_type or _is_copied_value(node):
             return compile_as_type(compiler, node, column_type)
         # A function can return another type than it declares, and an integer can overflow.
@@ -130,10 +133,44 @@ def compile_expression(node: Any, compiler: Any) -> Fragment | None:
     value_type = apply_declared_type(node, result_type)
     if result_type is DURATION and value_type in NUMBER_TYPES and _has_undeclared_duration(node):
         return compile_as_type(compiler, _replace_durations(node), value_type)
-    fragment = _compile_operation(node, compiler)
+    try:
+        fragment = _compile_operation(node, compiler)
+    except (EmptyResultSet, FullResultSet):
+        if not isinstance(node, _REWRITTEN_FUNCTIONS):
+            raise
+        function = node.copy()
+        function.set_source_expressions([_fold_argument(compiler, source) for source in node.get_source_expressions()])
+        fragment = _compile_operation(function, compiler)
     if is_plain_subquery(node):
         return _convert_rows(_get_result_conversion(node, result_type), fragment)
     return _convert_value(compiler, _get_result_conversion(node, result_type), fragment)
+
+
+def _fold_argument(compiler: Any, node: Any) -> Any:
+    """Returns `node`, or the constant with which `Func.as_sql` replaces it, as for a subquery with an empty `in` list.
+
+    If the exception escapes instead, Django selects 0 for the whole expression, or skips the statement.
+    """
+    try:
+        compiler.compile(node)
+    except EmptyResultSet:
+        if (value := getattr(node, "empty_result_set_value", NotImplemented)) is NotImplemented:
+            raise
+        return Value(value)
+    except FullResultSet:
+        return Value(True)
+    return node
+
+
+def _compile_null_checks(compiler: Any, nodes: list[Any]) -> list[Fragment]:
+    """Returns the SQL of the operands whose NULL makes one of `nodes` NULL. Call it after `nodes` have compiled."""
+    fragments = []
+    for operand in (operand for node in nodes for operand in _list_arithmetic_operands(node)):
+        try:
+            fragments.append(compiler.compile(operand))
+        except (EmptyResultSet, FullResultSet):
+            fragments.append(compiler.compile(_fold_argument(compiler, operand)))
+    return fragments
 
 
 def compile_as_type(compiler: Any, node: Any, target_type: ValueType | None) -> Fragment:
@@ -269,7 +306,7 @@ def _compile_operation(node: Any, compiler: Any) -> Fragment:
 def _compile_math_function(node: Any, compiler: Any) -> Fragment:
     function, operands = node.copy(), [Conversion(operand, FLOAT) for operand in node.get_source_expressions()]
     function.set_source_expressions(operands)
-    if isinstance(node, Log):
+    if isinstance(node, Log) and not _is_in_schema(compiler):
         # SQLite's LOG is also NULL for a base below 1.
         result = fill_template("(LN({1}) / LN({0}))", *map(compiler.compile, operands))
     else:
@@ -279,7 +316,10 @@ def _compile_math_function(node: Any, compiler: Any) -> Fragment:
 
 def _check_domain(compiler: Any, node: Any, function_name: str, result: Fragment) -> Fragment:
     """Fails if `result` is NULL although no operand of `node` is."""
-    operands = [compiler.compile(operand) for operand in _list_arithmetic_operands(node)]
+    if _is_in_schema(compiler):
+        # The rebuild of a table would fail on the rows that it has had since an earlier release.
+        return result
+    operands = _compile_null_checks(compiler, [node])
     conditions = " AND ".join(f"({{{index + 1}}}) IS NOT NULL" for index in range(len(operands)))
     failure = build_failure(f"an argument of {function_name} is outside its domain")
     return fill_template(f"coalesce({{0}}, CASE WHEN {conditions} THEN {failure} END)", result, *operands)
@@ -337,7 +377,7 @@ def _check_divisor(compiler: Any, node: Any, divisor: Fragment, dividend_parts: 
     if isinstance(node, Value) and node.value and not is_text_literal(node):
         return divisor
     # A copy of the dividend itself would double the SQL with each division.
-    operands = [compiler.compile(operand) for part in dividend_parts for operand in _list_arithmetic_operands(part)]
+    operands = _compile_null_checks(compiler, dividend_parts)
     conditions = "".join(f" AND ({{{index + 1}}}) IS NOT NULL" for index in range(len(operands)))
     template = f"CASE WHEN ({{0}}) = 0{conditions} THEN {build_failure('division by zero')} ELSE {{0}} END"
     return fill_template(template, divisor, *operands)

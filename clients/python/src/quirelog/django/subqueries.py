@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from django.db.models import ExpressionWrapper, Func, Lookup
+from django.db.models import ExpressionWrapper, Func
 from django.db.models.expressions import ExpressionList
 from django.db.models.lookups import In
 
@@ -18,15 +18,14 @@ _SINGLE_ROW_TEMPLATE = (
 )
 
 
+def has_application_sql(node: Any) -> bool:
+    """Whether the application defines the SQL of `node`, which may then use every row of a subquery."""
+    return type(node) is Func or not type(node).__module__.startswith(("django.", f"{__package__}."))
+
+
 def list_row_set_operands(node: Any) -> list[Any]:
-    """Returns the operands of which `node` may use every row. The SQL of an application's own class is unknown."""
-    if not isinstance(node, Lookup | Func):
-        return []
-    if isinstance(node, In):
-        return [_unwrap_operand(node.rhs)]
-    if type(node) is Func or not type(node).__module__.startswith("django."):
-        return [_unwrap_operand(operand) for operand in node.get_source_expressions()]
-    return []
+    """Returns the operands of which `node`, one of Django's own, uses every row."""
+    return [_unwrap_operand(node.rhs)] if isinstance(node, In) else []
 
 
 def check_single_row(node: Any, fragment: Fragment) -> Fragment:
