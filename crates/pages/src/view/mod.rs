@@ -2,7 +2,6 @@
 //! manifest's packs otherwise. A view keeps those packs alive, through the owner's holds or through a pin.
 
 mod blocking;
-mod page_map;
 mod page_slots;
 mod retained_packs;
 mod speculative;

@@ -8,12 +8,12 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use imbl::OrdMap;
 use quirelog_format::{
     Checksum, CommitRecord, DatabaseState, FormatError, Lsn, Page, PageDelta, PageNumber, SessionUid, apply_deltas,
     split_deltas,
 };
 
-use super::page_map::PageMap;
 use super::page_slots::PageSlots;
 use crate::read::PackStore;
 
@@ -25,7 +25,7 @@ pub(crate) struct Tail {
     /// The pages that were written last.
     recent_pages: PageSlots<TailPage>,
     /// The others.
-    older_pages: PageMap<TailPage>,
+    older_pages: OrdMap<PageNumber, TailPage>,
     /// A cache of upper pages at their current version, each with the LSN at which it was added. None is in `recent_pages`.
     upper_pages: PageSlots<(Page, Lsn)>,
     /// The sum of the pages' `get_memory_bytes`, plus the deltas that lazy pages were loaded from.
@@ -120,16 +120,12 @@ impl Tail {
             let version = PageVersion::Lazy(Arc::new(LazyPage { deltas, uid, store: store.clone() }));
             (number, TailPage { version, lsn, write_count })
         });
-        Ok(Self::from_pages(pages, delta_bytes))
+        Ok(Self::from_pages(pages.collect(), delta_bytes))
     }
 
-    fn from_pages(pages: impl IntoIterator<Item = (PageNumber, TailPage)>, delta_bytes: u64) -> Self {
-        let mut tail = Self { memory_bytes: delta_bytes, ..Self::default() };
-        for (number, page) in pages {
-            tail.memory_bytes += page.version.get_memory_bytes();
-            tail.older_pages.insert_value(number, page);
-        }
-        tail
+    fn from_pages(pages: OrdMap<PageNumber, TailPage>, delta_bytes: u64) -> Self {
+        let page_bytes: u64 = pages.values().map(|page| page.version.get_memory_bytes()).sum();
+        Self { older_pages: pages, memory_bytes: page_bytes + delta_bytes, ..Self::default() }
     }
 
     pub fn get_version(&self, number: PageNumber) -> Option<&PageVersion> {
@@ -137,7 +133,7 @@ impl Tail {
     }
 
     fn find_page(&self, number: PageNumber) -> Option<&TailPage> {
-        self.recent_pages.get_value(number).or_else(|| self.older_pages.get_value(number))
+        self.recent_pages.get_value(number).or_else(|| self.older_pages.get(&number))
     }
 
     /// The page need not be one that the tail has changed.
@@ -168,7 +164,7 @@ impl Tail {
     pub fn iterate_pages(&self) -> impl Iterator<Item = (PageNumber, &TailPage)> {
         let mut recent_pages: Vec<_> = self.recent_pages.iterate_entries().collect();
         recent_pages.sort_unstable_by_key(|(number, _)| Reverse(*number));
-        let mut older_pages = self.older_pages.iterate_entries().peekable();
+        let mut older_pages = self.older_pages.iter().map(|(number, page)| (*number, page)).peekable();
         std::iter::from_fn(move || {
             let is_next =
                 |(number, _): &mut (PageNumber, _)| older_pages.peek().is_none_or(|(other, _)| *number < *other);
@@ -177,12 +173,11 @@ impl Tail {
     }
 
     pub fn page_count(&self) -> u64 {
-        (self.recent_pages.iterate_entries().len() + self.older_pages.count_entries()) as u64
+        (self.recent_pages.iterate_entries().len() + self.older_pages.len()) as u64
     }
 
     pub fn count_lazy_pages(&self) -> u64 {
-        self.older_pages.iterate_entries().filter(|(_, page)| matches!(page.version, PageVersion::Lazy(_))).count()
-            as u64
+        self.older_pages.values().filter(|page| matches!(page.version, PageVersion::Lazy(_))).count() as u64
     }
 
     pub fn memory_bytes(&self) -> u64 {
@@ -214,9 +209,7 @@ impl Tail {
             }
             let write_count = self.remove_page(number).map_or(0, |page| page.write_count).saturating_add(1);
             let page = TailPage { version, lsn: state.lsn, write_count };
-            if let Some((number, page)) = self.recent_pages.insert_value(number, page, |page| page.lsn.0) {
-                self.older_pages.insert_value(number, page);
-            }
+            self.older_pages.extend(self.recent_pages.insert_value(number, page, |page| page.lsn.0));
         }
         while let Some(number) = Some(self.find_max_number()).filter(|number| number.0 > state.page_count) {
             self.remove_page(number);
@@ -225,21 +218,21 @@ impl Tail {
 
     fn find_max_number(&self) -> PageNumber {
         let number = self.recent_pages.find_max_number().max(self.upper_pages.find_max_number());
-        number.max(self.older_pages.find_max_number())
+        self.older_pages.get_max().map_or(number, |(other, _)| number.max(*other))
     }
 
     fn remove_page(&mut self, number: PageNumber) -> Option<TailPage> {
         if let Some((page, _)) = self.upper_pages.remove_value(number) {
             self.memory_bytes -= page.get_memory_bytes() + ENTRY_BYTES;
         }
-        let page = self.recent_pages.remove_value(number).or_else(|| self.older_pages.remove_value(number))?;
+        let page = self.recent_pages.remove_value(number).or_else(|| self.older_pages.remove(&number))?;
         self.memory_bytes -= page.version.get_memory_bytes();
         Some(page)
     }
 
     /// Returns a tail without the other pages.
     pub fn retain_page(&self, number: PageNumber) -> Self {
-        Self::from_pages(self.find_page(number).map(|page| (number, page.clone())), 0)
+        Self::from_pages(self.find_page(number).map(|page| (number, page.clone())).into_iter().collect(), 0)
     }
 
     /// Returns the tail that remains after a checkpoint or a staged commit at `lsn`. A checkpoint covers every record that was
@@ -247,7 +240,7 @@ impl Tail {
     pub fn retain_pages_after(&self, lsn: Lsn) -> Self {
         let pages = self.iterate_pages().filter(|(_, page)| page.lsn > lsn);
         let pages = pages.map(|(number, page)| (number, TailPage { write_count: 1, ..page.clone() }));
-        Self::from_pages(pages, 0)
+        Self::from_pages(pages.collect(), 0)
     }
 }
 
