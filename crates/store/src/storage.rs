@@ -131,10 +131,6 @@ pub trait AppliedStorage: Send + Sync {
     /// changes are durable too, but a damaged value prevents freeing space until it is overwritten or deleted.
     fn write(&self, group: GroupId, changes: &[(Bytes, Option<StateValue>)]) -> DiskResult<()>;
 
-    /// A hint that a `write` is falling behind, so it should no longer yield the device to the log. Repeat it while that
-    /// lasts. Does not wait for I/O.
-    fn report_backlog(&self) {}
-
     /// Starts an empty staged map for the group, and discards any earlier one. A restart discards it too.
     fn begin_staging(&self, group: GroupId) -> DiskResult<()>;
 

@@ -129,10 +129,6 @@ impl AppliedStorage for FileStorage {
         self.get_or_create_current(group)?.write_changes(changes.iter().map(|(key, value)| (key, value.clone())))
     }
 
-    fn report_backlog(&self) {
-        self.pacer.report_backlog();
-    }
-
     fn begin_staging(&self, group: GroupId) -> DiskResult<()> {
         // If a later first write created the current map, it would have a higher generation than the staged one.
         // An unreadable map refuses that write, and must outlast a transfer that fails.
@@ -145,8 +141,6 @@ impl AppliedStorage for FileStorage {
 
     fn stage(&self, group: GroupId, pairs: &[(Bytes, Bytes)]) -> DiskResult<()> {
         let map = self.staged.lock().get(&group).cloned().ok_or_else(|| describe_missing_stage(group))?;
-        // The group lacks this replica until the snapshot is complete.
-        self.report_backlog();
         map.write_changes(pairs.iter().map(|(key, value)| (key, Some(value.clone().into()))))
     }
 

@@ -37,11 +37,9 @@ type Trailer = [[u8; 8]; 2];
 /// A log fsync waits for one piece of a background write. Pieces are as small as this rate allows, given how long the
 /// fastest recent one took, so a disk with a slow fsync gets large ones. See journal/store-write-path.md.
 const PACED_BYTES_PER_US: usize = 256;
-/// Once pieces have followed each other for this long and still fall behind, the last one's duration counts instead, with its
-/// wait for the device. That keeps the rate on a busy device, and makes the log wait longer. See journal/long-run-tail.md.
+/// Once pieces have followed each other for this long, the last one's duration counts instead, with its wait for the
+/// device. That keeps the rate on a busy device, and makes the log wait longer.
 const BACKLOG_DURATION: Duration = Duration::from_secs(4);
-/// How long after a call of [`WritePacer::report_backlog`] the writes count as falling behind.
-const BACKLOG_REPORT_VALIDITY: Duration = Duration::from_secs(1);
 /// A longer pause between two pieces ends a backlog.
 const IDLE_DURATION: Duration = Duration::from_millis(200);
 const MIN_PIECE_BYTES: usize = 128 << 10;
@@ -129,7 +127,6 @@ impl Footer {
 pub struct WritePacer {
     /// Locked while a piece is written.
     sizes: Mutex<PieceSizes>,
-    backlog_reported_at: Mutex<Option<Instant>>,
 }
 
 struct PieceSizes {
@@ -153,25 +150,19 @@ impl Default for PieceSizes {
 }
 
 impl PieceSizes {
-    fn record_piece(&mut self, Range { start, end }: Range<Instant>, is_behind: bool) {
+    fn record_piece(&mut self, Range { start, end }: Range<Instant>) {
         let duration = end - start;
         let max_bytes = if duration > SLOW_PIECE_DURATION { self.max_bytes / 2 } else { self.max_bytes * 9 / 8 };
         self.max_bytes = max_bytes.clamp(SLOW_DISK_PIECE_BYTES, MAX_PIECE_BYTES);
         self.shortest_duration = duration.min(self.shortest_duration * 17 / 16);
         let busy_period = self.busy_period.take().filter(|period| start - period.end < IDLE_DURATION);
         let busy_period = self.busy_period.insert(busy_period.map_or(start, |period| period.start)..end);
-        let has_backlog = is_behind && end - busy_period.start >= BACKLOG_DURATION;
-        let duration = if has_backlog { duration } else { self.shortest_duration };
+        let duration = if end - busy_period.start >= BACKLOG_DURATION { duration } else { self.shortest_duration };
         self.next_bytes = (duration.as_micros() as usize * PACED_BYTES_PER_US).clamp(MIN_PIECE_BYTES, self.max_bytes);
     }
 }
 
 impl WritePacer {
-    /// Does not wait for I/O.
-    pub fn report_backlog(&self) {
-        *self.backlog_reported_at.lock() = Some(Instant::now());
-    }
-
     /// Makes `sectors` the durable contents of a new file, and returns its size.
     fn write_file(&self, path: &Path, sectors: impl Iterator<Item = Sector>) -> io::Result<u64> {
         let (file, mut piece, mut sectors) = (wait_for_space(|| File::create(path))?, Vec::new(), sectors.peekable());
@@ -190,8 +181,7 @@ impl WritePacer {
         let (start, offset) = (Instant::now(), file.get_size_bytes()?);
         wait_for_space(|| file.write_all_at(piece, offset))?;
         file.sync_data()?;
-        let is_behind = self.backlog_reported_at.lock().is_some_and(|time| time.elapsed() < BACKLOG_REPORT_VALIDITY);
-        sizes.record_piece(start..Instant::now(), is_behind);
+        sizes.record_piece(start..Instant::now());
         Ok(sizes.next_bytes)
     }
 }
@@ -400,7 +390,7 @@ mod tests {
             for &duration_us in durations_us.repeat(round_count).iter() {
                 let start = time;
                 time += Duration::from_micros(duration_us);
-                sizes.record_piece(start..time, true);
+                sizes.record_piece(start..time);
             }
             sizes.next_bytes
         };
@@ -408,15 +398,5 @@ mod tests {
         assert_eq!(write_pieces(Duration::ZERO, &[400, 3_600], 600), 3_600 * PACED_BYTES_PER_US);
         assert_eq!(write_pieces(IDLE_DURATION, &[400, 3_600], 1), MIN_PIECE_BYTES);
         assert_eq!(write_pieces(IDLE_DURATION, &[2_000], 50), 2_000 * PACED_BYTES_PER_US);
-    }
-
-    #[test]
-    fn pieces_of_writes_that_keep_up_stay_small_however_long_they_follow_each_other() {
-        let (mut sizes, mut time) = (PieceSizes::default(), Instant::now());
-        for duration in [400, 3_600].repeat(10_000).into_iter().map(Duration::from_micros) {
-            sizes.record_piece(time..time + duration, false);
-            time += duration;
-            assert_eq!(sizes.next_bytes, MIN_PIECE_BYTES);
-        }
     }
 }

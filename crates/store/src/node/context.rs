@@ -34,7 +34,7 @@ pub struct Outputs {
 
 pub struct Context {
     pub config: NodeConfig,
-    /// Only for `open_view` and `report_backlog`, which do not block.
+    /// Only for `open_view`, which does not block.
     pub applied: Arc<dyn AppliedStorage>,
     pub tick: u64,
     /// The tick at which the process was asked to stop.

@@ -185,9 +185,6 @@ impl Replica {
             // A storage may keep whatever an old view can read.
             view.flushed = context.applied.open_view(self.group);
         }
-        if self.flush.running.is_some() && self.flush.unflushed_bytes >= context.flush_bytes {
-            context.applied.report_backlog();
-        }
         let flushed_index = self.raft.store().flushed.position.index;
         let needed_index = self.find_catch_up_index(context);
         let retention_bytes = context.config.retention_bytes;
