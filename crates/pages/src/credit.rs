@@ -120,32 +120,6 @@ impl Drop for Debit<'_> {
     }
 }
 
-/// Credit taken for a record whose size is not known yet.
-pub(crate) struct CreditReservation {
-    account: Arc<Account>,
-    size_bytes: u64,
-    granted_at: Instant,
-}
-
-impl CreditReservation {
-    /// Call it after submitting the record.
-    pub fn settle(self, charge_bytes: u64) {
-        let unused_bytes = self.size_bytes.saturating_sub(charge_bytes);
-        let mut balance = self.account.balance.lock();
-        if balance.granted_at == self.granted_at {
-            balance.available_bytes += unused_bytes;
-        }
-        balance.unreported_bytes = balance.unreported_bytes.saturating_sub(unused_bytes);
-        self.account.check_balance(&mut balance, 0);
-    }
-}
-
-impl Drop for CreditReservation {
-    fn drop(&mut self) {
-        self.account.unsent_bytes.fetch_sub(self.size_bytes, Ordering::Release);
-    }
-}
-
 impl Credit {
     pub fn new(store: &Arc<dyn Store>, server: ServerId, settings: &ClusterSettings) -> Self {
         let create_account = |shard, class, upload_pacer| {
@@ -276,17 +250,6 @@ impl Account {
         balance.unreported_bytes += size_bytes;
         self.unsent_bytes.fetch_add(size_bytes, Ordering::Relaxed);
         Some(Debit { account: self, size_bytes })
-    }
-
-    pub fn try_reserve(self: &Arc<Self>, size_bytes: u64) -> Option<CreditReservation> {
-        let mut balance = self.balance.lock();
-        if balance.granted_at.elapsed() > VALIDITY / 2 || balance.available_bytes < size_bytes {
-            return None;
-        }
-        balance.available_bytes -= size_bytes;
-        balance.unreported_bytes += size_bytes;
-        self.unsent_bytes.fetch_add(size_bytes, Ordering::Relaxed);
-        Some(CreditReservation { account: self.clone(), size_bytes, granted_at: balance.granted_at })
     }
 
     /// Returns whether a step may run, and starts a request if it may not or the last reply is half expired.

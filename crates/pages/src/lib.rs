@@ -34,5 +34,5 @@ pub use error::{CommitError, Error, Outcome, Result};
 pub use image_history::ImageHistory;
 pub use pages::Pages;
 pub use pin::PinLease;
-pub use session::{CommitGroup, Gate, ImportWriter, OwnedSession, StagedCopy, StagedImport, Verification};
+pub use session::{Gate, ImportWriter, OwnedSession, StagedCopy, StagedImport, Verification};
 pub use view::{BlockingSource, RetainedPacks, SpeculativeSource, View};

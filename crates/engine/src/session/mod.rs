@@ -51,7 +51,6 @@ pub use step::Step;
 pub use step_error::{BodyError, StepError};
 use step_error::{Rerun, WriteAttempt};
 use step_queue::StepQueue;
-pub use step_queue::x;
 use structure_check::{CheckProgress, StructureCheck};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::{Instant, timeout};

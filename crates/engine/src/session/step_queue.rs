@@ -18,8 +18,6 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use parking_lot::Mutex;
 use quirelog_admission::Class;
-use quirelog_watchdog::run_watched;
-use tokio::runtime::Handle;
 use tokio::task::{unconstrained, yield_now};
 
 use super::Session;
@@ -110,36 +108,19 @@ impl Session {
     }
 
     async fn start_queued_steps(self: Arc<Self>) {
-        let (runtime, mut park_count) = (Handle::current(), 0);
-        let mut has_spare = false;
-        loop {
+        for step_count in 1_usize.. {
             if self.write_lock.try_lock().is_err() {
                 // After the end of the epoch, each step fails by itself.
                 drop(self.wait_for_write_lock().await);
             }
-            if x(2)
-                && let Some(gate) = self.owned.find_window_gate()
-            {
-                drop(gate.await);
+            let Some(step) = self.take_queued_step() else { return };
+            // The step's own task holds the other reference until it is cancelled.
+            if Arc::strong_count(&step) > 1 {
+                let started_at = Instant::now();
+                step.poll_once();
+                self.get_admission().cpu.charge_time(Class::Request, self.get_key(), started_at.elapsed());
             }
-            let group = (x(1) && has_spare).then(|| self.owned.begin_commit_group());
-            let mut step_count = 0;
-            while step_count < STEPS_PER_YIELD && (step_count == 0 || self.write_lock.try_lock().is_ok()) {
-                let Some(step) = self.take_queued_step() else { return };
-                // The step's own task holds the other reference until it is cancelled.
-                if Arc::strong_count(&step) > 1 {
-                    let started_at = Instant::now();
-                    step.poll_once();
-                    self.get_admission().cpu.charge_time(Class::Request, self.get_key(), started_at.elapsed());
-                }
-                step_count += 1;
-            }
-            has_spare = has_spare_worker(&runtime, &mut park_count);
-            if x(0) && has_spare {
-                // In a section, this wakes another worker, which steals this one's tasks and takes the I/O driver.
-                run_watched(|| (drop(group), runtime.spawn(async {})));
-            } else {
-                drop(group);
+            if step_count % STEPS_PER_YIELD == 0 {
                 yield_now().await;
             }
         }
@@ -151,18 +132,4 @@ impl Session {
         queue.take_if(|_| step.is_none());
         step
     }
-}
-
-/// Whether another worker is idle, or has been since the call that set `park_count`.
-fn has_spare_worker(runtime: &Handle, park_count: &mut u64) -> bool {
-    let metrics = runtime.metrics();
-    let counts = (0..metrics.num_workers()).map(|index| metrics.worker_park_unpark_count(index));
-    let (sum, is_any_idle) = counts.fold((0, false), |(sum, is_idle), count| (sum + count, is_idle || count % 2 == 1));
-    metrics.num_workers() > 1 && (std::mem::replace(park_count, sum) != sum || is_any_idle)
-}
-
-pub fn x(bit: u32) -> bool {
-    static X: std::sync::LazyLock<u32> =
-        std::sync::LazyLock::new(|| std::env::var("OLX").map_or(0, |v| v.parse().unwrap()));
-    *X >> bit & 1 == 1
 }

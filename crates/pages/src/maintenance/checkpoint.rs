@@ -38,8 +38,7 @@ impl<'a> CapturedTail<'a> {
         // The session is not evicted while the job runs.
         session.get_view().await?;
         let (view, record_bytes) = {
-            let mut state = session.state.lock();
-            session.flush_unencoded_records(&mut state);
+            let state = session.state.lock();
             (View(state.snapshot.clone().ok_or(Error::Fenced)?), state.tail_bytes)
         };
         let tail_pages = view.0.tail.iterate_pages().map(|(number, page)| (number, page.write_count));

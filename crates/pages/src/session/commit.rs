@@ -10,7 +10,6 @@ use quirelog_format::{
 };
 use quirelog_protocol::shard::get_record_charge;
 
-use super::commit_group::UnencodedRecord;
 use super::{Gate, PageSession, State};
 use crate::maintenance::{dispatch_after_commit, request_checkpoint};
 use crate::{CommitError, Error, Result, View};
@@ -21,11 +20,6 @@ const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 static COMMIT_COUNT: LazyLock<metrics::Counter> = LazyLock::new(|| metrics::counter!("quirelog_commits_total"));
 static COMMIT_BYTES: LazyLock<metrics::Counter> = LazyLock::new(|| metrics::counter!("quirelog_commit_bytes_total"));
-
-pub(super) fn count_commit(charge_bytes: u64) {
-    COMMIT_COUNT.increment(1);
-    COMMIT_BYTES.increment(charge_bytes);
-}
 
 impl PageSession {
     pub(super) async fn admit_step(self: &Arc<Self>) -> Result<()> {
@@ -113,32 +107,12 @@ impl PageSession {
         let state = DatabaseState { lsn: base.lsn.next(), page_size, page_count, checksum };
         match pages {
             WrittenPages::Memory(writes) => {
-                let (uid, epoch, deltas) = (self.ownership.uid, self.ownership.epoch, Default::default());
-                let record = CommitRecord { uid, epoch, previous_checksum: base.checksum, state, summary, deltas };
-                if let Some(reservation) = self.reserve_group_commit(&record, writes.len()) {
-                    let locked = &mut *self.state.lock();
-                    if locked.current == base
-                        && !locked.is_publishing_commit
-                        && locked.pipeline.is_grouping
-                        && let Some(snapshot) = &mut locked.snapshot
-                    {
-                        let snapshot = Arc::make_mut(snapshot);
-                        snapshot.state = state;
-                        snapshot.tail.add_upper_pages(upper_pages, base.lsn);
-                        snapshot.tail.apply_commit(&state, writes.iter().map(|write| write.after.clone()));
-                        (locked.current, locked.summary) = (state, summary);
-                        let unencoded = UnencodedRecord { record, writes: writes.into(), reservation };
-                        locked.pipeline.unencoded_records.push_back(unencoded);
-                        self.update_memory_charge(locked);
-                        return Ok(self.wait_until_durable(state.lsn));
-                    }
-                    reservation.settle(0);
-                }
                 let deltas = encode_deltas(&writes);
                 if deltas.len() > self.services.config.max_blob_bytes {
                     return Box::pin(self.commit_staged(base, state, WrittenPages::Memory(writes), summary)).await;
                 }
-                let record = CommitRecord { deltas, ..record };
+                let (uid, epoch) = (self.ownership.uid, self.ownership.epoch);
+                let record = CommitRecord { uid, epoch, previous_checksum: base.checksum, state, summary, deltas };
                 self.commit_record(base, record, writes, upper_pages).await.map_err(CommitError::not_committed)?;
                 Ok(self.wait_until_durable(state.lsn))
             }
@@ -180,7 +154,6 @@ impl PageSession {
                 if state.current != base || state.is_publishing_commit {
                     return Err(Error::StaleView);
                 }
-                self.flush_unencoded_records(state);
                 if let Some(snapshot) = &mut state.snapshot {
                     let snapshot = Arc::make_mut(snapshot);
                     snapshot.state = record.state;
@@ -200,7 +173,8 @@ impl PageSession {
         }
         drop(debit);
         quirelog_faults::reach("commit.sent");
-        count_commit(charge_bytes);
+        COMMIT_COUNT.increment(1);
+        COMMIT_BYTES.increment(charge_bytes);
         Ok(())
     }
 }

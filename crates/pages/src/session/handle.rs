@@ -5,7 +5,7 @@ use std::sync::Arc;
 use quirelog_format::{DatabaseState, Epoch, Lsn, SessionId, SessionUid, Tier, WorkflowSummary, WriteSet};
 use quirelog_protocol::shard::{Command, ShardSequence};
 
-use super::{CommitGroup, Gate, ImportWriter, PageSession, StagedCopy, StagedImport, Verification};
+use super::{Gate, ImportWriter, PageSession, StagedCopy, StagedImport, Verification};
 use crate::maintenance::{Lane, request_bulk_residency, request_listed_jobs, run_listed_jobs, run_requested_job};
 use crate::{CommitError, Error, Result, View};
 
@@ -111,16 +111,6 @@ impl OwnedSession {
     /// session. It is delayed while the shard's backup is behind.
     pub async fn commit(&self, view: View, write_set: WriteSet, summary: WorkflowSummary) -> Result<Gate, CommitError> {
         self.0.commit(view, write_set, summary).await
-    }
-
-    pub fn begin_commit_group(&self) -> CommitGroup {
-        self.0.begin_commit_group()
-    }
-
-    /// A gate that opens once the commit window has room, if it has none now.
-    pub fn find_window_gate(&self) -> Option<Gate> {
-        let pipeline = &self.0.state.lock().pipeline;
-        pipeline.is_full(&self.0.services.config).then(|| self.0.wait_until_durable(pipeline.durable_lsn.next()))
     }
 
     /// For a reply that commits nothing: the gate opens once `view` is durable and the epoch has been proved current

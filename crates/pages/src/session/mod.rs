@@ -8,7 +8,6 @@ mod backlog;
 mod backlog_controller;
 mod clone;
 mod commit;
-mod commit_group;
 mod gate;
 mod handle;
 mod import;
@@ -20,7 +19,6 @@ mod verify;
 use std::sync::Arc;
 
 pub use clone::StagedCopy;
-pub use commit_group::CommitGroup;
 pub use gate::Gate;
 pub use handle::OwnedSession;
 pub use import::{ImportWriter, StagedImport};

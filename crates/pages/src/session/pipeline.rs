@@ -22,7 +22,6 @@ use tokio::time::Instant;
 use super::PageSession;
 use super::backlog::Backlog;
 use super::backlog_controller::BacklogController;
-use super::commit_group::UnencodedRecord;
 use crate::PagesConfig;
 
 /// Resends without an acknowledgement in between, after which the owner gives up.
@@ -41,26 +40,12 @@ pub(crate) struct Pipeline {
     resend_count: u32,
     /// Sorted by LSN.
     waiters: VecDeque<(Lsn, Waker)>,
-    /// Consecutive, starting after `records`.
-    pub(super) unencoded_records: VecDeque<UnencodedRecord>,
-    pub(super) is_grouping: bool,
-    pub(super) is_encoding: bool,
 }
 
 impl Pipeline {
     pub fn new(durable_lsn: Lsn) -> Self {
-        let (records, waiters, unencoded_records, is_grouping, is_encoding) = Default::default();
-        Self {
-            durable_lsn,
-            records,
-            record_bytes: 0,
-            generation: 0,
-            resend_count: 0,
-            waiters,
-            unencoded_records,
-            is_grouping,
-            is_encoding,
-        }
+        let (records, waiters) = Default::default();
+        Self { durable_lsn, records, record_bytes: 0, generation: 0, resend_count: 0, waiters }
     }
 
     pub fn is_full(&self, config: &PagesConfig) -> bool {
