@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::iter::Peekable;
+use std::ops::Bound;
 use std::sync::Arc;
 
 use futures::StreamExt;
@@ -33,6 +34,9 @@ const MAX_PACED_STORED_PERCENT: u64 = 170;
 /// Limit on the live pages of a hot merge, whose output stays in memory until it is published.
 const MAX_HOT_MERGE_BYTES: u64 = 16 << 20;
 
+/// `find_live_pages` yields after each pack of this size.
+const MIN_YIELD_PAGE_COUNT: u32 = 4096;
+
 pub(super) struct LivePack {
     pub info: PackInfo,
     /// In the manifest.
@@ -46,18 +50,23 @@ pub(super) async fn find_live_pages(view: &View, is_selected: impl Fn(&PackInfo)
     let Some(first_index) = manifest.packs.iter().position(&is_selected) else { return Ok(Vec::new()) };
     let packs = &manifest.packs[first_index..];
     let indexes = view.check_read(view.0.packs.load_indexes(first_index).await).await?;
-    let mut unseen_pages = RoaringBitmap::new();
-    unseen_pages.insert_range(1..=manifest.state.page_count);
+    // Its complement would start as runs, from which each scattered page is removed by a move of all later runs.
+    let mut seen_pages = RoaringBitmap::new();
     let mut live_packs = Vec::new();
     for (offset, (info, index)) in packs.iter().zip(indexes).enumerate().rev() {
-        let live_pages = index.pages() & &unseen_pages;
+        let mut live_pages = index.pages() - &seen_pages;
+        live_pages.remove_range((Bound::Excluded(manifest.state.page_count), Bound::Unbounded));
         if !info.is_warm_set {
-            unseen_pages -= &live_pages;
+            seen_pages |= &live_pages;
         }
         if is_selected(info) {
             live_packs.push(LivePack { info: info.clone(), pack_index: first_index + offset, live_pages });
         }
-        tokio::task::coop::consume_budget().await;
+        if info.page_count >= MIN_YIELD_PAGE_COUNT {
+            tokio::task::yield_now().await;
+        } else {
+            tokio::task::coop::consume_budget().await;
+        }
     }
     live_packs.reverse();
     Ok(live_packs)
