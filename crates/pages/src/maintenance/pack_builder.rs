@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quirelog_format::{PackId, PackInfo, PackOptions, PackWriter, Page, StoredPage, Tier};
 
+use super::plan::TailStatus;
 use super::reserve_pack;
 use crate::pack_references::PackReference;
 use crate::read::BulkPackWriter;
@@ -58,6 +59,7 @@ pub(crate) struct PackBuilder<'a> {
     finishing_packs: VecDeque<TaskHandle<BuiltPack, Error>>,
     packs: Vec<BuiltPack>,
     page_count: u32,
+    is_background: bool,
 }
 
 impl<'a> PackBuilder<'a> {
@@ -71,11 +73,17 @@ impl<'a> PackBuilder<'a> {
             finishing_packs: VecDeque::new(),
             packs: Vec::new(),
             page_count: 0,
+            is_background: false,
         }
     }
 
     pub fn with_hot_options(self, hot_options: PackOptions) -> Self {
         Self { hot_options, ..self }
+    }
+
+    /// For packs that no request waits for. They get few threads, unless steps would soon wait for a shorter tail.
+    pub fn into_background(self) -> Self {
+        Self { is_background: true, ..self }
     }
 
     pub async fn add_page(&mut self, page: Page, should_cache: bool) -> Result<()> {
@@ -130,7 +138,14 @@ impl<'a> PackBuilder<'a> {
         self.page_count += 1;
         let slice_bytes = if self.tier == Tier::Hot { HOT_SLICE_BYTES } else { BULK_SLICE_BYTES };
         if self.page_count.is_multiple_of((slice_bytes / self.page_size).max(1)) {
-            self.session.state.lock().check_not_lost()?;
+            let tail_status = {
+                let state = self.session.state.lock();
+                state.check_not_lost()?;
+                state.maintenance.tail_status
+            };
+            if let Some(Writer::Bulk { writer, .. }) = &mut self.writer {
+                writer.set_background(self.is_background && tail_status < TailStatus::Overdue);
+            }
             tokio::task::yield_now().await;
         }
         Ok(())

@@ -98,7 +98,7 @@ pub(super) async fn upload_pages(
         *(if pack.info.is_warm_set { &mut warm_pages } else { &mut promoted_pages }) |= &pack.live_pages;
     }
 
-    let mut builder = PackBuilder::new(session, tier, view.0.state.page_size);
+    let mut builder = PackBuilder::new(session, tier, view.0.state.page_size).into_background();
     let is_in_use = tier != Tier::Cold;
     let mut tail_pages = Vec::new();
     while let Some(page) = input.read_next_page().await? {

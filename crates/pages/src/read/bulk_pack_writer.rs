@@ -16,6 +16,8 @@ use crate::cache::DraftPack;
 
 const BLOCKS_PER_BATCH: u32 = 16;
 const MAX_CONCURRENT_BATCHES: usize = 8;
+/// The maximum takes the cores of a busy session's steps during each of its promotions. See journal/busy-ledger.md.
+const BACKGROUND_CONCURRENT_BATCHES: usize = 2;
 /// Bounds the pages that wait for the cache, outside its budget.
 const MAX_CACHED_BYTES: usize = 16 << 20;
 
@@ -34,6 +36,7 @@ pub struct BulkPackWriter {
     cached_pages: VecDeque<Page>,
     local_copy: Option<DraftPack>,
     page_ranks: PageRanks,
+    concurrent_batch_count: usize,
 }
 
 impl PackStore {
@@ -54,6 +57,7 @@ impl PackStore {
             cached_pages: VecDeque::new(),
             local_copy: self.0.disk.as_ref().map(|disk| disk.create_draft(uid, pack)),
             page_ranks: PageRanks::default(),
+            concurrent_batch_count: MAX_CONCURRENT_BATCHES,
         }
     }
 }
@@ -63,6 +67,12 @@ impl BulkPackWriter {
     /// are cached only if there is room.
     pub fn inherit_use_counts(self, packs: Option<PackSet>) -> Self {
         Self { page_ranks: packs.as_ref().map(PageRanks::new).unwrap_or_default(), ..self }
+    }
+
+    /// Leaves the other cores to steps while `is_background` is set.
+    pub fn set_background(&mut self, is_background: bool) {
+        self.concurrent_batch_count =
+            if is_background { BACKGROUND_CONCURRENT_BATCHES } else { MAX_CONCURRENT_BATCHES };
     }
 
     pub async fn add_page(&mut self, page: Page) -> Result<(), PackError> {
@@ -80,7 +90,7 @@ impl BulkPackWriter {
         self.page_count += 1;
         if self.page_count.is_multiple_of(BLOCKS_PER_BATCH * self.options.count_block_pages(self.page_size)) {
             self.start_batch();
-            self.write_batches(MAX_CONCURRENT_BATCHES - 1).await?;
+            self.write_batches(self.concurrent_batch_count - 1).await?;
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use quirelog_format::{Manifest, PackId, Page, PageNumber, SessionUid, Tier};
-use quirelog_pages::bulk::{BulkOptions, Priority};
+use quirelog_pages::bulk::{BulkConfig, BulkOptions, Priority};
 use quirelog_pages::read::{PackError, PackSet, PackStore, PageSelection, ReadConfig, ScanReader};
 use quirelog_s3::{S3Options, S3Server};
 use rand::{RngExt, SeedableRng};
@@ -200,4 +200,23 @@ async fn packs_round_trip_through_the_s3_api() {
         PackSet::new(&fixture.store, SessionUid(2), Manifest { packs: vec![info], ..Manifest::default() }, &blobs);
     let pages: Vec<_> = copy.stream_pages(select_all(false)).try_collect().await.unwrap();
     assert!(pages.into_iter().eq((1..=3000).map(|number| build_page(1, number))));
+}
+
+/// A batch has 16 blocks, and fills a part. So the upload starts when the writer first waits for a batch.
+#[tokio::test(start_paused = true)]
+async fn background_writer_compresses_two_batches_at_once_instead_of_eight() {
+    for (is_background, expected_batch_count) in [(true, 2), (false, 8)] {
+        let bulk = BulkConfig { part_size_bytes: 20_000, ..BulkConfig::default() };
+        let fixture = Fixture::new(ReadConfig { bulk, bulk_block_bytes: PAGE_SIZE, ..build_config() });
+        let mut writer = fixture.store.create_bulk_pack(UID, PackId(1), PAGE_SIZE);
+        writer.set_background(is_background);
+        let mut page_count = 0;
+        while fixture.bulk.state.lock().requests.is_empty() {
+            page_count += 1;
+            writer.add_page(build_page(1, page_count)).await.unwrap();
+            // On a paused clock, this returns once every other task is idle.
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        assert_eq!(page_count, 16 * expected_batch_count);
+    }
 }
