@@ -475,6 +475,19 @@ async fn function_that_pauses_for_a_second_commits_although_a_batch_arrives_in_e
     panic!("the function has conflicted in all of its runs");
 }
 
+/// The batch waits for at most 5 s. See `journal/bug-slow-function-starves.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the slow function has conflicted")]
+async fn known_issue_function_that_pauses_for_over_five_seconds_commits_with_the_longest_lock() {
+    let (_cluster, api) = start_cluster().await;
+    let mut transaction = Transaction::new(&api, "a", Some(5));
+    transaction.execute(&[COUNT]).await;
+    if let Ok(reply) = timeout(Duration::from_secs(50), api.transact("a", &[INSERT])).await {
+        reply.expect_ok();
+    }
+    assert_ne!(transaction.commit(&[INSERT]).await.status, 409, "the slow function has conflicted");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn client_that_keeps_sending_statements_loses_the_lock() {
     let (_cluster, api) = start_cluster().await;
