@@ -18,7 +18,8 @@ use crate::session::Session;
 const SCANNED_SLOT_COUNT: u16 = 128;
 const EVICTION_TICK: Duration = Duration::from_secs(2);
 /// An idle session's memory is freed after this, and its next request pays one commit for a new epoch.
-const MAX_IDLE_TICKS: u64 = 30;
+pub(super) const MAX_IDLE_TIME: Duration = Duration::from_secs(60);
+const MAX_IDLE_TICKS: u64 = MAX_IDLE_TIME.as_secs() / EVICTION_TICK.as_secs();
 /// For a session that a failed first write left at LSN 0.
 const MAX_IDLE_TICKS_IF_ABSENT: u64 = 2;
 /// Free memory is returned to the system once half of the open sessions, with databases of this size, close together.
@@ -62,9 +63,17 @@ pub async fn close_unused_sessions(engine: Arc<Engine>) {
         let routes = engine.membership.get_routes().clone();
         engine.pages.pack_store().set_server_count(routes.map.servers.len());
         let is_idle = |session: &Arc<Session>| {
+            if Arc::strong_count(session) > 1 {
+                return false;
+            }
+            if engine.is_wake_finished(session) {
+                return true;
+            }
+            if !session.is_marked_used() {
+                session.mark_used(tick);
+            }
             let idle_ticks = tick.saturating_sub(session.last_used_tick.load(Ordering::Relaxed));
-            Arc::strong_count(session) == 1
-                && (idle_ticks > max_idle_ticks || (idle_ticks > MAX_IDLE_TICKS_IF_ABSENT && !session.exists()))
+            idle_ticks > max_idle_ticks || (idle_ticks > MAX_IDLE_TICKS_IF_ABSENT && !session.exists())
         };
         let is_lost = |session: &Session| routes.get_assignment(session.id()).version > session.assignment_version;
         // The restore of a shard moves no slot, and a session that waits for nothing would not learn that its state is lost.

@@ -4,6 +4,7 @@
 //! while the control group is down, the shard is polled. A closed session is opened at its wake time, and not with all others
 //! of a poll interval, because requests would wait behind each such burst.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -72,17 +73,22 @@ pub async fn watch_due_sessions(engine: Arc<Engine>, shard: ShardId, started_at:
     let idle_interval_ms = IDLE_POLL_INTERVAL.as_millis() as u64;
     let mut ticks = interval_at(started_at + engine.config.due_poll_interval, engine.config.due_poll_interval);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    let mut last_listing: Option<Listing> = None;
+    let (mut last_listing, mut closed_ids) = (None::<Listing>, BTreeSet::new());
     loop {
         let idle_period = (ticks.tick().await - started_at).as_millis() as u64 / idle_interval_ms;
         let (now_ms, assignment_version) =
             (engine.clock.now_ms(), engine.membership.get_routes().get_newest_assignment_version(shard));
         let next_tick_ms = now_ms + engine.config.due_poll_interval.as_millis() as u64;
+        let mut until_ms = now_ms + 2 * idle_interval_ms;
         let is_listing_due = last_listing.as_ref().is_none_or(|listing| {
             let notice = engine.membership.notices.find_notice(shard).filter(|notice| listing.is_continued_by(notice));
             notice.inspect(|notice| engine.membership.observe_sequence(shard, notice.sequence));
             match notice.filter(|notice| notice.map_version >= assignment_version) {
-                Some(notice) => notice.due_at_ms.is_some_and(|due_at_ms| due_at_ms <= next_tick_ms),
+                Some(notice) => {
+                    // Later notices announce the later sessions, which the shard would otherwise list on each poll.
+                    until_ms = next_tick_ms;
+                    notice.due_at_ms.is_some_and(|due_at_ms| due_at_ms <= next_tick_ms)
+                }
                 None => {
                     next_tick_ms >= listing.next_due_ms
                         || (listing.idle_period, listing.assignment_version) != (idle_period, assignment_version)
@@ -92,7 +98,6 @@ pub async fn watch_due_sessions(engine: Arc<Engine>, shard: ShardId, started_at:
         if !is_listing_due {
             continue;
         }
-        let until_ms = now_ms + 2 * idle_interval_ms;
         let (due_sessions, sequence) = match list_due_sessions(&engine, shard, until_ms).await {
             Ok(reply) => reply,
             Err(error) => {
@@ -104,8 +109,7 @@ pub async fn watch_due_sessions(engine: Arc<Engine>, shard: ShardId, started_at:
         let next_due_ms = due_sessions.iter().filter_map(get_due_time_ms).min().unwrap_or(until_ms);
         last_listing = Some(Listing { next_due_ms, idle_period, assignment_version, sequence });
         maintenance.try_join_next();
-        let maintained_ids: Vec<_> =
-            due_sessions.iter().filter(|due| due.needs_maintenance).map(|due| due.session.clone()).collect();
+        let maintained_ids = select_maintained_sessions(&engine, &due_sessions, &mut closed_ids);
         if maintenance.is_empty() && !maintained_ids.is_empty() {
             maintenance.spawn(request_maintenance(engine.clone(), shard, maintained_ids));
         }
@@ -125,7 +129,8 @@ async fn list_due_sessions(engine: &Engine, shard: ShardId, until_ms: u64) -> Re
             return Err(Error::from_unexpected_reply("ListDue"));
         };
         engine.membership.observe_sequence(shard, sequence);
-        if due_sessions.len() < limit as usize || limit >= MAX_DUE_LIMIT {
+        let is_waking = |due: &&DueSession| due.wake_at_ms.is_some_and(|wake_at_ms| wake_at_ms <= until_ms);
+        if due_sessions.iter().filter(is_waking).count() < limit as usize || limit >= MAX_DUE_LIMIT {
             return Ok((due_sessions, sequence));
         }
         limit *= 4;
@@ -150,14 +155,44 @@ async fn wake_sessions(engine: &Arc<Engine>, due_sessions: &[DueSession], until_
         if engine.sessions.count_sessions() > max_open_count && !was_open {
             return;
         }
-        match engine.open_session(&due.session, false).await {
-            Ok(session) if was_open => engine.wake_if_due(&session),
+        match engine.open_unmarked_session(&due.session, false).await {
+            Ok(session) if was_open => {
+                if session.is_marked_used() {
+                    engine.sessions.mark_used(&session);
+                }
+                engine.wake_if_due(&session);
+            }
             // The open has woken it.
             Ok(_) => {}
             Err(error) => tracing::debug!(session = %due.session, %error, "cannot open a due session"),
         }
     });
     wake_ups.await;
+}
+
+/// A shard lists every open, offloaded session that has committed, for its return to the hot tier. One that is open only for
+/// its timers is left out. It may have been closed since the listing, so a closed session must also be in `closed_ids`, the
+/// closed ones of the previous listing.
+fn select_maintained_sessions(
+    engine: &Engine,
+    due_sessions: &[DueSession],
+    closed_ids: &mut BTreeSet<SessionId>,
+) -> Vec<SessionId> {
+    let previous_closed_ids = std::mem::take(closed_ids);
+    let is_selected = |id: &&SessionId| match engine.sessions.find(id, 0) {
+        Some(session) => !session.is_open_only_for_timers(),
+        None => {
+            closed_ids.insert((*id).clone());
+            previous_closed_ids.contains(*id)
+        }
+    };
+    due_sessions
+        .iter()
+        .filter(|due| due.needs_maintenance)
+        .map(|due| &due.session)
+        .filter(is_selected)
+        .cloned()
+        .collect()
 }
 
 /// Passes the shard's list to the page layer's scheduler, no faster than that starts the jobs.

@@ -16,6 +16,7 @@ mod snapshot_claims;
 mod supervision;
 mod visit;
 mod wake_prefetch;
+mod woken_sessions;
 
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -145,6 +146,11 @@ impl Engine {
 
     /// Returns a session of a slot that this process owns. Without `create`, an absent session is `not_found`.
     pub async fn open_session(self: &Arc<Self>, id: &SessionId, create: bool) -> Result<Arc<Session>> {
+        self.open_unmarked_session(id, create).await.inspect(|session| self.sessions.mark_used(session))
+    }
+
+    /// As `open_session`, but it does not count as a use that keeps the session open.
+    async fn open_unmarked_session(self: &Arc<Self>, id: &SessionId, create: bool) -> Result<Arc<Session>> {
         let version = self.require_assignment(id)?;
         if let Some(session) = self.sessions.find(id, version) {
             return Ok(session);

@@ -25,7 +25,7 @@ pub struct SessionTable {
 impl SessionTable {
     pub fn new() -> Self {
         let slots = (0..SLOT_COUNT).map(|_| Mutex::default()).collect();
-        Self { slots, entry_count: AtomicUsize::new(0), tick: AtomicU64::new(0) }
+        Self { slots, entry_count: AtomicUsize::new(0), tick: AtomicU64::new(1) }
     }
 
     pub fn count_sessions(&self) -> usize {
@@ -37,11 +37,14 @@ impl SessionTable {
         self.tick.fetch_add(1, Ordering::Relaxed) + 1
     }
 
+    /// Ticks start at 1, so a session that has not been marked keeps the tick 0.
+    pub fn mark_used(&self, session: &Session) {
+        session.mark_used(self.tick.load(Ordering::Relaxed));
+    }
+
     pub fn find(&self, id: &SessionId, assignment_version: u64) -> Option<Arc<Session>> {
         let slot = self.slots[usize::from(id.slot().0)].lock();
-        let session = slot.get(id)?.get().filter(|session| is_usable(session, assignment_version))?;
-        session.mark_used(self.tick.load(Ordering::Relaxed));
-        Some(session.clone())
+        slot.get(id)?.get().filter(|session| is_usable(session, assignment_version)).cloned()
     }
 
     pub fn contains(&self, id: &SessionId) -> bool {
@@ -56,15 +59,12 @@ impl SessionTable {
     ) -> Result<Arc<Session>> {
         let entry = self.claim_entry(id, assignment_version);
         let result = entry.get_or_try_init(|| open).await.cloned();
-        match &result {
-            Ok(session) => session.mark_used(self.tick.load(Ordering::Relaxed)),
-            Err(_) => {
-                drop(entry);
-                let mut slot = self.slots[usize::from(id.slot().0)].lock();
-                if slot.get(id).is_some_and(is_abandoned) {
-                    slot.remove(id);
-                    self.entry_count.fetch_sub(1, Ordering::Relaxed);
-                }
+        if result.is_err() {
+            drop(entry);
+            let mut slot = self.slots[usize::from(id.slot().0)].lock();
+            if slot.get(id).is_some_and(is_abandoned) {
+                slot.remove(id);
+                self.entry_count.fetch_sub(1, Ordering::Relaxed);
             }
         }
         result

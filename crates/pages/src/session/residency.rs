@@ -12,12 +12,24 @@ use crate::error::expect_reply;
 use crate::maintenance::{record_page_usage, request_checkpoint};
 use crate::memory::ReclaimMethods;
 use crate::view::Snapshot;
-use crate::{Error, Result, View};
+use crate::{Error, OwnedSession, Result, View};
 
 /// An estimate of what a snapshot occupies besides its pages and indexes.
 const SNAPSHOT_OVERHEAD_BYTES: u64 = 1024;
 /// The weight, in the memory sweep, of a session that was not used since the sweep's last visit.
 const IDLE_SCORE_FACTOR: u64 = 4;
+/// With a longer tail, the shard lists an open, offloaded session for a return even if colder ones must then leave.
+const LIGHT_TAIL_BYTES: u64 = 64 << 10;
+
+impl OwnedSession {
+    /// Whether the session is offloaded, and has written little since.
+    pub fn is_lightly_woken(&self) -> bool {
+        let State { manifest, tail_bytes, .. } = &*self.0.state.lock();
+        *tail_bytes < LIGHT_TAIL_BYTES
+            && manifest.has_cold_packs()
+            && manifest.packs.iter().all(|info| info.tier == Tier::Cold)
+    }
+}
 
 #[derive(PartialEq)]
 enum Reclaim {

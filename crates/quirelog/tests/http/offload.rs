@@ -5,8 +5,11 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use quirelog::App;
+use quirelog_format::SessionId;
 use quirelog_pages::read::DiskCacheConfig;
+use quirelog_protocol::Store;
 use quirelog_protocol::control::ClusterSettings;
+use quirelog_protocol::shard::{Query, Reply};
 use quirelog_state::MemoryStore;
 use serde_json::json;
 
@@ -135,6 +138,52 @@ async fn timer_of_an_offloaded_session_fires_without_waiting_for_bulk_storage() 
     cluster.clock.offset_ms.store(SLEEP_MS, Ordering::Relaxed);
     assert_eq!(api.get(&format!("{path}?wait_ms=50000")).await.expect_ok()["status"], "completed");
     assert_eq!(api.query_value("a", COUNT_SQL).await, 101);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn session_that_only_a_timer_has_woken_is_indexed_and_closed_and_stays_offloaded() {
+    const SLEEP_MS: u64 = 3_600_000;
+    let mut cluster = Cluster::start(1).await;
+    let (api, store) = (cluster.api(0), cluster.store.clone());
+    let build_step = |sleep_ms: u64, sql: &str| json!({"sleep_ms": sleep_ms, "statements": [{"sql": sql}]});
+    let insert = "INSERT INTO items VALUES (1)";
+    let scripts = [
+        ("idle", json!([build_step(SLEEP_MS, insert), build_step(SLEEP_MS, insert)])),
+        ("busy", json!([build_step(SLEEP_MS, &build_bulk_insert(100))])),
+        ("due-soon", json!([build_step(SLEEP_MS, insert), build_step(59_000, insert)])),
+    ];
+    for (id, steps) in scripts {
+        let (path, start) =
+            (format!("/v1/sessions/{id}/workflows/script"), json!({"name": "sql_script", "input": {"steps": steps}}));
+        api.transact(id, &["CREATE TABLE items(value)"]).await.expect_ok();
+        api.send("PUT", &path, None, start.to_string()).await.expect_ok();
+        wait_until(async || api.get(&path).await.json()["status"] == "waiting").await;
+        api.run_maintenance(id, "offload").await;
+    }
+    cluster.crash_node(0);
+    cluster.nodes.clear();
+    cluster.add_node("server-0", App::new(), |config| config.workflow_index_interval = Duration::from_secs(600)).await;
+    let (api, id) = (cluster.api(0), SessionId::new("idle").unwrap());
+    let shard = id.slot().shard(store.get_settings().shard_count);
+    let fetch_status = async || match store.query(shard, Query::GetSession(id.clone())).await {
+        Ok(Reply::Status(status)) => status,
+        reply => panic!("unexpected reply {reply:?}"),
+    };
+
+    for timer_count in 1..=2 {
+        let lsn = fetch_status().await.state.lsn;
+        cluster.clock.offset_ms.store(timer_count * SLEEP_MS, Ordering::Relaxed);
+        wait_until(async || fetch_status().await.state.lsn > lsn && fetch_status().await.server.is_none()).await;
+        assert!(fetch_status().await.manifest.has_cold_packs());
+        let unindexed = store.query(shard, Query::ListUnindexed { slots: vec![id.slot()], after: None, limit: 1 });
+        assert!(matches!(unindexed.await, Ok(Reply::UnindexedSessions(sessions)) if sessions.is_empty()));
+        for other_id in ["busy", "due-soon"] {
+            wait_until(async || api.get_status(other_id).await["bulk_pack_count"] == 0).await;
+        }
+    }
+    api.transact("idle", &[insert]).await.expect_ok();
+    wait_until(async || !fetch_status().await.manifest.has_cold_packs()).await;
+    assert_eq!(api.query_value("idle", COUNT_SQL).await, 3);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -312,21 +312,24 @@ async fn supervise_task(runtime: Arc<Runtime>, session: Arc<Session>, task: Task
             let mut tasks = session.workflows().tasks.lock();
             if !take_notification(&notify) {
                 tasks[task.get_kind_index()].remove(&task);
-                return;
+                return tasks.iter().all(FxHashMap::is_empty);
             }
         }
     };
-    tokio::select! {
+    let was_last_task = tokio::select! {
         biased;
-        () = session.wait_until_closed() => {}
-        () = repeat_task => {}
-    }
+        () = session.wait_until_closed() => false,
+        was_last_task = repeat_task => was_last_task,
+    };
     resident_gauge.decrement(1);
     if task != Task::Dispatch {
         session.workflows().dispatch_state.invalidate();
         if session.workflows().has_backlog.load(Ordering::Relaxed) {
             wake_session(&runtime, &session);
         }
+    }
+    if was_last_task {
+        indexer::index_woken_session(&runtime.engine, &session).await;
     }
 }
 
