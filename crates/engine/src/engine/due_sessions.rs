@@ -14,7 +14,7 @@ use quirelog_protocol::heartbeat::ShardNotice;
 use quirelog_protocol::shard::{DueSession, Query, Reply, ShardSequence};
 use tokio::sync::Semaphore;
 use tokio::task::{JoinSet, unconstrained, yield_now};
-use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
 use super::Engine;
 use crate::error::{Error, Result};
@@ -27,10 +27,6 @@ const MAX_DUE_LIMIT: u32 = 65_536;
 const SCANNED_SESSION_COUNT: usize = 1_024;
 /// Sessions of all shards that are being opened for a wake-up.
 const WAKE_CONCURRENCY: usize = 256;
-/// The same for each worker, but at least for two, while the sessions are less than `TOLERATED_DELAY` late. Round trips are long
-/// on a saturated process, so timers then yield to requests, and their opens need not queue at the page layer's pacer.
-const PUNCTUAL_CONCURRENCY_PER_WORKER: usize = 8;
-const TOLERATED_DELAY: Duration = Duration::from_secs(2);
 /// Sessions of one shard that are being opened for maintenance.
 const MAINTENANCE_OPEN_CONCURRENCY: usize = 4;
 /// After this, the rest of a shard's list of sessions that need maintenance is replaced with a newer list.
@@ -38,22 +34,11 @@ const MAINTENANCE_LIST_VALIDITY: Duration = Duration::from_secs(1);
 
 pub struct Pacing {
     wake_permits: Semaphore,
-    punctual_permits: Semaphore,
 }
 
 impl Pacing {
-    pub fn new(worker_count: usize) -> Self {
-        let punctual_permits = Semaphore::new(PUNCTUAL_CONCURRENCY_PER_WORKER * worker_count.max(2));
-        Self { wake_permits: Semaphore::new(WAKE_CONCURRENCY), punctual_permits }
-    }
-
-    /// Returns the permits to open a session whose wake time has passed by `delay`.
-    async fn acquire_permits(&self, delay: Duration) -> impl Sized {
-        let punctual_permit = match TOLERATED_DELAY.checked_sub(delay) {
-            Some(remaining_time) => timeout(remaining_time, self.punctual_permits.acquire()).await.ok(),
-            None => None,
-        };
-        (punctual_permit, self.wake_permits.acquire().await)
+    pub fn new() -> Self {
+        Self { wake_permits: Semaphore::new(WAKE_CONCURRENCY) }
     }
 }
 
@@ -186,8 +171,7 @@ async fn open_due_session(engine: &Arc<Engine>, id: &SessionId, wake_at_ms: u64)
     if let delay_ms @ 1.. = wake_at_ms.saturating_sub(engine.clock.now_ms()) {
         sleep(Duration::from_millis(delay_ms).min(engine.config.due_poll_interval)).await;
     }
-    let delay = Duration::from_millis(engine.clock.now_ms().saturating_sub(wake_at_ms));
-    let _permits = engine.pacing.acquire_permits(delay).await;
+    let _permit = engine.pacing.wake_permits.acquire().await;
     // A due session stays open while it waits for bulk storage, so wake-ups leave a part of the table to requests.
     let max_open_count = engine.config.max_open_sessions + engine.config.max_open_sessions / 2;
     let was_open = engine.sessions.contains(id);
@@ -245,26 +229,4 @@ async fn request_maintenance(engine: Arc<Engine>, shard: ShardId, ids: Vec<Sessi
         }
     });
     requests.await;
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::FutureExt;
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn wake_ups_beyond_a_few_wait_only_until_they_are_late() {
-        let pacing = Pacing::new(1);
-        let acquire_all = |delay| Vec::from_iter(std::iter::from_fn(|| pacing.acquire_permits(delay).now_or_never()));
-        let punctual_permits = acquire_all(Duration::ZERO);
-        assert_eq!(punctual_permits.len(), 2 * PUNCTUAL_CONCURRENCY_PER_WORKER);
-        let started_at = Instant::now();
-        drop(pacing.acquire_permits(TOLERATED_DELAY / 4).await);
-        assert_eq!(started_at.elapsed(), TOLERATED_DELAY * 3 / 4);
-        unconstrained(async {
-            assert_eq!(punctual_permits.len() + acquire_all(2 * TOLERATED_DELAY).len(), WAKE_CONCURRENCY);
-        })
-        .await;
-    }
 }

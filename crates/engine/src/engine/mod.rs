@@ -127,7 +127,7 @@ impl Engine {
             backup,
             waker: OnceLock::new(),
             sessions: SessionTable::new(),
-            pacing: due_sessions::Pacing::new(Handle::current().metrics().num_workers()),
+            pacing: due_sessions::Pacing::new(),
             stopped: CancellationToken::new(),
         });
         Ok(engine)
