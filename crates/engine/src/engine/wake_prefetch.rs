@@ -15,8 +15,6 @@ use super::Engine;
 use crate::error::{Error, Result};
 
 const HORIZON_MS: u64 = 600_000;
-/// A session that is due sooner would wake, and read its object again, before one listing has been fetched.
-const MIN_LEAD_MS: u64 = 2_000;
 const LISTING_INTERVAL: Duration = Duration::from_secs(30);
 const FIRST_LISTING_DELAY: Duration = Duration::from_secs(2);
 const LISTING_LIMIT: u32 = 64;
@@ -61,7 +59,7 @@ async fn prefetch_next_sessions(engine: &Engine, shard: ShardId, progress: &mut 
     if slots.is_empty() {
         return Ok(0);
     }
-    let after = progress.last_entry.max((now_ms + MIN_LEAD_MS, SessionUid::default()));
+    let after = progress.last_entry.max((now_ms, SessionUid::default()));
     let query = Query::ListWaking { slots, after, until_ms: now_ms + HORIZON_MS, limit: LISTING_LIMIT };
     let Reply::Waking(sessions) = engine.store.query(shard, query).await? else {
         return Err(Error::from_unexpected_reply("ListWaking"));
