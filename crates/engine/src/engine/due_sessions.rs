@@ -13,7 +13,7 @@ use quirelog_format::{SessionId, ShardId, get_generation};
 use quirelog_protocol::heartbeat::ShardNotice;
 use quirelog_protocol::shard::{DueSession, Query, Reply, ShardSequence};
 use tokio::sync::Semaphore;
-use tokio::task::{JoinSet, unconstrained, yield_now};
+use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
 use super::Engine;
@@ -26,7 +26,7 @@ const MAX_DUE_LIMIT: u32 = 65_536;
 /// Listed sessions that are looked up between two yields, in about 1 ms.
 const SCANNED_SESSION_COUNT: usize = 1_024;
 /// Sessions of all shards that are being opened for a wake-up.
-const WAKE_CONCURRENCY: usize = 256;
+const WAKE_CONCURRENCY: usize = 128;
 /// Sessions of one shard that are being opened for maintenance.
 const MAINTENANCE_OPEN_CONCURRENCY: usize = 4;
 /// After this, the rest of a shard's list of sessions that need maintenance is replaced with a newer list.
@@ -163,8 +163,7 @@ async fn wake_sessions(engine: &Arc<Engine>, due_sessions: &[DueSession], until_
         }
     }
     let open_session = |(id, wake_at_ms)| open_due_session(engine, id, wake_at_ms);
-    // On a saturated process this task runs a few dozen times a second, and tokio's budget would end each run after a few opens.
-    unconstrained(stream::iter(closed_sessions).for_each_concurrent(WAKE_CONCURRENCY, open_session)).await;
+    stream::iter(closed_sessions).for_each_concurrent(WAKE_CONCURRENCY, open_session).await;
 }
 
 async fn open_due_session(engine: &Arc<Engine>, id: &SessionId, wake_at_ms: u64) {
