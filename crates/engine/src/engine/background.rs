@@ -67,6 +67,7 @@ pub async fn close_unused_sessions(engine: Arc<Engine>) {
                 return false;
             }
             if engine.is_wake_finished(session) {
+                engine.closing_ids.lock().insert(session.id().clone());
                 return true;
             }
             if !session.is_marked_used() {
@@ -105,9 +106,10 @@ pub async fn close_unused_sessions(engine: Arc<Engine>) {
 
 async fn close_sessions(engine: Arc<Engine>, sessions: Vec<Arc<Session>>) {
     let close_session = |session: Arc<Session>| {
-        let view = session.pages().find_resident_view();
+        let (view, closing_ids) = (session.pages().find_resident_view(), &engine.closing_ids);
         async move {
             session.close().await;
+            closing_ids.lock().remove(session.id());
             (view, session)
         }
     };

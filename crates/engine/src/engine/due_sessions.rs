@@ -196,6 +196,7 @@ fn select_maintained_sessions(
     let previous_closed_ids = std::mem::take(closed_ids);
     let is_selected = |id: &&SessionId| match engine.sessions.find(id, 0) {
         Some(session) => !session.is_open_only_for_timers(),
+        None if engine.closing_ids.lock().contains(*id) => false,
         None => {
             closed_ids.insert((*id).clone());
             previous_closed_ids.contains(*id)

@@ -18,6 +18,7 @@ mod visit;
 mod wake_prefetch;
 mod woken_sessions;
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -27,6 +28,7 @@ use futures::StreamExt;
 pub(crate) use heartbeat::HEARTBEAT_INTERVAL;
 pub use incarnation::BoundSession;
 pub(crate) use membership::{CONTROL_SILENCE_TIMEOUT, Membership, Routes};
+use parking_lot::Mutex;
 use quirelog_backup::Bucket;
 use quirelog_format::{SLOT_COUNT, SessionId, ShardId, SlotId};
 use quirelog_pages::Pages;
@@ -75,6 +77,8 @@ pub struct Engine {
     waker: OnceLock<Weak<dyn SessionWaker>>,
     pub(crate) sessions: SessionTable,
     pacing: due_sessions::Pacing,
+    /// The sessions that have left `sessions` after a wake-up, until their shards have closed them too.
+    closing_ids: Mutex<BTreeSet<SessionId>>,
     pub(crate) stopped: CancellationToken,
 }
 
@@ -128,6 +132,7 @@ impl Engine {
             waker: OnceLock::new(),
             sessions: SessionTable::new(),
             pacing: due_sessions::Pacing::new(),
+            closing_ids: Mutex::default(),
             stopped: CancellationToken::new(),
         });
         Ok(engine)

@@ -65,6 +65,7 @@ async fn running_workflow_costs_no_dispatches_and_hides_no_timer_or_expiry() {
         wait_until(async || api.get(&format_path(id)).await.json()["status"] == "completed").await;
     }
     count_dispatches(&metrics).await;
+    assert!(read_counter(&metrics, "quirelog_workflow_dispatches_total") >= 2);
     cluster.clock.offset_ms.fetch_add(50 * DAY_MS, Ordering::Relaxed);
     wait_until(async || api.get(&format_path("second")).await.status == 404).await;
 }
