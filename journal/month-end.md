@@ -47,9 +47,5 @@ No build had only one of these. The first three have a run before and after that
 ## What stands in the way
 
 - **CPU time.** The machines carry about 80,000 commits a second, and month end needs that or more.
-- **Each poll dispatches every overdue session again,** which takes half of the workflows' turns. A prototype, `3ea88f9e`, skipped 19 of 20 such polls while the CPU is saturated. In two alternating pairs on one overloaded worker, the steps' p99 fell from 9.8 and 18 s to 0.27 and 0.23 s,
-  and commits rose by 4 and 23%. The two builds also differed in unrelated commits. It has no test and is not in this release.
-- **Opens under saturation.** In those runs timers were 10 to 12 s late either way: the process opened 400 sessions a second, where 600 became due. The open pacer is the suspect.
-- **Retries starve** while a process stays overloaded, because a client gives first attempts priority. The failures are those that waited 60 s.
-- **The archivers share the saturated processes,** so the backup fell 2.4 minutes behind. It had caught up about three minutes after the peak's end.
-- **The watchdog replaced 52 workers a second** in the median process, against 0.1 by day. It goes by elapsed time, so it probably takes preempted workers for stuck ones. Its cost was not measured.
+- **Repeated dispatches, late opens, the archivers' lag and the watchdog's replacements** are fixed on one machine: [month-end-waste.md](month-end-waste.md). That did not lower the peak's CPU time, and it has not run at full size.
+- **Retries starved** while a process stayed overloaded, because a client gave first attempts priority. The failures were those that waited 60 s. Clients now [queue their calls](../docs/clients.md#overload), the oldest first.
