@@ -13,7 +13,7 @@ use quirelog_format::{SessionId, ShardId, get_generation};
 use quirelog_protocol::heartbeat::ShardNotice;
 use quirelog_protocol::shard::{DueSession, Query, Reply, ShardSequence};
 use tokio::sync::Semaphore;
-use tokio::task::{JoinSet, yield_now};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
 use super::Engine;
@@ -23,8 +23,6 @@ use crate::error::{Error, Result};
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_DUE_LIMIT: u32 = 1_024;
 const MAX_DUE_LIMIT: u32 = 65_536;
-/// Listed sessions that are looked up between two yields, in about 1 ms.
-const SCANNED_SESSION_COUNT: usize = 1_024;
 /// Sessions of all shards that are being opened for a wake-up.
 const WAKE_CONCURRENCY: usize = 128;
 /// Sessions of one shard that are being opened for maintenance.
@@ -141,48 +139,35 @@ async fn list_due_sessions(engine: &Engine, shard: ShardId, until_ms: u64) -> Re
 
 /// Wakes the sessions that are due, and the closed ones that become due up to `until_ms`.
 async fn wake_sessions(engine: &Arc<Engine>, due_sessions: &[DueSession], until_ms: u64) {
-    let mut closed_sessions = Vec::new();
-    for (index, due) in due_sessions.iter().enumerate() {
-        let Some(wake_at_ms) = due.wake_at_ms else { continue };
-        let version = engine.require_assignment(&due.session).ok();
-        match version.and_then(|version| engine.sessions.find(&due.session, version)) {
-            // The workflows of an open session mostly await a later deadline in memory.
-            Some(session) if wake_at_ms <= engine.clock.now_ms() => {
+    let wake_ups = stream::iter(due_sessions).for_each_concurrent(WAKE_CONCURRENCY, |due| async move {
+        let Some(wake_at_ms) = due.wake_at_ms else { return };
+        if let delay_ms @ 1.. = wake_at_ms.saturating_sub(engine.clock.now_ms()) {
+            // The workflows of an open session mostly await such a deadline in memory.
+            if wake_at_ms > until_ms || engine.sessions.contains(&due.session) {
+                return;
+            }
+            sleep(Duration::from_millis(delay_ms).min(engine.config.due_poll_interval)).await;
+        }
+        let _permit = engine.pacing.wake_permits.acquire().await;
+        // A due session stays open while it waits for bulk storage, so wake-ups leave a part of the table to requests.
+        let max_open_count = engine.config.max_open_sessions + engine.config.max_open_sessions / 2;
+        let was_open = engine.sessions.contains(&due.session);
+        if engine.sessions.count_sessions() > max_open_count && !was_open {
+            return;
+        }
+        match engine.open_unmarked_session(&due.session, false).await {
+            Ok(session) if was_open => {
                 if session.is_marked_used() {
                     engine.sessions.mark_used(&session);
                 }
                 engine.wake_if_due(&session);
             }
-            None if wake_at_ms <= until_ms.max(engine.clock.now_ms()) => {
-                closed_sessions.push((&due.session, wake_at_ms))
-            }
-            _ => {}
+            // The open has woken it.
+            Ok(_) => {}
+            Err(error) => tracing::debug!(session = %due.session, %error, "cannot open a due session"),
         }
-        if (index + 1).is_multiple_of(SCANNED_SESSION_COUNT) {
-            yield_now().await;
-        }
-    }
-    let open_session = |(id, wake_at_ms)| open_due_session(engine, id, wake_at_ms);
-    stream::iter(closed_sessions).for_each_concurrent(WAKE_CONCURRENCY, open_session).await;
-}
-
-async fn open_due_session(engine: &Arc<Engine>, id: &SessionId, wake_at_ms: u64) {
-    if let delay_ms @ 1.. = wake_at_ms.saturating_sub(engine.clock.now_ms()) {
-        sleep(Duration::from_millis(delay_ms).min(engine.config.due_poll_interval)).await;
-    }
-    let _permit = engine.pacing.wake_permits.acquire().await;
-    // A due session stays open while it waits for bulk storage, so wake-ups leave a part of the table to requests.
-    let max_open_count = engine.config.max_open_sessions + engine.config.max_open_sessions / 2;
-    let was_open = engine.sessions.contains(id);
-    if engine.sessions.count_sessions() > max_open_count && !was_open {
-        return;
-    }
-    match engine.open_unmarked_session(id, false).await {
-        Ok(session) if was_open => engine.wake_if_due(&session),
-        // The open has woken it.
-        Ok(_) => {}
-        Err(error) => tracing::debug!(session = %id, %error, "cannot open a due session"),
-    }
+    });
+    wake_ups.await;
 }
 
 /// A shard lists every open, offloaded session that has committed, for its return to the hot tier. One that is open only for
