@@ -1,7 +1,7 @@
 # The waste of a month end
 
 [month-end.md](month-end.md) left five suspects: repeated dispatches, opens that lag, a watchdog that replaces healthy workers, archivers that fall behind, and the cost of a timer.
-Timers and the backup now stay within their targets on a saturated process, and a timer costs half as much in all. **The latency of steps under saturation did not improve**, and their median is a fifth or more higher: the peak itself takes as much CPU time as before.
+Timers and the backup now stay within their targets on a saturated process, and a timer costs 45% less in all. **The latency of steps under saturation did not improve**, and their median is a fifth or more higher: the peak itself takes as much CPU time as before.
 
 All runs shared a 32-core machine with a load average of 60 to 130. The same build's p99 of steps ranged from 0.17 to 14 s between runs, so later comparisons ran two clusters at the same time, on two cores each. Every run checked its ledgers and timers.
 
@@ -51,7 +51,7 @@ One build had a switch for each. The rows of "two cores" are single runs, one af
 - **The pacer** allowed about 16 opens for each round trip. An open that waits already asks for its class, and that reply has the hot bytes. Hot sessions are charged as before, so failovers are too.
 - **Closing.** Such a session would be closed as idle before its next timer anyway. It stays open and returns as before if a request uses it, if it has written 64 KiB, or if its next timer is within a minute. The shard is unchanged.
   The index is sent 250 to 500 ms after the commit, because the shard ignores it until the leader has logged that commit. The closes stay in the batches of the eviction, since each needs a seal.
-  On a saturated process a close took longer than two listings, so the return reopened 2% of the ledgers. Closing sessions are now left out by id.
+  On a saturated process a close can take longer than two listings, and the return would reopen the ledger. So closing sessions are left out by id. That race was found by reading, and has no test.
   **Cost:** a ledger that only timers write needs the bucket or the local copy for its next one, also while its shard has room.
 
 A timer now takes an open, two commits, one index command and one close, and six SQLite transactions: the dispatch, the load, the schema's version, the step, the end and the index. It no longer takes an epoch check, or the queries, pack and image of a return.
@@ -70,11 +70,14 @@ Two cores, `99929255` and the new build at the same time, with the cores exchang
 The new build of pair 1 had the first of the attempts below, and that of pair 2 the other two. Pairs 3 and 4 had only the order of the opens. None had the check of closing sessions by id. **The steps' median was higher in all four.**
 Within the peak the new build indexed 11,000 ledgers where the old one indexed 1,000, closed them, and kept the backup and the timers current. Postponing the index and the close while the workers are saturated is the next thing to try.
 
+At 1,500 steps a second, below saturation, the steps' p99 was 80; 83 ms and that of the timers 0.53; 0.24 s. A workload that was not tuned to, `quirelog-bench timers` with 6,000 timers in one second on 600 open ledgers,
+had timers 1.5; 1.4 s late, and steps at a p99 of 37; 44 ms. Both are single pairs.
+
 ## What lost
 
 | Attempt | Result, in pairs of runs |
 | --- | --- |
-| Only 16 opens at once until a timer is 2 s late, so that timers yield to steps: "Try timers that yield to requests until they are two seconds late" | The steps' p99 was 439 against 192 ms, and 171 against 222. Timers were 1.2 to 1.5 s later. A delay of 2 s moves only 2 s of work |
+| Only 16 opens at once until a timer is 2 s late, so that timers yield to steps: "Try timers that yield to requests until they are two seconds late" | The steps' p99 was 439 against 192 ms, and 171 against 222. Timers were 1.2 and 1.5 s later. A delay of 2 s moves only 2 s of work |
 | Opens without tokio's budget, 256 at once, and ahead of the overdue open sessions: "Start the opens of due sessions whatever is already open" | Heavy: 3.6 against 3.5 s late, 3.1 against 2.8 s, and for the order 2.1 against 2.0 s. The guess that the budget limited the opens was wrong |
 | No prefetch of a session that is about to wake: "Prefetch no session that is due within two seconds" | 12% fewer GETs in one pair, and more in the other |
 
