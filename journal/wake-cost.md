@@ -52,13 +52,14 @@ Alternating runs, before the last change to hedges below, which needs 48 MiB in 
 | The warm ledgers' p99 over that before | 1.8, 1.0, 1.1 | 1.3, 1.1, 1.2 |
 | Above 40%: p99, ms | 225, 226 | 188, 215 |
 | CPU ms a wake | 8.4, 8.0 | 7.9, 6.5 |
-| On a link of 80 MB/s: p50; p99, ms | 109; 1,023 | 55; 210 |
+| On a link of 80 MB/s: p50; p99, ms | 109; 1,023 | 55; 210, and 53; 196 after that change |
 | Bytes a wake, all runs | 2.15 to 2.3 MB | 0.58 to 0.60 MB |
 
 On loopback the CPU time hardly fell, since the additional requests and reruns cost most of what the bytes did. **Not measured:** separate machines.
 
 **Cost.** A wake of 30 MiB takes 130 ms at the median instead of 88, and a wake sends 4.0 GETs on average instead of 2.6. A workflow's function or an interactive transaction finds its leaves one
-after another, so there each leaf costs a round trip, as it always did for larger ledgers. That was not timed. New connections were measured without TLS.
+after another, so there each leaf costs a round trip, as it always did for larger ledgers. A workflow's step with eight random keys, alone on such a ledger, went **from 93 to 408 ms** at the median,
+and from 19.8 to 3.4 MB (24 wakes each). The next thing to try is a small allowance of bytes a second for whole reads, so that a process with few wakes keeps the single round trip. New connections were measured without TLS.
 
 ## A burst on a slow bucket
 
