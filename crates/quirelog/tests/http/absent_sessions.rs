@@ -171,6 +171,16 @@ async fn read_commits_exactly_the_migrations_that_read_a_random_value_or_the_tim
     }
 }
 
+/// See `journal/bug-preview-shows-values-that-never-commit.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the read created the session")]
+async fn known_issue_read_creates_nothing_if_no_row_gets_the_default_time() {
+    let rebuild = "CREATE TABLE old(a); CREATE TABLE new(a, at DEFAULT CURRENT_TIMESTAMP); \
+        INSERT INTO new(a) SELECT a FROM old";
+    let cluster = start_cluster_with_scripts(&[SCRIPT, rebuild]).await;
+    assert!(!creates_session(&cluster.api(0), "a", "SELECT * FROM items").await, "the read created the session");
+}
+
 async fn creates_session(api: &Api, session: &str, sql: &str) -> bool {
     let mut transaction = Transaction::new(api, session, None);
     transaction.send(build_statements(&[sql])).await;
