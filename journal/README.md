@@ -18,6 +18,7 @@ An entry's area follows from the words in its file name.
 - [Cuts get an upper bound of their time](cut-confirmations.md)
 - [Erasing overwritten rows when the retention is shortened](discarding-history.md)
 - [One mark for every restore](one-mark-for-every-restore.md)
+- [Past saturation](past-saturation.md)
 - [A first commit that does not wait for the whole restore](restore-on-demand.md)
 - [A restore into another shard count](restore-with-another-shard-count.md)
 - [Records of the latest upload in a versioned bucket](rotating-backup-records.md)
@@ -44,6 +45,7 @@ An entry's area follows from the words in its file name.
 - [One cluster and one history](history-and-identity.md)
 - [The marker's receipts rotate over keys](marker-versions.md)
 - [The receipt's fsync leaves the reply](receipt-sync.md)
+- [Settling a forced recovery](settling-a-forced-recovery.md)
 
 ### Imports, exports and deleted sessions
 
@@ -72,6 +74,7 @@ An entry's area follows from the words in its file name.
 
 - [One admission component](admission.md)
 - [Transactions on one busy row](contended-rows.md)
+- [Contended transaction functions](contended-transactions.md)
 - [Coordinating hundreds of serving processes](coordination-at-scale.md)
 - [The cost of the fixes of 0.5.0](cost-of-the-fixes-of-0.5.0.md)
 - [The types of Django's expressions](django-value-types.md)
@@ -80,6 +83,7 @@ An entry's area follows from the words in its file name.
 - [Damage, engine faults and a step's own failures](error-classes.md)
 - [The timeline of a failover](failover-timeline.md)
 - [Flushes beside the log at 100,000 steps/s](flush-pieces.md)
+- [More records in each batch and packet](fuller-batches.md)
 - [A base that does not copy idle sessions](idle-images.md)
 - [Images of a session whose promotions are behind](incremental-images.md)
 - [Interactive transactions](interactive-transactions.md)
@@ -229,7 +233,6 @@ An entry's area follows from the words in its file name.
 - [Store nodes that return to an earlier `--runtime-dir` count as lost](bug-earlier-runtime-directory-marks-disks-lost.md)
 - [After an early `ANALYZE`, the foreign key check scans the child table](bug-early-analyze-makes-foreign-key-check-scan.md)
 - [An UPDATE of a tree with an expression index committed an orphan](bug-expression-index-hides-orphan.md)
-- [A forced recovery loses and repeats messages, and lists neither](bug-forced-recovery-loses-and-repeats-messages.md)
 - [While the cache directory blocks writes, one large step stops its session](bug-frozen-cache-stops-session.md)
 - [Idle streams keep their buffers, outside every memory budget](bug-idle-streams-keep-their-buffers.md)
 - [A workflow pauses for a value that was meant to be `null`](bug-intended-null-pauses-workflow.md)
@@ -248,17 +251,13 @@ An entry's area follows from the words in its file name.
 - [After a planned stop, four of five nodes did not resume](bug-planned-stop-waits-for-one-of-five.md)
 - [Branches of `tokio::join!` that awaited a shared step exchanged their keys](bug-poll-count-swaps-steps.md)
 - [A read of an absent ledger returned a seeded id that never existed](bug-preview-shows-values-that-never-commit.md)
-- [`migrate-all --progress-file` skips sessions whose migration a restore has undone](bug-progress-file-outlives-restore.md)
-- [A purge completes and leaves rows that a restore has copied](bug-purge-misses-copies-of-restores.md)
 - [A bug in a Python task was only logged](bug-python-bug-in-task-is-only-logged.md)
 - [Python's long requests hang after a serving process loses power](bug-python-call-hangs-after-power-loss.md)
 - [A Python workflow paused for a failure that it had discarded](bug-python-handled-failure-pauses.md)
 - [A damaged session that kept committing could not be opened after a restore](bug-rebuilt-image-exceeds-a-frame.md)
-- [A forced recovery discards the backup's queue, and a shard restore then loses messages](bug-recovery-discards-backup-queue.md)
 - [A large step blocked its session for ten minutes while its upload was refused](bug-refused-upload-blocks-session.md)
 - [A stream that ran on 0.2.0 can replay its items in another order](bug-released-stream-replays-in-another-order.md)
 - [An imported orphan hides a new one in a step that rebuilds and renames tables](bug-renaming-rebuild-hides-new-orphan.md)
-- [A repeated `restore-shard` drops messages that its first run had planned](bug-repeated-shard-restore-drops-planned-messages.md)
 - [Requests that queue for a session's lock fail one after another](bug-requests-fail-in-turn.md)
 - [A healthy process passes on the refusal of one that is starting](bug-restart-passes-on-refusal.md)
 - [A session restore lost the signals of a workflow that had continued as new](bug-restore-loses-signals-silently.md)
@@ -272,13 +271,11 @@ An entry's area follows from the words in its file name.
 - [A workflow of 0.2.0 that uses a `Semaphore` pauses needlessly (open)](bug-semaphore-pauses-earlier-workflow.md)
 - [With `--accept-unlisted`, a session restore loses the signals of earlier runs](bug-session-restore-loses-signals-of-earlier-runs.md)
 - [A session restore refuses a state that is seconds old as expired](bug-session-restore-refuses-recent-state.md)
-- [After a shard restore, the objects of deleted sessions stay for good](bug-shard-restore-keeps-deleted-session-objects.md)
 - [A tokio timer inside `Shared` neither expires nor pauses its workflow](bug-shared-timer-never-expires.md)
 - [One ledger's slow exports blocked all other exports of its shard](bug-slow-exports-block-other-sessions-exports.md)
 - [A statement without a loop ignored the step timeout](bug-statement-without-loop-ignores-timeout.md)
 - [A sleeping `sql_script` updated the wrong row after the upgrade](bug-stored-script-binds-other-values.md)
 - [Two empty disks wait for a voter that died long before](bug-two-empty-disks-wait-for-a-dead-voter.md)
-- [Two restores of one backup have the same timeline](bug-two-restores-share-a-timeline.md)
 - [A TypeScript transaction got the later values of its arguments](bug-typescript-arguments-change-before-step.md)
 - [Some of what a step's closure captures is not checked](bug-typescript-closures-are-unchecked.md)
 - [A losing function hides the unawaited steps of a TypeScript workflow (open)](bug-typescript-race-loser-hides-unawaited-steps.md)
@@ -287,7 +284,6 @@ An entry's area follows from the words in its file name.
 - [Three unusual schemas of imported files are handled badly](bug-unusual-schemas-of-imported-files.md)
 - [An upgrade paused workflows that began after a restore](bug-upgrade-marks-workflows-of-restored-cluster.md)
 - [The upgrade exchanged keys in a journal that acb5a70 had continued behind an unrecorded marker](bug-upgrade-swaps-keys-behind-marker.md)
-- [`backup verify` ignores the migrations and the records of shard restores](bug-verify-ignores-migrations-and-restore-records.md)
 - [A shard waits for its third node although two intact ones are up](bug-wait-for-a-third-node.md)
 - [A worker can signal a `sql_script` in its target sessions](bug-worker-signals-sql-script.md)
 - [A rolled-back savepoint started the workflow that came first in it](bug-workflow-start-preceded-lazy-savepoint.md)
@@ -328,6 +324,7 @@ An entry's area follows from the words in its file name.
 - [An intact past state answered `corrupt_data` if the shard had lost its hot pack](bug-past-state-of-a-damaged-pack.md)
 - [A time after a slow step's `committed_at` gave the state without it](bug-past-time-omits-slow-commit.md)
 - [One process without access to the bucket stopped the whole backup](bug-process-without-bucket-stops-backup.md)
+- [`migrate-all --progress-file` skips sessions whose migration a restore has undone](bug-progress-file-outlives-restore.md)
 - [`pending purge count` was 0 while the bulk objects remained](bug-purge-completes-early.md)
 - [A purge completed while a replica was down](bug-purge-completes-without-a-replica.md) (see [the upgrade](../docs/upgrades.md))
 - [Clients repeated a purge that a process of the previous release could run late](bug-purge-copied-during-upgrade.md)
@@ -335,11 +332,13 @@ An entry's area follows from the words in its file name.
 - [A purge left the session's bulk objects](bug-purge-keeps-bulk-objects.md)
 - [A purge left the bulk objects of a lost history](bug-purge-keeps-packs-of-a-lost-history.md) (see [the operator's intent as an input](forced-recovery-intent.md))
 - [A purge that overlapped a query of a past snapshot made it report a damaged backup](bug-purge-makes-a-query-report-damage.md)
+- [A purge completes and leaves rows that a restore has copied](bug-purge-misses-copies-of-restores.md)
 - [A purge erased nothing from a backup that a lost history had started](bug-purge-misses-lost-segments.md) (see [the upgrade](../docs/upgrades.md))
 - [A purge read a large segment whole, and killed one serving process after another](bug-purge-of-large-segment-exhausts-memory.md)
 - [A purge trusted an incomplete listing, and stopped at one bad object](bug-purge-trusts-listing.md)
 - [A complete copy of the prefix was refused after a gap in the backup](bug-queued-base-counts-as-missing-segment.md)
 - [A repeated restore deleted the backup's only copy of lost sessions](bug-repeated-restore-deletes-lost-history.md)
+- [A repeated `restore-shard` drops messages that its first run had planned](bug-repeated-shard-restore-drops-planned-messages.md)
 - [A replaced or moved replica outlived the erasure](bug-replaced-replica-outlives-erasure.md)
 - [Two requests that waited for a restore got the wrong reply](bug-requests-that-wait-for-a-restore.md)
 - [A node that restarted often never erased deleted data](bug-restarts-postpone-erasure.md)
@@ -377,10 +376,12 @@ An entry's area follows from the words in its file name.
 - [Steady large steps caused gaps in the backup, with no fault](bug-steady-large-steps-cause-backup-gaps.md)
 - [A clock that is set back refuses the times since an earlier outage](bug-step-back-refuses-history.md) (see [the confirmation of cuts](cut-confirmations.md#wrong-clocks))
 - [Timers ended the checks of a restored workflow too early](bug-timers-end-restore-mark.md)
+- [Two restores of one backup have the same timeline](bug-two-restores-share-a-timeline.md)
 - [One lost response stopped the backup for minutes](bug-unanswered-upload-stalls-backup.md)
 - [A time between distant cuts can select a later vacuum (no wrong rows)](bug-vacuum-between-distant-cuts.md)
 - [`verify --all-history` reported a missing segment after the backup was turned off and on](bug-verify-after-backup-is-turned-on.md)
 - [`backup verify --at` failed on an intact copy of a live backup](bug-verify-fails-on-copy-of-live-backup.md)
+- [`backup verify` ignores the migrations and the records of shard restores](bug-verify-ignores-migrations-and-restore-records.md)
 - [`backup verify` passed although the newest segments were lost](bug-verify-misses-lost-last-segments.md)
 - [`verify --all-history` passed although a segment was missing](bug-verify-misses-lost-segment.md)
 - [`backup verify` passed although the newest segment or catalog was lost](bug-verify-misses-newest-objects.md)
@@ -426,6 +427,7 @@ An entry's area follows from the words in its file name.
 
 - [A cancelled search for a past state kept its hold](bug-cancelled-search-keeps-its-hold.md)
 - [A deleted marker beside a shard without a quorum closed the bucket for all shards](bug-deleted-marker-beside-a-silent-shard.md)
+- [A forced recovery loses and repeats messages, and lists neither](bug-forced-recovery-loses-and-repeats-messages.md)
 - [A hold missed a receipt object that was replaced while it was read](bug-hold-misses-replaced-receipt.md)
 - [A bucket that failed some requests kept a rebooted cluster down](bug-hold-under-bucket-errors.md)
 - [Messages that are no repeats are held again and again after a move from 0.2.0](bug-holds-recur-after-a-move.md) (see [holding an imported session](held-imports.md))
@@ -444,6 +446,7 @@ An entry's area follows from the words in its file name.
 - [A forced recovery left rebooted majorities waiting for a lost node](bug-recovery-after-a-reboot.md)
 - [A forced recovery just after a replica move left a shard without a leader](bug-recovery-after-the-removal-of-a-voter.md)
 - [A forced recovery deleted a pack that the backup named](bug-recovery-deletes-reserved-pack.md)
+- [A forced recovery discards the backup's queue, and a shard restore then loses messages](bug-recovery-discards-backup-queue.md)
 - [A forced recovery did nothing for a group in the middle of a replica move](bug-recovery-during-a-replica-move.md)
 - [A forced recovery let fresh history expire](bug-recovery-expires-lost-history.md) (see [the upgrade](../docs/upgrades.md))
 - [A forced recovery let a partly restored shard open](bug-recovery-finishes-partial-restore.md)
@@ -520,6 +523,7 @@ An entry's area follows from the words in its file name.
 - [A restored export credited a transfer twice](bug-restored-export-repeats-transfer.md)
 - [A rollback resumed an imported workflow that had paused](bug-rollback-resumes-imported-workflow.md) (see [holding an imported session](held-imports.md))
 - [A `SELECT` through a driver created an erased ledger again](bug-select-recreated-erased-ledger.md)
+- [After a shard restore, the objects of deleted sessions stay for good](bug-shard-restore-keeps-deleted-session-objects.md)
 - [A step that waited behind an import ignored the file's breaking migration](bug-step-behind-import-ignores-breaking-migration.md)
 - [A time during an outage selected a session that was imported later](bug-time-in-an-outage-selects-later-import.md)
 - [A client's write recreated, empty, a session that a restore had left out](bug-write-recreates-omitted-session.md) (see [the upgrade](../docs/upgrades.md))
@@ -636,6 +640,7 @@ An entry's area follows from the words in its file name.
 - [`select_for_update` outside `atomic` neither locked nor failed](bug-select-for-update-outside-block.md)
 - [The status of a shard lacked a documented field](bug-shard-status-lacks-enforced-budget.md)
 - [A small skew put a later step into a past state](bug-skew-includes-later-step.md)
+- [A function that paused for over 750 ms, or a client's for over 40 ms, never committed on a busy row](bug-slow-function-starves.md)
 - [A slow step ran twice, and its failure became an unknown outcome](bug-slow-step-ran-twice.md)
 - [A stopped duplicate process made the next failure stop a shard](bug-stopped-duplicate-stops-shard.md)
 - [A background task of a stopped engine could abort the process](bug-stopped-engine-aborts-the-process.md)
@@ -658,6 +663,7 @@ An entry's area follows from the words in its file name.
 - [Copied disks that had started once continued the generation of their original](bug-copied-disks-gain-a-witness.md)
 - [A cut log made a node delete a replica that had returned](bug-cut-log-deletes-returned-replica.md)
 - [The cluster status showed a dead store node as alive](bug-dead-store-shown-alive.md)
+- [Django stored NULL for an undefined result, and one row of several](bug-django-stored-undefined-values.md)
 - [A Django update stored one random value in all rows](bug-django-update-stored-one-random-value.md)
 - [A failed `stat` at a start overwrote the log](bug-failed-stat-overwrites-log.md)
 - [Five replicas stopped where three would not, beside two dead nodes](bug-five-replicas-stop-beside-two-dead-nodes.md)
@@ -685,6 +691,7 @@ An entry's area follows from the words in its file name.
 
 - [The test of a planted fencing defect failed now and then](bug-intermittent-test-of-missing-epoch-check.md)
 - [The overload benchmark panicked on a stalled machine](bug-overload-benchmark-measures-no-capacity.md)
+- [The test of a repeated `retry_now` failed now and then](bug-retry-now-test-read-status-early.md)
 - [The test of damaged temporary files sometimes undid its damage](bug-test-flips-one-bit-twice.md)
 - [A test's lookup raced with the record of a forced recovery](bug-test-lookup-races-recovery-marker.md)
 - [The test of a listing that ends early raced an upload](bug-test-of-a-short-listing-races-an-upload.md)
