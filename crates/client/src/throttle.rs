@@ -13,8 +13,6 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
-/// While new calls go first, the limit does not grow, and the backlog may fill only this fraction of it.
-const BACKLOG_DIVISOR: f64 = 4.0;
 const INITIAL_LIMIT: f64 = 256.0;
 const MIN_LIMIT: f64 = 16.0;
 /// Added for each accepted request, while a refusal subtracts 1. So it is also the ratio of refused to accepted requests.
@@ -150,7 +148,7 @@ impl Permit<'_> {
         let now = Instant::now();
         // Long polls get no reply that would raise the limit, so it doubles with each timeout until a refusal.
         self.release_slots(Slot::Expired, |window| {
-            window.raise_limit(f64::from(now - window.last_refused_at > PERMIT_TIMEOUT));
+            window.limit += f64::from(now - window.last_refused_at > PERMIT_TIMEOUT);
         });
         std::future::pending().await
     }
@@ -161,7 +159,7 @@ impl Permit<'_> {
         let (state, now) = (&mut *self.throttle.state.lock(), Instant::now());
         for (index, key) in SCOPES.into_iter().zip(self.targets).enumerate() {
             if refusal_scope != Some(key.0) {
-                self.release_slot(state, index, Slot::Absent, now, |window| window.raise_limit(LIMIT_INCREMENT));
+                self.release_slot(state, index, Slot::Absent, now, |window| window.limit += LIMIT_INCREMENT);
             } else if let Some(window) = state.windows.get_mut(&key).filter(|_| self.slots[index] != Slot::Absent) {
                 window.limit = (window.limit.min(window.in_flight_count.into()) - 1.0).max(MIN_LIMIT);
             }
@@ -227,12 +225,6 @@ impl Window {
         f64::from(self.in_flight_count) >= self.limit
     }
 
-    fn raise_limit(&mut self, increment: f64) {
-        if !self.prefers_new_calls {
-            self.limit += increment;
-        }
-    }
-
     fn grant_slots(&mut self, now: Instant) {
         if now - self.interval_started_at >= RATE_INTERVAL {
             self.prefers_new_calls =
@@ -243,11 +235,7 @@ impl Window {
             let first_new_position =
                 now.checked_sub(RATE_INTERVAL).filter(|_| self.prefers_new_calls).map(|at| (at, 0));
             let new_call = first_new_position.and_then(|position| self.waiters.range(position..).next());
-            let has_backlog_room =
-                !self.prefers_new_calls || f64::from(self.in_flight_count) < self.limit / BACKLOG_DIVISOR;
-            let Some((&position, _)) = new_call.or(self.waiters.first_key_value().filter(|_| has_backlog_room)) else {
-                return;
-            };
+            let Some((&position, _)) = new_call.or(self.waiters.first_key_value()) else { return };
             self.in_flight_count += 1;
             _ = self.waiters.remove(&position).map(|sender| sender.send(()));
         }
