@@ -26,7 +26,7 @@ At five times the capacity, at `99929255`. The limit is 100%, since a call that 
 | libSQL | 7,900/s | 81% | 0.2 s | Errors | The same |
 
 **The client was the bottleneck.** An attempt beyond its limit failed and came back after 1 to 2 s, so a backlog of a million calls made 700,000 attempts a second inside the client. These runs overstate that from the first failed call on,
-because `RUST_BACKTRACE=1` made the generator capture a backtrace for each. The runs of the last table have it off for both builds.
+because `RUST_BACKTRACE=1` made the generator capture a backtrace for each. With it off, batches completed 21% at five times the capacity, and Rust workflows 53%.
 
 ## The design
 
@@ -44,14 +44,68 @@ Each client has a window for every process, shard or session that has refused it
 | Refusals on a stream get 64 starts in a round instead of 8 | The first burst queued 8,192 of them, and the windows' own ratio of 0.1 hardly let that drain. The p99 afterwards was 5.7 s with 8, 0.24 s with 64 and 0.47 s with no limit |
 | A refused call keeps its slot until its retry | At the smallest window, each waiter took the slot in turn. Behind a starved store node that was 2,300 refusals a second for 280 steps |
 
+## Results
+
+Five times the capacity for 8 s, with the generator at most 0.4 s late at p99 where that was read. The old and the new build did not alternate three times.
+
+| Interface | Completed before | Completed now | p99 from 4 s later; normally 12 to 30 ms |
+| --- | --- | --- | --- |
+| Batches | 21% | 96, 100%; at twice the capacity 95% | 1.2, 1.0 s; 0.24 s |
+| Batches without retries | Not measured | 92%, all within 0.8 s | **17 ms** |
+| One ledger | 35% | 93% | 0.28 s |
+| Forwarded | 17% | 87% | 0.77 s |
+| Rust workflows | 33, 53% | 113% | 3.5 s |
+| Interactive transactions | 29% | 84%; 102% in an earlier build | 6.5 s |
+| TypeScript worker | 47% | 99% in an earlier build | 6.7 s |
+| Python worker | 51% | **76%**; 87% in an earlier build | 5.2 s |
+| Batches on a store node with 0.5% of a core | Not measured | 85% of 350/s in an earlier build | 8.4 s; normally 0.56 s |
+| Plain HTTP/1.1; libSQL | 120%; 81% | Unchanged | Errors |
+
+"An earlier build" lacks the last row of the design, and for transactions and the Python worker also the one before it. No build had the turns of contended transaction functions.
+
+At 1.4 times the capacity for 30 s, with a retry timeout of 30 s, 152,500 calls failed before and 3,000 now. The calls that ended in one second were within 0.4 s of each other in age from the fourteenth second on.
+**The cost is goodput:** 49% of the capacity was acknowledged within 500 ms before, and 18% now, since nobody overtakes.
+
+The other clients sent steps of about 1 ms to 500 ledgers, each from one core, with a retry timeout of 10 s and that earlier server:
+
+| Load | TypeScript before | Now | Python's asyncio before | Now |
+| --- | --- | --- | --- | --- |
+| Twice the capacity for 0.6 s: p99 | 2.35 s | 0.44 s | 2.19 s | 0.82, 0.55 s |
+| 1.3 times for 10 s: failed calls | 1,200 | 0 | 21 | 0, 0 |
+| The same: completed | 87% | 89% | 97%; 113% for 8 s | 70, 67%; 112% for 8 s |
+| Five times for 8 s: completed | 44% | 67% | Attempts timed out after 35 s | 44, 32% |
+
+In Python's run with 67% the server's core was saturated with fewer steps a second, so that is probably the machine. At five times, the Python process was saturated by creating its 5,500 calls a second.
+
+**One full minute** at twice the capacity, with the default retry timeout, completed 109%. 9% of the calls failed at that timeout, and the p99 from 5 s later was **52 s**.
+
+**Month end** was not tuned to. One serving thread got 4,000 steps a second for 26 s, about twice its capacity, and 2,500 timers. Both clients ran once, against the same server:
+
+| Client | p50 of small ledgers, before, during and after the timers | p99 | Retries | Commits a second | Timers late at p99 |
+| --- | --- | --- | --- | --- | --- |
+| Before | 9.3, 0.16, 0.09 s | 30, 23, 14 s | 277,192 | 1,368, 1,621 | 1.6 s |
+| Now | 10.9, 9.9, 8.7 s | 11.6, 10.7, 10.2 s | 6,765 | 1,849, 1,911 | 2.1 s |
+
+Neither had a failure, and with both the generator's limit dropped about half of the requests.
+
 ## What did not work
 
 | Attempt | Result |
 | --- | --- |
 | The server queues for 1 s instead of 200 ms, since that is what a refusal costs a client that obeys `Retry-After` | Bursts of twice the capacity for 600 ms, three each. Plain HTTP had 0 to 7 refusals instead of 769 to 7,507, at a p99 of 1.2 to 1.8 s. But the Rust client's p99 rose from 0.45 to 1.0 s to 0.9 to 1.3 s, because sessions take turns in the server, and the busiest wait longest |
 | A class in the scheduler for the later requests of transactions, which is never refused | 103% against 102%, and 1,600 against 2,650 transactions that conflicted until their timeout, in one pair. It also needs the body before admission, which HTTP does not have |
+| While new calls go first, the window does not grow and the backlog gets a quarter of it ("Drain the Rust client's backlog through a quarter of its window") | The p99 afterwards was 142, 128 and 57 ms against 245, 1,249, 1,010 and 278 ms, and unchanged for workflows. But a burst without later arrivals could drain with four calls in flight. It needs a rule for growth that follows the latency |
 
 ## The client's CPU time
 
 `post-invoice` reports the whole generator: 49.6 us a step at 14,000 steps/s. In its profile the client's call has 23% and its stream's task 6%, which is **14 us**. The thread that paces arrivals has 25%, and the workers' parking 20%, because each arrival wakes one.
 In a closed loop, which has no pacing, the whole generator took 16.5 us a step. So the client is within its target of 30 us, and was not changed. The largest parts are allocation (5 us, with the generator's own) and two splits of the path (1 us). The Python and TypeScript clients were not profiled.
+
+## What stands in the way
+
+- **The p99 is not normal 5 s later for a client that retries.** Its backlog keeps the server saturated until the retry timeout, so new calls see a queue of 30 to 130 ms, and a tenth of them a refusal. If they need over 75% of what the process or their ledger then gets, they wait behind the backlog.
+  The 52 s above came at about half of the capacity, so that rule engages too rarely. A likely cause is that a window also counts retries, and calls that return from a narrower window, as arrivals.
+  A minute at five times the capacity is four minutes of work, so most of it must fail.
+- **Workers have no admission.** An awaited start is one commit while its worker has room, and otherwise is accepted durably and takes several. With one Python worker the server went from 1 commit for each workflow to over 2, saturated, and held seconds of accepted work. Refusing such starts needs a signal of the worker's queue, and was not built.
+- **Plain HTTP and libSQL clients keep their excess in their own pools,** because refusals over HTTP are paced. Answering four refusals for each step would cost about as much as the step ([overload.md](overload.md#what-binds-when-the-cpu-is-saturated)).
+- **A stream's requests wait in the runtime's queue before admission sees them,** for up to 170 ms on average in a half second, so the windows still overshoot.
