@@ -1,7 +1,7 @@
 # The waste of a month end
 
 [month-end.md](month-end.md) left five suspects: repeated dispatches, opens that lag, a watchdog that replaces healthy workers, archivers that fall behind, and the cost of a timer.
-Timers and the backup now stay within their targets on a saturated process, and a timer costs 45% less in all. **The latency of steps under saturation did not improve**, and their median is a fifth or more higher: the peak itself takes as much CPU time as before.
+Timers and the backup now stay within their targets on a saturated process, and a timer costs 45% less in all. **The latency of steps under saturation did not improve**, and their median is a tenth or more higher: the peak itself takes as much CPU time as before.
 
 All runs shared a 32-core machine with a load average of 60 to 130. The same build's p99 of steps ranged from 0.17 to 14 s between runs, so later comparisons ran two clusters at the same time, on two cores each. Every run checked its ledgers and timers.
 
@@ -51,7 +51,7 @@ One build had a switch for each. The rows of "two cores" are single runs, one af
 - **The pacer** allowed about 16 opens for each round trip. An open that waits already asks for its class, and that reply has the hot bytes. Hot sessions are charged as before, so failovers are too.
 - **Closing.** Such a session would be closed as idle before its next timer anyway. It stays open and returns as before if a request uses it, if it has written 64 KiB, or if its next timer is within a minute. The shard is unchanged.
   The index is sent 250 to 500 ms after the commit, because the shard ignores it until the leader has logged that commit. The closes stay in the batches of the eviction, since each needs a seal.
-  On a saturated process a close can take longer than two listings, and the return would reopen the ledger. So closing sessions are left out by id. That race was found by reading, and has no test.
+  On a saturated process a close can take longer than two listings, and the return would reopen the ledger. So closing sessions are left out by id. Returns in a peak then fell from between 137 and 266 to 22, in one run. That race has no test.
   **Cost:** a ledger that only timers write needs the bucket or the local copy for its next one, also while its shard has room.
 
 A timer now takes an open, two commits, one index command and one close, and six SQLite transactions: the dispatch, the load, the schema's version, the step, the end and the index. It no longer takes an epoch check, or the queries, pack and image of a return.
@@ -66,8 +66,9 @@ Two cores, `99929255` and the new build at the same time, with the cores exchang
 | 2 | 5.8; 4.1 | 15.1; 4.1 | 2,881; 16 | 95; 114 | 14,230; 11,149 | 381; 364 |
 | 3 | 4.8; 2.9 | 11.2; 4.0 | 927; 64 | 60; 78 | 241; 357 | 336; 343 |
 | 4 | **1.0; 2.1** | 6.1; 4.1 | 79; 69 | **42; 82** | **127; 272** | **310; 348** |
+| 5 | 3.8; 1.8 | 10.1; 4.1 | 612; 8 | 67; 73 | **273; 3,553** | 331; 323 |
 
-The new build of pair 1 had the first of the attempts below, and that of pair 2 the other two. Pairs 3 and 4 had only the order of the opens. None had the check of closing sessions by id. **The steps' median was higher in all four.**
+The new build of pair 1 had the first of the attempts below, and that of pair 2 the other two. Pairs 3 and 4 had only the order of the opens. Only pair 5 had the check of closing sessions by id, and also other changes, such as earlier refusals, under the old client. **The steps' median was higher in all five.**
 Within the peak the new build indexed 11,000 ledgers where the old one indexed 1,000, closed them, and kept the backup and the timers current. Postponing the index and the close while the workers are saturated is the next thing to try.
 
 At 1,500 steps a second, below saturation, the steps' p99 was 80; 83 ms and that of the timers 0.53; 0.24 s. A workload that was not tuned to, `quirelog-bench timers` with 6,000 timers in one second on 600 open ledgers,
