@@ -335,3 +335,7 @@ Cells of three are the median machine, the 90th percentile and the last.
   On one node that task ran 66% of the time: 22 applying, 13 voting, 6 listing due sessions and 4 pruning commit buffers.
 - The watchdog still replaced 16 to 31 workers a second in the median process. Steal time is invisible to its check of the run queue.
 - The control group removed processes as slow 24 times in 13 minutes, on ten machines. One removal failed a clone, which ended the creation of the samples, so the wakes did not run.
+
+## A million ledgers after the speed work
+
+**Questions.** Do month end and the wakes meet their targets at full size with all changes? And does overload on sixty machines end worse than at `544f3115` and `7f83ac94`, when the builds alternate on the same machines?
