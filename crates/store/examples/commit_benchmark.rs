@@ -24,10 +24,9 @@ use rand::RngExt;
 use rand_distr::{Distribution, Zipf};
 use tokio::process::Child;
 use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, JoinSet};
 
 const SHARD_COUNT: u16 = 3;
-const OWNER_COUNT: usize = 3;
 const DELTA_BYTES: usize = 550;
 /// A session checkpoints after this many records, at most once a second.
 const CHECKPOINT_RECORD_COUNT: u64 = 200;
@@ -45,6 +44,12 @@ struct Options {
     /// Commits per second in each period.
     #[arg(long, value_delimiter = ',', default_value = "100000,100000")]
     rates: Vec<usize>,
+    /// Stand-ins for serving processes, each with connections of its own.
+    #[arg(long, default_value_t = 3)]
+    owners: usize,
+    /// Further sessions per second that are opened, get two commits and are closed, as when timers are due.
+    #[arg(long, default_value_t = 0)]
+    wake_rate: usize,
     /// The length of a period.
     #[arg(long, default_value_t = 10)]
     seconds: u64,
@@ -208,17 +213,26 @@ impl Owner {
     }
 
     /// Also returns the latency of each commit.
-    async fn run_period(mut self, rate: usize, duration: Duration) -> anyhow::Result<(Self, Vec<Duration>)> {
+    async fn run_period(
+        mut self,
+        rate: usize,
+        wake_rate: usize,
+        duration: Duration,
+    ) -> anyhow::Result<(Self, Vec<Duration>)> {
         let random_bytes: Bytes = std::iter::repeat_with(rand::random::<u8>).take(MAX_PACK_BYTES).collect();
         let (ranks, start) = (Zipf::new(self.sessions.len() as f64, 0.8)?, Instant::now());
         let (sender, mut receiver) = mpsc::unbounded_channel();
+        let (mut wakes, offset_ms) = (JoinSet::new(), rand::random_range(0..1000));
         for elapsed_ms in 0..duration.as_millis() as usize {
             tokio::time::sleep_until((start + Duration::from_millis(elapsed_ms as u64)).into()).await;
             if elapsed_ms % 1000 == 0 {
                 tokio::spawn(request_credit(self.client.clone(), self.server));
             }
-            let (mut random, send_time) = (rand::rng(), Instant::now());
-            for _ in rate * elapsed_ms / 1000..rate * (elapsed_ms + 1) / 1000 {
+            let (mut random, send_time, phase_ms) = (rand::rng(), Instant::now(), elapsed_ms + offset_ms);
+            for _ in wake_rate * phase_ms / 1000..wake_rate * (phase_ms + 1) / 1000 {
+                wakes.spawn(wake_session(self.client.clone(), self.server, random.random::<u64>() as usize));
+            }
+            for _ in rate * phase_ms / 1000..rate * (phase_ms + 1) / 1000 {
                 let session = &mut self.sessions[ranks.sample(&mut random) as usize - 1];
                 let deltas = random_bytes.slice(..random.random_range(DELTA_BYTES / 2..DELTA_BYTES * 3 / 2));
                 let (reply, sender) =
@@ -229,8 +243,16 @@ impl Owner {
         }
         drop(sender);
         let latencies = stream::poll_fn(|context| receiver.poll_recv(context)).try_collect().await?;
+        wakes.join_all().await.into_iter().collect::<anyhow::Result<()>>()?;
         Ok((self, latencies))
     }
+}
+
+async fn wake_session(client: StoreClient, server: ServerId, index: usize) -> anyhow::Result<()> {
+    let mut session = Session::open(&client, server, index).await?;
+    client.submit(session.shard, session.create_commit(Bytes::from_static(&[1; DELTA_BYTES]))).await?;
+    client.submit(session.shard, Command::Close(session.ownership)).await?;
+    Ok(())
 }
 
 async fn request_credit(client: StoreClient, server: ServerId) -> anyhow::Result<()> {
@@ -253,6 +275,7 @@ async fn main() -> anyhow::Result<()> {
         return run_store_node(ChildOptions::parse_from(std::env::args().skip(1)).store).await;
     }
     let (options, directory) = (Options::parse(), tempfile::tempdir()?);
+    let metrics = quirelog_process::install_metrics();
     let mut members = Vec::new();
     for node in (1..=3).map(NodeId) {
         let address = std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
@@ -263,28 +286,32 @@ async fn main() -> anyhow::Result<()> {
     let config = StoreClientConfig::new(members.into_iter().map(|member| member.address).collect());
     let transport = Arc::new(TcpTransport::new(&TlsOptions::default())?);
     let mut owners = Vec::new();
-    for server in (1..=OWNER_COUNT as u64).map(ServerId) {
+    for server in (1..=options.owners as u64).map(ServerId) {
         let client = StoreClient::connect(transport.clone(), config.clone()).await?;
-        owners.push(Owner::open(client, server, options.sessions / OWNER_COUNT).await?);
+        owners.push(Owner::open(client, server, options.sessions / options.owners).await?);
     }
     for rate in options.rates {
         let (initial_usage, mut latencies) = (read_usage(&stores)?, Vec::new());
-        let run_period = |owner: Owner| owner.run_period(rate / OWNER_COUNT, Duration::from_secs(options.seconds));
+        let (wake_rate, duration) = (options.wake_rate / options.owners, Duration::from_secs(options.seconds));
+        let run_period = |owner: Owner| owner.run_period(rate / options.owners, wake_rate, duration);
         for task in owners.drain(..).map(|owner| tokio::spawn(run_period(owner))).collect::<Vec<_>>() {
             let (owner, owner_latencies) = task.await??;
             owners.push(owner);
             latencies.extend(owner_latencies);
         }
-        ensure!(!latencies.is_empty(), "rate {rate} is too low for {OWNER_COUNT} owners");
+        ensure!(!latencies.is_empty(), "rate {rate} is too low for {} owners", options.owners);
         latencies.sort();
         let usage = read_usage(&stores)?;
         let [cpu_us, written_bytes] =
             [0, 1].map(|index| (usage[index] - initial_usage[index]) as f64 / latencies.len() as f64);
-        let [p50, p99, p999] = [500, 990, 999].map(|permille| latencies[latencies.len() * permille / 1000]);
+        let [p50, p90, p99, p999] = [500, 900, 990, 999].map(|permille| latencies[latencies.len() * permille / 1000]);
         println!(
-            "{rate} commits/s: p50 {p50:.2?}, p99 {p99:.2?}, p99.9 {p999:.1?}; \
+            "{rate} commits/s: p50 {p50:.2?}, p90 {p90:.2?}, p99 {p99:.2?}, p99.9 {p999:.1?}; \
              per commit {cpu_us:.1} us of store CPU, {written_bytes:.0} bytes written"
         );
+    }
+    for line in metrics.render().lines().filter(|line| line.starts_with("quirelog_store_client_quorum")) {
+        println!("{line}");
     }
     for Owner { client, sessions, .. } in owners {
         let checks = stream::iter(sessions).map(|session| session.check_state(&client));
