@@ -2,7 +2,7 @@
 //! may replace a silent connection with a relayed one, and ends with exactly one `Closed` event, after which the driver
 //! may open the next link with the same key.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -161,11 +161,6 @@ pub(super) struct Link {
     /// The probes before this request id are forgotten when `probe_age` reaches the request timeout.
     probe_expiry_id: u64,
     probe_age: Duration,
-    /// The first request id of each tick within the probe delay, oldest first.
-    tick_request_ids: VecDeque<u64>,
-    /// The requests below this id were sent before the probe delay.
-    overdue_id: u64,
-    max_answered_id: u64,
     _task: JoinSet<()>,
 }
 
@@ -186,9 +181,6 @@ impl Link {
             is_silent,
             probe_expiry_id: 0,
             probe_age: Duration::ZERO,
-            tick_request_ids: VecDeque::new(),
-            overdue_id: 0,
-            max_answered_id: 0,
             _task: task,
         }
     }
@@ -234,25 +226,12 @@ impl Link {
 
     /// Whether the node keeps up well enough to be asked for a vote, which a quorum may not need.
     pub fn can_vote(&self, config: &StoreClientConfig) -> bool {
-        self.is_responsive(config) && self.pending.len() < MAX_PENDING_VOTE_COUNT && !self.is_backlogged()
-    }
-
-    /// Whether the node has yet to reach a request that is older than the probe delay. The other replicas decide the batches,
-    /// so nothing else slows the requests for its votes, and the calls to the shards that it leads would queue behind them.
-    fn is_backlogged(&self) -> bool {
-        self.pending.range(self.max_answered_id + 1..).next().is_some_and(|(&id, _)| id < self.overdue_id)
-    }
-
-    fn advance_overdue_id(&mut self, next_request_id: u64, config: &StoreClientConfig) {
-        if config.tick_interval * self.tick_request_ids.len() as u32 >= config.probe_delay {
-            self.overdue_id = self.tick_request_ids.pop_front().unwrap_or_default();
-        }
-        self.tick_request_ids.push_back(next_request_id);
+        self.is_responsive(config) && self.pending.len() < MAX_PENDING_VOTE_COUNT
     }
 
     pub fn record_response(&mut self, id: u64) -> Option<Purpose> {
         self.end_silence();
-        self.pending.remove(&id).inspect(|_| self.max_answered_id = self.max_answered_id.max(id))
+        self.pending.remove(&id)
     }
 
     /// Lets the driver repeat a probe that got no response, because answered pings keep the link open.
@@ -267,7 +246,6 @@ impl Link {
     /// Pings a node that has been silent with requests pending, and closes the link if the silence lasts.
     pub fn check_liveness(&mut self, ping_id: u64, config: &StoreClientConfig) {
         self.expire_probes(ping_id, config);
-        self.advance_overdue_id(ping_id, config);
         let Some(sender) = self.sender.as_ref().filter(|_| !self.pending.is_empty()) else { return };
         self.silence += config.tick_interval;
         if self.silence >= config.probe_delay {
