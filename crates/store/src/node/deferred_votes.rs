@@ -10,9 +10,12 @@ use quirelog_protocol::shard::{KnownHistory, Ownership};
 use super::Responder;
 use super::config::to_ticks;
 
-/// The notice never comes if the leader has failed.
-const TIMEOUT_TICKS: u64 = to_ticks(40);
-const MAX_REQUEST_COUNT: usize = 64;
+/// The notice is late if the leader is slow, and an abstention would send it more work. It never comes if the leader has
+/// failed. The timeout is below the owner's probe delay.
+const TIMEOUT_TICKS: u64 = to_ticks(120);
+/// Each of many owners has several batches in flight.
+const MAX_REQUEST_COUNT: usize = 1_024;
+const MAX_BATCH_BYTES: usize = 64 << 20;
 
 pub enum VoteSubject {
     Commits { server: Option<ServerId>, batch: CommandBatch },
@@ -25,23 +28,60 @@ pub struct VoteRequest {
     pub responder: Responder,
 }
 
-/// Each request with its deadline tick, in order of arrival.
+impl VoteRequest {
+    fn get_batch_bytes(&self) -> usize {
+        match &self.subject {
+            VoteSubject::Commits { batch, .. } => batch.0.len(),
+            VoteSubject::Epochs(ownerships) => size_of_val(&ownerships[..]),
+        }
+    }
+}
+
 #[derive(Default)]
-pub struct DeferredVotes(Vec<(u64, VoteRequest)>);
+pub struct DeferredVotes {
+    /// Each with its deadline tick, in order of arrival.
+    requests: Vec<(u64, VoteRequest)>,
+    batch_bytes: usize,
+}
 
 impl DeferredVotes {
     pub fn is_full(&self) -> bool {
-        self.0.len() >= MAX_REQUEST_COUNT
+        self.requests.len() >= MAX_REQUEST_COUNT || self.batch_bytes >= MAX_BATCH_BYTES
     }
 
     pub fn push_request(&mut self, tick: u64, request: VoteRequest) {
-        self.0.push((tick + TIMEOUT_TICKS, request));
+        self.batch_bytes += request.get_batch_bytes();
+        self.requests.push((tick + TIMEOUT_TICKS, request));
     }
 
     /// Removes the requests that have timed out at `tick`, or whose history `is_applied`.
     pub fn take_due_requests(&mut self, tick: u64, is_applied: impl Fn(KnownHistory) -> bool) -> Vec<VoteRequest> {
         let is_due =
             |(deadline_tick, request): &mut (u64, VoteRequest)| tick >= *deadline_tick || is_applied(request.known);
-        self.0.extract_if(.., is_due).map(|(_, request)| request).collect()
+        let requests = self.requests.extract_if(.., is_due).map(|(_, request)| request);
+        requests.inspect(|request| self.batch_bytes -= request.get_batch_bytes()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+
+    #[test]
+    fn requests_are_bounded_by_count_and_by_bytes_until_they_are_taken() {
+        let mut votes = DeferredVotes::default();
+        for (batch_bytes, expected_count) in [(MAX_BATCH_BYTES / 64, 64), (100, MAX_REQUEST_COUNT)] {
+            let bytes = Bytes::from(vec![0; batch_bytes]);
+            while !votes.is_full() {
+                let subject = VoteSubject::Commits { server: None, batch: CommandBatch(bytes.clone()) };
+                votes.push_request(
+                    0,
+                    VoteRequest { known: KnownHistory::default(), subject, responder: Box::new(drop) },
+                );
+            }
+            assert_eq!(votes.take_due_requests(TIMEOUT_TICKS, |_| false).len(), expected_count);
+        }
     }
 }

@@ -150,7 +150,9 @@ fn follower_votes_once_it_has_applied_the_receipt_that_a_request_names() {
 fn follower_abstains_if_it_cannot_apply_that_receipt_soon() {
     let (mut cluster, ledger, [leader, follower, _]) = create_cluster();
     let responses = overtake_commit_notice(&mut cluster, &ledger, leader, follower);
-    cluster.run_ticks(3);
+    cluster.run_ticks(5);
+    assert!(responses.iter().all(|response| response.poll_response().is_none()));
+    cluster.run_ticks(1);
     for response in responses {
         assert_eq!(response.poll_response(), Some(ResponseBody::Votes(Votes::Abstained)));
     }
