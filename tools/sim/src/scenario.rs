@@ -10,7 +10,7 @@ use quirelog_format::{ClusterId, SessionId, ShardId};
 use quirelog_pages::PagesConfig;
 use quirelog_protocol::StoreClientConfig;
 use quirelog_protocol::control::{ClusterSettings, NodeId, ReplicaCount, StoreInfo};
-use quirelog_store::node::{NodeConfig, TICK_MS};
+use quirelog_store::node::{NodeConfig, PartitionTable, TICK_MS};
 
 use crate::Suite;
 use crate::checker::{EffectHistory, History};
@@ -129,7 +129,7 @@ impl Scenario {
     pub fn generate_node_config(&self, node: u64) -> NodeConfig {
         let world = &self.world;
         let mut config = NodeConfig {
-            partition_count: world.draw_item(&[1, 1, 2]),
+            partitions: PartitionTable::new(world.draw_item(&[1, 1, 2])),
             max_message_bytes: world.draw_item(&[16 << 10, 1 << 20]),
             max_proposal_bytes: world.draw_item(&[32 << 10, 1 << 20]),
             entry_cache_bytes: world.draw_item(&[1 << 10, 1 << 20]),

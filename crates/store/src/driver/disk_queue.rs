@@ -183,7 +183,7 @@ impl DiskQueues {
                 result => result,
             });
             for group in groups.await.unwrap_or_default().into_iter().map(GroupId::get_raft_group) {
-                self.send_event(config.get_partition(group), Ok(Input::Truncate(group)));
+                self.send_event(config.partitions.get_partition(group), Ok(Input::Truncate(group)));
             }
         }
     }
@@ -194,7 +194,7 @@ impl DiskQueues {
             if let Some((group, error)) =
                 self.run_read_task(|disks| Ok(disks.applied.scrub_next_range())).await.flatten()
             {
-                self.send_event(config.get_partition(group), Ok(Input::Damaged(group, error)));
+                self.send_event(config.partitions.get_partition(group), Ok(Input::Damaged(group, error)));
             }
         }
     }

@@ -4,6 +4,7 @@
 //! can run it unchanged.
 
 mod disk_queue;
+mod input_queue;
 mod links;
 mod packet_loss;
 mod partition;
@@ -28,12 +29,11 @@ use tokio::task::JoinSet;
 
 use self::disk_queue::DiskQueues;
 pub use self::disk_queue::{DiskQueue, DiskScheduler, DiskTask};
+use self::input_queue::{InputSender, create_input_queue};
 use self::links::Links;
 use crate::node::{Input, LogWriter, Node, NodeConfig, NodeStatus, PeerMessage, TICK_MS, get_request_group};
 use crate::storage::{DiskResult, Disks};
 
-/// Per partition. When the queue is full, connections are not read.
-const MAX_QUEUED_INPUT_COUNT: usize = 1024;
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct DriverParts {
@@ -53,7 +53,7 @@ pub struct Driver {
     cluster_id: OnceLock<ClusterId>,
     /// 0 until the node has a map.
     cluster_version: AtomicU32,
-    inputs: Vec<mpsc::Sender<Input>>,
+    inputs: Vec<InputSender>,
     disk_queues: Arc<DiskQueues>,
     links: Links,
     addresses: watch::Sender<BTreeMap<NodeId, String>>,
@@ -69,11 +69,10 @@ impl Driver {
         let DriverParts { mut config, cluster_id, seeds, disks, scheduler, transport } = parts;
         config.seed_address_count = seeds.len();
         let writer = LogWriter::open(disks.clone(), config.seed)?;
-        let partitions = 0..config.partition_count;
+        let partitions = 0..config.partitions.get_partition_count();
         let nodes: Vec<_> =
             partitions.clone().map(|index| Node::open(config.clone(), index, &disks)).collect::<DiskResult<_>>()?;
-        let (inputs, input_receivers): (_, Vec<_>) =
-            partitions.clone().map(|_| mpsc::channel(MAX_QUEUED_INPUT_COUNT)).unzip();
+        let (inputs, input_receivers): (_, Vec<_>) = partitions.clone().map(|_| create_input_queue()).unzip();
         let (events, event_receivers): (_, Vec<_>) = partitions.map(|_| mpsc::unbounded_channel()).unzip();
         let driver = Arc::new(Self {
             cluster_id: cluster_id.map_or_else(OnceLock::new, OnceLock::from),
@@ -82,7 +81,7 @@ impl Driver {
             disk_queues: Arc::new(DiskQueues::new(disks, writer, scheduler, events)),
             links: Links::new(transport),
             addresses: watch::Sender::default(),
-            statuses: Mutex::new(vec![NodeStatus::default(); config.partition_count]),
+            statuses: Mutex::new(vec![NodeStatus::default(); nodes.len()]),
             opened_replica_count: nodes.iter().map(|node| node.get_status().replicas.len()).sum(),
             config,
         });
@@ -157,7 +156,7 @@ impl Driver {
 
     /// An input for a stopped node is dropped.
     async fn send_input(&self, partition: usize, input: Input) {
-        let _ = self.inputs[partition].send(input).await;
+        self.inputs[partition].send_input(input).await;
     }
 }
 
@@ -184,8 +183,11 @@ impl ConnectionHandler for Driver {
                 ),
             });
         }
-        let (partition, connection) =
-            (self.config.get_partition(get_request_group(&body)), responder.get_connection_id());
+        let (group, connection) = (get_request_group(&body), responder.get_connection_id());
+        let partition = match body {
+            RequestBody::FoundShard(_) => self.config.partitions.assign_partition(group),
+            _ => self.config.partitions.get_partition(group),
+        };
         let is_commit = matches!(body, RequestBody::VoteOnCommits { .. });
         let timing = is_commit.then(StageTimer::start_sampled).filter(StageTimer::is_sampled);
         let timing = timing.map(|timer| (timer, self.disk_queues.clone()));
@@ -208,7 +210,7 @@ impl ConnectionHandler for Driver {
             if matches!(message, PeerMessage::Announcement { .. }) {
                 self.links.record_announcement(from);
             }
-            partition_messages[self.config.get_partition(message.get_group())].push(message);
+            partition_messages[self.config.partitions.assign_partition(message.get_group())].push(message);
         }
         for (partition, messages) in partition_messages.into_iter().enumerate() {
             if !messages.is_empty() {

@@ -9,6 +9,7 @@ use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
 
 use super::Driver;
+use super::input_queue::InputReceiver;
 use crate::node::{Input, Node, Outputs, TICK_MS};
 use crate::storage::DiskResult;
 
@@ -20,7 +21,7 @@ pub async fn run_partition(
     driver: Arc<Driver>,
     partition: usize,
     mut node: Node,
-    mut inputs: mpsc::Receiver<Input>,
+    mut inputs: InputReceiver,
     mut events: mpsc::UnboundedReceiver<DiskResult<Input>>,
 ) -> DiskResult<Infallible> {
     let mut ticks = tokio::time::interval(Duration::from_millis(TICK_MS));
@@ -42,13 +43,13 @@ pub async fn run_partition(
                 Input::Tick
             }
             Some(event) = events.recv() => event?,
-            Some(input) = inputs.recv() => input,
+            Some(input) = inputs.receive_input() => input,
         };
         node.handle_input(input)?;
         for event in std::iter::from_fn(|| events.try_recv().ok()).take(MAX_BATCH_INPUT_COUNT) {
             node.handle_input(event?)?;
         }
-        for input in std::iter::from_fn(|| inputs.try_recv().ok()).take(MAX_BATCH_INPUT_COUNT) {
+        for input in inputs.take_inputs(MAX_BATCH_INPUT_COUNT) {
             node.handle_input(input)?;
         }
         // Neither the fsync of a vote nor its reply waits for the entries that `take_outputs` applies.
@@ -77,7 +78,7 @@ fn dispatch_outputs(driver: &Driver, partition: usize, outputs: Outputs) {
     if let Some(map) = map {
         driver.cluster_id.get_or_init(|| map.settings.cluster_id);
         driver.cluster_version.fetch_max(map.cluster_version, Ordering::Relaxed);
-        for other_partition in (0..driver.config.partition_count).filter(|&index| index != partition) {
+        for other_partition in (0..driver.inputs.len()).filter(|&index| index != partition) {
             driver.disk_queues.send_event(other_partition, Ok(Input::Map(map.clone())));
         }
     }

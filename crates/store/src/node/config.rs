@@ -5,7 +5,7 @@ use std::time::Duration;
 use quirelog_protocol::control::{NodeId, StoreInfo};
 use quirelog_state::SupervisorConfig;
 
-use crate::storage::GroupId;
+use super::partition_table::PartitionTable;
 
 /// The interval of [`Input::Tick`](super::Input::Tick). A driver that falls behind skips ticks, so that a stalled
 /// process does not time out its peers before it has read their messages.
@@ -28,8 +28,8 @@ pub struct NodeConfig {
     pub seed: u64,
     /// How many [`Input::PeerFound`](super::Input::PeerFound) each partition gets once all seed addresses have answered.
     pub seed_address_count: usize,
-    /// The groups are divided among this many [`Node`](super::Node)s, which can run in parallel.
-    pub partition_count: usize,
+    /// Divides the groups among [`Node`](super::Node)s, which can run in parallel. Each start needs a new one.
+    pub partitions: PartitionTable,
     pub heartbeat_ticks: u64,
     /// A follower campaigns after 1 to 1.25 times this much silence.
     pub election_ticks: u64,
@@ -77,7 +77,7 @@ impl NodeConfig {
             founding_options: None,
             seed,
             seed_address_count: 0,
-            partition_count: 1,
+            partitions: PartitionTable::new(1),
             heartbeat_ticks: to_ticks(100),
             election_ticks: to_ticks(800),
             absence_ticks: to_ticks(1_500),
@@ -110,10 +110,5 @@ impl NodeConfig {
     /// A node that has been silent for longer is no longer assumed to run.
     pub fn get_liveness_ticks(&self) -> u64 {
         3 * self.heartbeat_ticks
-    }
-
-    /// The partition that runs `group`. Partition 0 runs the control group.
-    pub fn get_partition(&self, group: GroupId) -> usize {
-        group.0 as usize % self.partition_count
     }
 }

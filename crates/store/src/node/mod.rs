@@ -14,6 +14,7 @@ mod job;
 mod log;
 mod machine;
 mod message;
+mod partition_table;
 mod record;
 mod record_entry;
 pub mod recovery;
@@ -43,6 +44,7 @@ use self::discovery::Discovery;
 pub use self::job::{Completion, Job, JobKind};
 pub use self::machine::{format_disks, format_disks_with_backup};
 pub use self::message::{GroupMessage, MemberMessage, PeerMessage};
+pub use self::partition_table::PartitionTable;
 pub use self::record::{APPLIED_RECORD_KEY, Loss};
 pub use self::recovery::{RecoveryInput, RecoveryOutcome, force_recovery};
 use self::replica::{HeldRequest, Replica};
@@ -116,7 +118,7 @@ pub struct NodeStatus {
     pub replicas: Vec<ReplicaStatus>,
 }
 
-/// One partition of a store node: the replicas of the groups that [`NodeConfig::get_partition`] assigns to it.
+/// One partition of a store node: the replicas of the groups that [`NodeConfig::partitions`] assigns to it.
 pub struct Node {
     partition: usize,
     context: Context,
@@ -134,7 +136,7 @@ impl Node {
         let mut context = Context::new(config, partition, disks.applied.clone());
         let mut replicas = BTreeMap::new();
         for (group, record) in records {
-            if context.config.get_partition(group) == partition {
+            if context.config.partitions.assign_partition(group) == partition {
                 replicas.insert(group, Replica::open(&mut context, disks, group, record)?);
             }
         }
@@ -223,7 +225,7 @@ impl Node {
         };
         let is_ready = map.as_ref().is_some_and(|map| {
             let mut groups = (0..=u32::from(map.settings.shard_count)).map(GroupId).filter(|&group| {
-                config.get_partition(group) == self.partition
+                config.partitions.get_partition(group) == self.partition
                     && self.context.get_placement(group).contains(&config.node)
             });
             // A founding member has a default name until its first announcement is committed.

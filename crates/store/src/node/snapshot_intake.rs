@@ -84,7 +84,7 @@ impl SnapshotIntake {
 }
 
 fn get_tick_bytes(config: &NodeConfig) -> u64 {
-    (config.snapshot_bytes_per_second / (1_000 / TICK_MS) / config.partition_count as u64).max(1)
+    (config.snapshot_bytes_per_second / (1_000 / TICK_MS) / config.partitions.get_partition_count() as u64).max(1)
 }
 
 #[cfg(test)]

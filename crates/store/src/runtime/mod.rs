@@ -27,7 +27,7 @@ pub use self::recovery::Survivor;
 use self::threads::DiskThreads;
 use crate::disk::{DiskConfig, open_disks, open_disks_with_config, require_current_directory, upgrade_directory};
 use crate::driver::{Driver, DriverParts};
-use crate::node::{NodeConfig, TICK_MS, format_disks_with_backup};
+use crate::node::{NodeConfig, PartitionTable, TICK_MS, format_disks_with_backup};
 use crate::options::{InitOptions, StoreOptions};
 
 /// Long, because the memory that a flush frees is needed again for the next one.
@@ -137,7 +137,7 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
         is_draining: false,
     };
     let mut config = NodeConfig::new(node, info, rand::random());
-    config.partition_count = options.raft_threads as usize;
+    config.partitions = PartitionTable::new(options.raft_threads as usize);
     config.retention_bytes = options.log_retention_bytes as usize;
     config.restriction_delay_ticks = options.restrict_quorum_after.as_millis() as u64 / TICK_MS;
     config.has_direct_commits = options.commit_path == crate::options::CommitPath::Direct;
