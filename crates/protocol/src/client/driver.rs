@@ -320,7 +320,11 @@ impl Driver {
             return;
         };
         let mut leader_calls = Vec::new();
-        while let Some(decision) = call_queue.take_decision(now, &self.config) {
+        let is_responsive = |node| {
+            let link = self.links.open.get(&LinkKey { node, class: TrafficClass::Commit });
+            link.is_some_and(|link| link.is_responsive(&self.config))
+        };
+        while let Some(decision) = call_queue.take_decision(now, &self.config, is_responsive) {
             if key.kind == QueueKind::Commit && decision.acknowledged_count > 0 {
                 self.commit_durations.record(decision.duration);
             }

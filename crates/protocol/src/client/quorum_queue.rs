@@ -15,10 +15,12 @@ use super::call::Call;
 use super::history::Histories;
 use crate::control::NodeId;
 use crate::envelope::{CommandBatch, RequestBody};
-use crate::shard::{Query, Quorum, Reply, Votes};
+use crate::shard::{MIN_MEMBER_COUNT, Query, Quorum, Reply, Votes};
 
 /// How long the queue sends everything to the leader after it learned that the shard has no ensemble.
 const SUSPENSION: Duration = Duration::from_millis(500);
+/// A batch waits for at most this many probe delays for replicas that are only slow.
+const MAX_PROBE_DELAY_COUNT: u32 = 5;
 
 struct Batch {
     request_id: u64,
@@ -28,6 +30,8 @@ struct Batch {
     awaited_nodes: Vec<NodeId>,
     /// For each quorum that a replica has named, the votes for each votable call.
     vote_counts: Vec<(Quorum, Vec<usize>)>,
+    /// Whether a replica has answered without a vote for every call.
+    has_refusal: bool,
 }
 
 impl Batch {
@@ -39,10 +43,23 @@ impl Batch {
         self.vote_counts.iter().any(|(quorum, counts)| counts[vote_index] >= quorum.vote_count)
     }
 
-    fn is_decided(&self, now: Instant, config: &StoreClientConfig) -> bool {
+    /// Whether the votes so far and those of the responsive replicas can be a quorum, and no replica has refused. The leader
+    /// would then need one of the same slow replicas, and a resend would add to their load.
+    fn is_only_slow(&self, is_responsive: impl Fn(NodeId) -> bool) -> bool {
+        let (vote_count, quorum_count) = match &self.vote_counts[..] {
+            [] => (0, MIN_MEMBER_COUNT),
+            [(quorum, counts)] => (counts.first().copied().unwrap_or(0), quorum.vote_count),
+            _ => return false,
+        };
+        let responsive_count = self.awaited_nodes.iter().filter(|&&node| is_responsive(node)).count();
+        !self.has_refusal && vote_count + responsive_count >= quorum_count
+    }
+
+    fn is_decided(&self, now: Instant, config: &StoreClientConfig, is_responsive: impl Fn(NodeId) -> bool) -> bool {
         self.awaited_nodes.is_empty()
             || (0..self.count_votable_calls()).all(|vote_index| self.has_quorum(vote_index))
-            || now - self.sent_at >= config.probe_delay
+            || now - self.sent_at >= config.probe_delay * MAX_PROBE_DELAY_COUNT
+            || (now - self.sent_at >= config.probe_delay && !self.is_only_slow(is_responsive))
     }
 }
 
@@ -117,6 +134,7 @@ impl QuorumQueue {
             calls,
             awaited_nodes: nodes,
             vote_counts: Vec::new(),
+            has_refusal: false,
         });
         let (shard, known) = (self.shard, self.histories.get_known(self.shard));
         let body = if ownerships.is_empty() {
@@ -136,6 +154,8 @@ impl QuorumQueue {
         let Some(batch) = self.in_flight.iter_mut().find(|batch| batch.request_id == request_id) else { return };
         let Some(node_index) = batch.awaited_nodes.iter().position(|awaited| *awaited == node) else { return };
         batch.awaited_nodes.swap_remove(node_index);
+        batch.has_refusal |=
+            !matches!(&votes, Votes::Cast { is_acknowledged, .. } if !is_acknowledged.contains(&false));
         match votes {
             Votes::Cast { quorum, is_acknowledged } if is_acknowledged.len() == batch.count_votable_calls() => {
                 let index = batch.vote_counts.iter().position(|(named, _)| *named == quorum).unwrap_or_else(|| {
@@ -159,13 +179,14 @@ impl QuorumQueue {
     }
 
     /// Completes the acknowledged calls of the oldest batch, if it is decided.
-    pub fn take_decision(&mut self, now: Instant, config: &StoreClientConfig) -> Option<Decision> {
-        let mut batch = self.in_flight.pop_front_if(|batch| batch.is_decided(now, config))?;
+    pub fn take_decision(
+        &mut self,
+        now: Instant,
+        config: &StoreClientConfig,
+        is_responsive: impl Fn(NodeId) -> bool,
+    ) -> Option<Decision> {
+        let mut batch = self.in_flight.pop_front_if(|batch| batch.is_decided(now, config, is_responsive))?;
         let mut decision = Decision { duration: now - batch.sent_at, acknowledged_count: 0, leader_calls: Vec::new() };
-        // Each batch in the queue would wait as long again.
-        if decision.duration >= config.probe_delay {
-            self.suspended_until = now + config.probe_delay;
-        }
         let (mut vote_indexes, mut acknowledged_calls) = (0.., Vec::with_capacity(batch.calls.len()));
         for mut call in std::mem::take(&mut batch.calls) {
             call.end_stage(Stage::QuorumRoundTrip);
@@ -174,6 +195,10 @@ impl QuorumQueue {
             } else {
                 decision.leader_calls.push(call);
             }
+        }
+        // Each batch in the queue would wait as long again.
+        if decision.duration >= config.probe_delay && decision.leader_calls.iter().any(Call::is_votable) {
+            self.suspended_until = now + config.probe_delay;
         }
         decision.acknowledged_count = acknowledged_calls.len();
         let last_record = match acknowledged_calls.last() {

@@ -63,6 +63,29 @@ fn check_epoch(client: &StoreClient) -> StoreFuture<Reply> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn slow_votes_are_awaited_for_a_second_before_the_leader_gets_the_call() {
+    let (cluster, client) = start_voting_cluster(create_config(), Duration::ZERO).await;
+    expect_success(vec![check_epoch(&client)]).await;
+    for (delay_ms, expected_count) in [(900, 0), (900, 0), (1_100, 1)] {
+        let initial_count = cluster.lock().query_batch_count;
+        cluster.lock().response_delay = Duration::from_millis(delay_ms);
+        expect_success(vec![check_epoch(&client)]).await;
+        assert_eq!(cluster.lock().query_batch_count - initial_count, expected_count, "delay of {delay_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn votes_of_silent_nodes_are_awaited_only_for_the_probe_delay() {
+    let (cluster, client) = start_voting_cluster(create_config(), Duration::ZERO).await;
+    expect_success(vec![check_epoch(&client)]).await;
+    let initial_count = cluster.lock().query_batch_count;
+    cluster.lock().paused_nodes.extend([NodeId(2), NodeId(3)]);
+    let _reply = check_epoch(&client);
+    sleep(create_config().probe_delay * 3 / 2).await;
+    assert_eq!(cluster.lock().query_batch_count, initial_count + 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn calls_beyond_a_burst_form_one_batch_per_flush_interval() {
     let config = StoreClientConfig { flush_interval: Duration::from_millis(10), vote_window: 100, ..create_config() };
     let (cluster, client) = start_voting_cluster(config, Duration::from_millis(50)).await;

@@ -52,6 +52,8 @@ pub struct ClusterState {
     pub batch_sizes: Vec<usize>,
     /// If set, the nodes vote for every epoch check, and node 1 appends the size of each batch.
     pub vote_batch_sizes: Option<Vec<usize>>,
+    /// Batches of queries that have reached the leader.
+    pub query_batch_count: usize,
     pub response_delay: Duration,
     pub closed_connection_count: usize,
     connections: BTreeMap<NodeId, JoinSet<io::Result<()>>>,
@@ -171,6 +173,7 @@ impl ClusterState {
 
     fn answer_request(&mut self, node: NodeId, request: RequestBody) -> (ResponseBody, Duration) {
         let not_leader = ResponseBody::NotLeader { leader: self.leader };
+        self.query_batch_count += usize::from(matches!(request, RequestBody::Queries { .. }));
         let body = match request {
             RequestBody::GetMap => ResponseBody::Map(create_map(self.map_version)),
             RequestBody::VoteOnEpochs { ownerships, .. } if let Some(sizes) = &mut self.vote_batch_sizes => {
