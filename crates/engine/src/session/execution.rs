@@ -194,9 +194,15 @@ pub struct RunHistory {
     miss_count: u32,
     has_bulk_miss: bool,
     allows_long_patterns: bool,
+    has_serial_reads: bool,
 }
 
 impl RunHistory {
+    /// Marks a transaction that runs an application's code. Its statements are not known in advance, so nothing prefetches them.
+    pub fn with_serial_reads(self) -> Self {
+        Self { has_serial_reads: true, ..self }
+    }
+
     /// A blocking run waits for its pages and has no inline budget, so it rarely needs another.
     pub fn request_blocking(self) -> Self {
         Self { is_blocking: crate::task::can_block(), ..self }
@@ -292,6 +298,9 @@ impl<'a> TransactionRetryState<'a> {
     pub async fn prepare_rerun(&mut self, rerun: Rerun, view: View) -> Result<()> {
         if let Some(start_prefetch) = self.start_prefetch.take() {
             self.prefetch = start_prefetch();
+        }
+        if self.history.has_serial_reads {
+            view.expect_serial_reads();
         }
         match rerun {
             Rerun::PageMiss(page) => self.fetch_page(page, view).await?,

@@ -21,15 +21,33 @@ use super::pack::Pack;
 use super::read_ahead_budget::ReadAheadBudget;
 use super::wake_plan::{MissHistory, WakePlan, WholeReadPolicy};
 use super::whole_reads::{LateTime, PermitRequest, WholeReadPermit};
-use super::{PackError, PackStore, ReadConfig};
+use super::{PackError, PackSet, PackStore, ReadConfig};
 use crate::bulk::{MAX_SAMPLED_READ_BYTES, Priority};
 
 #[derive(Default)]
 pub(super) struct WholeReadState {
     /// Queued, in flight or finished.
     read: Option<Arc<WholeRead>>,
+    /// Whether the wake has requested its whole read, or has declined it.
     has_wake_requested: bool,
+    /// Set by `PackSet::expect_serial_reads`.
+    expects_serial_reads: bool,
     misses: MissHistory,
+}
+
+impl WholeReadState {
+    /// The policy of a pack that has `planned_policy` in its `WakePlan`.
+    fn get_policy(&self, planned_policy: WholeReadPolicy) -> WholeReadPolicy {
+        match planned_policy {
+            WholeReadPolicy::AfterMisses if self.expects_serial_reads => WholeReadPolicy::AtWake,
+            policy => policy,
+        }
+    }
+
+    /// Returns true at most once, and only while the policy is `AtWake`.
+    fn take_wake_request(&mut self, planned_policy: WholeReadPolicy) -> bool {
+        self.get_policy(planned_policy) == WholeReadPolicy::AtWake && !replace(&mut self.has_wake_requested, true)
+    }
 }
 
 struct WholeRead {
@@ -76,7 +94,10 @@ impl Pack {
         // worth the bandwidth.
         let is_small = self.is_read_at_wake() && info.size_bytes <= shared.config.cold_request_bytes;
         let cached_index = match shared.cold_indexes.get_index(info) {
-            Some(index) if !is_small || self.is_on_disk() => return Ok(Arc::new(index)),
+            Some(index) if !is_small || self.is_on_disk() => {
+                self.whole_read.lock().has_wake_requested = true;
+                return Ok(Arc::new(index));
+            }
             index => index,
         };
         let load_index_alone = async {
@@ -93,9 +114,7 @@ impl Pack {
             self.cache_blocks(&index, 0, &blocks);
             return Ok(index);
         }
-        match self
-            .get_or_start_whole_read(|state| self.is_read_at_wake() && !replace(&mut state.has_wake_requested, true))
-        {
+        match self.get_or_start_whole_read(|state| state.take_wake_request(self.plan.whole_read)) {
             Some(whole_read) => self.race_whole_read(&whole_read, Some, load_index_alone).await,
             None => load_index_alone.await,
         }
@@ -109,7 +128,10 @@ impl Pack {
         priority: Priority,
     ) -> Result<Vec<Block>, PackError> {
         let whole_read = self.get_or_start_whole_read(|state| {
-            state.misses.justifies_whole_read(self.plan.whole_read, index.block_count(), self.count_parts())
+            // The first serial reader may arrive after the index was loaded.
+            let policy = state.get_policy(self.plan.whole_read);
+            (policy != self.plan.whole_read && state.take_wake_request(self.plan.whole_read))
+                || state.misses.justifies_whole_read(policy, index.block_count(), self.count_parts())
         });
         let read_blocks_alone = async {
             let round_number = self.whole_read.lock().misses.record_miss(blocks.start);
@@ -266,6 +288,15 @@ impl Pack {
             None => drop(self.read_cold_index(Priority::Prefetch).await?),
         }
         Ok(())
+    }
+}
+
+impl PackSet {
+    /// Announces a step that finds its pages one after another. From now on the first miss in a cold pack within
+    /// `ReadConfig::wake_read_bytes` requests a whole read, as in a session without a warm set.
+    pub fn expect_serial_reads(&self) {
+        let packs = self.0.packs.iter().filter(|pack| pack.plan.whole_read == WholeReadPolicy::AfterMisses);
+        packs.for_each(|pack| pack.whole_read.lock().expects_serial_reads = true);
     }
 }
 

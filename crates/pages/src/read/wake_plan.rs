@@ -1,7 +1,8 @@
 //! Decides how much of an offloaded session its wake fetches. journal/wake-cost.md has the measurements.
 //!
 //! Without a warm set, a step finds the schema and each level of a B-tree one round trip after another, so such a session is
-//! read whole. With one, a step needs only a few leaves of the older packs, which are read whole only if steps keep missing them.
+//! read whole. With one, a step needs only a few leaves of the older packs, which are read whole only if steps keep missing them,
+//! or for a step that cannot request its leaves in parallel: see `PackSet::expect_serial_reads`.
 
 use quirelog_format::{Manifest, PackId, Tier};
 use roaring::RoaringBitmap;
@@ -13,7 +14,7 @@ use crate::bulk::Hedging;
 const NEWEST_PACKS_DIVISOR: u64 = 4;
 /// The round trips of a step that reads one row: the schema, an interior page and a leaf.
 const DESCENT_ROUND_COUNT: u64 = 3;
-/// More round trips than one step of a workflow takes beside a warm set. It finds its leaves one after another.
+/// More round trips than a few steps take beside a warm set, if each requests its leaves in parallel.
 const STEP_ROUND_COUNT: u64 = 12;
 /// A pack is worth a whole read once steps have missed its blocks, divided by this.
 const MISSED_SHARE_DIVISOR: u64 = 8;

@@ -152,6 +152,11 @@ impl View {
         self.0.packs.needs_bulk_read(number)
     }
 
+    /// See `PackSet::expect_serial_reads`.
+    pub fn expect_serial_reads(&self) {
+        self.0.packs.expect_serial_reads();
+    }
+
     fn record_misses(&self, numbers: &[PageNumber]) {
         if let Retention::Owner { session, .. } = &*self.0.retention
             && let Some(session) = session.upgrade()

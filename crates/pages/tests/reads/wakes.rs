@@ -77,6 +77,41 @@ async fn session_whose_steps_keep_missing_is_read_whole_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn step_with_serial_reads_takes_one_round_trip_for_all_its_leaves() {
+    // In the second case an earlier step has loaded the indexes.
+    for (has_earlier_step, expected_round_trip_count) in [(false, 1), (true, 2)] {
+        let fixture = build_fixture(build_config());
+        let set = create_offloaded_session(&fixture, PAGE_COUNT, true).await;
+        if has_earlier_step {
+            read_leaves(&set, 1, 1).await;
+        }
+        set.expect_serial_reads();
+        for number in (1..=8).map(|index| index * 200) {
+            read_leaves(&set, number, 1).await;
+        }
+        assert_eq!(fixture.bulk.state.lock().round_trip_count, expected_round_trip_count);
+        assert!((100..103).contains(&count_fetched_percent(&fixture, &set)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn step_with_serial_reads_fetches_single_blocks_of_a_large_or_prefetched_session() {
+    for is_prefetched in [false, true] {
+        let wake_read_bytes = if is_prefetched { 32 << 20 } else { 2 << 20 };
+        let fixture = build_fixture(ReadConfig { wake_read_bytes, ..build_config() });
+        let set = create_offloaded_session(&fixture, PAGE_COUNT, true).await;
+        if is_prefetched {
+            fixture.store.prefetch_cold_packs(UID, set.manifest()).await.unwrap();
+        }
+        set.expect_serial_reads();
+        for number in [200, 400] {
+            read_leaves(&set, number, 1).await;
+        }
+        assert!(count_fetched_percent(&fixture, &set) <= 3, "is_prefetched: {is_prefetched}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_a_wake_of_several_round_trips_sends_a_read_three_times() {
     for has_warm_set in [false, true] {
         let bulk = BulkConfig { max_attempts: 1, ..BulkConfig::default() };

@@ -15,6 +15,7 @@ use serde_json::json;
 
 use crate::backup_fixture::{BackupCluster, LIST_SQL};
 use crate::harness::{Api, Cluster, build_bulk_insert, wait_until};
+use crate::interactive::Transaction;
 
 const COUNT_SQL: &str = "SELECT count(*) FROM items";
 
@@ -247,6 +248,37 @@ async fn large_session_with_a_local_copy_wakes_without_bulk_storage() {
     assert_eq!(api.get_status("a").await["uncached_bytes"], 0);
     cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::from_secs(600));
     assert_eq!(api.query_value("a", COUNT_SQL).await, 12_000);
+}
+
+/// The session has about 12 MiB, and a whole read goes to the local copy.
+#[tokio::test(flavor = "multi_thread")]
+async fn workflow_step_and_interactive_transaction_read_a_session_whole_and_a_statement_does_not() {
+    const SQL: &str = "UPDATE items SET value = 1 WHERE rowid = 6000";
+    for is_workflow in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut cluster = Cluster::start_with(1, |config| config.pages.warm_set_bytes = 256 << 10).await;
+        cluster.api(0).transact("a", &["CREATE TABLE items(value)", &build_bulk_insert(12_000)]).await.expect_ok();
+        cluster.api(0).run_maintenance("a", "promote").await;
+        cluster.api(0).run_maintenance("a", "offload").await;
+        cluster.crash_node(0);
+        cluster.nodes.clear();
+
+        let disk_cache = DiskCacheConfig { directory: directory.path().into(), size_bytes: None };
+        cluster
+            .add_node("server-0", App::new(), |config| config.pages.read.disk_cache = Some(disk_cache.clone()))
+            .await;
+        let api = cluster.api(0);
+        let get_uncached_bytes = async || api.get_status("a").await["uncached_bytes"].as_u64().unwrap();
+        assert_eq!(api.query_value("a", "SELECT rowid FROM items WHERE rowid = 3000").await, 3_000);
+        assert!(get_uncached_bytes().await > 8 << 20);
+        if is_workflow {
+            let start = json!({"name": "sql_script", "input": {"steps": [{"statements": [{"sql": SQL}]}]}});
+            api.send("PUT", "/v1/sessions/a/workflows/script", None, start.to_string()).await.expect_ok();
+        } else {
+            Transaction::new(&api, "a", Some(0)).execute(&[SQL]).await;
+        }
+        wait_until(async || get_uncached_bytes().await < 8 << 20).await;
+    }
 }
 
 /// In turn they would take 200 s.

@@ -152,7 +152,7 @@ impl Session {
             validated_lsn: None,
             suspended: None,
             preview: None,
-            history: RunHistory::default(),
+            history: RunHistory::default().with_serial_reads(),
             has_written: false,
             fatal_error: None,
             lock: None,

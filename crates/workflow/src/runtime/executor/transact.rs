@@ -65,7 +65,8 @@ impl Executor<'_> {
         let (run, is_near_size_limit) = (&mut *self.run, self.reruns.is_near_size_limit);
         // A replay would drop the attempts in progress, including the suspended ones.
         let has_attempts = run.get_operations().has_attempt();
-        let history = if has_attempts { self.reruns.history.request_blocking() } else { self.reruns.history };
+        let history = self.reruns.history.with_serial_reads();
+        let history = if has_attempts { history.request_blocking() } else { history };
         let mut is_called = false;
         let size_limit_bytes = self.runtime.engine.config.limits.sqlite.max_database_size_bytes;
         let write = self.writer.write_step(interactive, history, |transaction| {
