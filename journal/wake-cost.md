@@ -57,9 +57,34 @@ Alternating runs, before the last change to hedges below, which needs 48 MiB in 
 
 On loopback the CPU time hardly fell, since the additional requests and reruns cost most of what the bytes did. **Not measured:** separate machines.
 
-**Cost.** A wake of 30 MiB takes 130 ms at the median instead of 88, and a wake sends 4.0 GETs on average instead of 2.6. A workflow's function or an interactive transaction finds its leaves one
-after another, so there each leaf costs a round trip, as it always did for larger ledgers. A workflow's step with eight random keys, alone on such a ledger, went **from 93 to 408 ms** at the median,
-and from 19.8 to 3.4 MB (24 wakes each). The next thing to try is a small allowance of bytes a second for whole reads, so that a process with few wakes keeps the single round trip. New connections were measured without TLS.
+**Cost.** A wake of 30 MiB takes 130 ms at the median instead of 88, and a wake sends 4.0 GETs on average instead of 2.6. New connections were measured without TLS.
+
+## Steps whose reads are serial
+
+The change above caused a regression. A workflow's function or an interactive transaction has no statement prefetch, so it found its leaves one after another, at a round trip each.
+
+Such a step now marks the session's packs at its first rerun, and a miss in a marked pack requests the whole read, as at `99929255`. The window and the read-ahead budget still bound those reads.
+A session over 32 MiB is unaffected, and one whose indexes were fetched ahead of a timer is still read whole only after several misses.
+
+Each wake inserts four rows with eight random keys into a ledger of 30 MiB, and the interactive transaction reads a row first. Three alternating runs had 16 wakes of each kind, one at a time, at a load average of about 80.
+
+| First step | | `99929255` | Single blocks only | Now |
+| --- | --- | --- | --- | --- |
+| A workflow, from its start to its completion | p50, ms | 103, 112, 103 | 409, 438, 406 | 214, 160, 184 |
+| | Slowest, ms | 158, 202, 167 | 738, 955, 658 | 311, 242, 220 |
+| | MB | 19 to 20 | 1.0 to 4.0 | 20 to 21 |
+| An interactive transaction | p50, ms | 113, 107, 100 | 461, 490, 448 | 114, 152, 128 |
+| | Slowest, ms | 169, 180, 209 | 759, 679, 599 | 160, 174, 206 |
+| | MB | 19 | 5.2 to 7.9 | 20 to 21 |
+| Statements | p50, ms | 93, 108, 87 | 155, 139, 129 | 150, 121, 157 |
+| | MB | 19 to 20 | 1.0 | 1.0 to 1.1 |
+
+A workflow remains a round trip or two behind `99929255`: the transaction that starts it wakes the session with single blocks, and the whole read begins only with its step. 48 wakes do not establish a p99.
+
+Two options were rejected on paper. A whole read at every start would also fetch 20 MB for each invoice that starts a workflow which only sleeps. An allowance of bytes a second for all wakes would be spent on statements,
+which gain least from it.
+
+**Cost.** These steps fetch as many bytes as at `99929255`, even if they need one leaf. **Not measured:** many of them at once, and the mix of sizes above, again.
 
 ## A burst on a slow bucket
 
@@ -108,4 +133,4 @@ With the backup on, a budget of four times the hot bytes and complete local copi
 
 The benchmark had a flaw at reduced size: the index of workflows read the new samples after the restart, so most were cached at their wake and the p50 was 5 ms. `samples` now waits for it.
 
-**Tests.** `crates/pages/tests/reads/wakes.rs` and `slow_bucket.rs`, and those in `crates/pages/src/bulk/retry.rs`.
+**Tests.** `crates/pages/tests/reads/wakes.rs` and `slow_bucket.rs`, `crates/quirelog/tests/http/offload.rs`, and those in `crates/pages/src/bulk/retry.rs`.
