@@ -18,6 +18,7 @@ use serde_json::{Value, json};
 
 use crate::backup_fixture::BackupCluster;
 use crate::harness::{HttpReply, wait_until};
+use crate::restore::list_unconfirmed_targets;
 
 const RELEASE_PATH: &str = "/v1/cluster/release_workflows";
 
@@ -156,9 +157,7 @@ impl Fixture {
     async fn release_workflows(&self, report: &Value) {
         wait_until(async || self.backup.api.post(RELEASE_PATH, json!({})).await.status == 200).await;
         for session in report["held_sessions"].as_array().unwrap().iter().map(|id| id.as_str().unwrap()) {
-            let held_work = self.backup.api.get(&format!("/v1/sessions/{session}/held_work")).await.expect_ok();
-            let targets = held_work["targets"].as_array().unwrap().iter().map(|target| &target["session"]);
-            let choices = json!({"deliver_to": Vec::from_iter(targets)});
+            let choices = json!({"deliver_to": list_unconfirmed_targets(&self.backup.api, session).await});
             self.send_request("POST", session, "release_workflows", choices).await.expect_ok();
         }
         self.wait_until_idle().await;

@@ -27,11 +27,16 @@ pub async fn import_session(api: &Api, session: &str, query: &str, file: Bytes) 
     api.send("PUT", &format!("/v1/sessions/{session}/database{query}"), None, file).await
 }
 
-/// Confirms every target that needs it.
-pub async fn release_session(api: &Api, session: &str) {
+/// Leaves out the targets that the session only calls. A reply can remove those before the release, which then refuses their names.
+pub async fn list_unconfirmed_targets(api: &Api, session: &str) -> Vec<Value> {
     let held_work = api.get(&format!("/v1/sessions/{session}/held_work")).await.expect_ok();
     let targets = held_work["targets"].as_array().unwrap().iter().filter(|target| target["state"] == "unconfirmed");
-    let choices = json!({"deliver_to": Vec::from_iter(targets.map(|target| &target["session"]))});
+    targets.map(|target| target["session"].clone()).collect()
+}
+
+/// Confirms every target that needs it.
+pub async fn release_session(api: &Api, session: &str) {
+    let choices = json!({"deliver_to": list_unconfirmed_targets(api, session).await});
     api.post(&format!("/v1/sessions/{session}/release_workflows"), choices).await.expect_ok();
 }
 

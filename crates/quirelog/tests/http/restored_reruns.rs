@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 
 use crate::backup_fixture::{BackupCluster, DAY_MS};
 use crate::harness::{HttpReply, wait_until};
-use crate::restore::{KEEP, export_session, import_session};
+use crate::restore::{KEEP, export_session, import_session, list_unconfirmed_targets};
 
 const HOUR: Duration = Duration::from_secs(3_600);
 const SESSIONS: [&str; 2] = ["a", "b"];
@@ -290,9 +290,7 @@ impl Fixture {
     async fn release_sessions(&self, outage: Duration) {
         self.advance_clock(outage);
         for session in SESSIONS {
-            let held_work = self.backup.api.get(&format!("/v1/sessions/{session}/held_work")).await.expect_ok();
-            let targets =
-                Vec::from_iter(held_work["targets"].as_array().unwrap().iter().map(|target| &target["session"]));
+            let targets = list_unconfirmed_targets(&self.backup.api, session).await;
             let choices =
                 json!({"rewound": "rerun", "received": "rerun", "signals": self.signal_action, "deliver_to": targets});
             self.backup.api.post(&format!("/v1/sessions/{session}/release_workflows"), choices).await.expect_ok();

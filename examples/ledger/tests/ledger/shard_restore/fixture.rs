@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::process::Output;
 
 use anyhow::{Result, ensure};
-use quirelog_client::{ReleaseChoices, Session, Statement};
+use quirelog_client::{ReleaseChoices, Session, Statement, TargetState};
 use quirelog_testkit::{FaultSettings, TestCluster, wait_until};
 use serde_json::{Value, json};
 
@@ -161,7 +161,9 @@ impl Fixture {
             let session = self.cluster.client.session(id.as_str().unwrap());
             let work = session.get_held_work().await?;
             assert!(work.is_held, "{id}");
-            let deliver_to = work.targets.into_iter().map(|target| target.session).collect();
+            // A reply can remove a target that the session only calls, and the release would then refuse its name.
+            let targets = work.targets.into_iter().filter(|target| target.state == TargetState::Unconfirmed);
+            let deliver_to = targets.map(|target| target.session).collect();
             session.release_workflows(&ReleaseChoices { deliver_to, ..ReleaseChoices::default() }).await?;
         }
         Ok(())
