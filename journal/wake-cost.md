@@ -122,6 +122,9 @@ The limit on reads now rises in proportion to a latency above 250 ms, up to 768,
 Beyond that limit, each read of a step waited for a turn of a queue of up to 14 s, so most steps got some reads and few got all. A session whose turn took over 5 s now gets 16 more at the front once that read is delivered.
 In simulated time, at four times the capacity, nine tenths or more of the GETs then belong to steps that finish. Giving every session such turns was rejected on paper: fifty busy ledgers would delay a small wake by 4 s instead of 0.3.
 
+`overloaded_bucket_delivers_every_read_that_is_sent` covers a fixed limit and the default `max_demand_limit_factor` of 4, with four times the load and four times the required deliveries.
+`overloaded_bucket_finishes_the_steps_that_it_has_begun` covers only the fixed limit.
+
 With the backup on, a budget of four times the hot bytes and complete local copies, 90 s without the bucket failed no step, and the backlog of promotions was gone 2 s later. That run was too small to fill a tier.
 
 ## What stands in the way

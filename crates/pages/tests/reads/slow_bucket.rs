@@ -97,15 +97,18 @@ async fn wakes_take_only_the_latency_of_a_slow_bucket() {
 
 #[tokio::test(start_paused = true)]
 async fn overloaded_bucket_delivers_every_read_that_is_sent() {
-    let fixture = build_fixture_with_fixed_capacity();
-    let sets = create_offloaded_sessions(&fixture, 10, 6_000, 2).await;
-    set_link(&fixture, 1_000, None);
-    let results = run_steps_at_rate(&sets, 100).await;
-    let success_count = results.iter().filter(|(result, _)| result.is_ok()).count();
-    // 24 reads in flight deliver about 24 a second.
-    assert!(success_count >= 24 * 60, "{success_count} steps succeeded");
-    assert!(fixture.count_requests("get") <= success_count + success_count / 100);
-    assert!(results.iter().all(|(_, duration)| *duration <= Duration::from_millis(15_010)));
+    for (fixture, limit_factor) in [(build_fixture_with_fixed_capacity(), 1), (build_fixture(32), 4)] {
+        let sets = create_offloaded_sessions(&fixture, 10, 6_000 * u64::from(limit_factor), 2).await;
+        set_link(&fixture, 1_000, None);
+        let results = run_steps_at_rate(&sets, 100 * limit_factor).await;
+        let success_count = results.iter().filter(|(result, _)| result.is_ok()).count();
+        // Each read in flight delivers about one a second.
+        assert!(success_count >= 24 * 60 * limit_factor as usize, "{success_count} steps succeeded");
+        assert!(success_count < sets.len() / 2, "{success_count} steps succeeded, so the bucket is not overloaded");
+        let get_count = fixture.count_requests("get");
+        assert!(get_count <= success_count + success_count / 100, "{success_count} steps took {get_count} GETs");
+        assert!(results.iter().all(|(_, duration)| *duration <= Duration::from_millis(15_010)));
+    }
 }
 
 /// The configured limit of 24 reads in flight would deliver a third of them.
