@@ -73,6 +73,7 @@ An entry's area follows from the words in its file name.
 ### Serving processes
 
 - [One admission component](admission.md)
+- [One busy ledger: what binds it, and its tail](busy-ledger.md)
 - [Transactions on one busy row](contended-rows.md)
 - [Contended transaction functions](contended-transactions.md)
 - [Coordinating hundreds of serving processes](coordination-at-scale.md)
@@ -91,6 +92,7 @@ An entry's area follows from the words in its file name.
 - [One form for keys, exact numbers, and strict queries](keys-and-values.md)
 - [The libSQL endpoint](libsql-endpoint.md)
 - [The manual and its checks](manual.md)
+- [The waste of a month end](month-end-waste.md)
 - [Month end on a million ledgers](month-end.md)
 - [What a restore of the latest state may omit](omitted-changes.md)
 - [One ledger at its highest rate](one-busy-ledger.md)
@@ -119,6 +121,7 @@ An entry's area follows from the words in its file name.
 - [The CPU time of a TypeScript worker](typescript-worker-cpu.md)
 - [Serving processes that are alive but hung or slow](unhealthy-servers.md)
 - [Waits and budgets](waits-and-budgets.md)
+- [What a wake costs](wake-cost.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Whole batches, and later flushes](whole-batches.md)
 - [Failures of workers](worker-failures.md)
@@ -138,6 +141,7 @@ An entry's area follows from the words in its file name.
 - [Many Raft groups on one log](raft-topology.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [How a shard keeps its state](shard-state-storage.md)
+- [Store nodes at month end](store-at-month-end.md)
 - [Batching and failover in the store client](store-client.md)
 - [Store tail latency](store-tail-latency.md)
 - [The store's write path](store-write-path.md)
@@ -175,6 +179,7 @@ An entry's area follows from the words in its file name.
 - [When to checkpoint](checkpoint-frequency.md)
 - [Cold open, and the first runs on large ledgers](cold-open.md)
 - [Cold reads of a ledger that grew by inserts](cold-reads.md)
+- [Less work for a ledger that has left the CPU's caches](cold-step.md)
 - [Commit encoding](commit-encoding.md)
 - [The owner's commit pipeline](commit-pipeline.md)
 - [Which packs to merge](compaction-policy.md)
@@ -183,6 +188,7 @@ An entry's area follows from the words in its file name.
 - [Offloading idle ledgers](idle-tiering.md)
 - [Import, export and scan at the speed of the link](large-transfers.md)
 - [The local copy of large ledgers](local-copy.md)
+- [The tenth minute's 35 ms](long-run-tail.md)
 - [One maintenance scheduler, paced for each shard](maintenance-scheduler.md)
 - [Pack format, block size and prior art](pack-format.md)
 - [A page miss reruns the step instead of blocking](page-miss-rerun.md)
@@ -229,6 +235,7 @@ An entry's area follows from the words in its file name.
 - [One damaged session holds all workflows of its restored shard](bug-damaged-session-blocks-shard-release.md)
 - [Deleted rows stay in the journal's replies, and so in exports](bug-deleted-rows-stay-in-journal-replies.md)
 - [The SQL of a Django product grew exponentially](bug-django-product-sql-grew-exponentially.md)
+- [Django stored NULL for an undefined result, and one row of several](bug-django-stored-undefined-values.md)
 - [Half of a transfer committed after Drizzle's rollback](bug-drizzle-statement-after-rollback.md)
 - [Store nodes that return to an earlier `--runtime-dir` count as lost](bug-earlier-runtime-directory-marks-disks-lost.md)
 - [After an early `ANALYZE`, the foreign key check scans the child table](bug-early-analyze-makes-foreign-key-check-scan.md)
@@ -294,6 +301,7 @@ An entry's area follows from the words in its file name.
 
 - [Statuses and listings reported absent sessions until a restore had finished](bug-absence-reported-during-a-restore.md)
 - [After an outage of the bucket, the backup killed one serving process after another](bug-backup-images-exhaust-memory.md)
+- [The backup fell behind while its serving process was saturated](bug-backup-lags-on-saturated-process.md)
 - [The backup's pins got steps refused](bug-backup-pins-refuse-steps.md)
 - [The archiver slept for minutes after a slow bucket had recovered](bug-backup-sleeps-after-slow-bucket.md)
 - [The backup's status left out a shard that did not answer](bug-backup-status-omits-silent-shard.md)
@@ -595,6 +603,7 @@ An entry's area follows from the words in its file name.
 - [After a delete under a fast clock, a time selected the deleted session](bug-delete-time-from-a-fast-clock.md)
 - [A delete timed out in the Rust client while the bucket was slow](bug-delete-times-out-on-slow-bucket.md)
 - [A deleted key stayed in exports and clones after a vacuum](bug-deleted-key-stayed-in-statistics.md)
+- [Django answered 0 for a function of an empty `in` list](bug-django-empty-operand-gave-zero.md)
 - [A generated decimal took a value that Django could not read](bug-django-generated-decimal-was-unreadable.md)
 - [A Prefetch bound a shared QuerySet to one ledger](bug-django-prefetch-binds-shared-queryset.md)
 - [Django's relations and iterators still wrote to another ledger](bug-django-relations-wrote-to-other-ledger.md)
@@ -605,6 +614,7 @@ An entry's area follows from the words in its file name.
 - [A move did not finish while a tenth of the bucket's requests failed](bug-errors-restart-the-wait-for-a-move.md)
 - [The first transactions of a new ledger conflicted](bug-first-transactions-of-a-ledger-conflicted.md)
 - [A store node with a full disk leaked memory](bug-full-disk-leaks-memory.md)
+- [A transaction function waited for over 100 s behind unrelated ones](bug-function-waits-for-all-turns.md)
 - [A gap in an overload excluded serving processes](bug-gap-in-overload-excludes-servers.md)
 - [A hash's names missed some new fields, and hid a replaced key](bug-hash-names-miss-fields-and-hide-keys.md)
 - [A hung transaction kept the memory of all sessions that closed with it](bug-hung-transaction-keeps-closed-sessions.md)
@@ -653,6 +663,7 @@ An entry's area follows from the words in its file name.
 - [Concurrent verifications of sessions had no memory limit](bug-verifications-exhaust-memory.md)
 - [In an outage, the Nth request for an offloaded ledger failed after N times 15 s](bug-waiters-of-a-wake-fail-in-turn.md)
 - [A process that waited for a move got the only serving process excluded](bug-waiting-process-excludes-the-only-server.md)
+- [The watchdog replaced workers that only waited for a CPU](bug-watchdog-replaces-preempted-workers.md)
 - [Imports, clones and replays waited for work memory without bound](bug-work-memory-starves-waiters.md)
 - [One tenant's workers made the cluster forget other tenants' workflow names](bug-worker-token-evicted-other-names.md)
 - [Eight legal worker transactions waited for each other's memory](bug-worker-transactions-deadlock-on-memory.md)
@@ -663,7 +674,6 @@ An entry's area follows from the words in its file name.
 - [Copied disks that had started once continued the generation of their original](bug-copied-disks-gain-a-witness.md)
 - [A cut log made a node delete a replica that had returned](bug-cut-log-deletes-returned-replica.md)
 - [The cluster status showed a dead store node as alive](bug-dead-store-shown-alive.md)
-- [Django stored NULL for an undefined result, and one row of several](bug-django-stored-undefined-values.md)
 - [A Django update stored one random value in all rows](bug-django-update-stored-one-random-value.md)
 - [A failed `stat` at a start overwrote the log](bug-failed-stat-overwrites-log.md)
 - [Five replicas stopped where three would not, beside two dead nodes](bug-five-replicas-stop-beside-two-dead-nodes.md)

@@ -63,3 +63,41 @@ With a batch every 50 ms, one run each:
 | --- | --- | --- | --- |
 | A worker's function of 2 s | No commit in 20 runs | Commits in run 6, after 14.5 s | 1.97 s |
 | Three clients' functions of 200 ms | No commit in 584 runs | Each commits in run 5, within 3.8 s | 0.20 s |
+
+## The bound on the wait
+
+Each turn and each grant expired, but the wait for all those ahead had no bound, and [a tester made it last for over 100 s](bug-function-waits-for-all-turns.md).
+
+**Invariant:** before each run, a function waits for other functions' turns and grants for at most 5 s in total, the longest transaction, however many are ahead. It then runs without what it has not got, and its commit is validated as always.
+
+The timeout is 2 s, and 5 s only for a grant of 5 s. A waiter that sees that the next grant is after its deadline gives up at once.
+
+| Option | Verdict |
+| --- | --- |
+| 2 s for the grant of 5 s too | Not built: the function's own grant of 750 ms delays the next by 3.75 s, so it could miss each grant of 5 s |
+| 5 s for all waits | Not built: a fast function would wait that long before each rerun |
+| A queue for each row | Not built: the rows are not known before the function runs |
+
+Debug builds on a machine with a load average of 30 to 75. "Unbounded" in the first table is the tester's measurement.
+
+| Case | `99929255` | Unbounded | Bounded |
+| --- | --- | --- | --- |
+| An unrelated workflow behind a paused client with 40 calls | 0.2 s | 44 s | 2.0 s |
+| The same behind 60 workflows of 1 s on one row | 0.7 s | 51 s | 2.1 s |
+| A function of 60 ms on a busy row beside 3 of 2 s on another: calls in 120 s, slowest | 763, 1.4 s | 113, 33 s | 139, 8.5 s |
+| Beside 10 of 2 s | 1,073 in 220 s, 1.1 s | 37 in 220 s, 104 s | 76, 15.5 s |
+| Beside 3 of 6 s | 751, 0.75 s | 176, over 70 s | 322, 6.3 s |
+
+| Runs for each commit | Unbounded | Bounded |
+| --- | --- | --- |
+| `orm`, three alternating runs | 1.10, 1.10, 1.10 | 1.23, 1.10, 1.26 |
+| `orm`, one more run beside a build | Not run | 3.70 |
+| `orm-awaited`, three alternating runs | 1.80, 1.74, 1.77 | 1.76, 1.92, 1.81 |
+| `orm-steady`, `worker-100ms`, `client-100ms` | 1.04, 1.06, 1.44 | 1.04, 1.06, 1.45 |
+| With batches: a function of 2 s; three of 200 ms | 6.00; 5.00 | 6.00; 5.33 |
+
+What remains:
+
+- The bound is for each run. A fast function that conflicts several times beside slow ones waits before each rerun, so it is still much slower than in `99929255`, where the slow ones never committed.
+- A backlog of over 2 s on one row runs optimistically again, and wastes runs as it did before there were turns.
+- Grants are no longer strictly in order, so one of many slow functions on busy rows can miss all of its grants.

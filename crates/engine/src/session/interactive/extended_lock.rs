@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{Mutex, OwnedMutexGuard};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::LOCKING_IDLE_TIMEOUT;
 use super::lock::MAX_HOLD_DURATION;
@@ -38,12 +38,15 @@ pub(super) fn get_extended_idle_timeout(conflict_count: u32) -> Option<Duration>
 }
 
 impl ExtendedLockQueue {
-    pub(super) async fn acquire_grant(&self, idle_timeout: Duration) -> ExtendedLockGrant {
-        let next_grant_at = self.0.clone().lock_owned().await;
-        if let Some(time) = *next_grant_at {
-            sleep_until(time).await;
+    /// Returns `None` at `deadline`, or as soon as it is known that the next grant is later.
+    pub(super) async fn acquire_grant(&self, idle_timeout: Duration, deadline: Instant) -> Option<ExtendedLockGrant> {
+        let next_grant_at = timeout_at(deadline, self.0.clone().lock_owned()).await.ok()?;
+        match *next_grant_at {
+            Some(time) if time > deadline => return None,
+            Some(time) => sleep_until(time).await,
+            None => {}
         }
-        ExtendedLockGrant { idle_timeout, next_grant_at, locked_at: None }
+        Some(ExtendedLockGrant { idle_timeout, next_grant_at, locked_at: None })
     }
 }
 
@@ -82,7 +85,8 @@ mod tests {
     async fn grants_follow_in_order_and_take_a_sixth_of_the_time() {
         let (queue, started_at) = (ExtendedLockQueue::default(), Instant::now());
         let hold_lock = async |duration_ms| {
-            let _grant = queue.acquire_grant(MAX_HOLD_DURATION).await.start_charging();
+            let deadline = started_at + Duration::from_secs(60);
+            let _grant = queue.acquire_grant(MAX_HOLD_DURATION, deadline).await.unwrap().start_charging();
             let granted_at_ms = started_at.elapsed().as_millis();
             sleep(Duration::from_millis(duration_ms)).await;
             granted_at_ms

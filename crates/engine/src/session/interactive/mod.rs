@@ -12,6 +12,7 @@ mod log;
 mod memory;
 mod preview;
 mod retained_view;
+mod turn_wait;
 mod update_lock;
 
 use std::convert::Infallible;
@@ -35,6 +36,7 @@ use retained_view::RetainedView;
 pub(super) use retained_view::{ChargeableView, create_charge_queue};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
+use turn_wait::acquire_grant_and_turn;
 
 use super::execution::{RunHistory, TransactionRetryState};
 use super::{Gated, Session};
@@ -176,7 +178,7 @@ impl InteractiveTransaction {
         self.lock.is_some() || self.turn.as_ref().is_some_and(FunctionTurn::has_waiters)
     }
 
-    /// Waits for the functions that are ahead of this one. The first `execute` calls it too.
+    /// Waits for the functions that are ahead of this one, for a bounded time. The first `execute` calls it too.
     pub async fn wait_for_turn(&mut self) -> Result<()> {
         let TransactionAccess::Rerunnable { conflict_count } = self.options.access else { return Ok(()) };
         let min_idle_timeout = self.options.always_takes_turn.then_some(LOCKING_IDLE_TIMEOUT);
@@ -185,17 +187,12 @@ impl InteractiveTransaction {
         let extended_timeout =
             get_extended_idle_timeout(conflict_count).filter(|&timeout| Some(timeout) > self.get_lock_idle_timeout());
         let session = &self.session;
-        let acquire = async {
-            let grant = match extended_timeout {
-                Some(timeout) => {
-                    Some(session.extended_locks.get_or_init(Default::default).acquire_grant(timeout).await)
-                }
-                None => None,
-            };
-            (grant, session.function_queue.get_or_init(Arc::default).acquire_turn(idle_timeout).await)
-        };
+        let grant_request =
+            extended_timeout.map(|timeout| (session.extended_locks.get_or_init(Default::default), timeout));
+        let acquire =
+            acquire_grant_and_turn(grant_request, session.function_queue.get_or_init(Arc::default), idle_timeout);
         let (grant, turn) = session.run_until_closed(Box::pin(acquire)).await?;
-        (self.extended_lock_grant, self.turn, self.has_waited_for_turn) = (grant, Some(turn), true);
+        (self.extended_lock_grant, self.turn, self.has_waited_for_turn) = (grant, turn, true);
         Ok(())
     }
 

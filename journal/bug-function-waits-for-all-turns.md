@@ -1,0 +1,14 @@
+# A transaction function waited for over 100 s behind unrelated ones
+
+**Found by** an independent model tester, as a regression of [the turns of contended functions](contended-transactions.md). No release had it.
+
+**How it showed.** A function of 60 ms waited for 30 to 104 s behind slow functions' extended locks. A paused client with 40 calls delayed the session's other functions by 44 s.
+A workflow that wrote another table waited for 51 s behind 60 contended ones.
+
+**Cause.** Each turn and each extended lock had a timeout, but the wait in their queues had none, so it grew with the number of functions ahead.
+
+**Fix.** A run waits for both for at most 2 s, or 5 s for the longest lock, and then runs without them. See [the invariant and the measurements](contended-transactions.md#the-bound-on-the-wait).
+
+**Test.** The unit tests of `turn_wait` in the engine, in simulated time: one for each of the three cases, and `random_functions_wait_for_at_most_the_longest_transaction`.
+
+**Cost.** Functions with a backlog of over 2 s on one row conflict and run again, and one of many slow functions can miss its extended locks.
