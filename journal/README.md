@@ -701,6 +701,7 @@ An entry's area follows from the words in its file name.
 
 - [The test of a planted fencing defect failed now and then](bug-intermittent-test-of-missing-epoch-check.md)
 - [The overload benchmark panicked on a stalled machine](bug-overload-benchmark-measures-no-capacity.md)
+- [The test of a shard restore under load failed now and then](bug-release-test-named-answered-call.md)
 - [The test of a repeated `retry_now` failed now and then](bug-retry-now-test-read-status-early.md)
 - [The test of damaged temporary files sometimes undid its damage](bug-test-flips-one-bit-twice.md)
 - [A test's lookup raced with the record of a forced recovery](bug-test-lookup-races-recovery-marker.md)
