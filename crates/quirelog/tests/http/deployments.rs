@@ -76,7 +76,10 @@ async fn clones_and_imports_keep_their_schema_version() {
     cluster.nodes.remove(0).server.stop().await;
     let api = cluster.api(0);
     api.post("/v1/sessions/acme/clone", json!({"target": "old-clone"})).await.expect_ok();
-    assert_eq!(api.post("/v1/sessions/acme/migrate", json!({})).await.expect_ok()["schema_version"], 2);
+    let reply = api.post("/v1/sessions/acme/migrate", json!({})).await.expect_ok();
+    let status = api.get("/v1/sessions/acme").await.expect_ok();
+    let [lsn, epoch] = ["lsn", "epoch"].map(|field| status[field].as_u64().unwrap());
+    assert_eq!(reply, json!({"schema_version": 2, "lsn": lsn, "epoch": epoch}));
     api.post("/v1/sessions/acme/clone", json!({"target": "new-clone"})).await.expect_ok();
     for state in ["keep", "drop"] {
         // The refused start leaves an open session that does not exist yet.

@@ -84,7 +84,10 @@ async fn failed_migration_holds_back_the_session_until_its_data_is_repaired() ->
         read_events(&mut engine, SESSION).await?,
         ["migration 1", "lock", "migration 2", "migration 3", "close"]
     );
-    assert_eq!(call_route(&mut engine, "POST", &["migrate"], "").await?["schema_version"], 3);
+    let reply = call_route(&mut engine, "POST", &["migrate"], "").await?;
+    let status = call_route(&mut engine, "GET", &[], "").await?;
+    let [lsn, epoch] = ["lsn", "epoch"].map(|field| status[field].as_u64().unwrap());
+    assert_eq!(reply, json!({"schema_version": 3, "lsn": lsn, "epoch": epoch}));
     Ok(())
 }
 
