@@ -1,15 +1,27 @@
 # One damaged session holds all workflows of its restored shard
 
-**Status.** Open.
+**Status.** Fixed, except for the two cases below.
 
-**Found by** an independent model tester of the operator's tools.
+**Found by** an independent model tester of the operator's tools. Another one found that it holds the whole cluster since [a forced recovery pauses its shards](settling-a-forced-recovery.md).
 
-**Symptom.** An offloaded session's object had flipped bits, and the release of its restored shard had a message for it. The report listed it as not checked. Each `backup
-release-workflows` failed with `corrupt_data`, which named a pack but no session. No workflow of the shard ran.
+**Symptom.** An offloaded session's object had flipped bits or was missing, and the release of its shard had a message for it. The report listed it as not checked. Each `backup
+release-workflows` failed with `corrupt_data`, which named a pack but no session. No workflow of the restored or recovered shards ran.
 
-**Cause.** By reading: the restore checks only the object's size. `release_restored_shards` (`crates/workflow/src/shard_restore/release.rs`) fails as a whole if the repair of one
-session does.
+**Cause.** `release_restored_shards` (`crates/workflow/src/shard_restore/release.rs`) failed as a whole if the repair of one session did.
 
-**Not fixed.** Not yet attempted.
+**Fix.** If the comparison cannot read a restored session, it lists all messages for it, says that the release may skip it, and marks its repair. The release still attempts that
+repair, and continues only after `corrupt_data`. Every other failure names its session.
 
-**Test.** `known_issue_shard_is_released_beside_a_damaged_session` in `examples/ledger/tests/ledger/shard_restore/known_issues.rs`.
+| Option | Result |
+| --- | --- |
+| Skip every damaged session | Messages that no report has listed would be dropped |
+| Keep that session's repair pending after the release | It loses nothing, but each open and each delivery must then consult the record. Not attempted |
+| **Skip what the report has listed** | The operator has the messages before the release |
+
+**Still open.** The release fails, with the session's name, if the comparison could read the session, or if that is the known sender of a lost message. A hold needs a step, and
+without one the repaired sender could send again. The second option would end both.
+
+**Cost.** A skipped session is not held, and after a repair gets only the messages that are still in an outbox.
+
+**Test.** `release_skips_a_damaged_session_whose_messages_the_report_lists` and `release_names_a_session_that_was_damaged_after_the_report` in
+`examples/ledger/tests/ledger/shard_restore/records.rs`.

@@ -40,4 +40,4 @@ A shard of 0.4.0 empties the queue when a recording starts, so this needs cluste
 - Below version 6, or if the queue exceeds the 128 MiB that memory keeps, the state at the survivor's last archived cut stands for the recovered one. The report says so, and can list surviving messages as lost.
 - The comparison reads every session of the recovered shards. It was not timed.
 - If a recovered shard loses every replica before `compare-messages` has run, `restore-shard` settles only the second loss.
-- A survivor from before the release of a cluster's restore is paused for that restore, and its release compares nothing.
+- A survivor from before the release of a cluster's restore is paused for that restore, and its release compares nothing. One from before the release of its shard [is compared wrongly](bug-survivor-from-before-release-misses-messages.md).

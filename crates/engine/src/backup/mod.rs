@@ -153,9 +153,7 @@ impl Engine {
         let mut held_shards = Vec::from_iter(self.list_shards().zip(statuses.into_iter().flatten()));
         held_shards.retain(|(_, status)| status.restore_stage != RestoreStage::Running);
         let release = async {
-            for (shard, status) in held_shards.iter().filter(|(_, status)| self.is_restored_in_place(status)) {
-                self.settle_shard(*shard, status, &apply_settlement).await?;
-            }
+            self.settle_shards(&held_shards, &apply_settlement).await?;
             let command = ArchiveCommand::Restore(RestoreCommand::ReleaseWorkflows);
             let replies = held_shards.iter().map(|(shard, _)| submit_command(&*self.store, *shard, command.clone()));
             Ok(try_join_all(Vec::from_iter(replies)).await.map(drop)?)

@@ -40,28 +40,39 @@ impl Engine {
         matches!(status.restore_stage, RestoreStage::Restoring(point) | RestoreStage::Paused(point) if point.source == cluster)
     }
 
-    /// Passes the settlement of the shard's generation to `apply_settlement`, unless that has succeeded before.
-    pub(super) async fn settle_shard<F: Future<Output = Result<()>>>(
+    /// Passes the settlement of each shard's generation to `apply_settlement`, unless that has succeeded before. It applies none
+    /// while a shard lacks its own, because that shard's loss can have outdated the others.
+    pub(super) async fn settle_shards<F: Future<Output = Result<()>>>(
         &self,
-        shard: ShardId,
-        status: &ArchiveStatus,
-        apply_settlement: impl FnOnce(Vec<u8>) -> F,
+        shards: &[(ShardId, ArchiveStatus)],
+        apply_settlement: impl Fn(Vec<u8>) -> F,
     ) -> Result<()> {
-        let (archive, generation) = (self.get_shard_archive(shard), status.generation);
+        let mut plans = Vec::new();
+        for (shard, status) in shards.iter().filter(|(_, status)| self.is_restored_in_place(status)) {
+            plans.extend(self.read_pending_plan(*shard, status).await?.map(|plan| (*shard, status.generation, plan)));
+        }
+        for (shard, generation, (cut_number, settlement)) in plans {
+            let archive = self.get_shard_archive(shard);
+            apply_settlement(settlement).await?;
+            archive.erase_earlier_settlements(generation).await?;
+            let announced_number = fetch_status(&*self.store, shard).await?.announced.number;
+            let record = RestoreRecord { cut_number, stage: SettlementStage::Delivered { announced_number } };
+            archive.write_restore_record(generation, &record).await?;
+            quirelog_faults::reach("restore.settled");
+        }
+        Ok(())
+    }
+
+    /// Returns the cut number and the settlement of the shard's generation, or `None` if there is nothing to apply.
+    async fn read_pending_plan(&self, shard: ShardId, status: &ArchiveStatus) -> Result<Option<(u64, Vec<u8>)>> {
         let is_recovered = status.restore_stage.get_recovery_cut_number().is_some();
-        match archive.read_restore_record(generation).await? {
-            Some(RestoreRecord { stage: SettlementStage::Delivered { .. }, .. }) => Ok(()),
+        match self.get_shard_archive(shard).read_restore_record(status.generation).await? {
+            Some(RestoreRecord { stage: SettlementStage::Delivered { .. }, .. }) => Ok(None),
             Some(RestoreRecord { cut_number, stage: SettlementStage::Planned(settlement) }) => {
-                apply_settlement(settlement).await?;
-                archive.erase_earlier_settlements(generation).await?;
-                let announced_number = fetch_status(&*self.store, shard).await?.announced.number;
-                let record = RestoreRecord { cut_number, stage: SettlementStage::Delivered { announced_number } };
-                archive.write_restore_record(generation, &record).await?;
-                quirelog_faults::reach("restore.settled");
-                Ok(())
+                Ok(Some((cut_number, settlement)))
             }
             // Without a backup there is nothing to compare.
-            _ if is_recovered && status.retention_ms == 0 => Ok(()),
+            _ if is_recovered && status.retention_ms == 0 => Ok(None),
             _ if is_recovered => Err(Error::invalid_request(format!(
                 "the messages of shard {shard} have not been compared since its forced recovery; run `quirelog backup \
                  compare-messages`"

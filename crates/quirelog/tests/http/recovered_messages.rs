@@ -214,6 +214,41 @@ async fn messages_that_only_the_queue_of_a_survivor_has_are_delivered_again_or_l
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn refused_release_delivers_no_message_whose_sender_a_second_recovery_has_lost() {
+    let mut fixture = Fixture::start().await;
+    fixture.recover_shards([fixture.copy_shard(0)]).await;
+    let survivor = fixture.copy_shard(1);
+    fixture.start_workflow(&fixture.sessions[2], "lost", "transfer", json!(fixture.sessions[0])).await;
+    let outbox_sql = "SELECT count(*) FROM _quirelog_workflow_outbox";
+    wait_until(async || fixture.query_value(&fixture.sessions[2], outbox_sql).await == 1).await;
+    assert_eq!(fixture.compare_messages().await["redelivered_message_count"], 1);
+    fixture.recover_shards([survivor]).await;
+    wait_until(async || fixture.backup.api.post(RELEASE_PATH, json!({})).await.status == 400).await;
+    let report = fixture.compare_messages().await;
+    fixture.release_workflows(&report).await;
+    assert_eq!(fixture.list_items().await, [] as [String; 0], "{report}");
+}
+
+/// See `journal/bug-survivor-from-before-release-misses-messages.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the credit is lost")]
+async fn known_issue_recovery_from_a_survivor_that_missed_a_release_delivers_the_lost_message() {
+    let mut fixture = Fixture::start().await;
+    fixture.recover_shards([0, 1].map(|shard| fixture.copy_shard(shard))).await;
+    let report = fixture.compare_messages().await;
+    let survivor = fixture.copy_shard(1);
+    fixture.release_workflows(&report).await;
+    fixture.run_transfer("incoming", 0, 2).await;
+    fixture.backup.wait_for_backup().await;
+    fixture.recover_shards([survivor]).await;
+    let report = fixture.compare_messages().await;
+    fixture.release_workflows(&report).await;
+    let items = fixture.list_items().await;
+    assert!(items != ["debit incoming"], "the credit is lost: {report}");
+    assert_eq!(items, ["credit incoming", "debit incoming"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn recovered_shard_without_a_backup_runs_no_workflow_until_its_release() {
     let mut fixture = Fixture::start().await;
     fixture

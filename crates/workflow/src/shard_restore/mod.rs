@@ -85,7 +85,7 @@ pub(crate) struct SignalReceipt {
     pub workflow_key: i64,
 }
 
-/// A message for an incarnation of `target`, or a signal for a workflow, that the restored shard does not have.
+/// A message for an incarnation of `target`, or a signal for a workflow, that the restored shard does not have or cannot read.
 #[derive(Serialize)]
 pub struct LostTarget {
     /// `None` if the backup has lost the sender since an earlier run of the command.
@@ -100,6 +100,9 @@ type Repairs = BTreeMap<SessionId, SessionRepair>;
 #[derive(Default, Serialize, Deserialize)]
 struct SessionRepair {
     needs_hold: bool,
+    /// Whether the release continues if the session is damaged. The report then says so, and lists all messages of `batches`.
+    #[serde(default)]
+    is_skippable: bool,
     /// Each has its `redelivery`. Those of one origin are in order.
     batches: Vec<MessageBatch>,
 }

@@ -142,6 +142,7 @@ impl Settlement {
         }
         settlement.add_lost_starts(&earlier_repairs);
         settlement.add_holds(&restored, &earlier_repairs);
+        settlement.mark_skippable_repairs(&restored);
         Ok(settlement)
     }
 
@@ -252,11 +253,12 @@ impl Settlement {
             uid.sequence() < last_delete.0
                 || matches!(message, Message::Signal(signal) if session.absent_workflow_ids.contains(&signal.workflow_id))
         };
+        let is_unreadable = restored.is_some_and(|(_, session)| !session.is_readable);
         for queue in &mut queues {
             restored.into_iter().for_each(|(_, session)| queue.remove_received(&session.traffic.received));
             self.redelivered_message_count += queue.messages.len() as u64;
             for (_, message) in &queue.messages {
-                if lacks_receiver(message) {
+                if is_unreadable || lacks_receiver(message) {
                     let message = serde_json::to_value(message).expect("a message serializes to JSON");
                     self.lost_targets.push(LostTarget {
                         sender: queue.sender.clone(),
@@ -345,6 +347,23 @@ impl Settlement {
             self.repairs.entry(id.clone()).or_default();
         }
         self.held_sessions = held_ids.into_iter().collect();
+    }
+
+    /// Lets the release pass the unreadable sessions, except the known senders of lost messages: without its hold, such a session
+    /// could send them again once it is repaired.
+    fn mark_skippable_repairs(&mut self, restored: &RestoredSessions) {
+        let senders = BTreeSet::from_iter(self.lost_sends.iter().filter_map(|send| send.sender.as_ref()));
+        for (id, repair) in &mut self.repairs {
+            let is_sender = senders.contains(id) || repair.batches.iter().any(|batch| !batch.lost_starts.is_empty());
+            repair.is_skippable = !is_sender && restored.get(id).is_some_and(|(_, session)| !session.is_readable);
+            if repair.is_skippable {
+                self.unchecked.push(format!(
+                    "session {:?}: if it is damaged at the release, it is not held, and gets only those of its listed messages \
+                     that are still in an outbox, once it is repaired",
+                    id.as_str()
+                ));
+            }
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 //! Until then such a shard refuses the messages of live outboxes, whose higher sequence numbers would make it drop the lost ones.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use quirelog_engine::error::Result;
+use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_format::SessionId;
 
 use super::{SessionRepair, decode_repairs};
@@ -26,13 +26,22 @@ impl Runtime {
     async fn repair_session(
         &self,
         session: SessionId,
-        SessionRepair { needs_hold, batches }: SessionRepair,
+        SessionRepair { needs_hold, is_skippable, batches }: SessionRepair,
     ) -> Result<()> {
         let peer = self.get_peer()?;
         // Only an existing session is held, and a message may create it.
         let last_batch = MessageBatch { redelivery: Some(Redelivery { needs_hold }), ..MessageBatch::default() };
         for batch in batches.into_iter().chain([last_batch]) {
-            peer.send_messages(&session, &batch).await?;
+            let Err(error) = peer.send_messages(&session, &batch).await else { continue };
+            let is_damaged = error.code == ErrorCode::CorruptData;
+            if is_damaged && is_skippable {
+                tracing::warn!(%session, %error, "the release skips the listed messages and the hold of a damaged session");
+                return Ok(());
+            }
+            let remedy = if is_damaged { "; repair or delete that session, and repeat the release" } else { "" };
+            let detail =
+                format!("cannot settle the messages of session {:?}: {}{remedy}", session.as_str(), error.detail);
+            return Err(Error { detail, ..error });
         }
         Ok(())
     }

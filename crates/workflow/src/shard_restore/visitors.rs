@@ -19,6 +19,8 @@ pub struct RestoredShards {
 /// Reads a restored session.
 #[derive(Default)]
 pub struct RestoredSession {
+    /// False if the visit has failed. The other fields are then incomplete.
+    pub is_readable: bool,
     pub traffic: Traffic,
     pub has_callee_with_deadline: bool,
     /// The ids of the workflows to look up. The visit removes those that the session has.
@@ -83,6 +85,7 @@ impl SessionVisitor for RestoredSession {
                     self.absent_workflow_ids.remove(&id);
                 }
             }
+            self.is_readable = true;
             Ok(())
         })
     }

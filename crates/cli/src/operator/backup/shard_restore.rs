@@ -34,6 +34,9 @@ const RISK: &str = "The restore loses the shard's steps that its backup lacks, w
     if the backup was current. The lost nodes must never start on their old data directories again. If one of their disks can \
     still be read, run recover-store on it instead. Pass --accept-data-loss to continue";
 
+const RELEASE_WITHOUT_BACKUP: &str = "After a forced recovery, run only `quirelog backup release-workflows`. A serving process of \
+    0.4.0 refuses that, so upgrade the serving processes first";
+
 #[derive(clap::Args)]
 pub struct RestoreShardCommand {
     /// The shards of which every replica is lost
@@ -190,6 +193,10 @@ impl ShardRestore {
                     let is_same = progress.point.replace(point).is_none_or(|other| other == point);
                     ensure!(is_same, "different commands have restored those shards; repeat each one by itself");
                 }
+                // A serving process of 0.4.0 refuses the release of such a shard, and names this command.
+                stage if stage.get_recovery_cut_number().is_some() && status.retention_ms == 0 => {
+                    bail!("shard {shard} is not lost, and its backup is off. {RELEASE_WITHOUT_BACKUP}")
+                }
                 _ => bail!("shard {shard} is not lost: {}", holders.join("; ")),
             }
             progress.generations.insert(shard, status.generation);
@@ -208,7 +215,10 @@ impl ShardRestore {
                 !status.restore_stage.is_incomplete(),
                 "shard {shard} awaits a restore too; name it in `restore-shard`"
             );
-            ensure!(status.retention_ms > 0, "the backup of shard {shard} is off");
+            ensure!(
+                status.retention_ms > 0,
+                "the backup of shard {shard} is off, so no messages can be compared. {RELEASE_WITHOUT_BACKUP}"
+            );
             Ok(status.retention_ms)
         };
         Ok(try_join_all(self.other_shards.iter().map(fetch_retention_ms)).await?.into_iter().fold(0, u64::max))

@@ -17,31 +17,6 @@ async fn known_issue_earlier_cut_is_restored_after_a_damaged_segment_has_failed_
     commit_step(&fixture.lost[0], 0).await.unwrap();
 }
 
-/// See `journal/bug-damaged-session-blocks-shard-release.md`.
-#[tokio::test]
-#[should_panic(expected = "corrupt_data")]
-async fn known_issue_shard_is_released_beside_a_damaged_session() {
-    let mut fixture = Fixture::start(2, 2, false).await.unwrap();
-    fixture.lost[0].run_maintenance("offload").await.unwrap();
-    let uid = fixture.lost[0].get_status().await.unwrap().uid.to_string();
-    let earlier_time = run_lost_transfer(&fixture).await.unwrap();
-    lose_shard(&mut fixture).await.unwrap();
-    for server in fixture.cluster.list_nodes(Role::Server) {
-        fixture.cluster.kill_node(&server.name).unwrap();
-        let cache_directory = server.command.iter().find_map(|argument| argument.strip_prefix("--cache-dir="));
-        std::fs::remove_dir_all(cache_directory.unwrap()).unwrap();
-    }
-    let bucket = fixture.cluster.get_bulk_probe().unwrap();
-    for mut pack in find_objects(&fixture, "\0", &uid).await.unwrap() {
-        pack.contents.iter_mut().step_by(100).for_each(|byte| *byte ^= 1);
-        bucket.put_object(&pack.key, pack.contents).await.unwrap();
-    }
-    fixture.cluster.start_stopped_nodes().unwrap();
-    restore_shard_at(&fixture, &earlier_time).await.unwrap();
-    fixture.cluster.client.release_workflows().await.unwrap_or_else(|error| panic!("{:?}: {error}", error.code()));
-    run_transfer(&fixture.lost[1], "later", &fixture.healthy[1], 22).await.unwrap();
-}
-
 /// See `journal/bug-interrupted-shard-restore-holds-workflows.md`.
 #[tokio::test]
 #[should_panic(expected = "has no complete state at or before that time")]

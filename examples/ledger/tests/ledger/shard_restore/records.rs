@@ -156,3 +156,62 @@ async fn restored_shard_deletes_the_pack_of_a_purge_that_was_pending_at_the_loss
     wait_until("the pack is deleted", is_deleted).await;
     Ok(())
 }
+
+/// Damages the packs of the session `uid`, and empties the caches that have them.
+pub async fn damage_packs(fixture: &mut Fixture, uid: &str) {
+    for server in fixture.cluster.list_nodes(Role::Server) {
+        fixture.cluster.kill_node(&server.name).unwrap();
+        let cache_directory = server.command.iter().find_map(|argument| argument.strip_prefix("--cache-dir="));
+        std::fs::remove_dir_all(cache_directory.unwrap()).unwrap();
+    }
+    let bucket = fixture.cluster.get_bulk_probe().unwrap();
+    for mut pack in find_objects(fixture, "\0", uid).await.unwrap() {
+        pack.contents.iter_mut().step_by(100).for_each(|byte| *byte ^= 1);
+        bucket.put_object(&pack.key, pack.contents).await.unwrap();
+    }
+    fixture.cluster.start_stopped_nodes().unwrap();
+}
+
+#[tokio::test]
+async fn release_skips_a_damaged_session_whose_messages_the_report_lists() {
+    let mut fixture = Fixture::start(2, 2, false).await.unwrap();
+    let damaged = fixture.lost[0].clone();
+    damaged.run_maintenance("offload").await.unwrap();
+    let uid = damaged.get_status().await.unwrap().uid.to_string();
+    let earlier_time = run_lost_transfer(&fixture).await.unwrap();
+    lose_shard(&mut fixture).await.unwrap();
+    damage_packs(&mut fixture, &uid).await;
+    let report = restore_shard_at(&fixture, &earlier_time).await.unwrap();
+    let [lost_target] = &report["lost_targets"].as_array().unwrap()[..] else { panic!("{report}") };
+    assert_eq!([&lost_target["sender"], &lost_target["target"]], [fixture.healthy[0].id(), damaged.id()]);
+    assert!(report["unchecked"].to_string().contains("if it is damaged at the release"), "{report}");
+    fixture.cluster.client.release_workflows().await.unwrap();
+    run_transfer(&fixture.lost[1], "later", &fixture.healthy[1], 22).await.unwrap();
+}
+
+#[tokio::test]
+async fn release_names_a_session_that_was_damaged_after_the_report() {
+    let mut fixture = Fixture::start(2, 2, false).await.unwrap();
+    let damaged = fixture.lost[0].clone();
+    damaged.run_maintenance("offload").await.unwrap();
+    let uid = damaged.get_status().await.unwrap().uid.to_string();
+    let earlier_time = run_lost_transfer(&fixture).await.unwrap();
+    lose_shard(&mut fixture).await.unwrap();
+    assert_eq!(restore_shard_at(&fixture, &earlier_time).await.unwrap()["lost_targets"], json!([]));
+    damage_packs(&mut fixture, &uid).await;
+    let error = fixture.cluster.client.release_workflows().await.unwrap_err().to_string();
+    assert!(error.contains(&format!("cannot settle the messages of session {:?}", damaged.id())), "{error}");
+    restore_shard_at(&fixture, &earlier_time).await.unwrap();
+    fixture.cluster.client.release_workflows().await.unwrap();
+}
+
+#[tokio::test]
+async fn comparison_without_a_backup_names_the_release_and_the_upgrade() -> Result<()> {
+    let fixture = Fixture::start(2, 1, false).await?;
+    let request = Request::new(Method::PUT, "/v1/cluster/backup").with_body(json!({ "retention_ms": 0 }));
+    fixture.cluster.client.send(request).await?;
+    let output =
+        fixture.cluster.run_backup_command(&["compare-messages", &fixture.cluster.get_stores_option()?]).await?;
+    assert_refused(output, "upgrade the serving processes first");
+    Ok(())
+}
