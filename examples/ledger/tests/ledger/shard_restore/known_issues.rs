@@ -8,6 +8,8 @@ use super::*;
 #[should_panic(expected = "an earlier run began to restore the state of")]
 async fn known_issue_earlier_cut_is_restored_after_a_damaged_segment_has_failed_the_command() {
     let mut fixture = Fixture::start(2, 1, false).await.unwrap();
+    // The first cut may be too late for its own time to select it.
+    fixture.cluster.wait_for_backup().await;
     let earlier_time = fixture.cluster.wait_for_backup().await;
     insert_marker(&fixture.lost[0]).await.unwrap();
     lose_shard(&mut fixture).await.unwrap();
