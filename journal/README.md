@@ -251,6 +251,7 @@ An entry's area follows from the words in its file name.
 - [A libSQL script loses its valid statements if a later one violates a deferred key](bug-libsql-script-loses-statements-before-deferred-key.md)
 - [A libSQL URL without its final slash reaches another session if the id ends with `/db`](bug-libsql-url-reaches-shorter-id.md)
 - [After a lost `ROLLBACK`, `libsql` for Node adds later writes to the abandoned transaction](bug-libsql-writes-join-abandoned-transaction.md)
+- [A serving process of 0.4.0 cannot release a recovery without a backup](bug-old-server-cannot-release-recovery.md)
 - [One kill during a step pauses a workflow that an earlier kill made a suspect](bug-one-kill-pauses-workflow.md)
 - [A batch whose deferrals overlapped was never cancelled](bug-overlapping-deferrals-lose-cancellation.md)
 - [Dropping a parent table before its cascading child is refused](bug-parent-dropped-before-child-is-refused.md)
@@ -262,6 +263,7 @@ An entry's area follows from the words in its file name.
 - [Python's long requests hang after a serving process loses power](bug-python-call-hangs-after-power-loss.md)
 - [A Python workflow paused for a failure that it had discarded](bug-python-handled-failure-pauses.md)
 - [A damaged session that kept committing could not be opened after a restore](bug-rebuilt-image-exceeds-a-frame.md)
+- [A refused release has delivered an outdated plan](bug-refused-release-delivers-outdated-plan.md)
 - [A large step blocked its session for ten minutes while its upload was refused](bug-refused-upload-blocks-session.md)
 - [A stream that ran on 0.2.0 can replay its items in another order](bug-released-stream-replays-in-another-order.md)
 - [An imported orphan hides a new one in a step that rebuilds and renames tables](bug-renaming-rebuild-hides-new-orphan.md)
@@ -282,6 +284,7 @@ An entry's area follows from the words in its file name.
 - [One ledger's slow exports blocked all other exports of its shard](bug-slow-exports-block-other-sessions-exports.md)
 - [A statement without a loop ignored the step timeout](bug-statement-without-loop-ignores-timeout.md)
 - [A sleeping `sql_script` updated the wrong row after the upgrade](bug-stored-script-binds-other-values.md)
+- [A survivor from before a release loses or doubles a credit](bug-survivor-from-before-release-misses-messages.md)
 - [Two empty disks wait for a voter that died long before](bug-two-empty-disks-wait-for-a-dead-voter.md)
 - [A TypeScript transaction got the later values of its arguments](bug-typescript-arguments-change-before-step.md)
 - [Some of what a step's closure captures is not checked](bug-typescript-closures-are-unchecked.md)
