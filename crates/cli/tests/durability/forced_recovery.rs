@@ -303,6 +303,18 @@ async fn assert_copies_with_a_lost_node_stop_their_original(should_start_copies_
 
 #[tokio::test]
 async fn lost_majority_of_only_the_control_group_acknowledges_no_change() {
+    const MAX_SETUP_COUNT: usize = 20;
+    for _ in 0..MAX_SETUP_COUNT {
+        if check_lost_control_group().await {
+            return;
+        }
+    }
+    panic!("the serving process recorded a shard's recovery in each of {MAX_SETUP_COUNT} setups");
+}
+
+/// Panics if the lost nodes acknowledge a change. Returns false if the serving process has recorded a shard's new generation
+/// before its kill: that record then causes the refusal, and the check of the control group does not run.
+async fn check_lost_control_group() -> bool {
     let mut cluster = start_cluster(8, |options| options.shard_count = Some(2)).await;
     Ledger::create(&cluster.client, "acme", 2).await;
     cluster.client.send(Request::new(Method::POST, "/v1/cluster/stores/store-0/drain")).await.unwrap();
@@ -352,16 +364,19 @@ async fn lost_majority_of_only_the_control_group_acknowledges_no_change() {
     set_option(&mut cluster, "server-0", "stores", Some(&addresses.join(",")));
     lost_nodes.iter().for_each(|name| cluster.start_node(name).unwrap());
     cluster.start_node("server-0").unwrap();
-    let wait_for_refusal = async |detail: &str| {
-        wait_until(&format!("a change is refused with {detail:?}"), async || {
-            let error = set_budget().await.expect_err("the lost nodes acknowledged a change");
-            error.to_string().contains(detail).then_some(())
+    let wait_for_refusal = async |details: &[&'static str]| {
+        wait_until(&format!("a change is refused with one of {details:?}"), async || {
+            let error = set_budget().await.expect_err("the lost nodes acknowledged a change").to_string();
+            details.iter().position(|detail| error.contains(detail))
         })
         .await
     };
-    wait_for_refusal("no shard answers").await;
+    if wait_for_refusal(&["no shard answers", "lacks the history of a forced recovery"]).await == 1 {
+        return false;
+    }
     survivors.iter().for_each(|name| cluster.start_node(name).unwrap());
-    wait_for_refusal("a forced recovery has replaced the control group").await;
+    wait_for_refusal(&["a forced recovery has replaced the control group"]).await;
+    true
 }
 
 #[tokio::test]
