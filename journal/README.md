@@ -226,6 +226,7 @@ An entry's area follows from the words in its file name.
 - [In an outage of the bucket, the backup drops acknowledged steps](bug-bucket-outage-drops-backup-history.md)
 - [A cancellation never interrupted a loop of send steps](bug-cancellation-never-interrupts-send.md)
 - [A jump of the clock during a zone's outage stopped all workflows](bug-clock-check-asks-one-zone.md)
+- [A burst of clones fails when a slot moves](bug-clone-fails-when-its-owner-is-removed.md)
 - [The checks of closures pause correct workflows](bug-closure-checks-pause-correct-code.md)
 - [A closure that ignores every SQL error never sees its interruption](bug-closure-ignores-interruption.md)
 - [After a cluster change, `/readyz` lists healthy shards as unavailable](bug-cluster-change-degrades-readiness.md)
@@ -702,6 +703,7 @@ An entry's area follows from the words in its file name.
 
 ### Tests and benchmarks
 
+- [The test of a lost control group failed now and then](bug-control-group-test-expected-one-refusal.md)
 - [The test of a planted fencing defect failed now and then](bug-intermittent-test-of-missing-epoch-check.md)
 - [The overload benchmark panicked on a stalled machine](bug-overload-benchmark-measures-no-capacity.md)
 - [The test of a shard restore under load failed now and then](bug-release-test-named-answered-call.md)
