@@ -160,6 +160,7 @@ An entry's area follows from the words in its file name.
 - [The figures of release 0.1.0](figures-of-0.1.0.md)
 - [The figures of releases 0.2.0 and 0.3.0, against their goals](figures-of-0.3.0.md)
 - [The figures of release 0.4.0, against their goals](figures-of-0.4.0.md)
+- [The figures of release 0.5.0](figures-of-0.5.0.md)
 - [Fuzzing the decoders and the API](fuzzing.md)
 - [Other systems' bugs as tests](known-bugs-as-tests.md)
 - [The known faults of 0.1.0, and the test of each](known-faults-and-their-tests.md)
