@@ -2,7 +2,7 @@
 
 ## Who found it
 
-The setup of `quirelog-bench million` on sixty serving machines, in four of six attempts that cloned ledgers.
+The setup of `quirelog-bench million` on sixty serving machines, in four of eight attempts that cloned ledgers.
 
 ## How it showed
 

@@ -46,6 +46,6 @@ No build had only one of these. The first three have a run before and after that
 
 ## What stands in the way
 
-- **CPU time.** The machines carry about 80,000 commits a second, and month end needs that or more.
-- **Repeated dispatches, late opens, the archivers' lag and the watchdog's replacements** are fixed on one machine: [month-end-waste.md](month-end-waste.md). That did not lower the peak's CPU time, and it has not run at full size.
+- **CPU time on the busiest machines.** [The last run at full size](where-the-time-goes.md#a-million-ledgers-after-the-speed-work) had no failure, and a p99 of 0.2 s.
+- **Repeated dispatches, late opens, the archivers' lag and the watchdog's replacements** are fixed on one machine: [month-end-waste.md](month-end-waste.md). That did not lower the peak's CPU time, and [alone did not end the collapse](where-the-time-goes.md#a-million-ledgers-at-d70ffc8e).
 - **Retries starved** while a process stayed overloaded, because a client gave first attempts priority. The failures were those that waited 60 s. Clients now [queue their calls](../docs/clients.md#overload), the oldest first.

@@ -339,3 +339,49 @@ Cells of three are the median machine, the 90th percentile and the last.
 ## A million ledgers after the speed work
 
 **Questions.** Do month end and the wakes meet their targets at full size with all changes? And does overload on sixty machines end worse than at `544f3115` and `7f83ac94`, when the builds alternate on the same machines?
+
+The build was a plain release build of `bf7dc207`, with the layout of the last section, in one run. All 1,000,000 ledgers matched afterwards. **The machines were others, and faster:** creating the idle ledgers took 116 s instead of 162, the day's median was 6.1 ms instead of 9.8,
+and the hosts stole less. So this table does not say how much of the difference is the build's. `7f83ac94` was to run on the same machines, but its setup failed with `overloaded` after 377,000 ledgers, and there was no time for a second attempt.
+
+| | 60,000 steps/s, before the timers | With 10,000 timers a second | Target or limit |
+| --- | --- | --- | --- |
+| Failed; never sent | 0; 0 | 0; 0 | 0 |
+| Small ledgers' p50; p99, ms | 14; 255 | 19; 198 | A p99 of 72, twice the day's |
+| Those that had outgrown the hot tier; large ones: p99 | 74; 288 | 947; 342 | |
+| Timers' lateness, p50; p99; worst | | 0.02; 1.1; 3.9 s | 5 s at p99 |
+| The backup's greatest age | 8 s | 20 s | 10 s |
+| Commits a second; a serving process's CPU time for each | 69,200; 634 us | 89,000; 580 us | 45 us |
+| A serving machine is busy, % | 65, 84, 92 | 71, 91, 98 | |
+| Its medians: computing; in system calls; the tunnel and interrupts; stolen | 28; 9; 15; 5% | 34; 10; 15; 5% | |
+| Its commits a second | 1,110, 1,520, 2,660 | 1,510, 1,900, 2,650 | |
+| Its batches a second | 1,000, 1,160, 1,260 | 1,300, 1,410, 1,530 | |
+| Its refusals a second | 0, 1, 123 | 0, 5, 41 | |
+| A store node computes, in cores | 0.54, 0.57, 0.58 | 0.67, 0.72, 0.72 | 1 |
+| Calls a second that a process repeats through the leader | 0, 0, 3 | 0, 0.05, 0.1 | |
+| The upper bounds of p50, p90 and p99 in ms: admission | 0.01, 0.01, 75 | 0.01, 0.01, 75 | |
+| Tokio's queue | 0.01, 2, 30 | 0.01, 4, 30 | |
+| Execution | 0.25, 1, 6 | 0.25, 1, 3 | |
+| Waiting for a batch | 3, 8, 20 | 4, 10, 20 | |
+| The quorum's round trip | 6, 15, 75 | 8, 30, 75 | The network's least: 2 |
+| Of that, a store's queue | 0.6, 3, 20 | 1, 6, 50 | |
+
+**Month end no longer collapses, and its p99 and the backup's age are still missed.** What stands in the way:
+
+- **The last serving machines are full while the median one has 29% idle.** The busiest commits 1.8 times as much as the median, and hosts stole up to 30%. Slots are balanced by count, and move only when a process is removed as slow, which happened twice during the peak.
+- **CPU time** is 13 times the limit. Neither design halved it: [a cold ledger's step](cold-step.md) gained about 11% on a saturated process, and [fuller batches](fuller-batches.md) at most a tenth. A batch still holds little more than one commit.
+- The backup's lag and the outgrown ledgers' p99 were not traced.
+
+| 20,000 wakes at 2,000 a second, from empty caches | p50, ms | p99 | Target |
+| --- | --- | --- | --- |
+| All sizes | 76 | 342 | 250 |
+| 128 KiB; 1 MiB; 6 MiB | 58; 65; 85 | 270; 304; 380 | 250 |
+| 30 MiB; 150 MiB | 168; 172 | 420; 412 | 250 |
+| 400 MiB | 210 | 362 | 1,000 |
+| Warm small ledgers, before; meanwhile | 5.5; 6.6 | 29; 60 | 1.5 times |
+| Warm outgrown ledgers | 5.1; 6.2 | 61; 573 | 1.5 times |
+
+The whole cluster made 63,800 GETs of 14.7 GiB meanwhile, which includes the fill of the active ledgers' local copies: 1.5 GB/s, where 0.4.0 read 4.3. One GET has a p99 of 200 ms, so the smallest ledgers are 70 ms above the limit. The larger ones need dependent reads ([wake-cost.md](wake-cost.md)).
+Creating the samples [failed three times](bug-clone-fails-when-its-owner-is-removed.md) before it ran with fewer clones at once.
+
+**A caveat on the figures from one machine** in the entries of this work, from `month-end-waste.md` to `wake-cost.md`. Their optimized builds shared incremental compiler caches through hard links, which rustc overwrites in place. That showed as link errors, and a build
+may have contained another's unfinished change. The figures here and in [figures-of-0.5.0.md](figures-of-0.5.0.md) are from clean builds.
