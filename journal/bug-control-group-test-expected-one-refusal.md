@@ -11,7 +11,7 @@ A run of the Rust suite on a loaded machine.
 ## Cause
 
 The lost nodes acknowledged nothing in any run. In the failing ones every refusal was "shard 0 lacks the history of a forced recovery": the serving process had recorded a shard's new generation before the test killed it.
-That check comes first, so the check of the control group, which the test is about, never ran. Why only some runs record the generation was not traced.
+That check comes first, so the check of the control group, which the test is about, never ran. A forced recovery also recovers a shard whose surviving majority is not intact. A second reader suspects that the kill right after the drain sometimes leaves such a shard, with an unapplied membership change; that is not confirmed.
 
 ## Fix
 

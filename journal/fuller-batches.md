@@ -6,7 +6,7 @@ At [month end](month-end.md) each of 60 serving processes sends 1,300 commits a 
 [about as much CPU time as the engine](where-the-time-goes.md#a-million-ledgers-again). The goal is half the CPU time for a commit (M3). This entry is one of two designs for that; the other makes the step's execution cheaper.
 
 **Result.** A busy process exchanges a third to a half fewer packets with the store nodes, and takes about a tenth less CPU time on loopback, or 2 to 4% where it was already saturated. Its median rises by up to 5 ms.
-**This design cannot halve a commit**: on loopback the whole path is a fifth of the process. It has not run on separate machines, where a packet costs far more.
+**This design cannot halve a commit**: on loopback the whole path is a fifth of the process. On separate machines, where a packet costs far more, it has run only together with the other changes, in [the run at full size](where-the-time-goes.md#a-million-ledgers-after-the-speed-work).
 
 ## Where the time goes, at `99929255`
 

@@ -52,7 +52,7 @@ Neither of the first two is safe alone. Change 1 alone is worse with two slow no
 no longer looks remote and keeps its leadership. That also means fewer transfers: 0, 0, 0 against 3, 0, 2 in the final runs. **A slow leader still delays the opens of its shards**, which this benchmark does not time.
 
 Without a slow node, with three owners, in six alternating runs: at 1,000 commits a second the median was 0.27 to 0.39 ms before (once 1.65) and 0.32 to 0.47 ms after. At 60,000 it was 1.3 to 4.0 ms and 1.3 to 3.5 ms,
-with 23 to 28 us and 23 to 26 us of the stores' CPU time for each commit. None of this has run on separate machines.
+with 23 to 28 us and 23 to 26 us of the stores' CPU time for each commit. On separate machines it has run only together with the other changes, in [the run at full size](where-the-time-goes.md#a-million-ledgers-after-the-speed-work).
 
 **What failed.** I guessed that the calls to a slow leader wait behind a backlog of requests for its votes, which only a count of 8,192 limits. "Stop asking a backlogged store node for votes" left out a node that was 200 ms behind.
 On top of 1 and 2 it gained nothing with one slow node, and had 3,499, 6,584 and 7,261 fallbacks with two. It was reverted.

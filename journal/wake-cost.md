@@ -55,7 +55,7 @@ Alternating runs, before the last change to hedges below, which needs 48 MiB in 
 | On a link of 80 MB/s: p50; p99, ms | 109; 1,023 | 55; 210, and 53; 196 after that change |
 | Bytes a wake, all runs | 2.15 to 2.3 MB | 0.58 to 0.60 MB |
 
-On loopback the CPU time hardly fell, since the additional requests and reruns cost most of what the bytes did. **Not measured:** separate machines.
+On loopback the CPU time hardly fell, since the additional requests and reruns cost most of what the bytes did. For separate machines, see [the run at full size](where-the-time-goes.md#a-million-ledgers-after-the-speed-work).
 
 **Cost.** A wake of 30 MiB takes 130 ms at the median instead of 88, and a wake sends 4.0 GETs on average instead of 2.6. New connections were measured without TLS.
 
