@@ -385,3 +385,22 @@ Creating the samples [failed three times](bug-clone-fails-when-its-owner-is-remo
 
 **A caveat on the figures from one machine** in the entries of this work, from `month-end-waste.md` to `wake-cost.md`. Their optimized builds shared incremental compiler caches through hard links, which rustc overwrites in place. That showed as link errors, and a build
 may have contained another's unfinished change. The figures here and in [figures-of-0.5.0.md](figures-of-0.5.0.md) are from clean builds.
+
+### Overload on sixty machines
+
+The three builds ran in turn on those machines, three times each, and the million ledgers ran after the first two runs. Each run had a new cluster of twelve shards without zones, and ten generators of its own build with 5,000 young ledgers each, for 8 s a rate.
+No request failed, and every ledger matched. Cells have one value for each run.
+
+| | `544f3115` | `7f83ac94` | `bf7dc207` |
+| --- | --- | --- | --- |
+| 156,000 a second: the median generator's p99, ms | 73, 68, 80 | 86, 69, 46 | 83, 72, 44 |
+| 204,000: completed, thousands a second | 193, 180, 165 | 195, 202, 194 | 202, 203, 203 |
+| The median generator's p99 | 100, 122, 235 | 85, 82, 92 | 65, 113, 56 |
+| Retries | 1,587, 2,443, 15,349 | 423, 0, 0 | 0, 645, 0 |
+| 280,000: completed | 231, 242, 208 | 273, 211, 246 | 278, 278, 278 |
+| The median generator's p99 | 589, 1,619, 1,913 | 131, 3,619, 239 | 82, 80, 62 |
+| The worst generator's | 1,141, 1,750, 3,820 | 1,345, 4,829, 636 | 124, 382, 91 |
+| Retries | 7,661, 4,437, 8,722 | 5,169, 7,830, 774 | 0, 0, 0 |
+
+**Overload did not end worse in 0.4.0 than at `544f3115`.** One build's retries vary tenfold between runs, so [the single runs that raised the question](#sixty-machines-three-builds) showed little, and here `544f3115` had more at 204,000 in every run.
+**The new build carries 280,000 steps a second, which overloads both others.** Its own limit was not reached, so these runs do not show how it ends beyond that.
