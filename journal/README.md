@@ -240,6 +240,7 @@ An entry's area follows from the words in its file name.
 - [Django stored NULL for an undefined result, and one row of several](bug-django-stored-undefined-values.md)
 - [Half of a transfer committed after Drizzle's rollback](bug-drizzle-statement-after-rollback.md)
 - [Store nodes that return to an earlier `--runtime-dir` count as lost](bug-earlier-runtime-directory-marks-disks-lost.md)
+- [A restore to the backup's earliest time can be refused](bug-earliest-backup-time-is-refused.md)
 - [After an early `ANALYZE`, the foreign key check scans the child table](bug-early-analyze-makes-foreign-key-check-scan.md)
 - [An UPDATE of a tree with an expression index committed an orphan](bug-expression-index-hides-orphan.md)
 - [While the cache directory blocks writes, one large step stops its session](bug-frozen-cache-stops-session.md)
