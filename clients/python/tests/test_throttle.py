@@ -67,19 +67,12 @@ def test_oldest_call_starts_first_although_its_retry_arrives_last() -> None:
     assert calls.end_attempts(3) == ["retry", "second", "third"]
 
 
-@pytest.mark.parametrize(("arrival_count", "expected_name"), [(70, "new"), (80, "old")])
-def test_new_calls_overtake_the_backlog_only_while_they_leave_it_a_share(
-    arrival_count: int, expected_name: str
-) -> None:
+def test_new_and_recent_calls_overtake_a_backlog_that_keeps_a_sixth_of_the_slots() -> None:
     calls = Calls()
-    assert not any(calls.add_call("old", 0) for _ in range(200))
-    calls.now = 2
-    calls.end_attempts(1)
-    assert not any(calls.add_call("old", 2) for _ in range(arrival_count - 1))
-    calls.end_attempts(99)
-    calls.now = 4
-    calls.add_call("new", 4)
-    assert calls.end_attempts(2) == [expected_name, "old"]
+    for name, call_count, delay_s in [("old", 4, 2), ("recent", 2, 0.5), ("new", 7, 0.05)]:
+        assert not any(calls.add_call(name, calls.now) for _ in range(call_count))
+        calls.now += delay_s
+    assert calls.end_attempts(13) == ["new"] * 5 + ["old"] + ["new"] * 2 + ["recent"] * 2 + ["old"] * 3
 
 
 @pytest.mark.parametrize("scope", ["shard", "session"])

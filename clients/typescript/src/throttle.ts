@@ -1,5 +1,5 @@
 /**
- * Keeps the excess of an overload in the client, in the order of the calls. This module does no I/O.
+ * Keeps the excess of an overload in the client, behind the calls that can still get a timely reply. It does no I/O.
  *
  * A refusal costs a serving process CPU time, so a large excess, which retries multiply, would leave it no time for
  * steps. Each process, shard or session that has recently refused a request has a window: a limit on the attempts in
@@ -19,11 +19,12 @@ const LIMIT_INCREMENT = 0.1;
 const PERMIT_TIMEOUT_MS = 250;
 // A window without waiters ends this long after the last refusal.
 const IDLE_TIMEOUT_MS = 2_000;
-// The period over which a window compares its arrivals with its departures, and the age up to which a call is new.
-const RATE_INTERVAL_MS = 1_000;
-// While the arrivals are below this share of the departures, the overload has ended: new calls go first, and the backlog
-// gets the rest. Otherwise the oldest call goes first.
-const MAX_NEW_CALL_SHARE = 0.75;
+// The waiters up to each of these ages go before all older ones, the oldest of them first. The first age lets new calls
+// pass a backlog, and the second also a call that was refused once.
+const MAX_NEW_AGE_MS = 100;
+const MAX_RECENT_AGE_MS = 1_000;
+// One in this many slots goes to the oldest waiter, so that none starves.
+const OLDEST_CALL_INTERVAL = 6;
 
 export type Scope = (typeof SCOPES)[number];
 /** What identifies the process, the shard and the session of an attempt. */
@@ -47,60 +48,60 @@ interface Slot {
   isInFlight: boolean;
 }
 
+function hasWaiters(waiters: MinHeap<Slot>): boolean {
+  return waiters.first !== undefined;
+}
+
+function moveWaiters(source: MinHeap<Slot>, target: MinHeap<Slot>, startedBefore: number): void {
+  while (source.first && source.first.priority < startedBefore) {
+    target.push(source.pop() as Slot);
+  }
+}
+
 /** It has waiters only while it is full, so a departure always follows. */
 class Window {
   limit = INITIAL_LIMIT;
   inFlightCount = 0;
-  /** A slot that no longer waits is skipped. */
-  readonly #newWaiters = new MinHeap<Slot>();
-  readonly #oldWaiters = new MinHeap<Slot>();
-  #intervalStartedAt: number;
-  #arrivalCount = 0;
-  #departureCount = 0;
-  #prefersNewCalls = false;
+  /** The new, the recent and the old waiters. A slot that no longer waits is skipped. */
+  readonly #waiterHeaps = [new MinHeap<Slot>(), new MinHeap<Slot>(), new MinHeap<Slot>()] as const;
+  /** The slots granted since the last turn of the oldest waiter. */
+  #grantCount = 0;
 
-  constructor(public lastRefusedAt: number) {
-    this.#intervalStartedAt = lastRefusedAt;
-  }
+  constructor(public lastRefusedAt: number) {}
 
   isIdle(now: number): boolean {
-    return now - this.lastRefusedAt > IDLE_TIMEOUT_MS && !this.#newWaiters.first && !this.#oldWaiters.first;
+    return now - this.lastRefusedAt > IDLE_TIMEOUT_MS && !this.#waiterHeaps.some(hasWaiters);
   }
 
   requestSlot(startedAt: number | undefined, notify: () => void): Slot {
     const slot = { window: this, priority: startedAt ?? 0, notify, isInFlight: false };
-    this.#arrivalCount++;
     if (startedAt === undefined || this.inFlightCount < this.limit) {
       this.#occupySlot(slot);
     } else {
-      this.#newWaiters.push(slot);
+      this.#waiterHeaps[0].push(slot);
     }
     return slot;
   }
 
   releaseSlot(slot: Slot, now: number): void {
     this.inFlightCount -= Number(slot.isInFlight);
-    this.#departureCount += Number(slot.isInFlight);
     [slot.notify, slot.isInFlight] = [undefined, false];
-    if (now - this.#intervalStartedAt >= RATE_INTERVAL_MS) {
-      this.#prefersNewCalls = this.#arrivalCount < MAX_NEW_CALL_SHARE * this.#departureCount;
-      [this.#intervalStartedAt, this.#arrivalCount, this.#departureCount] = [now, 0, 0];
-    }
-    while (this.#newWaiters.first && now - this.#newWaiters.first.priority > RATE_INTERVAL_MS) {
-      this.#oldWaiters.push(this.#newWaiters.pop() as Slot);
-    }
-    if (this.#prefersNewCalls) {
-      this.#grantSlots(this.#newWaiters);
-    }
-    this.#grantSlots(this.#oldWaiters);
-    this.#grantSlots(this.#newWaiters);
+    const [newWaiters, recentWaiters, oldWaiters] = this.#waiterHeaps;
+    moveWaiters(newWaiters, recentWaiters, now - MAX_NEW_AGE_MS);
+    moveWaiters(recentWaiters, oldWaiters, now - MAX_RECENT_AGE_MS);
+    this.#grantSlots();
   }
 
-  #grantSlots(waiters: MinHeap<Slot>): void {
-    while (waiters.first && this.inFlightCount < this.limit) {
-      const slot = waiters.pop() as Slot;
+  #grantSlots(): void {
+    while (this.inFlightCount < this.limit) {
+      const grantCount = (this.#grantCount + 1) % OLDEST_CALL_INTERVAL;
+      const slot = (grantCount ? this.#waiterHeaps.find(hasWaiters) : this.#waiterHeaps.findLast(hasWaiters))?.pop();
+      if (!slot) {
+        return;
+      }
       const { notify } = slot;
       if (notify) {
+        this.#grantCount = grantCount;
         this.#occupySlot(slot);
         notify();
       }

@@ -51,21 +51,17 @@ test("the oldest call starts first although its retry arrives last", () => {
   assert.deepEqual(calls.endAttempts(3), ["retry", "second", "third"]);
 });
 
-test("new calls overtake the backlog only while they leave it a share", () => {
-  for (const [arrivalCount, expectedName] of [
-    [70, "new"],
-    [80, "old"],
+test("new and recent calls overtake a backlog that keeps a sixth of the slots", () => {
+  const calls = new Calls();
+  for (const [name, callCount, delayMs] of [
+    ["old", 4, 2_000],
+    ["recent", 2, 500],
+    ["new", 7, 50],
   ] as const) {
-    const calls = new Calls();
-    calls.addCalls(200, "old", 0);
-    calls.now = 2_000;
-    calls.endAttempts(1);
-    calls.addCalls(arrivalCount - 1, "old", calls.now);
-    calls.endAttempts(99);
-    calls.now = 4_000;
-    calls.addCalls(1, "new", calls.now);
-    assert.deepEqual(calls.endAttempts(2), [expectedName, "old"]);
+    assert.equal(calls.addCalls(callCount, name, calls.now), 0);
+    calls.now += delayMs;
   }
+  assert.equal(calls.endAttempts(13).join(" "), "new new new new new old new new recent recent old old old");
 });
 
 test("calls of a full session or shard occupy no slot of their process", () => {

@@ -1,4 +1,4 @@
-//! Keeps the excess of an overload in the client, in the order of the calls.
+//! Keeps the excess of an overload in the client, behind the calls that can still get a timely reply.
 //!
 //! A refusal costs a serving process CPU time, so a large excess, which retries multiply, would leave it no time for steps.
 //! Each process, shard or session that has recently refused a request has a *window*: a limit on the attempts in flight,
@@ -21,11 +21,11 @@ const LIMIT_INCREMENT: f64 = 0.1;
 const PERMIT_TIMEOUT: Duration = Duration::from_millis(250);
 /// A window without waiters ends this long after the last refusal.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The period over which a window compares its arrivals with its departures, and the age up to which a call is new.
-const RATE_INTERVAL: Duration = Duration::from_secs(1);
-/// While the arrivals are below this share of the departures, the overload has ended: new calls go first, and the backlog
-/// gets the rest. Otherwise the oldest call goes first.
-const MAX_NEW_CALL_SHARE: f64 = 0.75;
+/// The waiters up to each of these ages go before all older ones, the oldest of them first. The first age lets new calls
+/// pass a backlog, and the second also a call that was refused once.
+const MAX_PRIORITY_AGES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
+/// One in this many slots goes to the oldest waiter, so that none starves.
+const OLDEST_CALL_INTERVAL: u32 = 6;
 
 /// What has refused a request, from the widest to the narrowest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -59,10 +59,8 @@ struct Window {
     in_flight_count: u32,
     waiters: BTreeMap<QueuePosition, oneshot::Sender<()>>,
     last_refused_at: Instant,
-    interval_started_at: Instant,
-    arrival_count: u32,
-    departure_count: u32,
-    prefers_new_calls: bool,
+    /// The slots granted since the last turn of the oldest waiter.
+    grant_count: u32,
 }
 
 /// The slots of one attempt in its windows. Dropping it frees them.
@@ -126,7 +124,6 @@ impl Permit<'_> {
                 continue;
             }
             let Some(window) = state.windows.get_mut(&key).filter(|window| !window.is_idle(now)) else { continue };
-            window.arrival_count += 1;
             let Some(started_at) = started_at.filter(|_| window.is_full()) else {
                 window.in_flight_count += 1;
                 self.slots[index] = Slot::Held;
@@ -191,7 +188,6 @@ impl Permit<'_> {
         let is_waiting = matches!(slot, Slot::Requested(position) if window.waiters.remove(&position).is_some());
         if !is_waiting && slot != Slot::Expired {
             window.in_flight_count -= 1;
-            window.departure_count += 1;
         }
         window.grant_slots(now);
     }
@@ -210,10 +206,7 @@ impl Window {
             in_flight_count: 0,
             waiters: BTreeMap::new(),
             last_refused_at: now,
-            interval_started_at: now,
-            arrival_count: 0,
-            departure_count: 0,
-            prefers_new_calls: false,
+            grant_count: 0,
         }
     }
 
@@ -226,16 +219,14 @@ impl Window {
     }
 
     fn grant_slots(&mut self, now: Instant) {
-        if now - self.interval_started_at >= RATE_INTERVAL {
-            self.prefers_new_calls =
-                f64::from(self.arrival_count) < MAX_NEW_CALL_SHARE * f64::from(self.departure_count);
-            (self.interval_started_at, self.arrival_count, self.departure_count) = (now, 0, 0);
-        }
         while !self.is_full() {
-            let first_new_position =
-                now.checked_sub(RATE_INTERVAL).filter(|_| self.prefers_new_calls).map(|at| (at, 0));
-            let new_call = first_new_position.and_then(|position| self.waiters.range(position..).next());
-            let Some((&position, _)) = new_call.or(self.waiters.first_key_value()) else { return };
+            let Some(&oldest_position) = self.waiters.keys().next() else { return };
+            self.grant_count = (self.grant_count + 1) % OLDEST_CALL_INTERVAL;
+            let find_waiter = |&max_age| Some(*self.waiters.range((now.checked_sub(max_age)?, 0)..).next()?.0);
+            let position = match self.grant_count {
+                0 => oldest_position,
+                _ => MAX_PRIORITY_AGES.iter().find_map(find_waiter).unwrap_or(oldest_position),
+            };
             self.in_flight_count += 1;
             _ = self.waiters.remove(&position).map(|sender| sender.send(()));
         }
@@ -309,18 +300,29 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn new_calls_overtake_the_backlog_only_while_they_leave_it_a_share() {
-        for (arrival_count, expected_id) in [(70, 2), (80, 1)] {
-            let throttle = Throttle::new();
-            let mut calls = Calls::fill_window(&throttle, OverloadScope::Process);
-            (0..200).for_each(|_| _ = calls.add_call(1, TARGETS, Some(Instant::now())));
-            advance(2 * RATE_INTERVAL).await;
-            assert_eq!(calls.end_attempt(), [1]);
-            (1..arrival_count).for_each(|_| _ = calls.add_call(1, TARGETS, Some(Instant::now())));
-            (1..100).for_each(|_| assert_eq!(calls.end_attempt(), [1]));
-            advance(2 * RATE_INTERVAL).await;
-            calls.add_call(2, TARGETS, Some(Instant::now()));
-            assert_eq!([(); 2].map(|()| calls.end_attempt()), [[expected_id], [1]]);
+    async fn new_and_recent_calls_overtake_a_backlog_that_keeps_a_sixth_of_the_slots() {
+        let throttle = Throttle::new();
+        let mut calls = Calls::fill_window(&throttle, OverloadScope::Process);
+        for (id, call_count, delay_ms) in [(1, 4, 2_000), (2, 2, 500), (3, 7, 50)] {
+            assert!((0..call_count).all(|_| !calls.add_call(id, TARGETS, Some(Instant::now()))));
+            advance(Duration::from_millis(delay_ms)).await;
+        }
+        assert_eq!([(); 13].map(|()| calls.end_attempt()).concat(), [3, 3, 3, 3, 3, 1, 3, 3, 2, 2, 1, 1, 1]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn most_started_calls_are_new_during_an_overload_and_all_new_calls_start_after_it() {
+        let throttle = Throttle::new();
+        let mut calls = Calls::fill_window(&throttle, OverloadScope::Process);
+        // Each tick of 50 ms has 6 departures. A call's id is the tick of its arrival.
+        for (ticks, arrival_count, min_timely_count) in [(0..100, 30, 500), (100..110, 5, 0), (110..200, 5, 445)] {
+            let mut timely_count = 0;
+            for tick in ticks {
+                (0..arrival_count).for_each(|_| _ = calls.add_call(tick, TARGETS, Some(Instant::now())));
+                timely_count += (0..6).flat_map(|_| calls.end_attempt()).filter(|id| tick - id <= 2).count();
+                advance(Duration::from_millis(50)).await;
+            }
+            assert!(timely_count >= min_timely_count, "{timely_count} at {arrival_count} arrivals a tick");
         }
     }
 

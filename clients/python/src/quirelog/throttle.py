@@ -1,4 +1,4 @@
-"""Keeps the excess of an overload in the client, in the order of the calls. This module does no I/O.
+"""Keeps the excess of an overload in the client, behind the calls that can still get a timely reply. It does no I/O.
 
 A refusal costs a serving process CPU time, so a large excess, which retries multiply, would leave it no time for steps.
 Each process, shard or session that has recently refused a request has a window: a limit on the attempts in flight, and
@@ -25,11 +25,11 @@ LIMIT_INCREMENT = 0.1
 PERMIT_TIMEOUT_S = 0.25
 # A window without waiters ends this long after the last refusal.
 IDLE_TIMEOUT_S = 2.0
-# The period over which a window compares its arrivals with its departures, and the age up to which a call is new.
-RATE_INTERVAL_S = 1.0
-# While the arrivals are below this share of the departures, the overload has ended: new calls go first, and the backlog
-# gets the rest. Otherwise the oldest call goes first.
-MAX_NEW_CALL_SHARE = 0.75
+# The waiters up to each of these ages go before all older ones, the oldest of them first. The first age lets new calls
+# pass a backlog, and the second also a call that was refused once.
+MAX_PRIORITY_AGES_S = (0.1, 1.0)
+# One in this many slots goes to the oldest waiter, so that none starves.
+OLDEST_CALL_INTERVAL = 6
 
 # The URL, the shard and the session of an attempt, in the order of `SCOPES`.
 Targets = tuple[str, int, str]
@@ -55,18 +55,16 @@ class Window:
     """It has waiters only while it is full, so a departure always follows."""
 
     last_refused_at: float
-    interval_started_at: float
     limit: float = INITIAL_LIMIT
     in_flight_count: int = 0
-    # Heaps by the start of the call. An entry whose slot no longer waits is skipped.
-    new_waiters: list[tuple[float, int, Slot]] = field(default_factory=list)
-    old_waiters: list[tuple[float, int, Slot]] = field(default_factory=list)
-    arrival_count: int = 0
-    departure_count: int = 0
-    prefers_new_calls: bool = False
+    # One for each of `MAX_PRIORITY_AGES_S` and one for the rest, ordered by the start of the call. An entry whose slot no
+    # longer waits is skipped.
+    waiter_heaps: list[list[tuple[float, int, Slot]]] = field(default_factory=lambda: [[], [], []])
+    # The slots granted since the last turn of the oldest waiter.
+    grant_count: int = 0
 
     def is_idle(self, now: float) -> bool:
-        return now - self.last_refused_at > IDLE_TIMEOUT_S and not self.new_waiters and not self.old_waiters
+        return now - self.last_refused_at > IDLE_TIMEOUT_S and not any(self.waiter_heaps)
 
     def is_full(self) -> bool:
         return self.in_flight_count >= self.limit
@@ -77,19 +75,18 @@ class Window:
 
     def release_slot(self, slot: Slot, now: float) -> None:
         self.in_flight_count -= slot.is_in_flight
-        self.departure_count += slot.is_in_flight
         slot.notify, slot.is_in_flight = None, False
-        if now - self.interval_started_at >= RATE_INTERVAL_S:
-            self.prefers_new_calls = self.arrival_count < MAX_NEW_CALL_SHARE * self.departure_count
-            self.interval_started_at, self.arrival_count, self.departure_count = now, 0, 0
-        while self.new_waiters and now - self.new_waiters[0][0] > RATE_INTERVAL_S:
-            heapq.heappush(self.old_waiters, heapq.heappop(self.new_waiters))
-        for waiters in (self.old_waiters, self.new_waiters)[:: -1 if self.prefers_new_calls else 1]:
-            while waiters and not self.is_full():
-                *_, next_slot = heapq.heappop(waiters)
-                if notify := next_slot.notify:
-                    self.occupy_slot(next_slot)
-                    notify()
+        heaps = self.waiter_heaps
+        for index, max_age_s in enumerate(MAX_PRIORITY_AGES_S):
+            while heaps[index] and now - heaps[index][0][0] > max_age_s:
+                heapq.heappush(heaps[index + 1], heapq.heappop(heaps[index]))
+        while not self.is_full() and any(heaps):
+            grant_count = (self.grant_count + 1) % OLDEST_CALL_INTERVAL
+            *_, next_slot = heapq.heappop(next(filter(None, heaps if grant_count else reversed(heaps))))
+            if notify := next_slot.notify:
+                self.grant_count = grant_count
+                self.occupy_slot(next_slot)
+                notify()
 
 
 class Throttle:
@@ -115,7 +112,7 @@ class Throttle:
         """Opens a window for the target of `scope`, or keeps it open."""
         with self.lock:
             now = self.get_time()
-            self.windows.setdefault((scope, targets[SCOPES.index(scope)]), Window(now, now)).last_refused_at = now
+            self.windows.setdefault((scope, targets[SCOPES.index(scope)]), Window(now)).last_refused_at = now
 
 
 class Permit:
@@ -140,11 +137,10 @@ class Permit:
                 if key[0] in self._slots or window is None or window.is_idle(now):
                     continue
                 slot = self._slots[key[0]] = Slot(window, notify)
-                window.arrival_count += 1
                 if started_at is None or not window.is_full():
                     window.occupy_slot(slot)
                     continue
-                heapq.heappush(window.new_waiters, (started_at, next(self._throttle.waiter_ids), slot))
+                heapq.heappush(window.waiter_heaps[0], (started_at, next(self._throttle.waiter_ids), slot))
                 for scope in SCOPES[:index]:
                     if wider_slot := self._slots.pop(scope, None):
                         wider_slot.window.release_slot(wider_slot, now)
