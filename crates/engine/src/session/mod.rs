@@ -34,7 +34,7 @@ pub use interactive::{
     Ending, Execution, InteractiveTransaction, MAX_ORDINARY_CONFLICT_COUNT, TransactionAccess, TransactionMemory,
     TransactionOptions,
 };
-use interactive::{ExtendedLockQueue, FunctionQueue};
+use interactive::{FunctionQueue, RerunTable};
 use journal_tasks::JournalTaskQueue;
 pub use lifecycle::SMALL_IMPORT_BYTES;
 use migration::MigrationState;
@@ -83,7 +83,7 @@ pub struct Session {
     /// The runs of transaction functions without the lock. One counts only if a step has overtaken it, and fails by a conflict.
     optimistic_runs: SkipBackoff,
     function_queue: OnceLock<Arc<FunctionQueue>>,
-    extended_locks: OnceLock<ExtendedLockQueue>,
+    reruns: OnceLock<Arc<RerunTable>>,
     step_queue: StepQueue,
     /// The total time for which holders of the write lock have waited for the page layer to admit them.
     throttled_us: AtomicU64,
@@ -120,7 +120,7 @@ impl Session {
             update_lock: Arc::default(),
             optimistic_runs: SkipBackoff::default(),
             function_queue: OnceLock::new(),
-            extended_locks: OnceLock::new(),
+            reruns: OnceLock::new(),
             step_queue: StepQueue::default(),
             throttled_us: AtomicU64::new(0),
             closed,

@@ -53,6 +53,7 @@ impl InteractiveTransaction {
         ending: Ending<'_>,
         body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
     ) -> Result<Gated<Result<T, E>>> {
+        self.function_run.end_pause();
         let conclusion = match ending {
             // The function may have failed because of the conflict, even if the log is valid.
             Ending::Rollback => Conclusion::Rollback(
@@ -82,6 +83,12 @@ impl InteractiveTransaction {
             (Some(turn), Some(true)) => turn.record_conflict(),
             (Some(turn), Some(false)) => turn.record_commit(self.get_lock_idle_timeout().is_some()),
             _ => {}
+        }
+        let is_concluded = result.is_ok() && self.options.access.is_rerunnable();
+        if is_concluded && self.has_conflicted == Some(true) {
+            std::mem::take(&mut self.function_run).record_conflict(session.reruns.get_or_init(Default::default));
+        } else if is_concluded {
+            self.function_run = Default::default();
         }
         result
     }

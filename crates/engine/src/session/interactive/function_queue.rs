@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
+use super::LOCKING_IDLE_TIMEOUT;
 use super::lock::MAX_HOLD_DURATION;
 
 /// The commits after which one more function may run concurrently, at first and at most.
@@ -19,6 +20,8 @@ const INITIAL_INCREASE_INTERVAL: u32 = 4;
 const MAX_INCREASE_INTERVAL: u32 = 256;
 /// Each commit removes this fraction of `State::learned_idle_timeout`. With the doubling, a twelfth of the turns expire.
 const IDLE_TIMEOUT_DECAY_DIVISOR: u32 = 16;
+/// A longer turn is slow. Waiting behind slow turns would cost more time than the reruns that it saves.
+pub(super) const STALL_TIMEOUT: Duration = LOCKING_IDLE_TIMEOUT;
 
 #[derive(Default)]
 pub(in crate::session) struct FunctionQueue {
@@ -39,6 +42,9 @@ struct State {
     commit_count: u32,
     /// Doubles whenever a function conflicts after its turn has expired.
     learned_idle_timeout: Duration,
+    /// `STALL_TIMEOUT` after the end of the last turn that was not slow, or after the start of the turn that followed it.
+    stalls_at: Instant,
+    was_last_turn_slow: bool,
 }
 
 /// Dropping it ends the turn.
@@ -46,7 +52,7 @@ pub(super) struct FunctionTurn {
     queue: Arc<FunctionQueue>,
     id: u64,
     idle_timeout: Duration,
-    max_deadline: Instant,
+    started_at: Instant,
 }
 
 struct WaiterGuard<'a>(&'a AtomicUsize);
@@ -66,6 +72,8 @@ impl Default for State {
             increase_interval: INITIAL_INCREASE_INTERVAL,
             commit_count: 0,
             learned_idle_timeout: Duration::ZERO,
+            stalls_at: Instant::now(),
+            was_last_turn_slow: false,
         }
     }
 }
@@ -106,20 +114,30 @@ impl FunctionQueue {
         }
     }
 
+    /// Returns once only slow turns have been in progress for `STALL_TIMEOUT`.
+    pub(super) async fn wait_for_stall(&self) {
+        let get_stall_time = || Some(self.state.lock().stalls_at).filter(|&time| time > Instant::now());
+        while let Some(time) = get_stall_time() {
+            sleep_until(time).await;
+        }
+    }
+
     /// The error is the time at which the next turn expires.
     fn try_acquire_turn(self: &Arc<Self>, min_idle_timeout: Duration) -> Result<FunctionTurn, Instant> {
         let (mut state, now) = (self.state.lock(), Instant::now());
         if state.turns.len() >= state.concurrency_limit {
             state.turns.retain(|&(_, deadline)| deadline > now);
+        } else if !state.was_last_turn_slow {
+            state.stalls_at = now + STALL_TIMEOUT;
         }
         if state.turns.len() >= state.concurrency_limit {
             return Err(state.turns.iter().map(|&(_, deadline)| deadline).min().unwrap_or(now));
         }
         state.last_turn_id += 1;
-        let (id, max_deadline) = (state.last_turn_id, now + MAX_HOLD_DURATION);
+        let id = state.last_turn_id;
         let idle_timeout = min_idle_timeout.max(state.learned_idle_timeout).min(MAX_HOLD_DURATION);
         state.turns.push((id, now + idle_timeout));
-        Ok(FunctionTurn { queue: self.clone(), id, idle_timeout, max_deadline })
+        Ok(FunctionTurn { queue: self.clone(), id, idle_timeout, started_at: now })
     }
 }
 
@@ -127,7 +145,7 @@ impl FunctionTurn {
     /// Restarts the idle timeout, unless the turn has passed to another function.
     pub fn renew(&self) {
         if let Some((_, deadline)) = self.queue.state.lock().turns.iter_mut().find(|(id, _)| *id == self.id) {
-            *deadline = self.max_deadline.min(Instant::now() + self.idle_timeout);
+            *deadline = (self.started_at + MAX_HOLD_DURATION).min(Instant::now() + self.idle_timeout);
         }
     }
 
@@ -156,7 +174,13 @@ impl FunctionTurn {
 
 impl Drop for FunctionTurn {
     fn drop(&mut self) {
-        self.queue.state.lock().turns.retain(|(id, _)| *id != self.id);
+        let (mut state, now) = (self.queue.state.lock(), Instant::now());
+        state.turns.retain(|(id, _)| *id != self.id);
+        state.was_last_turn_slow = now - self.started_at > STALL_TIMEOUT;
+        if !state.was_last_turn_slow {
+            state.stalls_at = now + STALL_TIMEOUT;
+        }
+        drop(state);
         // Without a waiter it stores a permit, which costs the next one a further check.
         self.queue.released.notify_one();
     }

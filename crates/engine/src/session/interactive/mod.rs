@@ -11,6 +11,7 @@ mod lock;
 mod log;
 mod memory;
 mod preview;
+mod rerun_table;
 mod retained_view;
 mod turn_wait;
 mod update_lock;
@@ -19,9 +20,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(super) use extended_lock::ExtendedLockQueue;
 pub use extended_lock::MAX_ORDINARY_CONFLICT_COUNT;
-use extended_lock::{ExtendedLockGrant, get_extended_idle_timeout};
+use extended_lock::ExtendedLockGrant;
 pub use finish::Ending;
 pub(super) use function_queue::FunctionQueue;
 use function_queue::FunctionTurn;
@@ -32,11 +32,12 @@ use preview::Preview;
 use quirelog_format::{Lsn, PageSource};
 use quirelog_pages::View;
 use quirelog_sqlite::{Error as SqliteError, Limits as SqliteLimits, SuspendedTransaction};
+pub(super) use rerun_table::RerunTable;
 use retained_view::RetainedView;
 pub(super) use retained_view::{ChargeableView, create_charge_queue};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
-use turn_wait::acquire_grant_and_turn;
+use turn_wait::FunctionRun;
 
 use super::execution::{RunHistory, TransactionRetryState};
 use super::{Gated, Session};
@@ -117,6 +118,7 @@ pub struct InteractiveTransaction {
     /// Why the transaction has rolled back.
     fatal_error: Option<Error>,
     lock: Option<IdleLock>,
+    function_run: FunctionRun,
     has_waited_for_turn: bool,
     turn: Option<FunctionTurn>,
     /// Until the transaction has the lock, which then owns it.
@@ -158,6 +160,7 @@ impl Session {
             has_written: false,
             fatal_error: None,
             lock: None,
+            function_run: FunctionRun::default(),
             has_waited_for_turn: false,
             turn: None,
             extended_lock_grant: None,
@@ -184,15 +187,16 @@ impl InteractiveTransaction {
         let min_idle_timeout = self.options.always_takes_turn.then_some(LOCKING_IDLE_TIMEOUT);
         let idle_timeout = self.get_lock_idle_timeout().max(min_idle_timeout);
         let Some(idle_timeout) = idle_timeout.filter(|_| !self.has_waited_for_turn) else { return Ok(()) };
-        let extended_timeout =
-            get_extended_idle_timeout(conflict_count).filter(|&timeout| Some(timeout) > self.get_lock_idle_timeout());
         let session = &self.session;
-        let grant_request =
-            extended_timeout.map(|timeout| (session.extended_locks.get_or_init(Default::default), timeout));
-        let acquire =
-            acquire_grant_and_turn(grant_request, session.function_queue.get_or_init(Arc::default), idle_timeout);
-        let (grant, turn) = session.run_until_closed(Box::pin(acquire)).await?;
-        (self.extended_lock_grant, self.turn, self.has_waited_for_turn) = (grant, turn, true);
+        if let Some(lock_idle_timeout) = self.get_lock_idle_timeout().filter(|_| conflict_count > 0) {
+            let table = session.reruns.get_or_init(Arc::default);
+            self.extended_lock_grant = self.function_run.begin_rerun(table, conflict_count, lock_idle_timeout);
+        }
+        if self.extended_lock_grant.is_none() {
+            let acquire = self.function_run.acquire_turn(session.function_queue.get_or_init(Arc::default), idle_timeout);
+            self.turn = session.run_until_closed(Box::pin(acquire)).await?;
+        }
+        self.has_waited_for_turn = true;
         Ok(())
     }
 
@@ -217,6 +221,7 @@ impl InteractiveTransaction {
     /// rolls back the transaction. An `Err` is a fault of the engine. It leaves the transaction as it was, and so does
     /// dropping the future.
     pub async fn execute(&mut self, statements: &[Statement<'_>], deferred_count: usize) -> Result<Execution> {
+        self.function_run.end_pause();
         let batch = StatementBatch { statements, deferred_count };
         if self.preview.is_some() && self.fatal_error.is_none() {
             Box::pin(self.prepare_preview(statements)).await?;
@@ -251,6 +256,7 @@ impl InteractiveTransaction {
         let lock = lock.zip(self.get_lock_idle_timeout()).filter(|_| execution.is_open);
         self.lock = lock.map(|(lock, idle_timeout)| lock.start_idle_timer(&self.session, idle_timeout));
         self.turn.iter().for_each(FunctionTurn::renew);
+        self.function_run.start_pause();
         Ok(execution)
     }
 

@@ -1,32 +1,75 @@
-//! Bounds the wait of a transaction function for other functions.
+//! Decides what a run of a transaction function gets before it starts: an extended lock, a turn, or neither.
 //!
-//! Invariant: before each run, a function waits for its grant and its turn for at most `MAX_HOLD_DURATION` in total, however
-//! many functions are ahead of it. It then runs without what it has not got. That is safe, because its commit is validated.
+//! Invariant: over all its runs, a function waits for other functions' turns for at most `WAIT_TIMEOUT`, and it never waits
+//! for a grant. It runs without what it has not got. That is safe, because its commit is validated.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep};
 
-use super::extended_lock::{ExtendedLockGrant, ExtendedLockQueue};
-use super::function_queue::{FunctionQueue, FunctionTurn};
+use super::extended_lock::ExtendedLockGrant;
+use super::function_queue::{FunctionQueue, FunctionTurn, STALL_TIMEOUT};
+use super::rerun_table::{FunctionHistory, RerunTable, Ticket};
 
-/// A run that requests an extended lock with a longer idle timeout waits for that long instead. So it outlasts the interval
-/// that follows the shorter grant of its own previous run.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// `grant_request` has the idle timeout of the extended lock, if the run needs one.
-pub(super) async fn acquire_grant_and_turn(
-    grant_request: Option<(&ExtendedLockQueue, Duration)>,
-    function_queue: &Arc<FunctionQueue>,
-    turn_idle_timeout: Duration,
-) -> (Option<ExtendedLockGrant>, Option<FunctionTurn>) {
-    let wait_timeout = grant_request.map_or(WAIT_TIMEOUT, |(_, idle_timeout)| idle_timeout.max(WAIT_TIMEOUT));
-    let (started_at, mut grant) = (Instant::now(), None);
-    if let Some((queue, idle_timeout)) = grant_request {
-        grant = queue.acquire_grant(idle_timeout, started_at + wait_timeout).await;
+/// What one run knows about its function.
+#[derive(Default)]
+pub(super) struct FunctionRun {
+    history: FunctionHistory,
+    ticket: Option<Ticket>,
+    pause: Duration,
+    paused_at: Option<Instant>,
+}
+
+impl FunctionRun {
+    /// Returns the run's extended lock, if it gets one with more than `lock_idle_timeout`.
+    pub fn begin_rerun(
+        &mut self,
+        table: &Arc<RerunTable>,
+        conflict_count: u32,
+        lock_idle_timeout: Duration,
+    ) -> Option<ExtendedLockGrant> {
+        if self.history.conflict_count != conflict_count {
+            let (ticket, history) = table.begin_rerun(conflict_count);
+            (self.ticket, self.history) = (Some(ticket), history);
+        }
+        let grant = self.ticket.as_ref()?.try_acquire_grant(lock_idle_timeout)?;
+        self.ticket = None;
+        Some(grant)
     }
-    (grant, timeout_at(started_at + WAIT_TIMEOUT, function_queue.acquire_turn(turn_idle_timeout)).await.ok())
+
+    /// A function that is known to be slow takes no turn, since it would stall the queue.
+    pub async fn acquire_turn(&mut self, queue: &Arc<FunctionQueue>, idle_timeout: Duration) -> Option<FunctionTurn> {
+        if self.history.pause > Some(STALL_TIMEOUT) {
+            return None;
+        }
+        let started_at = Instant::now();
+        let turn = tokio::select! {
+            biased;
+            turn = queue.acquire_turn(idle_timeout) => Some(turn),
+            () = queue.wait_for_stall() => None,
+            () = sleep(WAIT_TIMEOUT.saturating_sub(self.history.turn_wait)) => None,
+        };
+        self.history.turn_wait += started_at.elapsed();
+        turn
+    }
+
+    /// Call it with each reply.
+    pub fn start_pause(&mut self) {
+        self.paused_at = Some(Instant::now());
+    }
+
+    /// Call it with each request.
+    pub fn end_pause(&mut self) {
+        self.pause += self.paused_at.take().map_or(Duration::ZERO, |time| time.elapsed());
+    }
+
+    pub fn record_conflict(self, table: &RerunTable) {
+        let conflict_count = self.history.conflict_count.saturating_add(1);
+        table.record_conflict(self.ticket, FunctionHistory { conflict_count, pause: Some(self.pause), ..self.history });
+    }
 }
 
 #[cfg(test)]
@@ -34,31 +77,67 @@ mod tests {
     use futures::future::join_all;
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
-    use tokio::time::sleep;
+    use tokio::time::timeout;
 
     use super::super::LOCKING_IDLE_TIMEOUT;
-    use super::super::extended_lock::get_extended_idle_timeout;
-    use super::super::lock::MAX_HOLD_DURATION;
     use super::*;
 
+    const FAST_PAUSE: Duration = Duration::from_millis(60);
+
+    /// A session in which batches make every run conflict that loses the lock.
     #[derive(Default)]
-    struct Queues {
-        extended_locks: ExtendedLockQueue,
+    struct BusySession {
+        reruns: Arc<RerunTable>,
         functions: Arc<FunctionQueue>,
     }
 
-    impl Queues {
-        /// Runs a function that is silent for `pause`. Returns the duration of its wait, and whether it had a grant.
+    impl BusySession {
+        /// Runs a function that is silent for `pause`. Returns the duration of its wait, and whether it has committed.
         async fn run_function(&self, conflict_count: u32, pause: Duration) -> (Duration, bool) {
-            let started_at = Instant::now();
-            let request = get_extended_idle_timeout(conflict_count).map(|timeout| (&self.extended_locks, timeout));
-            let (grant, _turn) = acquire_grant_and_turn(request, &self.functions, LOCKING_IDLE_TIMEOUT).await;
+            let (started_at, mut run) = (Instant::now(), FunctionRun::default());
+            let grant = run.begin_rerun(&self.reruns, conflict_count, Duration::ZERO);
+            let _turn = match grant {
+                Some(_) => None,
+                None => run.acquire_turn(&self.functions, LOCKING_IDLE_TIMEOUT).await,
+            };
             let (wait_duration, grant) = (started_at.elapsed(), grant.map(ExtendedLockGrant::start_charging));
-            let lock_duration = grant.as_ref().map_or(pause, |grant| grant.idle_timeout.min(pause));
+            let lock_duration = grant.as_ref().map_or(Duration::ZERO, |grant| grant.idle_timeout.min(pause));
+            run.start_pause();
             sleep(lock_duration).await;
-            let has_grant = grant.map(drop).is_some();
+            drop(grant);
             sleep(pause - lock_duration).await;
-            (wait_duration, has_grant)
+            run.end_pause();
+            if lock_duration < pause {
+                run.record_conflict(&self.reruns);
+            }
+            (wait_duration, lock_duration == pause)
+        }
+
+        /// Returns the total of its waits.
+        async fn run_until_commit(&self, pause: Duration) -> Duration {
+            let mut total_wait = Duration::ZERO;
+            for conflict_count in 0.. {
+                let (wait_duration, has_committed) = self.run_function(conflict_count, pause).await;
+                total_wait += wait_duration;
+                if has_committed {
+                    break;
+                }
+            }
+            total_wait
+        }
+
+        /// Runs `work` beside `count` callers that each repeat a function with about `pause`.
+        async fn run_beside<T>(&self, count: u32, pause: Duration, work: impl Future<Output = T>) -> T {
+            let repeat_function = async |index| {
+                loop {
+                    self.run_until_commit(pause + index * Duration::from_millis(7)).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                _ = join_all((0..count).map(repeat_function)) => unreachable!("the callers never end"),
+                value = work => value,
+            }
         }
 
         /// Returns the wait of a fast function that arrives after `count` functions with `conflict_count` and `pause`.
@@ -66,7 +145,7 @@ mod tests {
             let others = join_all((0..count).map(|_| self.run_function(conflict_count, pause)));
             let run_fast_function = async {
                 sleep(Duration::from_millis(1)).await;
-                self.run_function(conflict_count.min(4), Duration::from_millis(60)).await
+                self.run_function(conflict_count.min(4), FAST_PAUSE).await
             };
             let (_, (wait_duration, _)) = tokio::join!(others, run_fast_function);
             wait_duration
@@ -75,44 +154,76 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn fast_function_does_not_wait_for_all_extended_locks_of_slow_ones() {
-        let wait_duration = Queues::default().measure_wait_behind(10, 5, Duration::from_secs(2)).await;
-        assert!(wait_duration <= Duration::from_secs(2), "{wait_duration:?}");
+        let wait_duration = BusySession::default().measure_wait_behind(10, 5, Duration::from_secs(2)).await;
+        assert!(wait_duration <= STALL_TIMEOUT, "{wait_duration:?}");
     }
 
     #[tokio::test(start_paused = true)]
     async fn function_does_not_wait_for_a_turn_of_each_call_of_a_paused_client() {
-        let wait_duration = Queues::default().measure_wait_behind(40, 1, Duration::from_secs(600)).await;
-        assert!(wait_duration <= Duration::from_secs(2), "{wait_duration:?}");
+        let wait_duration = BusySession::default().measure_wait_behind(40, 1, Duration::from_secs(600)).await;
+        assert!(wait_duration <= STALL_TIMEOUT, "{wait_duration:?}");
     }
 
     #[tokio::test(start_paused = true)]
     async fn first_run_does_not_wait_for_the_backlog_of_other_workflows() {
-        let wait_duration = Queues::default().measure_wait_behind(60, 0, Duration::from_millis(700)).await;
+        let wait_duration = BusySession::default().measure_wait_behind(60, 0, Duration::from_millis(700)).await;
         assert!(wait_duration <= Duration::from_secs(2), "{wait_duration:?}");
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_slow_function_gets_the_longest_lock_after_five_conflicts() {
+    async fn only_slow_function_commits_after_four_conflicts() {
         for pause in [800, 2000, 4900].map(Duration::from_millis) {
-            let queues = Queues::default();
-            assert!(queues.run_function(4, pause).await.1 && queues.run_function(5, pause).await.1, "{pause:?}");
+            let (session, started_at) = (BusySession::default(), Instant::now());
+            session.run_until_commit(pause).await;
+            assert_eq!(started_at.elapsed(), 5 * pause);
         }
     }
 
     #[tokio::test(start_paused = true)]
-    async fn random_functions_wait_for_at_most_the_longest_transaction() {
-        for seed in 0..50 {
-            let (queues, mut random) = (&Queues::default(), ChaCha8Rng::seed_from_u64(seed));
-            let runs = (0..100).map(|_| {
-                let [delay, pause] = [30_000, 8_000].map(|limit| Duration::from_millis(random.random_range(0..limit)));
-                let conflict_count = random.random_range(0..12);
+    async fn fast_function_commits_quickly_beside_slow_ones_that_keep_conflicting() {
+        for (count, pause_s) in [(3, 2), (10, 2), (3, 6)] {
+            let session = BusySession::default();
+            let call_fast_function = async {
+                for _ in 0..300 {
+                    let call = timeout(Duration::from_millis(1_500), session.run_until_commit(FAST_PAUSE));
+                    assert!(call.await.is_ok(), "beside {count} functions of {pause_s} s");
+                }
+            };
+            session.run_beside(count, Duration::from_secs(pause_s), call_fast_function).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_function_commits_after_one_grant_for_each_earlier_one() {
+        for (other_pause_ms, pause_ms) in [(50, 700), (900, 4_000), (2_000, 2_500), (6_000, 2_000)] {
+            let [other_pause, pause] = [other_pause_ms, pause_ms].map(Duration::from_millis);
+            let session = BusySession::default();
+            let call_slow_function = async {
+                for _ in 0..5 {
+                    // A grant and its interval take six pauses, and the next function may be in a run.
+                    let call = timeout(10 * 8 * other_pause + 12 * pause, session.run_until_commit(pause));
+                    assert!(call.await.is_ok(), "{pause:?} beside {other_pause:?}");
+                }
+            };
+            session.run_beside(10, other_pause, call_slow_function).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn random_functions_all_commit_and_wait_for_at_most_the_timeout_in_total() {
+        for seed in 0..20 {
+            let (session, mut random) = (&BusySession::default(), ChaCha8Rng::seed_from_u64(seed));
+            let calls = (0..40).map(|_| {
+                let max_pause_ms = [100, 750, 5_000][random.random_range(0..3)];
+                let [delay, pause] =
+                    [3_000, max_pause_ms].map(|limit| Duration::from_millis(random.random_range(1..limit)));
                 async move {
                     sleep(delay).await;
-                    queues.run_function(conflict_count, pause).await.0
+                    session.run_until_commit(pause).await
                 }
             });
-            let max_wait_duration = join_all(runs).await.into_iter().max().unwrap();
-            assert!(max_wait_duration <= MAX_HOLD_DURATION, "seed {seed}: {max_wait_duration:?}");
+            let waits = timeout(Duration::from_secs(40 * 35), join_all(calls)).await.expect("all functions commit");
+            assert!(waits.iter().all(|&wait| wait <= WAIT_TIMEOUT), "seed {seed}: {waits:?}");
         }
     }
 }
