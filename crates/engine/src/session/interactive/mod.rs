@@ -20,8 +20,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use extended_lock::MAX_ORDINARY_CONFLICT_COUNT;
 use extended_lock::ExtendedLockGrant;
+pub use extended_lock::MAX_ORDINARY_CONFLICT_COUNT;
 pub use finish::Ending;
 pub(super) use function_queue::FunctionQueue;
 use function_queue::FunctionTurn;
@@ -193,7 +193,8 @@ impl InteractiveTransaction {
             self.extended_lock_grant = self.function_run.begin_rerun(table, conflict_count, lock_idle_timeout);
         }
         if self.extended_lock_grant.is_none() {
-            let acquire = self.function_run.acquire_turn(session.function_queue.get_or_init(Arc::default), idle_timeout);
+            let acquire =
+                self.function_run.acquire_turn(session.function_queue.get_or_init(Arc::default), idle_timeout);
             self.turn = session.run_until_closed(Box::pin(acquire)).await?;
         }
         self.has_waited_for_turn = true;

@@ -69,8 +69,9 @@ impl RerunTable {
             .filter(|(_, entry)| !entry.is_running && entry.history.conflict_count == conflict_count)
             .max_by_key(|(_, entry)| entry.expires_at)
             .map(|(&number, entry)| (number, entry.history));
-        let (number, history) = previous_run
-            .unwrap_or_else(|| (state.create_ticket_number(), FunctionHistory { conflict_count, ..Default::default() }));
+        let (number, history) = previous_run.unwrap_or_else(|| {
+            (state.create_ticket_number(), FunctionHistory { conflict_count, ..Default::default() })
+        });
         let expires_at = now + history.pause.unwrap_or_default() + RERUN_TIMEOUT;
         state.entries.insert(number, Entry { history, is_running: true, expires_at });
         (Ticket { table: self.clone(), number }, history)
