@@ -65,6 +65,25 @@ test("a process that does not report leaves a gap in place of a partial sum", as
   await expectTexts(rate, ["0"]);
 });
 
+test("a backup that is behind is not shown as healthy", async (context) => {
+  const page = await openPage(context, "cluster");
+  await page.route("**/v1/cluster", async (route) => {
+    const status = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...status, backup: { ...status.backup, age_ms: 61_000 } } });
+  });
+  await expectVisible(page.getByRole("alert"), /The backup is .* behind/);
+  await expectTexts(page.getByRole("region", { name: "Backup" }).locator(".badge"), ["behind"]);
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("the figures of a silent serving process are replaced by an error", async (context) => {
+  const page = await openPage(context, "cluster");
+  await expectVisible(page, "Nodes alive");
+  await page.route("**/v1/cluster", () => {});
+  await page.getByText("Nodes alive").waitFor({ state: "detached" });
+  await expectVisible(page.getByRole("alert"), "The server did not answer");
+});
+
 test("a dead store node is shown", async (context) => {
   const page = await openPage(context, "cluster");
   const store = cluster.nodes.find((node) => node.role === "store");
@@ -72,4 +91,14 @@ test("a dead store node is shown", async (context) => {
   process.kill(store.pid, "SIGKILL");
   await expectVisible(page.getByRole("row", { name: store.name }), "no answer");
   await expectVisible(page, "5 of 6");
+});
+
+test("a dead serving process stays in the list", async (context) => {
+  const page = await openPage(context, "cluster");
+  const server = cluster.nodes.findLast((node) => node.role === "server");
+  assert.ok(server);
+  await expectVisible(page.getByRole("row", { name: server.name }), "alive");
+  process.kill(server.pid, "SIGKILL");
+  await expectVisible(page.getByRole("row", { name: server.name }), "has left");
+  await expectVisible(page, "4 of 6");
 });

@@ -2,14 +2,16 @@
 
 /** @import { ClusterActivity, ClusterStatus, WorkerList } from "./types.js" */
 
-import { sendRequest } from "./request.js";
+import { POLL_TIMEOUT_MS, sendRequest } from "./request.js";
+
+const POLL_OPTIONS = { timeoutMs: POLL_TIMEOUT_MS, parseJson: JSON.parse };
 
 /**
  * @param {AbortSignal} signal
  * @returns {Promise<ClusterStatus>}
  */
 export function getClusterStatus(signal) {
-  return sendRequest("/v1/cluster", { signal, parseJson: JSON.parse });
+  return sendRequest("/v1/cluster", { ...POLL_OPTIONS, signal });
 }
 
 /**
@@ -17,7 +19,7 @@ export function getClusterStatus(signal) {
  * @returns {Promise<ClusterActivity>}
  */
 export function getClusterActivity(signal) {
-  return sendRequest("/v1/cluster/activity", { signal, parseJson: JSON.parse });
+  return sendRequest("/v1/cluster/activity", { ...POLL_OPTIONS, signal });
 }
 
 /**
@@ -25,7 +27,7 @@ export function getClusterActivity(signal) {
  * @returns {Promise<WorkerList>}
  */
 export function listWorkers(signal) {
-  return sendRequest("/v1/workers", { signal, parseJson: JSON.parse });
+  return sendRequest("/v1/workers", { ...POLL_OPTIONS, signal });
 }
 
 /**

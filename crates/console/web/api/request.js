@@ -7,6 +7,8 @@ import { getToken } from "./token.js";
 
 // Above the server's own timeouts, whose errors say more.
 const REQUEST_TIMEOUT_MS = 90_000;
+/** For a request that keeps a view current, so that the view soon says if its serving process is silent. */
+export const POLL_TIMEOUT_MS = 10_000;
 
 export class ApiError extends Error {
   /** @param {Problem} problem */
@@ -23,6 +25,7 @@ export class ApiError extends Error {
  * @property {string} [body] JSON text.
  * @property {Record<string, string>} [headers]
  * @property {AbortSignal} [signal]
+ * @property {number} [timeoutMs]
  * @property {(text: string) => any} [parseJson]
  */
 
@@ -47,7 +50,14 @@ export function encodePath(literals, ...values) {
  * @returns {Promise<any>}
  */
 export async function sendRequest(path, options = {}) {
-  const { method = "GET", query = {}, body, signal, parseJson = parseExactJson } = options;
+  const {
+    method = "GET",
+    query = {},
+    body,
+    signal,
+    timeoutMs = REQUEST_TIMEOUT_MS,
+    parseJson = parseExactJson,
+  } = options;
   const [token, headers] = [getToken(), { ...options.headers }];
   if (token !== null) {
     headers.Authorization ??= `Bearer ${token}`;
@@ -55,7 +65,7 @@ export async function sendRequest(path, options = {}) {
   if (method !== "GET") {
     headers["Content-Type"] = "application/json";
   }
-  const signals = [AbortSignal.timeout(REQUEST_TIMEOUT_MS), ...(signal ? [signal] : [])];
+  const signals = [AbortSignal.timeout(timeoutMs), ...(signal ? [signal] : [])];
   let problem;
   try {
     const init = { method, headers, body, signal: AbortSignal.any(signals) };

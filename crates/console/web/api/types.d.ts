@@ -102,6 +102,8 @@ interface BaseNode {
   name: string;
   zone?: string;
   is_alive?: boolean;
+  /** Set by the console, for a serving process that only an earlier reply had. */
+  has_left?: boolean;
   is_draining: boolean;
   version?: string | null;
 }

@@ -43,22 +43,24 @@ export function listWorkflows(session, filter, signal) {
 
 /**
  * @param {WorkflowAddress} address
- * @param {{ includesInput: boolean }} options
+ * @param {{ includesInput: boolean, timeoutMs?: number }} options
  * @param {AbortSignal} signal
  * @returns {Promise<Workflow>}
  */
-export function getWorkflow(address, { includesInput }, signal) {
-  return sendRequest(formatPath(address), { query: { include_input: String(includesInput) }, signal });
+export function getWorkflow(address, { includesInput, timeoutMs }, signal) {
+  return sendRequest(formatPath(address), { query: { include_input: String(includesInput) }, timeoutMs, signal });
 }
 
 /**
  * @param {WorkflowAddress} address
  * @param {string | undefined} cursor
  * @param {AbortSignal} signal
+ * @param {number} [timeoutMs]
  * @returns {Promise<Page<"entries", JournalEntry>>}
  */
-export function listJournal(address, cursor, signal) {
-  return sendRequest(`${formatPath(address)}/journal`, { query: { cursor, limit: String(JOURNAL_PAGE_SIZE) }, signal });
+export function listJournal(address, cursor, signal, timeoutMs) {
+  const query = { cursor, limit: String(JOURNAL_PAGE_SIZE) };
+  return sendRequest(`${formatPath(address)}/journal`, { query, timeoutMs, signal });
 }
 
 /**

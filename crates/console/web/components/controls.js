@@ -42,11 +42,12 @@ export function createForm(attributes, handleSubmit, ...children) {
  * @param {{ name: string, label: string, placeholder: string }[]} fields
  * @param {Parameters} parameters
  * @param {string} buttonLabel
+ * @param {() => Parameters} [getOtherValues] Fields outside the form that it applies too.
  */
-export function createFilterForm(fields, parameters, buttonLabel) {
+export function createFilterForm(fields, parameters, buttonLabel, getOtherValues) {
   return createForm(
     { class: "filters" },
-    (values) => openLink(formatChangedLink({ ...values, cursor: undefined })),
+    (values) => openLink(formatChangedLink({ ...getOtherValues?.(), ...values, cursor: undefined })),
     fields.map(({ name, label, placeholder }) =>
       createField(label, createElement("input", { name, placeholder, value: parameters[name] })),
     ),

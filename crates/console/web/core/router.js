@@ -4,7 +4,7 @@
 
 import { hasErrorCode } from "../api/request.js";
 import { createButton } from "../components/controls.js";
-import { createErrorNotice } from "../components/notice.js";
+import { createErrorNotice, createNotice } from "../components/notice.js";
 import { renderCluster } from "../pages/cluster.js";
 import { renderSession } from "../pages/session.js";
 import { renderSessionList } from "../pages/session-list.js";
@@ -45,7 +45,7 @@ export function startRouter(main, updateHeader) {
       return;
     }
     document.title = `${view.title} · Quirelog`;
-    setChildren(main, view.content);
+    setChildren(main, createWhitespaceNotices(parameters), view.content);
     main.ariaBusy = "false";
     main.inert = false;
     updateHeader();
@@ -85,6 +85,22 @@ async function renderPage(page, context) {
     );
     return { title: "Error", content: [heading, createErrorNotice(error)] };
   }
+}
+
+/**
+ * Whitespace is part of a name, but cannot be seen at its ends.
+ * @param {PageContext["parameters"]} parameters
+ */
+function createWhitespaceNotices({ id, session, name, prefix }) {
+  return [id, session, name, prefix]
+    .filter((value) => value !== value?.trim())
+    .map((value) =>
+      createNotice(
+        "warning",
+        `${JSON.stringify(value)} starts or ends with whitespace`,
+        "Only a name with that whitespace matches.",
+      ),
+    );
 }
 
 /**

@@ -2,12 +2,23 @@
 
 // Whitespace or a comment; a quoted string or name; a word; any other character. An unclosed one extends to the end.
 const TOKEN_PATTERN =
-  /(\s+|--[^\n]*|\/\*[\s\S]*?(?:\*\/|$))|'[^']*'?|"[^"]*"?|`[^`]*`?|\[[^\]]*\]?|[\w$\u0080-\uffff]+|[\s\S]/g;
+  /(\s+|--[^\n]*|\/\*[\s\S]*?(?:\*\/|$))|'[^']*'?|"(?:[^"]|"")*"?|`[^`]*`?|\[[^\]]*\]?|[\w$\u0080-\uffff]+|[\s\S]/g;
 const TRIGGER_START_PATTERN = /^(EXPLAIN (QUERY PLAN )?)?CREATE (TEMP |TEMPORARY )?TRIGGER /;
 
 /** @param {string} name */
 export function quoteIdentifier(name) {
   return `"${name.replaceAll('"', '""')}"`;
+}
+
+/**
+ * SQLite takes a name in double quotes for a string if no column has it. In grave accents, such a name is an error.
+ * @param {string} sql
+ */
+export function requoteIdentifiers(sql) {
+  return sql.replace(TOKEN_PATTERN, (token) => {
+    const name = /^"((?:[^"]|"")*)"$/.exec(token)?.[1];
+    return name === undefined ? token : `\`${name.replaceAll('""', '"').replaceAll("`", "``")}\``;
+  });
 }
 
 /**

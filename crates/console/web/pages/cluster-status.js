@@ -8,6 +8,9 @@ import { createNotice } from "../components/notice.js";
 import { createElement } from "../core/dom.js";
 import { formatBytes, formatCount, formatDuration, formatNumber, formatTime } from "../core/format.js";
 
+// The threshold of the alert `BackupBehind` in deploy/alerts.yml.
+const MAX_BACKUP_AGE_MS = 60_000;
+
 /** @type {Column<ClusterNode>[]} */
 const NODE_COLUMNS = [
   { label: "Name", render: ({ name }) => name },
@@ -88,6 +91,7 @@ export function createSummary(status) {
     unavailableShards.length > 0 &&
       createNotice("error", `Shards that do not answer: ${unavailableShards.join(", ")}`, "The totals leave them out."),
     waitingGroups.length > 0 && createNotice("error", "Some groups do not serve", waitingGroups),
+    isBackupBehind(backup) && createNotice("warning", `The backup is ${backupAge} behind`, "Check bulk storage."),
     backup.are_workflows_paused &&
       createNotice("warning", "No workflow runs", "This cluster was restored, and has not been released."),
     createElement("div", { class: "tiles" }, tiles),
@@ -101,7 +105,8 @@ export function createNodeCard({ nodes }) {
 
 /** @param {BackupStatus} backup */
 export function createBackupCard(backup) {
-  const state = createBadge(backup.state.replace("_", " "), backup.state === "on" ? "success" : "warning");
+  const label = backup.state === "on" && isBackupBehind(backup) ? "behind" : backup.state.replace("_", " ");
+  const state = createBadge(label, label === "on" ? "success" : "warning");
   if (backup.state === "off") {
     return createCard("Backup", createFacts([["State", state]]), createHint("No past state can be read or restored."));
   }
@@ -139,7 +144,14 @@ export function createIncompleteNotice(serverNames, consequence) {
   return serverNames.length > 0 && createNotice("warning", `No report from ${serverNames.join(", ")}`, consequence);
 }
 
+/** @param {BackupStatus} backup */
+function isBackupBehind(backup) {
+  return backup.state !== "off" && (backup.age_ms ?? 0) > MAX_BACKUP_AGE_MS;
+}
+
 /** @param {ClusterNode} node */
 function createLivenessBadge(node) {
-  return node.is_alive ? createBadge("alive", "success") : createBadge("no answer", "error");
+  return node.is_alive
+    ? createBadge("alive", "success")
+    : createBadge(node.has_left ? "has left" : "no answer", "error");
 }

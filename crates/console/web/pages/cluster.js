@@ -1,5 +1,6 @@
 /** The cluster's charts, nodes, workers and backup. Each part is updated on its own. */
 
+/** @import { ClusterNode, ClusterStatus } from "../api/types.js" */
 /** @import { Child } from "../core/dom.js" */
 /** @import { PageContext, View } from "../core/location.js" */
 
@@ -22,6 +23,11 @@ const STATUS_INTERVAL_MS = 5_000;
 
 /** It keeps its samples while the user is on other pages. */
 const charts = new ClusterCharts();
+/**
+ * A dead serving process leaves the cluster's map, so only earlier replies have it.
+ * @type {Map<string, ClusterNode>}
+ */
+const seenServers = new Map();
 
 /**
  * @param {PageContext} context
@@ -30,11 +36,12 @@ const charts = new ClusterCharts();
 export async function renderCluster({ signal }) {
   const [summary, activityNotice, details, workers] = [createPart(), createPart(), createPart(), createPart()];
   const updateStatus = async () => {
-    const status = await getClusterStatus(signal).catch((error) => {
+    const currentStatus = await getClusterStatus(signal).catch((error) => {
       setChildren(details);
       charts.addStatus(undefined);
       throw error;
     });
+    const status = addDepartedServers(currentStatus);
     charts.addStatus(status);
     setChildren(details, createNodeCard(status), createBackupCard(status.backup));
     return createSummary(status);
@@ -61,6 +68,22 @@ export async function renderCluster({ signal }) {
     ? [createNotice("info", "Only the workers of your sessions are shown", explanation)]
     : [summary, activityNotice, charts.element, details];
   return { title: "Cluster", content: [createElement("h1", {}, "Cluster"), ...parts, workers] };
+}
+
+/**
+ * Adds the serving processes that have left the cluster since an earlier call.
+ * @param {ClusterStatus} status
+ * @returns {ClusterStatus}
+ */
+function addDepartedServers(status) {
+  const servers = status.nodes.filter((node) => node.role === "server");
+  const departedServers = [...seenServers.values()]
+    .filter(({ name }) => !servers.some((server) => server.name === name))
+    .map((server) => ({ ...server, is_alive: false, is_draining: false, has_left: true, slot_count: 0 }));
+  for (const server of servers) {
+    seenServers.set(server.name, server);
+  }
+  return { ...status, nodes: [...status.nodes, ...departedServers] };
 }
 
 function createPart() {

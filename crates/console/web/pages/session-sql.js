@@ -2,6 +2,7 @@
 
 /** @import { Child } from "../core/dom.js" */
 /** @import { PageContext } from "../core/location.js" */
+/** @import { SessionHeader } from "./session.js" */
 
 import { formatExactNumber } from "../api/exact-json.js";
 import { ApiError } from "../api/request.js";
@@ -21,19 +22,29 @@ import { splitStatements } from "../core/sql-text.js";
 const SQLITE_READONLY = 8;
 
 /**
+ * The editor's last text for each session, because the links to its tab have none.
+ * @type {Map<string, string>}
+ */
+const drafts = new Map();
+
+/**
  * A link fills the editor, but neither runs its text nor allows writes.
  * @param {string} session
  * @param {PageContext} context
- * @param {() => boolean} isPastFieldEdited Whether the field "As of" differs from the parameter `at`.
+ * @param {SessionHeader} header
  */
-export async function renderSqlEditor(session, { parameters, signal }, isPastFieldEdited) {
+export async function renderSqlEditor(session, { parameters, signal }, header) {
   const pastPoint = parsePastPoint(parameters.at ?? "");
   const placeholder = "SELECT name FROM sqlite_schema";
-  const editor = createElement("textarea", { name: "sql", "aria-label": "SQL", rows: 7, placeholder }, parameters.sql);
+  const text = parameters.sql ?? drafts.get(session) ?? "";
+  drafts.set(session, text);
+  const editor = createElement("textarea", { name: "sql", "aria-label": "SQL", rows: 7, placeholder }, text);
   const writeSwitch = createElement("input", { type: "checkbox", role: "switch", disabled: pastPoint !== undefined });
   const [runButton, modeHint] = [createElement("button"), createHint()];
   const output = createElement("div", { class: "stack", "aria-live": "polite" });
   let queryController = new AbortController();
+  /** @type {Child[]} The output of the last commit that did or may have taken effect. */
+  let lastCommitOutput = [];
 
   const showMode = () => {
     const isWritable = writeSwitch.checked;
@@ -59,10 +70,15 @@ export async function renderSqlEditor(session, { parameters, signal }, isPastFie
     let content;
     if (statements.length === 0) {
       content = [createNotice("info", "Enter a statement")];
-    } else if (isPastFieldEdited()) {
+    } else if (header.getPastField() !== (parameters.at ?? "").trim()) {
       content = [createNotice("warning", '"As of" has changed', 'Nothing has run. Press "Show" to apply it first.')];
     } else if (writeSwitch.checked) {
-      content = await commitStatements(session, statements);
+      const commitOutput = await commitStatements(session, statements);
+      content = commitOutput ?? describeAbandonedCommit(lastCommitOutput);
+      if (commitOutput !== undefined) {
+        lastCommitOutput = commitOutput;
+        header.updateFacts();
+      }
     } else {
       content = await runQuery(session, statements, pastPoint, querySignal).then(
         (reply) => [createHint(describeState(reply)), ...reply.results.map(createResult)],
@@ -79,6 +95,7 @@ export async function renderSqlEditor(session, { parameters, signal }, isPastFie
   const toolbar = createElement("div", { class: "toolbar start" }, runButton, switchLabel, modeHint);
   const form = createForm({ class: "stack" }, runStatements, editor, toolbar);
   writeSwitch.addEventListener("change", showMode);
+  editor.addEventListener("input", () => drafts.set(session, editor.value));
   editor.addEventListener("change", saveText);
   editor.addEventListener("keydown", (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
@@ -88,6 +105,16 @@ export async function renderSqlEditor(session, { parameters, signal }, isPastFie
   });
   showMode();
   return [form, output];
+}
+
+/** @param {Child[]} lastCommitOutput */
+function describeAbandonedCommit(lastCommitOutput) {
+  return lastCommitOutput.length === 0
+    ? [createNotice("info", "Nothing was committed")]
+    : [
+        createNotice("info", "The last dialog was closed without a commit", "The result before it:"),
+        ...lastCommitOutput,
+      ];
 }
 
 /** @param {unknown} error */
@@ -101,7 +128,7 @@ function createQueryErrorNotice(error) {
 /**
  * @param {string} session
  * @param {string[]} statements
- * @returns {Promise<Child[]>}
+ * @returns {Promise<Child[] | undefined>} `undefined` if nothing was committed.
  */
 async function commitStatements(session, statements) {
   const result = await openWriteDialog({
@@ -122,6 +149,6 @@ async function commitStatements(session, statements) {
         createNotice("warning", "The outcome is unknown", "Check the data before you commit these statements again."),
       ];
     case "not_committed":
-      return [createNotice("info", "Nothing was committed")];
+      return undefined;
   }
 }

@@ -1,6 +1,7 @@
 /** The tables and views of a session, and one page of the rows of one. */
 
 /** @import { PageContext } from "../core/location.js" */
+/** @import { SessionHeader } from "./session.js" */
 
 import { PAGE_SIZE, runQuery } from "../api/sessions.js";
 import { createFilterForm } from "../components/controls.js";
@@ -13,7 +14,7 @@ import { createElement } from "../core/dom.js";
 import { formatNumber } from "../core/format.js";
 import { formatChangedLink, formatLink } from "../core/location.js";
 import { parsePastPoint } from "../core/past-point.js";
-import { quoteIdentifier } from "../core/sql-text.js";
+import { quoteIdentifier, requoteIdentifiers } from "../core/sql-text.js";
 
 const SCHEMA_QUERY = `SELECT name, type, sql FROM sqlite_schema
   WHERE type IN ('table', 'view') AND name NOT GLOB 'sqlite_*' AND name NOT GLOB '_quirelog_*' ORDER BY name`;
@@ -22,8 +23,9 @@ const FILTER_FIELDS = [{ name: "where", label: "Where", placeholder: "A conditio
 /**
  * @param {string} session
  * @param {PageContext} context
+ * @param {SessionHeader} header
  */
-export async function renderTables(session, context) {
+export async function renderTables(session, context, header) {
   const { at = "", table: requestedName } = context.parameters;
   const reply = await runQuery(session, [SCHEMA_QUERY], parsePastPoint(at), context.signal);
   const tables = /** @type {[string, string, string][]} */ (reply.results[0]?.rows ?? []);
@@ -49,7 +51,7 @@ export async function renderTables(session, context) {
     createElement(
       "div",
       { class: "toolbar" },
-      createFilterForm(FILTER_FIELDS, context.parameters, "Filter"),
+      createFilterForm(FILTER_FIELDS, context.parameters, "Filter", () => ({ at: header.getPastField() })),
       createElement("a", { class: "button", href: editorLink }, "Open in the SQL editor"),
     ),
     await renderOrReport(() => renderRows(session, sql, context)),
@@ -68,7 +70,8 @@ function buildSelect(tableName, { where, sort, order }) {
   const table = quoteIdentifier(tableName);
   // SQLite would take an unqualified name that is no column for a string.
   const ordering = sort && `ORDER BY ${table}.${quoteIdentifier(sort)}${order === "desc" ? " DESC" : ""}`;
-  return [`SELECT * FROM ${table}`, where?.trim() && `WHERE (${where})`, ordering].filter(Boolean).join("\n");
+  const condition = where?.trim() && `WHERE (${requoteIdentifiers(where)})`;
+  return [`SELECT * FROM ${table}`, condition, ordering].filter(Boolean).join("\n");
 }
 
 /**

@@ -1,5 +1,6 @@
 /** One session: its status, and its tables, SQL editor or workflows. */
 
+/** @import { SessionStatus } from "../api/types.js" */
 /** @import { PageContext, View } from "../core/location.js" */
 
 import { formatExactNumber } from "../api/exact-json.js";
@@ -7,14 +8,20 @@ import { hasErrorCode } from "../api/request.js";
 import { getSession } from "../api/sessions.js";
 import { createButton, createFilterForm, createLinkGroup } from "../components/controls.js";
 import { createBadge, createFacts, createTime } from "../components/layout.js";
-import { createNotice, renderOrReport } from "../components/notice.js";
-import { createElement } from "../core/dom.js";
+import { createErrorNotice, createNotice, renderOrReport } from "../components/notice.js";
+import { createElement, setChildren } from "../core/dom.js";
 import { formatBytes } from "../core/format.js";
 import { formatChangedLink, formatLink, openLink } from "../core/location.js";
 import { createAttentionBadges } from "./session-list.js";
 import { renderSqlEditor } from "./session-sql.js";
 import { renderTables } from "./session-tables.js";
 import { renderSessionWorkflows } from "./session-workflows.js";
+
+/**
+ * @typedef {object} SessionHeader What a tab can use of the page above it.
+ * @property {() => string} getPastField The text in "As of", which may not have been applied.
+ * @property {() => Promise<void>} updateFacts Reads the session's LSN and sizes again.
+ */
 
 const TABS = [
   { name: "tables", label: "Tables", render: renderTables, hasPast: true },
@@ -32,14 +39,24 @@ export async function renderSession(context) {
   const currentTab = TABS.find((tab) => tab.name === tabName) ?? TABS[0];
   const pastText = currentTab?.hasPast ? at?.trim() : undefined;
   const pastForm = createFilterForm(PAST_FIELDS, context.parameters, "Show");
-  const isPastFieldEdited = () => String(new FormData(pastForm).get("at")).trim() !== (pastText ?? "");
+  const facts = createElement("div");
+  /** @type {SessionHeader} */
+  const header = {
+    getPastField: () => String(new FormData(pastForm).get("at")).trim(),
+    updateFacts: async () =>
+      setChildren(
+        facts,
+        await getSession(id, context.signal).then(createSessionFacts, (error) => createErrorNotice(error)),
+      ),
+  };
   const [status, tabContent] = await Promise.all([
     // A deleted session still has past states.
     getSession(id, context.signal).catch((error) =>
       hasErrorCode(error, "not_found") ? undefined : Promise.reject(error),
     ),
-    renderOrReport(async () => currentTab?.render(id, context, isPastFieldEdited) ?? []),
+    renderOrReport(async () => currentTab?.render(id, context, header) ?? []),
   ]);
+  setChildren(facts, status && createSessionFacts(status));
   const tabs = TABS.map((tab) => ({
     label: tab.label,
     href: formatLink("session", { id, tab: tab.name, at }),
@@ -55,19 +72,23 @@ export async function renderSession(context) {
   );
   const content = [
     createElement("div", { class: "heading" }, createElement("h1", {}, id), badges),
-    status &&
-      createFacts([
-        ["LSN", formatExactNumber(status.lsn)],
-        ["Size", formatBytes(status.size_bytes)],
-        ["Hot tier", formatBytes(status.hot_bytes)],
-        ["Bulk storage", formatBytes(status.bulk_bytes)],
-        ["Owner", status.owner],
-        ["Next timer or cleanup", status.wake_at && createTime(status.wake_at)],
-      ]),
+    status && facts,
     createElement("div", { class: "tab-bar" }, createLinkGroup("tabs", "Views", tabs), currentTab?.hasPast && pastForm),
     pastText && createNotice("warning", `You are looking at the past: ${pastText}`, presentButton),
     // The editor stays hidden too, because a write would create the session.
     ...(status || pastText ? tabContent : [absenceNotice]),
   ];
   return { title: id, content };
+}
+
+/** @param {SessionStatus} status */
+function createSessionFacts(status) {
+  return createFacts([
+    ["LSN", formatExactNumber(status.lsn)],
+    ["Size", formatBytes(status.size_bytes)],
+    ["Hot tier", formatBytes(status.hot_bytes)],
+    ["Bulk storage", formatBytes(status.bulk_bytes)],
+    ["Owner", status.owner],
+    ["Next timer or cleanup", status.wake_at && createTime(status.wake_at)],
+  ]);
 }

@@ -12,7 +12,14 @@ import { openWriteDialog } from "../components/write-dialog.js";
 import { createElement } from "../core/dom.js";
 import { getLocation, refreshPage } from "../core/location.js";
 
-/** @typedef {Omit<WriteDialogOptions, "title"> & { label: string, explanation: string, isSuggested?: boolean }} Action */
+/**
+ * @typedef {object} ActionDetails
+ * @property {string} label
+ * @property {string} explanation
+ * @property {boolean} [isSuggested]
+ * @property {(reply: Workflow) => HTMLElement | false} [describeReply] A notice, if the reply shows another outcome than success.
+ */
+/** @typedef {Omit<WriteDialogOptions, "title"> & ActionDetails} Action */
 
 /** @type {{ address: WorkflowAddress, notice: HTMLElement } | undefined} */
 let lastAction;
@@ -50,11 +57,12 @@ async function runAction(address, workflow, action) {
     ["Session", address.session],
   ]);
   const content = [target, createElement("p", {}, action.explanation), ...action.content];
-  const { outcome } = await openWriteDialog({ ...action, title: action.confirmLabel, content });
-  if (outcome !== "not_committed" && isSameWorkflow(getLocation().parameters, address)) {
+  const result = await openWriteDialog({ ...action, title: action.confirmLabel, content });
+  if (result.outcome !== "not_committed" && isSameWorkflow(getLocation().parameters, address)) {
     const notice =
-      outcome === "committed"
-        ? createNotice("success", `${action.confirmLabel}: the request was accepted`)
+      result.outcome === "committed"
+        ? action.describeReply?.(result.reply) ||
+          createNotice("success", `${action.confirmLabel}: the request was accepted`)
         : createNotice(
             "warning",
             `${action.confirmLabel}: the outcome is unknown`,
@@ -118,6 +126,9 @@ function defineSignal(address, workflow) {
       createField("Payload (JSON)", createElement("textarea", { name: "payload", rows: 4, placeholder: "null" })),
     ],
     createWrite: ({ name = "", payload = "" }) => {
+      if (name !== name.trim() && !workflow.waiting_for.some((wait) => wait.kind === "signal" && wait.name === name)) {
+        throw new Error(`the signal name ${JSON.stringify(name)} starts or ends with whitespace, and is not awaited`);
+      }
       const payloadJson = payload.trim() || "null";
       try {
         JSON.parse(payloadJson);
@@ -142,5 +153,12 @@ function defineCancellation(address) {
     isDestructive: true,
     content: [createElement("label", { class: "check" }, checkbox, "Force: end it at once, without running its code")],
     createWrite: ({ force }) => createAction(address, "cancel", { force }),
+    describeReply: ({ status }) =>
+      (status === "completed" || status === "failed") &&
+      createNotice(
+        "warning",
+        `The workflow has ${status}, and is not cancelled`,
+        "It ended before the request, or its code handled the cancellation.",
+      ),
   };
 }

@@ -17,12 +17,11 @@ import {
 } from "../components/workflow-summary.js";
 import { createElement } from "../core/dom.js";
 import { formatLink, refreshPage } from "../core/location.js";
-import { startPolling } from "../core/poll.js";
 import { createActionButtons, takeActionNotice } from "./workflow-actions.js";
+import { refreshOnChange } from "./workflow-refresh.js";
 import { renderTimeline } from "./workflow-timeline.js";
 import { renderChildren, renderTree } from "./workflow-tree.js";
 
-const POLL_INTERVAL_MS = 2_000;
 const TABS = [
   { name: "timeline", label: "Timeline", render: renderTimeline },
   { name: "tree", label: "Tree", render: renderTree },
@@ -38,10 +37,9 @@ export async function renderWorkflow(context) {
   const address = { session, id };
   const workflow = await getWorkflow(address, { includesInput: true }, context.signal);
   const currentTab = TABS.find((tab) => tab.name === tabName) ?? TABS[0];
+  const isFinal = workflow.status === "completed" || workflow.status === "cancelled";
+  const staleNotice = !isFinal && (await refreshOnChange(address, workflow, currentTab?.name === "timeline", context));
   const tabContent = await renderOrReport(async () => currentTab?.render(address, context) ?? []);
-  if (workflow.status === "running" || workflow.status === "waiting") {
-    refreshOnChange(address, workflow, context.signal);
-  }
   const tabs = TABS.map((tab) => ({
     label: tab.label,
     href: formatLink("workflow", { ...address, tab: tab.name }),
@@ -55,6 +53,7 @@ export async function renderWorkflow(context) {
   );
   const content = [
     createHeading(address, workflow),
+    staleNotice,
     takeActionNotice(address),
     createWorkflowFacts(session, workflow),
     ...createStateNotices(workflow),
@@ -116,26 +115,4 @@ function createStateNotices(workflow) {
     error && createNotice(status === "failed" ? "error" : "warning", errorTitle, createText(error, "code")),
     warning && createNotice("warning", "Warning", warning),
   ];
-}
-
-/**
- * Renders the page again once the workflow's state has changed, unless that would disturb the user.
- * @param {WorkflowAddress} address
- * @param {Workflow} shownWorkflow
- * @param {AbortSignal} signal
- */
-function refreshOnChange(address, shownWorkflow, signal) {
-  /** @param {Workflow} workflow */
-  const formatState = (workflow) =>
-    JSON.stringify([workflow.status, workflow.waiting_for, workflow.wake_at, workflow.error]);
-  const checkState = async () => {
-    // After an error, the refresh shows it.
-    const workflow = await getWorkflow(address, { includesInput: false }, signal).catch(() => undefined);
-    const hasChanged = workflow === undefined || formatState(workflow) !== formatState(shownWorkflow);
-    const isInUse = document.querySelector("dialog") !== null || getSelection()?.type === "Range";
-    if (hasChanged && !isInUse && !signal.aborted) {
-      refreshPage();
-    }
-  };
-  startPolling(checkState, POLL_INTERVAL_MS, signal);
 }
