@@ -1,6 +1,6 @@
 # The console shows stale or misleading results
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent model tester of the console, in Chromium.
 
@@ -19,8 +19,21 @@
 | A waiting workflow's page is offline for 2.5 s, has selected text, or waits again for the same signal | It stays stale | `pages/workflow.js` stops polling after a failed refresh, skips one during a selection, and compares only the status and the waits |
 | SQL is typed, and another tab of the session is visited | The editor is empty | `pages/session-sql.js` keeps the text only in its own tab's URL |
 
-**Cause.** The table's causes were inferred from the symptoms and the pages' code, and not confirmed by a change.
+**Fix.**
 
-**Not fixed.** Not yet attempted.
+| Case | Change | Alternatives |
+| --- | --- | --- |
+| Dead serving process | The tab remembers the names that it has seen, and lists a missing one as "has left" | The cluster has no record of how many processes should run, so a tab that opens after the death cannot name it |
+| Silent process | Polls time out after 10 s. The status route's own timeouts add up to 6 s | |
+| Backup | A warning above 60 s, the threshold of the alert `BackupBehind`. An outage of 45 s thus shows only in the age | A lower threshold would disagree with the alert |
+| Second dialog | The result of the last commit, or its unknown outcome, stays below the notice. A commit reads the header's facts again | |
+| Cancel | The notice follows the status in the reply | |
+| "As of" | Filter applies it too | A refusal, as in the editor. There it protects a write, which a filter is not |
+| Misspelt column | The filter's double quotes become grave accents, which SQLite never takes for a string | Turning that fallback off in the engine would break applications' SQL |
+| Whitespace | It is pointed out, and a signal with it is refused unless the workflow awaits that name | Trimming guesses, because such names are valid |
+| Stale workflow | A failed or postponed refresh shows a notice, and polling continues. The poll also compares the end of the timeline's page, and covers paused and failed workflows | The session's LSN changes with every other step of a busy session |
+| Editor | The tab keeps each session's last text | |
 
-**Test.** `crates/console/test/browser/known-issues.test.js` has the two cases of Filter and the empty editor. The others have none yet.
+**Cost.** An open timeline reads its page of the journal every 2 s.
+
+**Test.** `crates/console/test/browser/current-state.test.js`, and three tests in `cluster.test.js`: of a backup that is behind, a silent process and a dead one. The first two of those replace the reply in the browser.

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { splitStatements } from "../../web/core/sql-text.js";
+import { requoteIdentifiers, splitStatements } from "../../web/core/sql-text.js";
 
 test("a script is split at the semicolons between its statements", () => {
   assert.deepEqual(splitStatements(" SELECT 1;;\r\nSELECT 2 ; -- the end"), ["SELECT 1", "SELECT 2"]);
@@ -15,4 +15,8 @@ test("a semicolon in a string, a name, a comment or a trigger ends nothing", () 
     "SELECT 'unclosed; DROP TABLE t",
   ];
   assert.deepEqual(splitStatements(statements.join(";")), statements);
+});
+
+test("only names in double quotes are quoted again", () => {
+  assert.equal(requoteIdentifiers(`"a""b\`" = '"c"' -- "d"`), '`a"b``` = \'"c"\' -- "d"');
 });
