@@ -97,7 +97,7 @@ pub struct ServeOptions {
     #[arg(long, env = "QUIRELOG_MAX_OPEN_RATE", value_name = "COUNT")]
     pub max_open_rate: Option<NonZeroU32>,
     /// Do not move idle sessions to bulk storage when their shard is over half full. Small sessions then work through an outage of
-    /// bulk storage at any use, but the hot budget must hold all of them. Give every serving process the same setting
+    /// bulk storage up to 73% use, but the hot budget must hold all of them. Give every serving process the same setting
     #[arg(long, env = "QUIRELOG_KEEP_IDLE_SESSIONS_HOT")]
     pub keep_idle_sessions_hot: bool,
     /// SQLite connections kept between transactions with their cached pages
