@@ -11,11 +11,15 @@ from typing import Any
 
 import pytest
 from books.models import Account, Entry, Note, Voucher
+from django.apps import apps
+from django.conf import settings
 from django.contrib.contenttypes.models import ContentType
 from django.db import ProgrammingError, connection
 from django.db.models import Prefetch, Subquery, prefetch_related_objects
+from django.test import override_settings
 
 from quirelog.django import use_session
+from quirelog.django.scope import _isolate_sites
 
 SESSION_IDS = ["acme", "globex"]
 ACCOUNT_USES: dict[str, Callable[[Any], Any]] = {
@@ -183,3 +187,21 @@ def test_queryset_of_a_prefetch_serves_every_session() -> None:
         for use in (related_entries.delete, lambda: prefetch_related_objects([entry], "account")):
             with pytest.raises(ProgrammingError, match="belongs to session 'globex'"):
                 use()
+
+
+def test_each_session_has_its_own_current_site(django_url: str) -> None:
+    with override_settings(INSTALLED_APPS=[*settings.INSTALLED_APPS, "django.contrib.sites"], SITE_ID=1):
+        _isolate_sites.cache_clear()
+        sites = apps.get_model("sites.Site").objects
+        for domain in ("acme.example", "globex.example"):
+            with use_session(domain):
+                with connection.schema_editor() as editor:
+                    editor.create_model(sites.model)
+                sites.create(pk=1, domain=domain)
+        sites.clear_cache()
+        for domain in ("acme.example", "globex.example"):
+            with use_session(domain):
+                site = sites.get_current()
+                assert site.domain == domain and sites.get_current() is site
+                site.save()
+                assert sites.get_current() is not site

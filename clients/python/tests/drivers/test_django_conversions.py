@@ -6,7 +6,7 @@ from typing import Any
 from uuid import UUID
 
 import pytest
-from books.models import Document, Invoice
+from books.models import Document, Entry, Invoice
 from django.db import DataError, NotSupportedError, connection, models
 from django.db.models import (
     Avg,
@@ -32,6 +32,7 @@ from django.db.models.functions import (
     Cast,
     Coalesce,
     Concat,
+    JSONObject,
     Ln,
     Log,
     Mod,
@@ -192,10 +193,14 @@ def test_calculations_with_a_quotient_are_rounded(invoice: Invoice) -> None:
     assert totals == {"net": Decimal("105.03"), "all": Decimal("3054.56")}
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="SQLite continues with a float after an overflow")
 def test_sum_beyond_64_bits_is_not_read_as_a_float(invoice: Invoice) -> None:
-    with pytest.raises(DataError):
-        Invoice.objects.values_list(F("cents") + (2**63 - 1)).get()
+    total = F("cents") + (2**63 - 1)
+    for expression in (total, total - 2**62, Coalesce(total, 0), Cast(total, models.BigIntegerField()), Max(total)):
+        with pytest.raises(DataError, match="exceeds 64 bits"):
+            Invoice.objects.values(total=expression).get()
+    assert Invoice.objects.values_list(F("cents") + (2**63 - 1051)).get() == (2**63 - 1,)
+    rounded = Func("rate", function="round", output_field=models.IntegerField())
+    assert Invoice.objects.values_list(rounded + 1).get() == (82,)
 
 
 def test_schema_can_use_checked_arithmetic(invoice: Invoice) -> None:
@@ -244,10 +249,32 @@ def test_volatile_update_of_a_parents_column_differs_in_each_row(invoice: Invoic
     assert Document.objects.values("due_on").distinct().count() > 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each rounding repeats its operand four times")
 def test_sql_of_a_repeatedly_scaled_duration_grows_linearly(invoice: Invoice) -> None:
     expression = F("term") * 1.5 * 1.5 * 1.5 * 1.5 * 1.5 * 1.5
     assert len(str(Invoice.objects.values_list(ExpressionWrapper(expression, models.DurationField())).query)) < 12_000
+
+
+@pytest.mark.parametrize("weight", [0.5, 1.5, -2.5, 0.49999999999999994, 1e-300, 2**51 + 0.5, 2**52 - 0.5, -(2.0**62)])
+def test_float_is_rounded_to_the_nearest_even_integer(invoice: Invoice, weight: float) -> None:
+    Invoice.objects.update(weight=weight)
+    assert Invoice.objects.values_list(Cast("weight", models.BigIntegerField())).get() == (round(weight),)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-django-product-sql-grew-exponentially.md")
+def test_sql_of_nested_casts_of_decimals_grows_linearly(invoice: Invoice) -> None:
+    expression: Any = F("cents")
+    for _ in range(6):
+        expression = Cast(Abs(expression * Decimal("1.5")), models.IntegerField())
+    assert len(str(Invoice.objects.values_list(expression).query)) < 12_000
+
+
+def test_json_member_that_the_application_extracts_keeps_its_type(ledger: None) -> None:
+    Entry.objects.create(details={"code": "12", "lines": [1]})
+    members = {
+        name: Func("details", Value(f"$.{name}"), function="json_extract", output_field=models.JSONField())
+        for name in ("code", "lines")
+    }
+    assert Entry.objects.values_list(JSONObject(**members), flat=True).get() == {"code": "12", "lines": [1]}
 
 
 def test_text_literal_takes_the_type_that_it_is_compared_with(invoice: Invoice) -> None:
@@ -421,14 +448,14 @@ def test_union_of_dates_and_timestamps_keeps_a_part_with_an_empty_subquery(invoi
     assert set(Invoice.objects.values_list("posted_at", flat=True).union(absent_dates)) == {POSTING_TIME, None}
 
 
-@pytest.mark.parametrize("expression", [Ln("cents"), Log(10, "cents"), (F("cents") - 1) ** 0.5])
-def test_table_with_a_row_outside_the_domain_can_be_rebuilt(invoice: Invoice, expression: Any) -> None:
-    Invoice.objects.update(cents=0)
-    assert add_field("magnitude", build_generated_field(expression, models.FloatField())) == "NULL"
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-django-stored-undefined-values.md")
 def test_generated_field_refuses_a_new_argument_outside_the_domain(invoice: Invoice) -> None:
     add_field("magnitude", build_generated_field(Ln("cents"), models.FloatField()))
     with pytest.raises(DataError):
         Invoice.objects.update(cents=0)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-django-stored-undefined-values.md")
+def test_subquery_with_several_rows_is_no_value_in_a_function_of_the_application(invoice: Invoice) -> None:
+    Invoice.objects.create(cents=1)
+    with pytest.raises(DataError):
+        Invoice.objects.update(weight=Func(Subquery(Invoice.objects.values("cents")), function="abs"))

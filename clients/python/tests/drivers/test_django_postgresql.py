@@ -16,12 +16,21 @@ from typing import Any
 from uuid import UUID
 
 import pytest
-from books.models import Document, Invoice
-from django.db import DatabaseError, ProgrammingError, connections, migrations, models, transaction
+from books.models import Account, Document, Entry, Invoice
+from django.db import (
+    DatabaseError,
+    DataError,
+    IntegrityError,
+    ProgrammingError,
+    connections,
+    migrations,
+    models,
+    transaction,
+)
 from django.db.migrations.state import ProjectState
-from django.db.models import Avg, F, Func, Max, Min, Sum, Window
+from django.db.models import Avg, Case, Count, F, Func, Max, Min, OuterRef, Q, Subquery, Sum, Value, When, Window
 from django.db.models.expressions import RawSQL
-from django.db.models.functions import Abs, Cast, Lag, Random
+from django.db.models.functions import Abs, Cast, Coalesce, JSONArray, JSONObject, Lag, Ln, Log, Lower, Random
 from postgresql_server import find_program_directory, run_postgresql
 from random_expressions import COLUMNS_BY_TYPE, FIELDS_BY_TYPE, ExpressionGenerator, declare_type
 
@@ -67,8 +76,8 @@ def databases(django_url: str) -> Iterator[None]:
             rows = [generator.generate_row() for _ in range(ROW_COUNT)]
             for alias in ALIASES:
                 with connections[alias].schema_editor() as editor:
-                    editor.create_model(Document)
-                    editor.create_model(Invoice)
+                    for model in (Document, Invoice, Account, Entry):
+                        editor.create_model(model)
                 for row in rows:
                     Invoice.objects.using(alias).create(**row)
             yield
@@ -272,19 +281,20 @@ def test_text_is_parsed_or_refused(databases: None) -> None:
             comparison.run_case((text, field), partial(parse_text, text, field), may_refuse=may_refuse)
 
 
-def migrate_column(old_field: Any, new_field: Any, values: list[Any], alias: str) -> Any:
-    def apply_operation(state: ProjectState, operation: Any) -> ProjectState:
-        migration = migrations.Migration("change", "scratch")
-        migration.operations = [operation]
-        with connections[alias].schema_editor() as editor:
-            return migration.apply(state, editor)
+def apply_operation(alias: str, state: ProjectState, operation: Any) -> ProjectState:
+    migration = migrations.Migration("change", "scratch")
+    migration.operations = [operation]
+    with connections[alias].schema_editor() as editor:
+        return migration.apply(state.clone(), editor)
 
+
+def migrate_column(old_field: Any, new_field: Any, values: list[Any], alias: str) -> Any:
     fields = [("id", models.BigAutoField(primary_key=True)), ("value", old_field)]
-    state = apply_operation(ProjectState(), migrations.CreateModel("Row", fields))
+    state = apply_operation(alias, ProjectState(), migrations.CreateModel("Row", fields))
     try:
         for value in values:
             state.apps.get_model("scratch", "Row").objects.using(alias).create(value=value)
-        state = apply_operation(state, migrations.AlterField("Row", "value", new_field))
+        state = apply_operation(alias, state, migrations.AlterField("Row", "value", new_field))
         rows = state.apps.get_model("scratch", "Row").objects.using(alias)
         migrated_values = list(rows.order_by("id").values_list("value", flat=True))
         return migrated_values, rows.filter(value__in=migrated_values).count()
@@ -322,3 +332,145 @@ def test_migrations_match(databases: None) -> None:
             is_temporal = new_type in ("date", "timestamp", "time", "duration")
             may_refuse = is_temporal and old_type in ("text", "time", "duration") and old_type != new_type
             comparison.run_case((old_type, new_type, values, default), run, may_refuse=may_refuse)
+
+
+JSON_VALUES = [9, 10, 0.1 + 0.2, 2**70, "Ann", "Ann Lee", "12", "true", "", 'é"', True, None, [1, "2"], {"a": 1}]
+
+
+def select_own_row(name: str) -> Any:
+    return Subquery(Entry.objects.filter(pk=OuterRef("pk")).values(name))
+
+
+def test_json_values_match(databases: None) -> None:
+    def select_json(expression: Any, alias: str) -> Any:
+        # `==` does not tell True from 1.
+        return repr(list(Entry.objects.using(alias).order_by("pk").values_list(expression, flat=True)))
+
+    def store_json(expression: Any, alias: str) -> Any:
+        with transaction.atomic(alias):
+            Entry.objects.using(alias).update(details=expression)
+            values = select_json(F("details"), alias)
+            transaction.set_rollback(True, alias)
+        return values
+
+    def count_matches(expression: Any, lookup: str, value: Any, alias: str) -> Any:
+        entries = Entry.objects.using(alias).filter(pk__lte=3 if lookup == "gt" else len(JSON_VALUES))
+        return entries.alias(value=expression).filter(**{f"value__{lookup}": value}).count()
+
+    def sort_values(expression: Any, keys: list[int], alias: str) -> Any:
+        entries = Entry.objects.using(alias).filter(pk__in=keys).annotate(value=expression)
+        return list(entries.values_list("value").annotate(Count("pk")).order_by("value"))
+
+    for alias in ALIASES:
+        for index, details in enumerate([*({"n": value} for value in JSON_VALUES), {}, None], 1):
+            Entry.objects.using(alias).create(pk=index, details=details, is_final=index % 2 == 0)
+    keys = [
+        select_own_row("details__n"),
+        Subquery(Entry.objects.filter(pk=OuterRef("pk")).annotate(value=F("details__n")).values("value")),
+        Coalesce("details__n", Value("none", models.JSONField())),
+        Case(When(is_final=True, then="details__n"), default=select_own_row("details__n")),
+    ]
+    largest = Subquery(Entry.objects.filter(pk__lte=3).order_by("-details__n").values("details__n")[:1])
+    values = [*keys, F("details__n"), F("details"), select_own_row("details"), largest, Value([1], models.JSONField())]
+    containers = [JSONObject(x=member) for member in [*values, F("is_final"), Q(pk=1), JSONArray("details", "pk")]]
+    with compare_databases(1) as comparison:
+        for expression in [*values, *containers]:
+            comparison.run_case(expression, partial(select_json, expression))
+            comparison.run_case(("update", expression), partial(store_json, expression))
+        window = Window(Lag("details__n"), order_by="pk")
+        comparison.run_case(window, partial(select_json, window))
+        for expression in keys:
+            for condition in [*product(["exact"], JSON_VALUES), ("in", [9, "12", 12]), ("gt", 9)]:
+                comparison.run_case((expression, condition), partial(count_matches, expression, *condition))
+        for expression, primary_keys in product([*keys, F("details__n")], [[1, 2, 3], [5, 6, 7]]):
+            comparison.run_case(("order", expression), partial(sort_values, expression, primary_keys))
+
+
+@contextmanager
+def create_row_model(alias: str, fields: dict[str, Any], **options: Any) -> Iterator[ProjectState]:
+    all_fields = [("id", models.BigAutoField(primary_key=True)), *fields.items()]
+    state = apply_operation(alias, ProjectState(), migrations.CreateModel("Row", all_fields, options))
+    try:
+        yield state
+    finally:
+        connections[alias].cursor().execute("DROP TABLE scratch_row")
+
+
+def get_rows(state: ProjectState, alias: str) -> Any:
+    return state.apps.get_model("scratch", "Row").objects.using(alias)
+
+
+def build_generated_field(expression: Any) -> Any:
+    return models.GeneratedField(expression=expression, output_field=models.FloatField(), db_persist=True)
+
+
+ADD_FIELD = migrations.AddField("Row", "added", models.IntegerField(default=0))
+
+
+@pytest.mark.parametrize("alias", ALIASES)
+def test_renamed_fields_keep_their_indexes_and_constraints(databases: None, alias: str) -> None:
+    fields = {
+        "code": models.TextField(),
+        "cents": models.IntegerField(),
+        "parent": models.ForeignKey("scratch.Row", models.CASCADE, null=True),
+        "doubled": build_generated_field(F("cents") * 2 + Coalesce("parent_id", 0)),
+    }
+    indexes = [
+        models.Index(Lower("code").desc(), "parent", name="by_code", condition=Q(cents__gt=0)),
+        models.Index(fields=["-cents", "parent"], name="by_cents"),
+    ]
+    constraints = [
+        models.UniqueConstraint(Lower("code"), "cents", name="unique_code", condition=Q(parent=None)),
+        models.CheckConstraint(
+            condition=Q(cents__gte=0) | Q(cents__lt=Coalesce("parent_id", 0) - 100), name="valid_cents"
+        ),
+    ]
+    with create_row_model(alias, fields, indexes=indexes, constraints=constraints) as state:
+        get_rows(state, alias).create(code="a", cents=5)
+        for names in [("code", "label"), ("parent", "owner"), ("cents", "amount")]:
+            state = apply_operation(alias, state, migrations.RenameField("Row", *names))
+        rows = get_rows(apply_operation(alias, state, ADD_FIELD), alias)
+        assert list(rows.values_list("label", "amount", "owner", "doubled")) == [("a", 5, None, 10)]
+        for amount in (5, -1):
+            with pytest.raises(IntegrityError):
+                rows.create(label="A", amount=amount)
+        names = connections[alias].introspection.get_constraints(connections[alias].cursor(), "scratch_row")
+        assert {"by_code", "by_cents"} <= names.keys()
+
+
+@pytest.mark.parametrize("alias", ALIASES)
+@pytest.mark.parametrize(
+    "operation",
+    [
+        migrations.AddField("Row", "magnitude", build_generated_field(Ln("weight"))),
+        migrations.AddIndex("Row", models.Index(Ln("weight"), name="by_magnitude")),
+        migrations.AddConstraint("Row", models.CheckConstraint(condition=Q(id__gt=Ln("weight")), name="is_small")),
+    ],
+)
+def test_schema_refuses_an_argument_outside_the_domain(databases: None, alias: str, operation: Any) -> None:
+    with create_row_model(alias, {"weight": models.FloatField()}) as state:
+        get_rows(state, alias).create(weight=0)
+        with pytest.raises(DataError):
+            apply_operation(alias, state, operation)
+        get_rows(state, alias).update(weight=1)
+        state = apply_operation(alias, apply_operation(alias, state, operation), ADD_FIELD)
+        with pytest.raises(DataError):
+            get_rows(state, alias).update(weight=0)
+
+
+@pytest.mark.parametrize("expression", [Ln("cents"), Log(10, "cents"), (F("cents") - 1) ** 0.5])
+@pytest.mark.parametrize("is_index", [False, True])
+def test_table_with_a_row_outside_the_domain_can_be_rebuilt(
+    databases: None, monkeypatch: pytest.MonkeyPatch, expression: Any, is_index: bool
+) -> None:
+    fields = {"cents": models.IntegerField(db_index=True), "magnitude": build_generated_field(expression)}
+    indexes = [models.Index(expression, name="by_magnitude")] if is_index else []
+    if is_index:
+        fields["magnitude"] = models.FloatField(null=True)
+    # As release 0.4.0 has created it.
+    monkeypatch.setattr(connections["default"], "checks_domains_in_schema", False)
+    with create_row_model("default", fields, indexes=indexes) as state:
+        monkeypatch.undo()
+        get_rows(state, "default").create(cents=0)
+        rows = get_rows(apply_operation("default", state, ADD_FIELD), "default")
+        assert rows.values_list("magnitude", "added").get() == (None, 0)

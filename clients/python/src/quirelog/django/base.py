@@ -16,10 +16,12 @@ from .binding import bind_objects_to_sessions
 from .creation import TEST_PREFIX_SETTING, DatabaseCreation
 from .cursor import CursorAdapter
 from .operations import DatabaseOperations
+from .renames import follow_renames_in_states
 from .schema import DatabaseSchemaEditor
 from .scope import get_scope_session_id
 
 bind_objects_to_sessions()
+follow_renames_in_states()
 
 
 class NoSessionError(ProgrammingError, OperationalError, ImproperlyConfigured):
@@ -55,6 +57,8 @@ class DatabaseWrapper(base.DatabaseWrapper):
     creation_class = DatabaseCreation
     features_class = DatabaseFeatures
     ops_class = DatabaseOperations
+    checks_domains_in_schema = True
+    """False during the rebuild of a table that has had an argument outside a function's domain since release 0.4.0."""
 
     def get_connection_params(self) -> dict[str, Any]:
         options = dict(self.settings_dict["OPTIONS"])

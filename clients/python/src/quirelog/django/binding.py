@@ -45,7 +45,7 @@ def _check_session(session_id: str | None, connection: Any, description: str) ->
 
 
 def _is_bound_instance(value: Any) -> bool:
-    """Django caches the current `Site` for all sessions."""
+    """Release 0.4.0 shared the current `Site` among all sessions, so an application may keep one."""
     return (
         isinstance(value, Model) and _BINDING_ATTRIBUTE in value._state.__dict__ and value._meta.label != "sites.Site"
     )

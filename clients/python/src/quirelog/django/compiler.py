@@ -8,15 +8,27 @@ from typing import Any
 from django.core.exceptions import EmptyResultSet, FullResultSet
 from django.db import DataError
 from django.db.models import Q, QuerySet, Subquery
-from django.db.models.expressions import ColPairs, RawSQL
+from django.db.models.expressions import Col, ColPairs, RawSQL
 from django.db.models.sql import Query, compiler
 from django.db.transaction import TransactionManagementError
 
 from ..dbapi.client_connection import FOR_UPDATE_COMMENT
 from .binding import check_query_session
 from .expressions import StoredValue, compile_as_type, compile_expression
+from .json_values import decode_tagged_value, tag_key_transforms
 from .subqueries import check_single_row, has_application_sql, list_row_set_operands
-from .value_types import DATE_TYPES, JSON, TIMESTAMP, ValueType, get_field_type, infer_value_type, is_plain_subquery
+from .value_types import (
+    DATE_TYPES,
+    JSON,
+    TIMESTAMP,
+    ValueType,
+    get_declared_type,
+    get_field_type,
+    infer_value_type,
+    is_integer_sum,
+    is_plain_subquery,
+    reads_only_integers,
+)
 
 # Its precision exceeds that of every finite float.
 _ROUNDING_CONTEXT = Context(prec=400, rounding=ROUND_HALF_UP)
@@ -25,7 +37,7 @@ _ROUNDING_CONTEXT = Context(prec=400, rounding=ROUND_HALF_UP)
 def convert_for_column(field: Any, value: Any) -> Any:
     """SQLite would store extra decimal places or a time of day, which queries would use and Django would hide."""
     if hasattr(value, "resolve_expression"):
-        needs_check = get_field_type(field) not in (None, JSON) and not isinstance(value, StoredValue | ColPairs)
+        needs_check = get_field_type(field) is not None and not isinstance(value, StoredValue | ColPairs)
         return StoredValue(value, field) if needs_check else value
     if field.get_internal_type() == "DecimalField" and (decimal := field.to_python(value)) is not None:
         rounded = decimal.quantize(Decimal(1).scaleb(-field.decimal_places), context=_ROUNDING_CONTEXT)
@@ -43,6 +55,14 @@ def _has_subquery(node: Any) -> bool:
     return hasattr(node, "get_source_expressions") and any(map(_has_subquery, node.get_source_expressions()))
 
 
+def _refuse_overflow(value: Any, node: Any, _: Any) -> Any:
+    """A check in the SQL of each sum would keep it from matching an index."""
+    # A later operator can bring the float back into range. Release 0.4.0 could store fractions in an integer column.
+    if isinstance(value, float) and (abs(value) >= 2**63 or (value.is_integer() and reads_only_integers(node))):
+        raise DataError("the integer result exceeds 64 bits")
+    return value
+
+
 class SQLCompiler(compiler.SQLCompiler):
     timestamp_indexes: frozenset[int] = frozenset()
     """The columns in which the parts of a union, an intersection or a difference have both dates and timestamps."""
@@ -50,6 +70,9 @@ class SQLCompiler(compiler.SQLCompiler):
     """The operands of which an enclosing expression uses every row."""
     is_in_application_sql = False
     """Whether the application defines the SQL of an enclosing expression."""
+
+    is_executed = False
+    """Whether Django reads the result. Otherwise the SQL may become part of another statement."""
 
     def __init__(self, query: Any, connection: Any, *arguments: Any, **options: Any) -> None:
         check_query_session(query, connection)
@@ -75,8 +98,27 @@ class SQLCompiler(compiler.SQLCompiler):
             raise TransactionManagementError("select_for_update cannot be used outside of a transaction.")
         return f"{sql} {FOR_UPDATE_COMMENT}", parameters
 
+    def execute_sql(self, *arguments: Any, **options: Any) -> Any:
+        self.is_executed = True
+        return super().execute_sql(*arguments, **options)
+
+    def get_converters(self, expressions: Any) -> Any:
+        converters = super().get_converters(expressions)
+        for index, node in enumerate(expressions):
+            if node is None or isinstance(node, Col | ColPairs):
+                continue
+            is_json = get_declared_type(node) is JSON
+            if is_json or is_integer_sum(node):
+                functions, _ = converters.get(index, ([], node))
+                converters[index] = [decode_tagged_value if is_json else _refuse_overflow, *functions], node
+        return converters
+
     def get_select(self, with_col_aliases: bool = False) -> Any:
         columns, *details = super().get_select(with_col_aliases)
+        for index, (node, _, alias) in enumerate(columns if self.is_executed else ()):
+            if (tagged_node := tag_key_transforms(node)) is not None:
+                with suppress(EmptyResultSet):
+                    columns[index] = node, self.compile(tagged_node), alias
         for index in self.timestamp_indexes:
             node, _, alias = columns[index]
             # For an empty subquery Django has selected NULL. The exception would remove this part from the union.

@@ -51,12 +51,9 @@ CHECK_OVERFLOW = (
 It has its operand once, so that nested products grow linearly. Inside it, '' represents NULL.
 """
 
-# A float of this magnitude has no fraction, so the addition rounds halves to even.
-_ROUNDING_OFFSET = f"{3 * 2**51}.0"
-ROUND_FLOAT = (
-    f"CAST(CASE WHEN abs({{0}}) < {2**51} THEN {{0}} + {_ROUNDING_OFFSET} - {_ROUNDING_OFFSET} "
-    f"WHEN abs({{0}}) >= {2**63}.0 THEN {_OVERFLOW} ELSE {{0}} END AS INTEGER)"
-)
+# Every float is a multiple of the least positive one, so a product with that rounds halves to even.
+_LEAST_FLOAT = "pow(2, -1074)"
+ROUND_FLOAT = f"CAST({CHECK_OVERFLOW.format(f'({{0}}) * {_LEAST_FLOAT} / {_LEAST_FLOAT}')} AS INTEGER)"
 ROUND_APPROXIMATE_DECIMAL = _build_check(
     f"abs({{0}}) < 1e{MAX_DIGIT_COUNT}",
     f"CAST(round(CAST(printf('%%.{MAX_DIGIT_COUNT}g', {{0}}) AS REAL)) AS INTEGER)",

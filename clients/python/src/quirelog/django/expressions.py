@@ -29,6 +29,8 @@ from django.db.models.functions import (
     Ceil,
     ConcatPair,
     Floor,
+    JSONArray,
+    JSONObject,
     Ln,
     Log,
     Mod,
@@ -51,6 +53,7 @@ from .conversions import (
     get_conversion,
     get_schema_template,
 )
+from .json_values import compile_json_text, has_json_text, tag_comparison_operands
 from .operations import Fragment, fill_template
 from .value_types import (
     BOOLEAN,
@@ -60,6 +63,7 @@ from .value_types import (
     DURATION,
     FLOAT,
     INTEGER,
+    JSON,
     NUMBER_TYPES,
     SELECTING_CLASSES,
     TEXT,
@@ -76,6 +80,7 @@ from .value_types import (
     infer_operand_types,
     infer_result_type,
     infer_value_type,
+    is_integer_sum,
     is_plain_subquery,
     is_text_literal,
     list_value_operands,
@@ -110,12 +115,25 @@ class StoredValue(FinalExpression):
     def as_sql(self, compiler: Any, connection: Any) -> Fragment:
         field, node = self.output_field, self.expression
         column_type = get_field_type(field)
+        if column_type is JSON:
+            return compile_json_text(compiler, node)
         if column_type is DECIMAL:
             return fill_template(build_decimal_limit_check(field), _compile_cast(Cast(node, field), compiler))
         if infer_value_type(node) is not column_type or _is_copied_value(node):
             return compile_as_type(compiler, node, column_type)
         # A function can return another type than it declares, and an integer can overflow.
         return _convert_once(compiler, get_conversion(None, column_type), compiler.compile(node))
+
+
+class _JsonMember(FinalExpression):
+    """SQLite would take JSON text for a string, and a boolean for a number."""
+
+    def as_sql(self, compiler: Any, connection: Any) -> Fragment:
+        if infer_value_type(self.expression) is BOOLEAN:
+            return fill_template(
+                "json(CASE NOT ({0}) WHEN 0 THEN 'true' WHEN 1 THEN 'false' END)", compiler.compile(self.expression)
+            )
+        return fill_template("json({0})", compile_json_text(compiler, self.expression, is_lenient=True))
 
 
 class _WindowFunction(FinalExpression):
@@ -196,6 +214,10 @@ def compile_as_type(compiler: Any, node: Any, target_type: ValueType | None) -> 
 def _is_in_schema(compiler: Any) -> bool:
     """A default, a generated column, an index and a constraint may not call the server's functions."""
     return not compiler.query.alias_cols
+
+
+def _checks_domains(compiler: Any) -> bool:
+    return not _is_in_schema(compiler) or bool(compiler.connection.checks_domains_in_schema)
 
 
 def _convert_value(compiler: Any, template: str, fragment: Fragment) -> Fragment:
@@ -306,7 +328,7 @@ def _compile_operation(node: Any, compiler: Any) -> Fragment:
 def _compile_math_function(node: Any, compiler: Any) -> Fragment:
     function, operands = node.copy(), [Conversion(operand, FLOAT) for operand in node.get_source_expressions()]
     function.set_source_expressions(operands)
-    if isinstance(node, Log) and not _is_in_schema(compiler):
+    if isinstance(node, Log) and _checks_domains(compiler):
         # SQLite's LOG is also NULL for a base below 1.
         result = fill_template("(LN({1}) / LN({0}))", *map(compiler.compile, operands))
     else:
@@ -316,8 +338,7 @@ def _compile_math_function(node: Any, compiler: Any) -> Fragment:
 
 def _check_domain(compiler: Any, node: Any, function_name: str, result: Fragment) -> Fragment:
     """Fails if `result` is NULL although no operand of `node` is."""
-    if _is_in_schema(compiler):
-        # The rebuild of a table would fail on the rows that it has had since an earlier release.
+    if not _checks_domains(compiler):
         return result
     operands = _compile_null_checks(compiler, [node])
     conditions = " AND ".join(f"({{{index + 1}}}) IS NOT NULL" for index in range(len(operands)))
@@ -480,6 +501,9 @@ def _compile_cast(node: Any, compiler: Any) -> Fragment:
     if target_type is None:
         return _compile_with_django(node, compiler)
     fragment = compile_as_type(compiler, source, target_type)
+    if target_type is INTEGER and is_integer_sum(source):
+        # The cast would clamp the float of an overflow.
+        fragment = fill_template(CHECK_OVERFLOW, fragment)
     if target_type in (*DATE_TYPES, TIME):
         return fragment
     return fill_template(f"CAST({{0}} AS {node.output_field.cast_db_type(compiler.connection)})", fragment)
@@ -490,6 +514,18 @@ def _compile_concatenation(node: Any, compiler: Any) -> Fragment:
     pair = node.copy()
     pair.set_source_expressions([Conversion(operand, TEXT) for operand in node.get_source_expressions()])
     return _compile_with_django(pair, compiler)
+
+
+@_compile_operation.register(JSONObject | JSONArray)
+def _compile_json_container(node: Any, compiler: Any) -> Fragment:
+    container = node.copy()
+    container.set_source_expressions(
+        [
+            _JsonMember(member, None) if infer_value_type(member) is BOOLEAN or has_json_text(member) else member
+            for member in node.get_source_expressions()
+        ]
+    )
+    return _compile_with_django(container, compiler)
 
 
 @_compile_operation.register(Random)
@@ -525,7 +561,12 @@ def _infer_literal_type(operands: list[Any]) -> ValueType | None:
 @_compile_operation.register(Lookup)
 def _compile_lookup(node: Any, compiler: Any) -> Fragment:
     """Gives the operands one type. As text, a date is less than its own midnight, and greater than every number."""
-    if node.lookup_name not in _COMPARISON_NAMES or not hasattr(node.rhs, "resolve_expression"):
+    if node.lookup_name not in _COMPARISON_NAMES:
+        return _compile_with_django(node, compiler)
+    if not hasattr(node.rhs, "resolve_expression"):
+        if node.lookup_name != "range" and (json_operands := tag_comparison_operands(node)):
+            node = copy(node)
+            node.lhs, node.rhs = json_operands
         return _compile_with_django(node, compiler)
     if node.lookup_name == "in" and isinstance(node.rhs, ExpressionList):
         first_element, *other_elements = node.rhs.get_source_expressions()

@@ -1,12 +1,14 @@
 """Django's schema editor for SQLite, with what its table rebuilds need here."""
 
-from contextlib import ExitStack
+import re
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from copy import copy
 from decimal import Decimal
 from types import TracebackType
 from typing import Any
 
-from django.db import transaction
+from django.db import DataError, transaction
 from django.db.backends.sqlite3 import schema
 from django.db.models import Value
 
@@ -14,7 +16,10 @@ from .compiler import convert_for_column
 from .conversions import build_decimal_limit_check, get_conversion
 from .expressions import FinalExpression, compile_as_type
 from .operations import Fragment, fill_template
+from .renames import list_new_names, rename_in_definition
 from .value_types import DECIMAL, NULL, get_field_type, infer_value_type
+
+_DOMAIN_ERROR_PATTERN = re.compile(r"an argument of (\w+) is outside its domain")
 
 
 class _SchemaValue(FinalExpression):
@@ -38,7 +43,31 @@ def _build_converted_column(old_field: Any, new_field: Any, column: str) -> str:
     return build_decimal_limit_check(new_field).format(sql) if is_limited else sql
 
 
+@contextmanager
+def _use_new_names(model: Any, alter_fields: Any) -> Iterator[None]:
+    """The base class builds the new table from the old model's definitions."""
+    options = model._meta
+    new_names: dict[str, str] = {}
+    for old_field, new_field in alter_fields or []:
+        if old_field.name != new_field.name:
+            new_names |= list_new_names(old_field, old_field.name, new_field.name)
+    generated_fields = [field for field in options.local_concrete_fields if field.generated]
+    old_definitions = options.indexes, options.constraints, [field.expression for field in generated_fields]
+    if new_names:
+        options.indexes = [rename_in_definition(index, new_names) for index in options.indexes]
+        options.constraints = [rename_in_definition(constraint, new_names) for constraint in options.constraints]
+        for field in generated_fields:
+            field.expression = rename_in_definition(field, new_names).expression
+    try:
+        yield
+    finally:
+        options.indexes, options.constraints, expressions = old_definitions
+        for field, expression in zip(generated_fields, expressions, strict=True):
+            field.expression = expression
+
+
 class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
+    deferred_sql: list[Any]
     _copy_source: tuple[str, str] | None = None
     """During a rebuild: the old table's name, and the query of its converted rows."""
 
@@ -86,6 +115,27 @@ class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
     def _remake_table(
         self, model: Any, create_field: Any = None, delete_field: Any = None, alter_fields: Any = None
     ) -> None:
+        """A table whose rows were stored without the check of a function's domain stays without it, if one would fail."""
+        deferred_sql = list(self.deferred_sql)
+        try:
+            self._rebuild_table(model, create_field, delete_field, alter_fields)
+        except DataError as error:
+            match = _DOMAIN_ERROR_PATTERN.search(str(error))
+            if not (match and self._has_unchecked_call(model._meta.db_table, match[1])):
+                raise
+            self.deferred_sql, self.connection.checks_domains_in_schema = deferred_sql, False
+            try:
+                self._rebuild_table(model, create_field, delete_field, alter_fields)
+            finally:
+                self.connection.checks_domains_in_schema = True
+
+    def _has_unchecked_call(self, table_name: str, function_name: str) -> bool:
+        with self.connection.cursor() as cursor:
+            cursor.execute("SELECT group_concat(sql, ' ') FROM sqlite_master WHERE tbl_name = %s", [table_name])
+            (sql,) = cursor.fetchone()
+        return len(re.findall(rf"\b{function_name}\(", sql)) > _DOMAIN_ERROR_PATTERN.findall(sql).count(function_name)
+
+    def _rebuild_table(self, model: Any, create_field: Any, delete_field: Any, alter_fields: Any) -> None:
         columns = {field.column: self.quote_name(field.column) for field in model._meta.local_concrete_fields}
         for old_field, new_field in alter_fields or []:
             if not new_field.generated:
@@ -98,7 +148,7 @@ class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
             self._copy_source = table, f"SELECT {', '.join(selected)} FROM {table}"
         # Also in a migration that is not atomic, since no step may end between a parent's DROP and its RENAME.
         try:
-            with transaction.atomic(self.connection.alias, savepoint=False):
+            with transaction.atomic(self.connection.alias), _use_new_names(model, alter_fields):
                 super()._remake_table(model, create_field, delete_field, alter_fields)
         finally:
             self._copy_source = None

@@ -1,6 +1,7 @@
 """The session of the current context. Django's threads and connections are shared by requests, and contexts are not."""
 
 import sys
+from collections import UserDict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import Context, ContextVar, copy_context
@@ -21,6 +22,7 @@ class Scope:
     """The number of imports that were running when the block began."""
     content_type_caches: dict[type, dict[str, Any]] = field(default_factory=dict)
     """By model class, since each state of a migration has its own."""
+    site_cache: dict[Any, Any] = field(default_factory=dict)
 
 
 _default_scope = Scope(None)
@@ -78,6 +80,7 @@ def use_session(session_id: str | None) -> Iterator[None]:
     if session_id == "":
         raise ValueError("session_id must not be empty")
     _isolate_content_types()
+    _isolate_sites()
     token = _current_scope.set(_default_scope if session_id is None else Scope(session_id, _count_running_imports()))
     try:
         yield
@@ -94,3 +97,27 @@ def _isolate_content_types() -> None:
         ContentTypeManager._cache = property(
             lambda manager: _current_scope.get().content_type_caches.setdefault(manager.model, {}), lambda *_: None
         )
+
+
+class _SiteCache(UserDict[Any, Any]):
+    def __init__(self) -> None:
+        pass
+
+    @property
+    def data(self) -> dict[Any, Any]:  # type: ignore[override]
+        return _current_scope.get().site_cache
+
+    def __delitem__(self, key: Any) -> None:
+        """A block may have selected the database's `NAME`, whose cache outlasts it."""
+        for scope in (_current_scope.get(), _default_scope):
+            scope.site_cache.pop(key, None)
+
+
+@cache
+def _isolate_sites() -> None:
+    """Django caches the current `Site` for the whole process."""
+    if apps.is_installed("django.contrib.sites"):
+        from django.contrib.sites import models
+
+        models.SITE_CACHE = _SiteCache()
+        models.SiteManager.clear_cache = lambda _: models.SITE_CACHE.clear()

@@ -10,7 +10,7 @@ from typing import Any
 from django.core.exceptions import FieldError
 from django.db import NotSupportedError, models
 from django.db.models import functions
-from django.db.models.expressions import CombinedExpression, DatabaseDefault, Ref
+from django.db.models.expressions import Col, CombinedExpression, DatabaseDefault, Ref
 from django.db.models.sql import Query
 
 
@@ -143,6 +143,23 @@ def infer_result_type(node: Any) -> ValueType | None:
         is_duration = operand_type is DURATION and not isinstance(node, functions.Ceil | functions.Floor)
         return operand_type if is_duration or operand_type is FLOAT else DECIMAL
     return operand_type
+
+
+def is_integer_sum(node: Any) -> bool:
+    """Whether `node` adds or subtracts integers or durations, which SQLite turns into a float if they overflow."""
+
+    def has_sum(node: Any) -> bool:
+        is_sum = isinstance(node, CombinedExpression) and node.connector in "+-"
+        return is_sum or any(map(has_sum, list_value_operands(node)))
+
+    return has_sum(node) and infer_result_type(node) in (INTEGER, DURATION)
+
+
+def reads_only_integers(node: Any) -> bool:
+    """False if an operand may be a float, whatever it declares."""
+    if operands := list_value_operands(node):
+        return all(map(reads_only_integers, operands))
+    return isinstance(node, Col | models.Value | models.Count) and infer_value_type(node) in (INTEGER, NULL)
 
 
 def is_text_literal(node: Any) -> bool:
