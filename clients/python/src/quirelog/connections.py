@@ -6,6 +6,7 @@ reason a stream carries one request at a time: sharing it would take a thread th
 """
 
 import selectors
+import socket
 import ssl
 import threading
 import time
@@ -28,6 +29,9 @@ from .tls import ForkSafeConnection, Selector
 CONNECT_TIMEOUT_S = 2.0
 # A firewall may have dropped an older connection without telling either side.
 IDLE_TIMEOUT_S = 5.0
+# A long request to a machine that has lost power gets neither a reply nor a reset, until a probe is sent.
+KEEPALIVE_INTERVAL_S = 2
+KEEPALIVE_PROBE_COUNT = 10
 # Fits a socket's send buffer.
 MAX_INLINE_REQUEST_BYTES = 8 << 10
 # Arrives in the packet of its headers.
@@ -37,6 +41,15 @@ ConnectionT = TypeVar("ConnectionT", bound="Connection")
 
 Continuation = Callable[[], Response]
 """The rest of an exchange. It may block until the request's timeout."""
+
+
+def enable_keepalive(connection: socket.socket) -> None:
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    # macOS has TCP_KEEPALIVE in place of TCP_KEEPIDLE.
+    options = dict.fromkeys(["TCP_KEEPIDLE", "TCP_KEEPALIVE", "TCP_KEEPINTVL"], KEEPALIVE_INTERVAL_S)
+    for name, value in (options | {"TCP_KEEPCNT": KEEPALIVE_PROBE_COUNT}).items():
+        if hasattr(socket, name):
+            connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
 
 
 def get_headers(head: HTTPResponse) -> dict[str, str]:
@@ -52,6 +65,7 @@ class Connection:
             connection_type = partial(ForkSafeConnection, context=tls_context) if scheme == "https" else HTTPConnection
             self.http = connection_type(address, timeout=min(timeout_s, CONNECT_TIMEOUT_S), blocksize=CHUNK_BYTES)
             self.http.connect()
+            enable_keepalive(self.http.sock)
         except (OSError, HTTPException, ValueError) as cause:
             raise TransportError(url, cause, was_connected=False) from cause
         self._selector = Selector()

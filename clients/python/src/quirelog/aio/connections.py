@@ -1,13 +1,14 @@
 """One HTTP exchange over aiohttp."""
 
 import asyncio
+import socket
 import ssl
 from functools import cached_property
 
 import aiohttp
 from yarl import URL
 
-from ..connections import CONNECT_TIMEOUT_S, IDLE_TIMEOUT_S
+from ..connections import CONNECT_TIMEOUT_S, IDLE_TIMEOUT_S, enable_keepalive
 from ..files import CHUNK_BYTES, create_export_file, open_body, replace_file, sync_export_file
 from ..messages import Request, Response, TransportError
 
@@ -24,6 +25,12 @@ async def prevent_resend(request: aiohttp.ClientRequest, send: aiohttp.ClientHan
         raise aiohttp.ClientError(repr(cause)) from cause
 
 
+def create_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
+    connection = socket.socket(*address_info[:3])
+    enable_keepalive(connection)
+    return connection
+
+
 class AsyncConnectionPool:
     """The number of connections has no limit: attempts that wait for a silent process could hold them all."""
 
@@ -33,7 +40,9 @@ class AsyncConnectionPool:
     @cached_property
     def _http(self) -> aiohttp.ClientSession:
         """Created by the first request, because it needs a running event loop."""
-        connector = aiohttp.TCPConnector(ssl=self._tls_context, limit=0, keepalive_timeout=IDLE_TIMEOUT_S)
+        connector = aiohttp.TCPConnector(
+            ssl=self._tls_context, limit=0, keepalive_timeout=IDLE_TIMEOUT_S, socket_factory=create_socket
+        )
         return aiohttp.ClientSession(
             connector=connector,
             cookie_jar=aiohttp.DummyCookieJar(),
