@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from datetime import UTC, date, datetime
 from decimal import Decimal
+from functools import partial
 from typing import Any
 
 import pytest
@@ -308,7 +309,6 @@ def test_workflow_start_begins_no_savepoint(servers: list[dict[str, Any]]) -> No
         assert {workflow.id for workflow in session.list_workflows()} == {"inner-block", "direct"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-workflow-start-preceded-lazy-savepoint.md")
 def test_orm_rollback_discards_a_start_before_its_first_statement(servers: list[dict[str, Any]]) -> None:
     with Client(servers[0]["url"]) as client:
         session = client.get_session("orm-rollback")
@@ -318,6 +318,72 @@ def test_orm_rollback_discards_a_start_before_its_first_statement(servers: list[
                 orm.execute(sa.text("SELECT * FROM absent"))
             orm.execute(sa.text("CREATE TABLE payout (id)"))
         assert not list(session.list_workflows())
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_start_is_rolled_back_with_its_explicit_block(servers: list[dict[str, Any]], seed: int) -> None:
+    generator, payout_ids = random.Random(seed), map(str, range(1000))
+
+    @registry().mapped
+    class Payout:
+        __tablename__ = "payout"
+        id = sa.Column(sa.Text, primary_key=True)
+
+    def add_row(owner: Any, payout_id: str) -> None:
+        if isinstance(owner, Session) and generator.random() < 0.7:
+            owner.add(Payout(id=payout_id))
+        else:
+            owner.execute(sa.insert(Payout).values(id=payout_id))
+
+    def run_block(owner: Any, begin: Any, depth: int) -> None:
+        with suppress(ZeroDivisionError, sa.exc.IntegrityError), begin():
+            for _ in range(generator.randrange(4)):
+                if depth and generator.random() < 0.4:
+                    run_block(owner, owner.begin_nested, depth - 1)
+                    continue
+                payout_id = next(payout_ids)
+                calls = [partial(start_payout, transaction, payout_id), partial(add_row, owner, payout_id)]
+                for call in generator.sample([*calls, partial(transaction.query, "SELECT 1")], 3):
+                    call()
+            if (outcome := generator.random()) < 0.2:
+                add_row(owner, "existing")
+            elif outcome < 0.4:
+                raise ZeroDivisionError
+
+    with Client(servers[0]["url"]) as client:
+        session = client.get_session(f"explicit-blocks-{seed}")
+        session.transact("CREATE TABLE payout (id PRIMARY KEY)", "INSERT INTO payout VALUES ('existing')")
+        with session.begin() as transaction:
+            start_payout(transaction, "existing")
+            with open_session(transaction) as orm:
+                for _ in range(6):
+                    run_block(orm, orm.begin, 2)
+                run_block(orm, orm.begin_nested, 2)
+            with open_connection(transaction) as connection:
+                for _ in range(4):
+                    run_block(connection, connection.begin, 2)
+            for options in ({}, {"join_transaction_mode": "create_savepoint"}):
+                with open_connection(transaction) as connection:
+                    connection.begin()
+                    with Session(binds={Payout: connection}, **options) as orm:
+                        run_block(orm, orm.begin, 2)
+        expected_ids = {payout_id for (payout_id,) in session.query("SELECT id FROM payout").results[0].rows}
+        assert {workflow.id for workflow in session.list_workflows()} == expected_ids
+
+
+def test_rollback_keeps_the_start_of_a_direct_write_that_it_keeps(servers: list[dict[str, Any]]) -> None:
+    with Client(servers[0]["url"]) as client:
+        session = client.get_session("direct-write")
+        session.transact("CREATE TABLE payout (id)")
+        with session.begin() as transaction, open_session(transaction) as orm:
+            with suppress(sa.exc.OperationalError), orm.begin_nested():
+                transaction.defer_statement("INSERT INTO payout VALUES ('direct')")
+                start_payout(transaction, "direct")
+                orm.execute(sa.text("SELECT * FROM absent"))
+            sa.event.listen(orm, "after_rollback", lambda _: start_payout(transaction, "from-hook"))
+            orm.begin_nested().rollback()
+        assert session.query("SELECT id FROM payout").results[0].rows == [("direct",)]
+        assert {workflow.id for workflow in session.list_workflows()} == {"direct", "from-hook"}
 
 
 def test_close_after_a_commit_keeps_a_start_although_the_orm_has_begun_again(servers: list[dict[str, Any]]) -> None:

@@ -10,6 +10,11 @@ _STATEMENT_PATTERN = re.compile(
     rf"\b(?:{_GAP}SAVEPOINT\b)?)\b{_GAP}(?P<name>{_NAME})",
     re.IGNORECASE | re.DOTALL,
 )
+_READ_PATTERN = re.compile(rf"{_GAP}SELECT\b", re.IGNORECASE | re.DOTALL)
+
+
+def may_write(sql: str) -> bool:
+    return not _READ_PATTERN.match(sql)
 
 
 class SavepointStatement(NamedTuple):

@@ -1,15 +1,16 @@
 """SQLAlchemy's dialect for `quirelog://HOST:PORT/SESSION`, and SQLAlchemy inside a step's transaction."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from functools import cache
 from typing import Any
+from weakref import WeakKeyDictionary
 
-from sqlalchemy import URL, Connection, Engine, NullPool, create_engine
+from sqlalchemy import URL, Connection, Engine, NullPool, create_engine, event
 from sqlalchemy.dialects.sqlite.base import SQLiteCompiler, SQLiteDialect
 from sqlalchemy.exc import ArgumentError
-from sqlalchemy.orm import Session
+from sqlalchemy.orm import Session, SessionTransaction, SessionTransactionOrigin
 from sqlalchemy.util import asbool
 
 from . import dbapi
@@ -19,6 +20,7 @@ from .transaction import Transaction
 DEFAULT_PORT = 7400
 
 _enclosing_transaction: ContextVar[Transaction] = ContextVar("enclosing_transaction")
+_rollback_handlers: WeakKeyDictionary[SessionTransaction, list[Callable[[], None]]] = WeakKeyDictionary()
 
 
 class QuirelogCompiler(SQLiteCompiler):
@@ -69,12 +71,43 @@ class QuirelogDialect(SQLiteDialect):
     def detect_autocommit_setting(self, dbapi_connection: Any) -> bool:
         return bool(dbapi_connection.autocommit)
 
+    def do_begin(self, dbapi_connection: Any) -> None:
+        if isinstance(connection := dbapi_connection.dbapi_connection, dbapi.NestedConnection):
+            connection._begin_block()
+
     def do_ping(self, dbapi_connection: Any) -> bool:
         """A connection holds no socket that could be stale, and a statement would begin a transaction."""
         return True
 
     def _get_server_version_info(self, connection: Connection) -> tuple[int, ...]:
         return dbapi.sqlite_version_info
+
+
+@event.listens_for(Session, "after_transaction_create")
+def _mark_orm_block(session: Session, block: SessionTransaction) -> None:
+    """The ORM's savepoint begins at its first statement, but the block's workflow start or signal may precede that.
+
+    Only `begin` and `begin_nested` count. The ORM also begins by itself, which says nothing about a start that follows.
+    """
+    if block.origin not in (SessionTransactionOrigin.BEGIN, SessionTransactionOrigin.BEGIN_NESTED):
+        return
+    for bind in {session.bind, *session.binds.values()}:
+        if (
+            isinstance(bind, Connection)
+            and isinstance(bind.dialect, QuirelogDialect)
+            and not (bind.closed or bind.invalidated)
+        ):
+            connection = bind.connection.dbapi_connection
+            if isinstance(connection, dbapi.NestedConnection):
+                _rollback_handlers.setdefault(block, []).append(connection._transaction._mark_block())
+
+
+# It precedes the application's listeners, whose starts follow the rollback.
+@event.listens_for(Session, "after_rollback", insert=True)
+def _discard_actions_of_orm_block(session: Session) -> None:
+    if block := session.get_nested_transaction() or session.get_transaction():
+        for discard_actions in _rollback_handlers.pop(block, []):
+            discard_actions()
 
 
 @cache

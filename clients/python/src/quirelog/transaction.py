@@ -1,7 +1,7 @@
 """The statements of an interactive transaction, in a client or in a workflow's step."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from threading import Lock
 from typing import Any
 
@@ -29,6 +29,10 @@ class BaseTransaction:
         self._nested_connection_count = 0
         # The workflows' starts and signals for the commit. Only a client's transaction has any.
         self._actions: list[tuple[str, str]] = []
+
+    def _mark_block(self) -> Callable[[], None]:
+        """For a block whose savepoint begins only at its first statement. Call the result after the block's rollback."""
+        return lambda: None
 
     def defer_statement(self, sql: str, parameters: Parameters = (), *, expect_changes: int | None = None) -> None:
         """Sends the statement with the next request or the commit.

@@ -1,7 +1,7 @@
 """The requests of a client's interactive transaction, and when its function runs again. This module does no I/O."""
 
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
@@ -13,7 +13,7 @@ from .base_transport import BaseTransport
 from .messages import EncodedStatement, Outcome, QuirelogError, Response
 from .operations import Operation, encode_id, generate_key
 from .payloads import encode_payload
-from .savepoints import parse_savepoint_statement
+from .savepoints import may_write, parse_savepoint_statement
 from .transaction import BaseTransaction, decode_statement_error
 from .values import (
     CheckedStatement,
@@ -88,6 +88,13 @@ class TransactionOptions:
             raise ValueError("a read-only transaction takes no key")
 
 
+@dataclass
+class Savepoint:
+    name: bytes
+    action_count: int
+    last_write_number: int
+
+
 class TransactionState(BaseTransaction):
     """What `ClientTransaction` and `AsyncClientTransaction` share."""
 
@@ -96,8 +103,9 @@ class TransactionState(BaseTransaction):
         self._transport: Any = transport
         self._session_id = session_id
         self._options = options
-        # The name of each open savepoint, and the number of `_actions` before it.
-        self._savepoints: list[tuple[bytes, int]] = []
+        self._savepoints: list[Savepoint] = []
+        # The statements that may have written are numbered from 1. The second is the last that no rollback has undone.
+        self._write_count = self._last_write_number = 0
         # Those of the current request, which take effect with their results.
         self._requested_statements: list[Statement] = []
         # Set while the server may have the transaction open.
@@ -136,15 +144,31 @@ class TransactionState(BaseTransaction):
     def _track_savepoint(self, statement: Statement) -> None:
         """A rollback to a savepoint discards the starts and signals that followed it."""
         sql = statement.sql if isinstance(statement, CheckedStatement) else statement
-        if not (parsed := parse_savepoint_statement(sql if isinstance(sql, str) else sql[0])):
+        sql = sql if isinstance(sql, str) else sql[0]
+        if not (parsed := parse_savepoint_statement(sql)):
+            if may_write(sql):
+                self._write_count = self._last_write_number = self._write_count + 1
             return
-        indexes = [index for index, (name, _) in enumerate(self._savepoints) if name == parsed.name]
+        indexes = [index for index, savepoint in enumerate(self._savepoints) if savepoint.name == parsed.name]
         if parsed.keyword == "SAVEPOINT":
-            self._savepoints.append((parsed.name, len(self._actions)))
+            self._savepoints.append(Savepoint(parsed.name, len(self._actions), self._last_write_number))
         elif indexes and parsed.keyword == "RELEASE":
             del self._savepoints[indexes[-1] :]
         elif indexes:
-            del self._savepoints[indexes[-1] + 1 :], self._actions[self._savepoints[-1][1] :]
+            del self._savepoints[indexes[-1] + 1 :], self._actions[self._savepoints[-1].action_count :]
+            self._last_write_number = self._savepoints[-1].last_write_number
+
+    def _mark_block(self) -> Callable[[], None]:
+        action_count, write_count = len(self._actions), self._write_count
+
+        def discard_actions() -> None:
+            # A write that the rollback has left may be the one that a start belongs to.
+            if self._last_write_number <= write_count and not self._is_sealed:
+                del self._actions[action_count:]
+                for savepoint in self._savepoints:
+                    savepoint.action_count = min(savepoint.action_count, action_count)
+
+        return discard_actions
 
     def _build_execution(self, statements: list[EncodedStatement], deferred_count: int) -> Operation[InteractiveReply]:
         if self._failure:

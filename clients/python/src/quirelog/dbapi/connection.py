@@ -1,7 +1,7 @@
 """What all connections of PEP 249 share, and the connection inside a step."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Self
 
@@ -82,6 +82,7 @@ class NestedConnection(Connection):
         self._savepoint_name = f"quirelog_dbapi_{transaction._nested_connection_count}"
         self._has_savepoint = False
         self._committed_action_count = len(transaction._actions)
+        self._discard_block_actions: Callable[[], None] | None = None
 
     @property
     def autocommit(self) -> bool:
@@ -101,10 +102,17 @@ class NestedConnection(Connection):
             del self._transaction._actions[self._committed_action_count :]
             raise
 
+    def _begin_block(self) -> None:
+        """For a library that announces its transactions, which PEP 249 does not."""
+        self._discard_block_actions = self._transaction._mark_block()
+
     def _roll_back_transaction(self) -> None:
         if self._has_savepoint:
             self._transaction.defer_statement(f"ROLLBACK TO {self._savepoint_name}")
             self._release_savepoint()
+        if self._discard_block_actions:
+            self._discard_block_actions()
+            self._discard_block_actions = None
 
     def _send_statements(self, statements: list[Statement]) -> list[Result]:
         if not self._has_savepoint:
@@ -114,6 +122,7 @@ class NestedConnection(Connection):
 
     def _commit_transaction(self) -> None:
         self._committed_action_count = len(self._transaction._actions)
+        self._discard_block_actions = None
         self._release_savepoint()
 
     def _release_savepoint(self) -> None:
