@@ -494,3 +494,40 @@ def test_known_issue_choice_of_another_global_function_pauses_a_replay() -> None
 
     with start_engine(main) as engine:
         run_until_pause(engine)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-typescript-closures-are-unchecked.md")
+def test_known_issue_attempt_that_changes_an_attribute_of_a_function_pauses() -> None:
+    async def main(context: Context) -> bool:
+        def charge_card(attempt: Attempt) -> None:
+            vars(charge_card)["receipt"] = "paid"
+
+        await context.run("charge", charge_card)
+        return "receipt" in vars(charge_card)
+
+    with start_engine(main) as engine:
+        run_until_pause(engine)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-typescript-closures-are-unchecked.md")
+def test_known_issue_random_value_in_the_text_of_a_statement_pauses_a_replay() -> None:
+    async def main(context: Context) -> None:
+        entry_id = uuid.uuid4()
+        for name in ("debit", "credit"):
+            await context.transact(name, [f"INSERT INTO line VALUES ('{entry_id}')"])
+
+    with start_engine(main) as engine:
+        run_until_pause(engine)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-typescript-closures-are-unchecked.md")
+def test_known_issue_random_value_that_workflow_code_stores_in_a_service_pauses_a_replay() -> None:
+    service = Gateway()
+
+    async def main(context: Context) -> None:
+        service.call_count = random.getrandbits(60)
+        for name in ("debit", "credit"):
+            await context.transact(name, lambda db: insert_line(db, service.call_count))
+
+    with start_engine(main) as engine:
+        run_until_pause(engine)

@@ -296,3 +296,23 @@ def test_eviction_frees_an_async_generator(delivery_count: int) -> None:
     del core
     gc.collect()
     assert loop() is None
+
+
+@pytest.mark.parametrize("collects", [False, True])
+def test_steps_do_not_depend_on_the_collection_of_an_async_generator(collects: bool) -> None:
+    async def list_pages(context: Context, cycle: list[Any]) -> Any:
+        try:
+            yield len(cycle)
+        finally:
+            await context.sleep("close", DAY)
+
+    async def main(context: Context) -> None:
+        cycle: list[Any] = []
+        cycle.append(list_pages(context, cycle))
+        await anext(cycle[0])
+        del cycle
+        if collects:
+            gc.collect()
+        await context.sleep("next", DAY)
+
+    assert [step["name"] for step in FakeCore(main).pending_steps] == ["next"]

@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import io
 import random
 import threading
 import time
@@ -12,6 +13,7 @@ from dataclasses import dataclass, field, make_dataclass
 from decimal import Decimal
 from functools import cache, cached_property, partial
 from typing import Any
+from unittest.mock import Mock
 
 import pydantic
 import pytest
@@ -184,6 +186,99 @@ def test_loop_that_captures_its_list_reads_a_linear_number_of_values(
 
 
 NO_OUTER_VALUES = OuterValues([])
+
+
+def is_change_among_attempts_noticed(change: Callable[[], object], changing_index: int, attempt_count: int) -> bool:
+    watch, shared_lines = VariableWatch(NO_OUTER_VALUES, may_be_replayed=True), [0]
+    steps: list[Any] = [Mock(key=("run", "charge", index)) for index in range(attempt_count)]
+    for index, step in enumerate(steps):
+        watch.begin_call(step, change if index == changing_index else partial(len, [index, shared_lines]))
+    for index in range(1, 5):
+        watch.end_call(steps[index])
+        watch.begin_turn()
+        shared_lines += [index] if index == 2 else []
+        watch.end_turn()
+    assert watch.mistake is None
+    change()
+    watch.begin_turn()
+    return watch.mistake is not None
+
+
+@pytest.mark.parametrize("changing_index", [0, 19, 63])
+@pytest.mark.parametrize("name", [name for name in CHANGES if name not in INSTANCE_CHANGES])
+def test_change_among_many_attempts_pauses(name: str, changing_index: int) -> None:
+    assert is_change_among_attempts_noticed(CHANGES[name](), changing_index, 200)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bounded-closure-checks.md")
+def test_known_issue_change_by_an_attempt_beyond_the_budget_pauses() -> None:
+    assert is_change_among_attempts_noticed(CHANGES["dataclass"](), 199, 200)
+
+
+@pytest.mark.parametrize("is_concurrent", [False, True])
+def test_reads_for_each_step_do_not_grow_with_a_captured_list(is_concurrent: bool) -> None:
+    read_counts = Counter[int]()
+
+    class Line(dict[str, int]):
+        def items(self) -> Any:
+            read_counts[line_count] += 1
+            return super().items()
+
+    for line_count in (1_000, 10_000):
+        lines, watch = [Line(cents=1) for _ in range(line_count)], VariableWatch(NO_OUTER_VALUES, may_be_replayed=True)
+        steps: list[Any] = [Mock(key=("run", "charge", index)) for index in range(100)]
+        for step in steps if is_concurrent else []:
+            watch.begin_call(step, partial(len, lines))
+        for step in steps:
+            if not is_concurrent:
+                watch.begin_call(step, partial(len, lines))
+            watch.end_call(step)
+            watch.begin_turn()
+            watch.end_turn()
+    assert 0 < read_counts[10_000] <= read_counts[1_000]
+
+
+@dataclass
+class Mailer:
+    def __post_init__(self) -> None:
+        self.sent_count = 0
+
+    def send_mail(self) -> None:
+        self.sent_count += 1
+
+
+def create_retrying_function() -> Callable[[], object]:
+    """As a decorator that keeps its statistics in its wrapper."""
+
+    def send_request() -> None:
+        vars(send_request)["started_at"] = time.monotonic()
+
+    return send_request
+
+
+# Each is a correct use of what `INSTANCE_CHANGES`, or a known issue, shows as a mistake: the workflow never reads it.
+HELPERS: dict[str, Callable[[], Callable[[], object]]] = {
+    "client": lambda: Client().record_call,
+    "counter that is no field": lambda: Mailer().send_mail,
+    "buffer of a log": lambda: partial(io.StringIO().write, "sent"),
+    "jitter": lambda: random.Random().random,
+    "unreadable object": lambda: partial(hashlib.sha256().update, b"sent"),
+    "attribute of a function": create_retrying_function,
+    "lock that admits one warning": lambda: partial(threading.Lock().acquire, blocking=False),
+}
+
+
+@pytest.mark.parametrize("create_helper", HELPERS.values(), ids=HELPERS.keys())
+def test_attempts_may_change_their_own_helper(create_helper: Any) -> None:
+    async def main(context: Context) -> str:
+        use_helper = create_helper()
+        for name in ("reserve", "charge"):
+            await context.run(name, lambda attempt: bool(use_helper()))
+        return "charged"
+
+    with start_production_engine(main) as engine:
+        engine.start_workflow("acme", "main", "main")
+        assert engine.get_workflow("acme", "main").status == "completed"
 
 
 def generate_tree(generator: random.Random, value_count: int, lists: list[list[Any]]) -> Any:

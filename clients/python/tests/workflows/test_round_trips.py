@@ -340,6 +340,14 @@ def test_known_issue_lost_contents_of_a_private_list_are_refused() -> None:
         get_codec(Cart).encode_result(cart)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/python-round-trips.md")
+def test_known_issue_unset_field_of_a_model_stays_unset() -> None:
+    class Patch(pydantic.BaseModel):
+        note: str | None = None
+
+    assert not get_codec(Patch).decode(get_codec(Patch).encode_input(Patch())).model_fields_set
+
+
 @pytest.mark.parametrize("path", PATHS)
 def test_pydantic_dataclass_may_have_bytes_and_derived_fields(path: str) -> None:
     attachment = Attachment(b"\xff\x00", 1, Decimal("1.50"))

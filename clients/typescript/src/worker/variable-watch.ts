@@ -30,8 +30,9 @@ const FUNCTION_BUDGET = 512;
 const FIRST_ELEMENT_LIMIT = 16;
 const MAX_FIELD_COUNT = 128;
 const MAX_TEXT_LENGTH = 4096;
-/** An attempt that begins beside this many watched functions is not watched. Each turn reads those that are. */
-const MAX_WATCHED_FUNCTION_COUNT = 4;
+/** An attempt is not watched if it begins beside functions with this many values, which each turn reads. */
+const MAX_WATCHED_VALUE_COUNT = 4 * FUNCTION_BUDGET;
+const MIN_VALUE_COUNT_PER_FUNCTION = 32;
 
 const SERVICE_ADVICE = "if it is a client or another service, pass it or its class to markService";
 
@@ -182,12 +183,18 @@ class ObjectGraph {
     return digest;
   }
 
-  addCaptureBaselines(call: object, id: StepId): void {
+  /** Returns the cost of a comparison as a number of values. An inspection at each turn counts as the whole budget. */
+  addCaptureBaselines(call: object, id: StepId): number {
+    let valueCount = 0;
     for (const [value, capture] of this.readCaptures(call)) {
+      const isInspected =
+        typeof value === "function" && capture.members.length > 0 && this.getCaptures(value).mayAssign;
+      valueCount += isInspected ? FUNCTION_BUDGET : capture.members.length;
       if ((this.#baselines.get(value)?.elementLimit ?? -1) < capture.elementLimit) {
         this.#setBaseline(value, capture, id);
       }
     }
+    return Math.min(Math.max(valueCount, MIN_VALUE_COUNT_PER_FUNCTION), FUNCTION_BUDGET);
   }
 
   /** Adds all that `value` reaches. */
@@ -423,8 +430,8 @@ export class VariableWatch {
   /** The reason to pause. */
   mistake: string | undefined;
   readonly #reader: ClosureReader;
-  /** One entry for each call in progress. */
-  readonly #runningFunctions = new Set<StepFunction>();
+  /** One entry for each call in progress, with its part of `MAX_WATCHED_VALUE_COUNT`. */
+  readonly #runningFunctions = new Map<StepFunction, number>();
   /** Since the last turn. */
   #graph: ObjectGraph | undefined;
   /** Since the last turn. */
@@ -492,12 +499,13 @@ export class VariableWatch {
 
   /** Returns a function to call when this call has ended. */
   beginCall(stepFunction: StepFunction): () => void {
-    const isWatchFull = !this.isThorough && this.#runningFunctions.size >= MAX_WATCHED_FUNCTION_COUNT;
+    const valueCounts = this.isThorough ? [] : [...this.#runningFunctions.values()];
+    const isWatchFull = valueCounts.reduce((sum, count) => sum + count, 0) >= MAX_WATCHED_VALUE_COUNT;
     if (isWatchFull && stepFunction.id.kind === "run") {
       return () => {};
     }
     const call = { ...stepFunction };
-    this.#runningFunctions.add(call);
+    this.#runningFunctions.set(call, 0);
     this.#addBaseline(call);
     return () => {
       this.#checkVariables();
@@ -534,7 +542,7 @@ export class VariableWatch {
 
   #renewBaselines(): void {
     this.#usesEarlierCaptures = true;
-    for (const stepFunction of this.#runningFunctions) {
+    for (const stepFunction of this.#runningFunctions.keys()) {
       this.#addBaseline(stepFunction);
     }
     this.#usesEarlierCaptures = false;
@@ -549,12 +557,13 @@ export class VariableWatch {
     return captures;
   };
 
-  #addBaseline({ id, call, parameters }: StepFunction): void {
+  #addBaseline(stepFunction: StepFunction): void {
+    const { id, call, parameters } = stepFunction;
     this.#readGraph(id, (graph) => {
       if (this.isThorough) {
         graph.addBaseline(call, id);
       } else {
-        graph.addCaptureBaselines(call, id);
+        this.#runningFunctions.set(stepFunction, graph.addCaptureBaselines(call, id));
       }
       for (const parameter of parameters) {
         graph.addBaseline(parameter, id, "an argument");

@@ -292,3 +292,30 @@ test("known_issue_hidden_change: a replay lacks what an attempt changed in an ev
   await engine.setEviction(true);
   assert.equal((await engine.startWorkflow("ledger", "main", "main")).output, 7);
 });
+
+const HIDDEN_VALUES: Record<string, (value: number) => () => unknown> = {
+  "a blob": (value) => {
+    const blob = new Blob([String(value)]);
+    return () => blob.text();
+  },
+  "an accessor": (value) => {
+    const invoice = Object.defineProperty({ cents: 0 }, "cents", { get: () => value });
+    return () => invoice.cents;
+  },
+  "a field of a function": (value) => {
+    const format = Object.assign(() => "", { cents: value });
+    return () => format.cents;
+  },
+};
+
+for (const [name, createFunction] of Object.entries(HIDDEN_VALUES)) {
+  /** The same known issue. */
+  test(`known_issue_hidden_value: a replay accepts another value in ${name}`, async () => {
+    const readHash = async (value: number) => {
+      const driver = new RunDriver((context) => context.run<unknown>("charge", createFunction(value)));
+      const [command] = await driver.activate({ type: "start" });
+      return command?.type === "start" ? command.argument_hash : assert.fail(JSON.stringify(command));
+    };
+    assert.equal(await readHash(5), await readHash(7));
+  });
+}

@@ -196,6 +196,20 @@ function isChangeNoticed(call: object, change: () => unknown): boolean {
   return watch.mistake !== undefined;
 }
 
+for (const [name, createChange] of Object.entries(CHANGES).filter(([name]) => name !== "an instance")) {
+  test(`an attempt that changes ${name} beside 63 others pauses in production`, () => {
+    const [watch, change] = [createWatch(), createChange()];
+    for (let index = 0; index < 63; index++) {
+      const line = { cents: index };
+      watch.beginCall({ id: STEP_ID, call: () => line.cents, parameters: [] });
+    }
+    const endCall = watch.beginCall({ id: STEP_ID, call: change, parameters: [] });
+    change();
+    endCall();
+    assert.match(watch.mistake ?? "", /function changed/);
+  });
+}
+
 test("a variable is found in a one-line function after any mix of literals, and never inside them", () => {
   const fragments = [
     '/"/g',

@@ -5,6 +5,7 @@ instead of their addresses, so those sets have the same order in every process.
 """
 
 import asyncio
+import gc
 import logging
 import sys
 import traceback
@@ -27,6 +28,14 @@ MAX_UNWIND_COUNT = 100
 
 _logger = logging.getLogger("quirelog.worker")
 _TASKS_GLOBALS = vars(asyncio.tasks)
+
+
+_collecting_thread_id = 0
+
+
+def _track_collection(phase: str, _: object) -> None:
+    global _collecting_thread_id
+    _collecting_thread_id = get_ident() if phase == "start" else 0
 
 
 class Evicted(BaseException):
@@ -93,6 +102,12 @@ class _GatheredWait(_Task):
         cast(WorkflowLoop, self.get_loop()).changed_waits.append(self)
 
 
+def _watch_collections(_: object) -> None:
+    """Only a process whose workflows use async generators pays for the callback."""
+    if _track_collection not in gc.callbacks:
+        gc.callbacks.append(_track_collection)
+
+
 def _describe_unretrieved_bug(error: BaseException | None) -> str | None:
     if error is None or isinstance(cause := select_error(error), WorkflowError | Evicted):
         return None
@@ -132,7 +147,7 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
         outer_loop = asyncio._get_running_loop()
         outer_hooks = sys.get_asyncgen_hooks()
         asyncio._set_running_loop(self)
-        sys.set_asyncgen_hooks(None, partial(self._close_generator, outer_hooks.finalizer))
+        sys.set_asyncgen_hooks(_watch_collections, partial(self._close_generator, outer_hooks.finalizer))
         self.thread_id = get_ident()
         try:
             return function(*arguments)
@@ -145,6 +160,9 @@ class WorkflowLoop(asyncio.AbstractEventLoop):
         self, outer_finalizer: Callable[..., None] | None, generator: AsyncGenerator[Any, Any]
     ) -> None:
         """Closes a dropped async generator in a task of this loop, since the outer loop has no repeatable order."""
+        if get_ident() == _collecting_thread_id and self.exit_command is None and not self._is_evicted:
+            # It was in a reference cycle, and a replay would not collect that at the same point.
+            return
         if get_ident() == self.thread_id:
             self._start_child_task(generator.aclose(), None, copy_context())
         elif outer_finalizer:

@@ -6,6 +6,7 @@ In production it reads a bounded part of a bounded number of functions. A thorou
 See journal/closures-and-replay.md and journal/bounded-closure-checks.md.
 """
 
+from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from functools import cached_property, lru_cache
@@ -13,7 +14,7 @@ from types import FunctionType
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from .argument_hash import ValueHasher
-from .capture_limits import read_captures, read_value
+from .capture_limits import FUNCTION_BUDGET, read_captures, read_value
 from .change_filter import ChangeFilter
 from .errors import Defect
 from .members import SCALAR_TYPES, SERVICE_ADVICE, Members, OuterValues, RefusedValueError, is_atomic_type, is_record
@@ -24,8 +25,9 @@ if TYPE_CHECKING:
 
 # From this many functions in progress on, a `ChangeFilter` costs less than it saves.
 _MIN_FILTERED_FUNCTION_COUNT = 8
-# In production, an attempt that begins beside this many watched functions is not watched. Each turn reads those that are.
-_MAX_WATCHED_FUNCTION_COUNT = 4
+# In production, an attempt is not watched if it begins beside functions with this many values, which each turn may read.
+_MAX_WATCHED_VALUE_COUNT = 4 * FUNCTION_BUDGET
+_MIN_VALUE_COUNT_PER_FUNCTION = 32
 
 
 class _Baseline(NamedTuple):
@@ -67,6 +69,7 @@ class VariableWatch:
         self._outer_values = outer_values
         self._unhashed_starts: list[tuple[Step, object, Command]] = []
         self._running_functions: dict[Step, object] = {}
+        self._value_counts: dict[Step, int] = {}
         self._baselines: dict[int, _Baseline] = {}
         self._filter: ChangeFilter | None = None
         self._unfiltered_baselines: list[_Baseline] = []
@@ -100,11 +103,7 @@ class VariableWatch:
         self._unhashed_starts.clear()
 
     def begin_call(self, step: "Step", function: object) -> None:
-        if (
-            not self._is_thorough
-            and len(self._running_functions) >= _MAX_WATCHED_FUNCTION_COUNT
-            and step.key[0] == "run"
-        ):
+        if sum(self._value_counts.values()) >= _MAX_WATCHED_VALUE_COUNT and step.key[0] == "run":
             return
         if self._may_be_replayed and function not in self._outer_values:
             self._running_functions[step] = function
@@ -128,6 +127,7 @@ class VariableWatch:
 
     def abandon_call(self, step: "Step") -> None:
         """The next turn still checks what it has changed so far."""
+        self._value_counts.pop(step, None)
         self._ended_call_count += self._running_functions.pop(step, None) is not None
 
     def _renew_baselines(self) -> None:
@@ -143,7 +143,14 @@ class VariableWatch:
             self._add_value(*discarded_value)
 
     def _add_to_filter(self, baseline: _Baseline) -> None:
-        if self._filter and not self._filter.add_value(baseline.value, is_record(baseline.value, self._outer_values)):
+        if self._filter is None:
+            return
+        value, element_limit = baseline.value, baseline.element_limit
+        # The filter would read all elements.
+        is_long = (
+            element_limit is not None and isinstance(value, list | set | deque | dict) and len(value) > element_limit
+        )
+        if is_long or not self._filter.add_value(value, is_record(value, self._outer_values)):
             self._unfiltered_baselines.append(baseline)
 
     def _may_have_changed(self) -> bool:
@@ -153,7 +160,10 @@ class VariableWatch:
         with self._catch_errors(step):
             if self._is_thorough:
                 return self._add_all_members(step, root, root_name)
-            for key, (value, name, element_limit, reading) in read_captures(root, self._outer_values).items():
+            captures = read_captures(root, self._outer_values)
+            value_count = sum(len(capture.reading.members) for capture in captures.values())
+            self._value_counts[step] = min(max(value_count, _MIN_VALUE_COUNT_PER_FUNCTION), FUNCTION_BUDGET)
+            for key, (value, name, element_limit, reading) in captures.items():
                 if (known := self._baselines.get(key)) is None or (known.element_limit or 0) < element_limit:
                     self._baselines[key] = _Baseline(value, element_limit, reading.members, name, step, frozenset())
                     self._add_to_filter(self._baselines[key])
