@@ -1,6 +1,6 @@
 # The Rust client's `statement_index` counts deferred statements
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent model tester of suspected bugs.
 
@@ -9,6 +9,6 @@ report 1.
 
 **Cause.** `State::record_reply` (`crates/client/src/transaction.rs`) passes on the server's index, which counts from the first deferred statement.
 
-**Not fixed.** Not yet attempted.
+**Fix.** The client subtracts the request's deferred statements, as the other two do. An error of a deferred statement has no index.
 
-**Test.** `known_issue_statement_index_counts_only_the_statements_of_its_batch` in `crates/quirelog/tests/http/client_transactions.rs`.
+**Test.** `statement_index_counts_only_the_statements_of_its_batch` in `crates/quirelog/tests/http/client_transactions.rs`.

@@ -283,8 +283,16 @@ impl Transaction {
         let result = call.await;
         let mut state = self.0.state.lock();
         match result {
-            Ok(reply) => state.record_reply(reply, is_commit),
-            Err(error) => Err(state.record_error(error, is_commit)),
+            Ok(mut reply) => {
+                reply.error.iter_mut().for_each(|problem| exclude_deferred_statements(problem, fields.deferred_count));
+                state.record_reply(reply, is_commit)
+            }
+            Err(mut error) => {
+                if let Error::Problem(problem) = &mut error {
+                    exclude_deferred_statements(problem, fields.deferred_count);
+                }
+                Err(state.record_error(error, is_commit))
+            }
         }
     }
 
@@ -350,6 +358,11 @@ impl Drop for RunGuard {
             client.call_with_statements::<IgnoredAny>(request?, &body).await
         });
     }
+}
+
+/// Makes `statement_index` count from the caller's first statement. A deferred one has none.
+fn exclude_deferred_statements(problem: &mut Problem, deferred_count: usize) {
+    problem.statement_index = problem.statement_index.and_then(|index| index.checked_sub(deferred_count));
 }
 
 /// These errors also say that no earlier attempt of the request has committed.

@@ -125,10 +125,8 @@ async fn more_deferred_statements_than_one_request_takes_commit_with_a_workflow(
     assert_eq!(cluster.api(0).get("/v1/sessions/a/workflows/w?wait_ms=50000").await.json()["status"], "completed");
 }
 
-/// See `journal/bug-rust-statement-index-counts-deferred-statements.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "left: Some(2)\n right: Some(1)")]
-async fn known_issue_statement_index_counts_only_the_statements_of_its_batch() {
+async fn statement_index_counts_only_the_statements_of_its_batch() {
     let (_cluster, session) = start_cluster(true).await;
     let result = session.run_transaction(|transaction| async move {
         transaction.defer_statement(Statement::new(INSERT));
