@@ -1,6 +1,6 @@
 # After an early `ANALYZE`, the foreign key check scans the child table
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent model tester of the SQL layer.
 
@@ -9,6 +9,9 @@ primary key failed with `step_timeout` after 30 s, and took 0.6 s without the st
 
 **Cause.** The check finds written rows with `rowid BETWEEN ? AND ?` (`crates/sqlite/src/foreign_keys/layout.rs`). With those statistics, the planner chooses a scan for it.
 
-**Not fixed.** Not yet attempted.
+**Fix.** While the lookup runs, the table has SQLite's default estimate of a million rows, and `NOT INDEXED` excludes the scan of a covering index. The user's statements keep their statistics.
+The tester's insert then took 2 ms, and the 2,500 updates 0.7 s. `unlikely()` was not tried, because the planner's source assumes at least two rows for any range.
 
-**Test.** `known_issue_insert_scans_no_child_table_that_was_analyzed_with_two_rows` in `crates/sqlite/tests/sqlite/orphan_rows.rs`.
+**Cost.** Two hash lookups for each child table that a step writes.
+
+**Test.** `write_scans_no_child_table_that_was_analyzed_with_few_rows` in `crates/sqlite/tests/sqlite/orphan_rows.rs`.

@@ -38,3 +38,14 @@ No public function undoes that, and turning the mode off would expose the real s
 The first version also let a step create a trigger on that table. Its test then failed at the next step: SQLite refuses such a schema when it reads it, so the session was unreadable.
 Release 0.3.0 had the same loss through `ALTER TABLE search RENAME TO receipt`, which we confirmed on its binary. A step with DDL beside a virtual table now makes SQLite read
 the schema again, and fails if it cannot. A session that was already in that state stays unreadable.
+
+## Patches
+
+Three bugs had no fix outside SQLite, so `build.rs` replaces a few lines of its source. Each must occur exactly once, or the build fails. None changes the file format. A vendored copy was rejected for its 9 MB, and
+because a diff against it would hide the changes.
+
+| Patch | Bug |
+| --- | --- |
+| The progress handler also runs between jumps | [A statement without a loop ignored the step timeout](bug-statement-without-loop-ignores-timeout.md) |
+| An update of a table that refers to itself keeps no index entry | [A miscount, and a false `invalid_database`](bug-expression-index-hides-orphan.md) |
+| A default that calls a function runs at its first use | [A read created a ledger](bug-preview-shows-values-that-never-commit.md) |

@@ -1,4 +1,4 @@
-//! Stock SQLite over a [`PageSource`](quirelog_format::PageSource), with a sandbox for user SQL.
+//! SQLite over a [`PageSource`](quirelog_format::PageSource), with a sandbox for user SQL.
 //!
 //! A transaction reads one immutable state of a database and writes to a private overlay, which becomes a
 //! [`WriteSet`](quirelog_format::WriteSet) after `COMMIT` returns. Nothing here modifies the source. Connections belong
@@ -38,8 +38,8 @@ mod transaction;
 pub use database::Database;
 pub use error::{Error, LimitExceeded};
 pub use ffi::{
-    forget_initial_counters, get_last_insert_rowid, has_schema_object, initialize_sqlite, list_column_types,
-    record_statements, release_free_memory, visit_column_names,
+    forget_initial_counters, get_last_insert_rowid, has_deferred_violations, has_schema_object, initialize_sqlite,
+    list_column_types, record_statements, release_free_memory, visit_column_names,
 };
 pub use import::{FileSplitter, set_user_actions_enabled};
 pub use memory_budget::reserve_transaction_memory;

@@ -55,6 +55,11 @@ impl ApplicationSql<'_> {
     pub fn has_written(&self) -> bool {
         self.0.has_written()
     }
+
+    /// As `has_written`, but a write to a TEMP table does not count.
+    pub fn has_written_main(&self) -> bool {
+        self.0.has_written_main()
+    }
 }
 
 impl Database {

@@ -76,6 +76,17 @@ pub fn get_last_insert_rowid(connection: &Connection) -> Option<i64> {
     Some(connection.last_insert_rowid()).filter(|&rowid| rowid != UNKNOWN_VALUE)
 }
 
+/// Whether SQLite counts a violation of a deferred foreign key.
+pub fn has_deferred_violations(connection: &Connection) -> bool {
+    let (mut count, mut max_count) = (0, 0);
+    // SAFETY: the connection is open, and both output pointers are valid.
+    unsafe {
+        let status = ffi::SQLITE_DBSTATUS_DEFERRED_FKS;
+        ffi::sqlite3_db_status(connection.handle(), status, &raw mut count, &raw mut max_count, 0);
+    }
+    count != 0
+}
+
 unsafe extern "C" fn report_last_insert_rowid(
     call: *mut ffi::sqlite3_context,
     _: c_int,

@@ -112,7 +112,7 @@ impl Handle {
     }
 
     pub fn has_deferred_violations(&self) -> bool {
-        self.get_status(ffi::SQLITE_DBSTATUS_DEFERRED_FKS) != 0
+        super::has_deferred_violations(self.get_engine_connection())
     }
 
     /// Whether the last statement failed because an index lacked the entry of a row.
@@ -176,6 +176,12 @@ impl Handle {
     pub fn has_written(&self) -> bool {
         // SAFETY: the connection is open, and a null name selects all schemas.
         unsafe { ffi::sqlite3_txn_state(self.owner.raw, ptr::null()) == ffi::SQLITE_TXN_WRITE }
+    }
+
+    /// As `has_written`, without the TEMP database.
+    pub fn has_written_main(&self) -> bool {
+        // SAFETY: the connection is open, and the name is a C string.
+        unsafe { ffi::sqlite3_txn_state(self.owner.raw, c"main".as_ptr()) == ffi::SQLITE_TXN_WRITE }
     }
 
     pub fn has_writable_blob_handle(&self) -> bool {

@@ -13,6 +13,7 @@ mod object_lookup;
 mod parsed_schema;
 mod random;
 mod row_change;
+mod row_estimate;
 mod stack;
 mod statement_log;
 mod text_functions;
@@ -26,13 +27,14 @@ pub(crate) use allocation_check::{postpone_allocation_check, run_with_allocation
 pub use allocator::{initialize_sqlite, release_free_memory};
 pub(crate) use column_names::mark_non_utf8_schema;
 pub use column_names::{list_column_types, visit_column_names};
-pub use counters::{forget_initial_counters, get_last_insert_rowid};
+pub use counters::{forget_initial_counters, get_last_insert_rowid, has_deferred_violations};
 pub(crate) use handle::Handle;
 pub(crate) use long_patterns::take_long_pattern_flag;
 pub(crate) use object_lookup::ObjectLookups;
 pub use object_lookup::has_schema_object;
 pub(crate) use parsed_schema::{ParsedObject, list_parsed_objects};
 pub(crate) use row_change::{Column, Operation, OwnedValue, RowChange};
+pub(crate) use row_estimate::run_with_default_row_estimate;
 pub(crate) use stack::run_on_sql_stack;
 pub use statement_log::record_statements;
 

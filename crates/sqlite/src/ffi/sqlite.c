@@ -1,4 +1,4 @@
-/* Unmodified SQLite with Quirelog's compile options, and a few added functions. See build.rs. */
+/* SQLite with Quirelog's compile options, the patches of build.rs, and a few added functions. */
 
 /* The options of libsqlite3-sys. Sessions depend on them: an index or a trigger may use any of these features. */
 #define SQLITE_DEFAULT_FOREIGN_KEYS 1
@@ -37,7 +37,49 @@
 #define sqlite3_create_module_v2 original_create_module_v2
 #define sqlite3_collation_needed original_collation_needed
 
-#include "sqlite3.c"
+/* SQLite calls the progress handler only at jumps, so a statement without a loop could run for hours on a large value.
+ * These macros of `sqlite3VdbeExec` also call it whenever the instructions since the last call can have read 64 MiB.
+ * The statement's values so far have at most 1 KiB << `valueSizeClass` bytes, except in the last class. */
+#define QUIRELOG_MAX_SIZE_CLASS 16
+#define QUIRELOG_CHECK_INTERVAL (1u << (QUIRELOG_MAX_SIZE_CLASS - p->valueSizeClass))
+/* The count continues from the run's earlier rows. */
+#define QUIRELOG_SCHEDULE_CHECK() do { \
+    if (p->pc == 0) { \
+        p->valueSizeClass = 0; \
+    } \
+    u32 earlier_count = p->pc == 0 ? 0 : p->aCounter[SQLITE_STMTSTATUS_VM_STEP]; \
+    nextCheckStep = QUIRELOG_CHECK_INTERVAL - (earlier_count & (QUIRELOG_CHECK_INTERVAL - 1)); \
+} while (0)
+#define QUIRELOG_RUN_DUE_CHECK() do { \
+    if (__builtin_expect(nVmStep >= nextCheckStep, 0)) { \
+        nextCheckStep = nVmStep + QUIRELOG_CHECK_INTERVAL; \
+        if (db->xProgress && db->xProgress(db->pProgressArg)) { \
+            nProgressLimit = LARGEST_UINT64; \
+            rc = SQLITE_INTERRUPT; \
+            goto abort_due_to_error; \
+        } \
+    } \
+} while (0)
+/* Follows each instruction that puts a new string or blob into a register. */
+#define QUIRELOG_OBSERVE_VALUE(value) do { \
+    if ((value)->flags & (MEM_Str | MEM_Blob)) { \
+        i64 size_bytes = (i64)(value)->n + ((value)->flags & MEM_Zero ? (value)->u.nZero : 0); \
+        while (size_bytes > (1024 << p->valueSizeClass) && p->valueSizeClass < QUIRELOG_MAX_SIZE_CLASS) { \
+            p->valueSizeClass++; \
+            nextCheckStep = MIN(nextCheckStep, nVmStep + QUIRELOG_CHECK_INTERVAL); \
+        } \
+    } \
+} while (0)
+
+/* SQLite computes a constant default before the first row, so it would read the time for an INSERT without rows. Such a
+ * default now runs once at its first use, as a call does anywhere else. */
+#define QUIRELOG_IS_DEFAULT_WITH_CALL(expression) \
+    ((expression) && (expression)->op == TK_SPAN && ExprHasProperty((expression)->pLeft, EP_HasFunc))
+
+struct Table;
+static int quirelog_refers_to_itself(const struct Table *table);
+
+#include "patched_sqlite3.c"
 
 #undef sqlite3_create_function_v2
 #undef sqlite3_create_window_function
@@ -50,6 +92,29 @@
 #if SQLITE_VERSION_NUMBER != 3055000
 #error "Quirelog needs SQLite 3.55.0, which libsqlite3-sys 0.41.0 bundles; remove any [patch] of that crate"
 #endif
+
+/* An UPDATE keeps the unchanged entries of an index on an expression while their row is deleted. The search for the children
+ * of that row must not find them, so a table with a foreign key to itself does not get this optimization. */
+static int quirelog_refers_to_itself(const Table *table) {
+    for (const FKey *key = IsOrdinaryTable(table) ? table->u.tab.pFKey : 0; key; key = key->pNextFrom) {
+        if (sqlite3StrICmp(key->zTo, table->zName) == 0) {
+            return 1;
+        }
+    }
+    return 0;
+}
+
+/* Replaces the planner's estimate of the rows of `main.name`, as a `LogEst`, and returns the previous one, or -1
+ * if the loaded schema has no such table. */
+int quirelog_replace_row_estimate(sqlite3 *database, const char *name, int estimate) {
+    Table *table = sqlite3FindTable(database, name, "main");
+    if (!table) {
+        return -1;
+    }
+    int previous_estimate = table->nRowLogEst;
+    table->nRowLogEst = (LogEst)estimate;
+    return previous_estimate;
+}
 
 /* SQLITE_ENABLE_UNLOCK_NOTIFY would lock a global mutex at each commit. Only a shared cache can block a connection, and
  * for one that is not blocked, SQLite calls `notify` at once. */

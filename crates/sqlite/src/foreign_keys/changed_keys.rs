@@ -13,7 +13,7 @@ use super::parent_key::{IndexedColumn, ParentKey};
 use super::removed_parents::RemovedParentLookup;
 use super::schema::{ForeignKey, Schema};
 use super::skip_unreadable;
-use crate::ffi::{Column, Operation, OwnedValue, RowChange};
+use crate::ffi::{Column, Operation, OwnedValue, RowChange, run_with_default_row_estimate};
 use crate::sandbox::{get_lossy_text, quote_identifier};
 
 /// Beyond this size of a step's record, a key that the step changes again is compared in full.
@@ -60,7 +60,7 @@ struct TableChanges {
     virtual_parent_rows: Rows,
 }
 
-/// The locators of some rows of one table, each as the parameters of `Locator::build_condition`, in turn.
+/// The locators of some rows of one table, each as the parameters of `Locator::build_clause`, in turn.
 #[derive(Default)]
 struct Rows(Vec<OwnedValue>);
 
@@ -240,7 +240,9 @@ impl ChangedKeys {
             let checks = child_keys.map(|(key, is_written)| (key.key_index, *is_written && is_selected(key.key_index)));
             if !changes.child_rows.0.is_empty() && checks.clone().any(|(_, is_checked)| is_checked) {
                 let flags = checks.clone().map(|(_, is_checked)| is_checked);
-                if skip_unreadable(has_orphan(connection, layout, table, &changes.child_rows, flags))? != Some(false) {
+                let look_up_rows = || has_orphan(connection, layout, table, &changes.child_rows, flags);
+                if skip_unreadable(run_with_default_row_estimate(connection, &table.name, look_up_rows))? != Some(false)
+                {
                     suspect_indexes.extend(checks.filter_map(|(index, is_checked)| is_checked.then_some(index)));
                 }
             }
@@ -322,11 +324,13 @@ fn read_old_keys(
 ) -> rusqlite::Result<Option<Vec<OwnedValue>>> {
     let ParentKey::Indexed(columns) = &key.parent_key else { return Ok(None) };
     let operands: Vec<_> = columns.iter().map(IndexedColumn::build_operand).collect();
-    let (name, condition) = (quote_identifier(&table.name), table.locator.build_condition("parent"));
-    let sql = format!("SELECT {} FROM main.{name} AS parent WHERE {condition}", operands.join(", "));
+    let (name, clause) = (quote_identifier(&table.name), table.locator.build_clause("parent"));
+    let sql = format!("SELECT {} FROM main.{name} AS parent {clause}", operands.join(", "));
     let (mut values, mut size_bytes) = (Vec::new(), 0);
     let is_available = read_base_state(&mut |base| {
-        let mut statement = base.prepare(&sql)?;
+        // This loads the schema.
+        base.table_exists(Some("main"), &*table.name)?;
+        let mut statement = run_with_default_row_estimate(base, &table.name, || base.prepare(&sql))?;
         for parameters in rows.list_parameters(&table.locator) {
             let mut old_rows = statement.query(rusqlite::params_from_iter(parameters))?;
             while size_bytes < MAX_RECORD_SIZE_BYTES

@@ -102,7 +102,7 @@ fn is_readable(schema: &Schema<'_>, key: &ForeignKey) -> rusqlite::Result<bool> 
 }
 
 impl TableLayout {
-    /// Selects the rows at a locator that violate a key. Its parameters are those of `Locator::build_condition`, and
+    /// Selects the rows at a locator that violate a key. Its parameters are those of `Locator::build_clause`, and
     /// then for each of `child_keys` whether to check it. For a key without an index, each row counts as a violation.
     pub fn get_orphan_query(&self, keys: &[KeyLayout]) -> &str {
         self.orphan_query.get_or_init(|| {
@@ -115,9 +115,9 @@ impl TableLayout {
             });
             // Within CASE, the planner does not look for an index on the key's columns.
             format!(
-                "SELECT 1 FROM main.{} AS child WHERE {} AND CASE WHEN {} THEN 1 END",
+                "SELECT 1 FROM main.{} AS child {} AND CASE WHEN {} THEN 1 END",
                 quote_identifier(&self.name),
-                self.locator.build_condition("child"),
+                self.locator.build_clause("child"),
                 conditions.collect::<Vec<_>>().join(" THEN 1 WHEN ")
             )
         })
@@ -125,15 +125,15 @@ impl TableLayout {
 }
 
 impl Locator {
-    /// Its parameters are the first and the last rowid of a range, or the values of the primary key.
-    pub fn build_condition(&self, table_alias: &str) -> String {
+    /// Follows the table's alias. Its parameters are the first and the last rowid of a range, or the values of the primary key.
+    pub fn build_clause(&self, table_alias: &str) -> String {
         match self {
-            Self::Rowid(name) => format!("{table_alias}.{} BETWEEN ? AND ?", quote_identifier(name)),
+            Self::Rowid(name) => format!("NOT INDEXED WHERE {table_alias}.{} BETWEEN ? AND ?", quote_identifier(name)),
             Self::PrimaryKey { definitions, .. } => {
                 let conditions = definitions.iter().map(|IndexedColumn { name, collation }| {
                     format!("{table_alias}.{} COLLATE {} = ?", quote_identifier(name), quote_identifier(collation))
                 });
-                conditions.collect::<Vec<_>>().join(" AND ")
+                format!("WHERE {}", conditions.collect::<Vec<_>>().join(" AND "))
             }
             Self::Hidden => unreachable!("no row of a table with a hidden rowid is recorded"),
         }

@@ -60,8 +60,10 @@ impl SchemaRows {
         }
         let mut rows = Vec::new();
         for (rowid, key, has_root_page) in keys {
-            let Some(object) = objects_by_key.remove(&key).filter(|object| object.root_page != 0 || !has_root_page)
-            else {
+            // SQLite ignores the root page of a trigger, which `rewrite_rows` clears.
+            let is_consistent =
+                |object: &ParsedObject| object.root_page != 0 || !has_root_page || object.kind == b"trigger";
+            let Some(object) = objects_by_key.remove(&key).filter(is_consistent) else {
                 let message = format!(
                     "schema row {:?} is a duplicate, or its type or root page contradicts its SQL",
                     convert_text(&key.1)
@@ -92,18 +94,22 @@ impl SchemaRows {
     /// Fails unless each object that has a reserved name, or is attached to one, is of a kind that the engine creates: an
     /// ordinary table without generated columns, an index on one, or the view of its version.
     pub fn check_engine_objects(&self, connection: &Connection) -> rusqlite::Result<()> {
-        let is_reserved = |name: &[u8]| is_reserved_name(&convert_text(name));
+        let is_reserved = |name: &[u8]| {
+            let name = convert_text(name).to_ascii_lowercase();
+            is_reserved_name(name.strip_prefix("sqlite_autoindex_").unwrap_or(&name))
+        };
         let involves_engine = |object: &ParsedObject| is_reserved(&object.name) || is_reserved(&object.table_name);
         if let Some(key) = self.foreign_keys.iter().find(|key| involves_engine(key)) {
             return Err(report_object(key, "involves an engine table"));
         }
         for SchemaRow { rowid, object, is_canonical } in self.rows.iter().filter(|row| involves_engine(&row.object)) {
             let is_allowed = match &*object.kind {
-                b"table" => !object.is_virtual && !has_generated_column(connection, &convert_text(&object.name))?,
-                b"index" => {
-                    is_reserved(&object.table_name)
-                        && is_reserved(object.name.strip_prefix(b"sqlite_autoindex_").unwrap_or(&object.name))
+                b"table" => {
+                    is_reserved_name(&convert_text(&object.name))
+                        && !object.is_virtual
+                        && !has_generated_column(connection, &convert_text(&object.name))?
                 }
+                b"index" => is_reserved(&object.table_name) && is_reserved(&object.name),
                 b"view" => is_version_view(connection, *rowid)?,
                 _ => false,
             };

@@ -119,17 +119,17 @@ fn loading_a_schema_times_out() {
     assert!(matches!(result, Err(Error::Timeout(_))) && !has_opened, "{result:?}");
 }
 
-/// SQLite calls nothing that could stop it between these calls.
 #[test]
-#[should_panic(expected = "the statement ran to its end")]
-fn known_issue_statement_without_a_loop_or_an_allocation_times_out() {
+fn statement_without_a_loop_or_an_allocation_times_out() {
     let mut database = TestDatabase::create(&create_pool(), "CREATE TABLE t AS SELECT hex(zeroblob(500000)) AS memo");
     database.limits.execution_timeout = Duration::from_millis(20);
-    // It takes about 200 ms, and then overflows.
-    let sum = ["length(memo)"; 250].join("+");
-    let sql = format!("SELECT abs(0 * ({sum}) - 9223372036854775807 - 1) FROM t");
-    let mut message = String::new();
-    let result = database.read(|db| query_rows(db, &sql).inspect_err(|error| message = error.to_string()));
-    assert!(!message.contains("integer overflow"), "the statement ran to its end");
-    assert!(matches!(result, Err(Error::Timeout(_))), "{result:?}");
+    for term in ["length(memo)", "CAST(memo AS REAL)", "memo"] {
+        // It takes at least 200 ms, and then overflows.
+        let sum = [term; 250].join("+");
+        let sql = format!("SELECT abs(CAST(0 * ({sum}) AS INTEGER) - 9223372036854775807 - 1) FROM t");
+        let mut message = String::new();
+        let result = database.read(|db| query_rows(db, &sql).inspect_err(|error| message = error.to_string()));
+        assert!(!message.contains("integer overflow"), "the sum of {term} ran to its end");
+        assert!(matches!(result, Err(Error::Timeout(_))), "{term}: {result:?}");
+    }
 }

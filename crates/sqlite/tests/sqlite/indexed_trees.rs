@@ -3,6 +3,9 @@
 use crate::fixture::*;
 use crate::orphan_rows::{expect_scan, import_sql, remove_root_page};
 
+/// SQLite's own error, or the start of the engine's.
+const VIOLATION: &str = "FOREIGN KEY constraint failed";
+
 fn create_tree(key: &str, index: &str) -> TestDatabase {
     let schema = format!(
         "CREATE TABLE company (id INTEGER PRIMARY KEY);
@@ -24,7 +27,7 @@ fn update_of_a_row_that_is_its_own_parent_hides_no_orphan() {
             // The second run finds the statement in the cache.
             for _ in 0..2 {
                 let result = database.run_step(|db| db.prepare_cached(&sql)?.execute([9]));
-                expect_sql_error(result, "node(parent) = (9)");
+                expect_sql_error(result, VIOLATION);
             }
             database.run_step(|db| db.prepare_cached(&sql)?.execute([2])).unwrap();
         }
@@ -45,7 +48,7 @@ fn update_of_a_row_that_is_its_own_parent_hides_no_orphan_of_a_cached_statement(
             query_rows(db, "INSERT INTO item VALUES (9)")?;
             db.execute_batch(&format!("{UPDATE}; {suffix}"))
         });
-        expect_sql_error(result, "item(company) = (9)");
+        expect_sql_error(result, VIOLATION);
     }
 }
 
@@ -57,7 +60,7 @@ fn tree_that_lasts_one_step_hides_no_orphan() {
              CREATE INDEX i ON draft (parent, -id); INSERT INTO draft VALUES (1, 1);
              INSERT INTO item VALUES (9); UPDATE draft SET id = id; {suffix}"
         );
-        expect_sql_error(create_tree("id", "(parent)").execute(&script), "item(company) = (9)");
+        expect_sql_error(create_tree("id", "(parent)").execute(&script), VIOLATION);
     }
 }
 
@@ -169,20 +172,18 @@ fn row_that_is_its_own_parent_only_during_the_step_hides_no_orphan_with_a_rowid(
     ));
     for mut database in [create_ledger("", SIBLING_INDEX), imported] {
         let script = format!("INSERT INTO tag VALUES (9); {TRANSIENT_SELF_REFERENCE}");
-        expect_sql_error(database.execute(&script), "tag(company) = (9)");
+        expect_sql_error(database.execute(&script), VIOLATION);
     }
 }
 
 #[test]
 fn row_that_is_its_own_parent_only_during_the_step_hides_no_orphan_without_a_rowid() {
     let script = format!("INSERT INTO item VALUES (9); {TRANSIENT_SELF_REFERENCE}");
-    expect_sql_error(create_ledger("", SIBLING_INDEX).execute(&script), "item(company) = (9)");
+    expect_sql_error(create_ledger("", SIBLING_INDEX).execute(&script), VIOLATION);
 }
 
-/// See `journal/bug-expression-index-hides-orphan.md`.
 #[test]
-#[should_panic(expected = "the valid update failed")]
-fn known_issue_update_of_a_composite_key_beside_an_expression_index_succeeds() {
+fn update_of_a_composite_key_beside_an_expression_index_succeeds() {
     let schema = "CREATE TABLE account (
             id INTEGER PRIMARY KEY, company INT, code TEXT, name TEXT, parent TEXT, note,
             UNIQUE (company, code), FOREIGN KEY (company, parent) REFERENCES account (company, code)
@@ -197,10 +198,8 @@ fn known_issue_update_of_a_composite_key_beside_an_expression_index_succeeds() {
     assert!(result.is_ok(), "the valid update failed: {result:?}");
 }
 
-/// See `journal/bug-expression-index-hides-orphan.md`.
 #[test]
-#[should_panic(expected = "the valid update failed")]
-fn known_issue_update_of_a_key_beside_a_partial_expression_index_succeeds() {
+fn update_of_a_key_beside_a_partial_expression_index_succeeds() {
     let result = create_tree("id", "(-id) WHERE parent NOTNULL").execute("UPDATE node SET id = 3 WHERE id = 3");
     assert!(result.is_ok(), "the valid update failed: {result:?}");
 }

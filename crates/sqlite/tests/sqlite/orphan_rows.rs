@@ -355,26 +355,33 @@ fn removed_parent_key_whose_text_does_not_convert_back_is_found() {
     }
 }
 
-/// See `journal/bug-early-analyze-makes-foreign-key-check-scan.md`.
 #[test]
-#[should_panic(expected = "the step scanned the child table after \"ANALYZE\"")]
-fn known_issue_insert_scans_no_child_table_that_was_analyzed_with_two_rows() {
-    for analyze_sql in ["", "ANALYZE"] {
-        let mut database = TestDatabase::create(
-            &create_pool(),
-            &format!(
+fn write_scans_no_child_table_that_was_analyzed_with_few_rows() {
+    for (table_options, index_sql) in
+        [("", ""), ("", "CREATE INDEX by_account ON posting (account);"), ("WITHOUT ROWID", "")]
+    {
+        for (row_count, analyze_sql) in [(2, ""), (1, "ANALYZE"), (2, "ANALYZE"), (5, "ANALYZE")] {
+            let schema = format!(
                 "CREATE TABLE account (id INTEGER PRIMARY KEY); INSERT INTO account VALUES (1);
-                 CREATE TABLE posting (id INTEGER PRIMARY KEY, account REFERENCES account, memo);
-                 INSERT INTO posting VALUES (1, 1, ''), (2, 1, ''); {analyze_sql}"
-            ),
-        );
-        let fill_sql = format!("INSERT INTO posting SELECT NULL, 1, zeroblob(200) FROM {}", select_integers(2_000));
-        database.execute(&fill_sql).unwrap();
-        // A leaf near the start of `posting`, which only a scan reads.
-        database.snapshot.missing_numbers.insert(database.query("SELECT max(rootpage) + 10 FROM sqlite_schema"));
-        database.database = create_pool().create_database();
-        let result = database.execute("INSERT INTO posting VALUES (NULL, 1, '')");
-        assert!(!matches!(result, Err(Error::Page(_))), "the step scanned the child table after {analyze_sql:?}");
-        result.unwrap();
+                 CREATE TABLE posting (id INTEGER PRIMARY KEY, account REFERENCES account, memo) {table_options};
+                 {index_sql} INSERT INTO posting SELECT n, 1, '' FROM {}; {analyze_sql}",
+                select_integers(row_count)
+            );
+            let mut database = TestDatabase::create(&create_pool(), &schema);
+            let fill_sql =
+                format!("INSERT INTO posting SELECT n + 9, 1, zeroblob(200) FROM {}", select_integers(2_000));
+            database.execute(&fill_sql).unwrap();
+            // The first leaf of the table and of its index, which only a scan reads.
+            let first_leaves = ["posting", if index_sql.is_empty() { "posting" } else { "by_account" }].map(|name| {
+                database.query(&format!(
+                    "SELECT pageno FROM dbstat WHERE name = '{name}' AND pagetype = 'leaf' ORDER BY path"
+                ))
+            });
+            first_leaves.into_iter().for_each(|number| _ = database.snapshot.missing_numbers.insert(number));
+            database.database = create_pool().create_database();
+            let result = database.execute("INSERT INTO posting VALUES (5000, 1, '')");
+            assert!(!matches!(result, Err(Error::Page(_))), "the step scanned the child table of {schema}");
+            result.unwrap();
+        }
     }
 }

@@ -35,7 +35,8 @@ impl Generator {
 /// Runs each step on the initial state of a schema, which may have violations. Statements are separated by `;`, and their
 /// errors are ignored. A step must commit exactly if it is valid, unless SQLite refuses it. A `DROP TABLE` must fail
 /// exactly if in SQLite it would change another table.
-fn check_random_steps(schema_template: &str, generate_step: impl Fn(&mut Generator) -> String) {
+/// Returns the number of invalid steps that plain SQLite commits.
+fn run_random_steps(schema_template: &str, generate_step: impl Fn(&mut Generator) -> String) -> u64 {
     let seed_count: u64 = std::env::var("QUIRELOG_TEST_SEED_COUNT").map_or(8, |count| count.parse().unwrap());
     let (mut commit_count, mut miscount_count, mut refused_drop_count) = (0, 0, 0);
     for seed in 0..seed_count * SCHEMA_COUNT_PER_SEED {
@@ -82,10 +83,8 @@ fn check_random_steps(schema_template: &str, generate_step: impl Fn(&mut Generat
                     assert!(enforced.is_none_or(|outcome| outcome.dump == dump), "an action was skipped: {case}");
                     commit_count += 1;
                 }
-                // These are SQLite's own errors. For the second, see `journal/bug-expression-index-hides-orphan.md`.
-                Err(error)
-                    if ["FOREIGN KEY constraint failed", "database disk image is malformed"].contains(&&*error) =>
-                {
+                // This is SQLite's own error.
+                Err(error) if error == "FOREIGN KEY constraint failed" => {
                     assert!(!expected.has_committed || expected.is_valid == Some(false), "{error}: {case}")
                 }
                 // Half of a rebuild moves the imported orphan, 7, to another table. The oracle cannot tell tables apart there.
@@ -103,7 +102,13 @@ fn check_random_steps(schema_template: &str, generate_step: impl Fn(&mut Generat
         "{commit_count} steps committed; {miscount_count} invalid steps were refused that plain SQLite commits; \
          {refused_drop_count} drops were refused"
     );
-    assert!(commit_count > 0 && miscount_count > 0);
+    assert!(commit_count > 0);
+    miscount_count
+}
+
+/// As `run_random_steps`, for a generator that must reach a case which SQLite miscounts.
+fn check_random_steps(schema_template: &str, generate_step: impl Fn(&mut Generator) -> String) {
+    assert!(run_random_steps(schema_template, generate_step) > 0);
 }
 
 #[test]
@@ -213,7 +218,7 @@ fn random_update_of_a_tree_with_an_expression_index_commits_no_orphan() {
         CREATE UNIQUE INDEX node_copy ON node (copy);
         INSERT INTO node VALUES (1, 1, 'a', 1, {NULL|1}), (2, 2, 'b', 1, 2), (3, 3, 'c', 1, {2|3});
         {|CREATE INDEX i ON node ({parent, lower(name)|parent, label|label, parent});|CREATE INDEX i ON node (parent, -id);}";
-    check_random_steps(schema, |generator| {
+    let miscount_count = run_random_steps(schema, |generator| {
         let statement = "{UPDATE node SET {id = id|code = code|code = parent|code = #|name = name}\
             {|, {parent|company} = iif(id = #, #, {parent|company})} {|WHERE id {=|<} #}\
             |UPDATE node SET id = id, code = code, company = iif(id = #, 9, 1)\
@@ -223,6 +228,8 @@ fn random_update_of_a_tree_with_an_expression_index_commits_no_orphan() {
         let statements = (0..generator.0.random_range(1..5)).map(|_| generator.expand_template(statement));
         statements.collect::<Vec<_>>().join(";")
     });
+    // Without the patch of `build.rs`, SQLite commits some of these orphans.
+    assert_eq!(miscount_count, 0);
 }
 
 #[test]

@@ -80,6 +80,32 @@ fn schema_row_that_a_drop_would_leave_is_rewritten() {
     }
 }
 
+#[test]
+fn root_page_of_a_trigger_is_cleared() {
+    let file = create_file_with_schema_edit(
+        "CREATE TRIGGER t AFTER INSERT ON c BEGIN INSERT INTO b VALUES (1, new.x); END;
+         UPDATE sqlite_schema SET rootpage = 2 WHERE name = 't'",
+    );
+    let pool = create_pool();
+    let imported = import_file(&pool, &file, &Limits::default()).unwrap();
+    for mut database in [imported, open_checked_session(&pool, &file).unwrap()] {
+        assert_eq!(database.query::<i64>("SELECT rootpage FROM sqlite_schema WHERE name = 't'"), 0);
+        database.execute("INSERT INTO c VALUES ('fired'); DROP TRIGGER t").unwrap();
+        assert_eq!(database.query::<String>("SELECT memo FROM b"), "fired");
+        assert_eq!(database.query::<String>("PRAGMA integrity_check"), "ok");
+    }
+}
+
+#[test]
+fn object_with_the_name_of_an_automatic_index_of_the_engine_is_refused() {
+    for definition in ["INDEX $ ON c (x)", "TABLE $ (x)", "VIEW $ AS SELECT 1"] {
+        for name in ["sqlite_autoindex__quirelog_workflows_1", "SQLITE_AUTOINDEX__Quirelog_workflows_1"] {
+            let file = create_file_with_schema_edit(&format!("CREATE {}", definition.replace('$', name)));
+            expect_refusal(&file, "replaces or is attached to an engine table");
+        }
+    }
+}
+
 /// The index lists every schema row but its own, and the file's author can change it through the table `mirror`.
 #[test]
 fn index_on_the_schema_table_is_refused() {
