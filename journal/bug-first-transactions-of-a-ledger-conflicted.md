@@ -10,4 +10,4 @@
 
 **Test.** quirelog `absent_sessions`: `concurrent_first_transactions_wait_for_each_other`, `migrations_commit_the_random_values_and_the_time_that_the_transaction_has_read` and `invalid_statement_or_pragma_creates_no_session`.
 
-**Cost.** Transactions that only read an absent session now run one at a time, as on a present one. A compiled migration that draws values outside SQL can still cause a conflict. `CREATE TEMP TABLE` still creates the session.
+**Cost.** Transactions that only read an absent session now run one at a time, as on a present one. A compiled migration that draws values outside SQL can still cause a conflict.

@@ -1,4 +1,4 @@
-**Status.** Fixed before any release, with one open case.
+**Status.** Fixed before any release. A read still creates a ledger whose migrations store a random value or the time.
 
 # A read of an absent ledger returned a seeded id that never existed
 
@@ -16,8 +16,13 @@ Counting every call of the VFS's clock was wrong too, because SQLite reads it fo
 
 **Cost.** The first transaction on an absent session runs its migrations once more, with the same inputs. That remains a sample, and serves only for what SQL does not see: a value that a Rust migration draws itself.
 
-**Open.** A tester found that a read also creates the ledger if a migration copies an empty table into one with `DEFAULT CURRENT_TIMESTAMP`, as a table rebuild does. SQLite evaluates that default once before its loop, although no row gets it.
-Only tracing the value into a row could separate that from `date('now') > '2999'`, and a second sample run is the fix that failed. The fix stays, because that creation is what 0.4.0 did for every read, and without it a read can return a value that never commits.
-The expected failure is `known_issue_read_creates_nothing_if_no_row_gets_the_default_time`.
+**A default that no row gets.** A tester found that a read also created the ledger if a migration copies an empty table into one with `DEFAULT CURRENT_TIMESTAMP`, as a table rebuild does. SQLite evaluated that default before its loop.
+[A patch](sqlite-build.md#patches) evaluates it at its first use, as SQLite does for any other call.
 
-**Tests.** `read_of_a_random_value_or_a_time_of_a_migration_stays_true` and `read_commits_exactly_the_migrations_that_read_a_random_value_or_the_time`.
+**TEMP tables.** `CREATE TEMP` now runs on the preview, and only a write to `main` ends that. After it, each statement runs there first, since its text does not show which table it writes. A write in the commit's own request still creates the session.
+
+**What remains.** A read that has returned a migration's time must store it, or a later transaction would see another. So the ledger is created, or the read is refused, or its value is false, and the first harms least.
+A write that fails, and `pragma_optimize`, which may write, create it as any write does.
+
+**Tests.** `read_of_a_random_value_or_a_time_of_a_migration_stays_true`, `read_commits_exactly_the_migrations_that_read_a_random_value_or_the_time`, `read_creates_nothing_if_no_row_gets_the_default_time`,
+`temporary_table_creates_no_session` and `transaction_with_a_temporary_table_creates_its_session_only_if_it_writes_that`.

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 pub use commit_times::{find_earliest_time_ms, has_table as has_commit_times};
 use key_filters::{FilterId, Insertion};
-pub use keyless_replies::{erase_keyless_replies, mark_keyless_reply, unmark_reply};
+pub use keyless_replies::{erase_unclaimable_replies, mark_keyless_reply, unmark_reply};
 pub use kind::StepKind;
 use quirelog_api::session::StepEntry;
 use quirelog_format::Lsn;

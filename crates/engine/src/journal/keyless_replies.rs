@@ -1,5 +1,6 @@
 //! The replies to transactions whose key the server has generated. Only the request's own attempts can ask for such a reply,
-//! so a vacuum erases it, and with it the rows that it returned. See journal/bug-deleted-rows-stay-in-journal-replies.md.
+//! so a vacuum erases it, and with it the rows that it returned. It also erases any transaction's reply whose retention has
+//! ended, since an idle session prunes nothing. See journal/bug-deleted-rows-stay-in-journal-replies.md.
 
 use rusqlite::Connection;
 
@@ -25,12 +26,13 @@ pub fn unmark_reply(step: &KeyedStep) -> Result<&[u8]> {
     }
 }
 
-/// The entries stay, so that a late attempt does not commit again. A reply without rows stays too.
-pub fn erase_keyless_replies(connection: &Connection) -> rusqlite::Result<()> {
+/// Erases the keyless replies, and those from before `cutoff_ms`. The entries stay, so that a late attempt does not commit
+/// again. A reply without rows or a function's output stays too.
+pub fn erase_unclaimable_replies(connection: &Connection, cutoff_ms: u64) -> rusqlite::Result<()> {
     if connection.prepare("SELECT 1 FROM sqlite_schema WHERE name = '_quirelog_journal'")?.exists([])? {
         let sql = "UPDATE _quirelog_journal SET reply = x'' WHERE (kind = 'transaction' OR kind GLOB 'transaction:*') \
-            AND substr(reply, 1, 1) = ?1 AND instr(reply, ?2)";
-        connection.execute(sql, ([MARKER], br#""rows":[["#))?;
+            AND (substr(reply, 1, 1) = ?1 OR committed_at_ms < ?2) AND (instr(reply, ?3) OR instr(reply, ?4))";
+        connection.execute(sql, ([MARKER], cutoff_ms as i64, br#""rows":[["#, br#""output":""#))?;
     }
     Ok(())
 }

@@ -15,7 +15,7 @@ use quirelog_watchdog::run_watched;
 use super::step_error::classify_result;
 use super::{Session, Step};
 use crate::error::{Error, ErrorCode, Outcome, Result};
-use crate::journal::{drop_engine_tables, erase_keyless_replies};
+use crate::journal::{drop_engine_tables, erase_unclaimable_replies};
 
 /// Execution timeout of an import, a clone and a vacuum, whose work grows with the database.
 const REBUILD_TIMEOUT: Duration = Duration::from_secs(3_600);
@@ -139,7 +139,13 @@ impl Session {
         let vacuum = {
             let pages = pages.clone();
             move |session: &Self, limits: &Limits| {
-                session.executor.database.vacuum_after(pages, limits, erase_keyless_replies)
+                let resources = &session.executor.resources;
+                let retention_ms = resources.limits.retention.as_millis() as u64;
+                let cutoff_ms = resources.clock.read_time().earliest_ms().saturating_sub(retention_ms);
+                session
+                    .executor
+                    .database
+                    .vacuum_after(pages, limits, |connection| erase_unclaimable_replies(connection, cutoff_ms))
             }
         };
         let Some(write_set) = self.run_blocking(&pages, vacuum).await? else {

@@ -11,7 +11,7 @@ use super::{RunHistory, SessionExecutor};
 use crate::clock::ClockReading;
 use crate::error::{Error, Result};
 use crate::journal::{IdempotencyRecord, KeyedStep, NewEntry, StepKind, has_commit_times};
-use crate::sql::{Statement, execute_statements};
+use crate::sql::{Statement, execute_and_locate_violation};
 
 /// In a `read`, every write fails.
 pub struct Step<'a> {
@@ -63,10 +63,16 @@ impl<'a> Step<'a> {
     /// error the step cannot commit.
     pub fn execute_statements(&mut self, statements: &[Statement<'_>], output: &mut Vec<u8>) -> Result<()> {
         let max_result_bytes = self.executor.resources.limits.max_result_bytes;
-        let result = self
-            .transaction
-            .user_or_abort(|connection| execute_statements(connection, statements, max_result_bytes, output));
-        result.map_err(|error| Error { detail: self.add_denial_reason(error.detail), ..error })
+        let mut violation_index = None;
+        let result = self.transaction.user_or_abort(|connection| {
+            let result = execute_and_locate_violation(connection, statements, max_result_bytes, output);
+            result.map(|index| violation_index = index)
+        });
+        result.map_err(|error| {
+            let is_violation = error.sqlite_code == Some(rusqlite::ffi::SQLITE_CONSTRAINT_FOREIGNKEY);
+            let statement_index = error.statement_index.or(violation_index.filter(|_| is_violation));
+            Error { detail: self.add_denial_reason(error.detail), statement_index, ..error }
+        })
     }
 
     /// In the body of `InteractiveTransaction::finish`, makes the transaction part of this step. Returns the JSON list of

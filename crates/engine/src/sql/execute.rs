@@ -5,7 +5,8 @@ use std::sync::LazyLock;
 use memchr::memmem::Finder;
 use quirelog_api::sql::{StatementDescription, StatementMode};
 use quirelog_sqlite::{
-    forget_initial_counters, get_last_insert_rowid, list_column_types, reserve_transaction_memory, visit_column_names,
+    forget_initial_counters, get_last_insert_rowid, has_deferred_violations, list_column_types,
+    reserve_transaction_memory, visit_column_names,
 };
 use rusqlite::Connection;
 use rusqlite::types::ValueRef;
@@ -41,6 +42,36 @@ pub fn execute_statements_with_binding(
     max_result_bytes: usize,
     output: &mut Vec<u8>,
 ) -> Result<()> {
+    execute_statements_with_observer(connection, statements, binding, max_result_bytes, output, |_| {})
+}
+
+/// As `execute_statements`. If a driver's statements end with a violation of a deferred foreign key, it returns the index
+/// of the one since which they have had one.
+pub(crate) fn execute_and_locate_violation(
+    connection: &Connection,
+    statements: &[Statement<'_>],
+    max_result_bytes: usize,
+    output: &mut Vec<u8>,
+) -> Result<Option<usize>> {
+    let mut violation_index = None;
+    let observe_statement = |index: usize| {
+        let has_violation = statements[index].mode.is_some() && has_deferred_violations(connection);
+        violation_index = has_violation.then(|| violation_index.unwrap_or(index));
+    };
+    let binding = ArrayBinding::ByNumber;
+    execute_statements_with_observer(connection, statements, binding, max_result_bytes, output, observe_statement)?;
+    Ok(violation_index)
+}
+
+/// Calls `observe_statement` with the index of each statement that has succeeded.
+fn execute_statements_with_observer(
+    connection: &Connection,
+    statements: &[Statement<'_>],
+    binding: ArrayBinding,
+    max_result_bytes: usize,
+    output: &mut Vec<u8>,
+    mut observe_statement: impl FnMut(usize),
+) -> Result<()> {
     output.push(b'[');
     for (index, statement) in statements.iter().enumerate() {
         if index > 0 {
@@ -48,6 +79,7 @@ pub fn execute_statements_with_binding(
         }
         execute_statement(connection, statement, binding, max_result_bytes, output)
             .map_err(|error| add_statement_index(error, index))?;
+        observe_statement(index);
     }
     output.push(b']');
     Ok(())

@@ -8,7 +8,7 @@ mod statement;
 mod text;
 mod value;
 
-pub(crate) use execute::{add_statement_index, execute_statement};
+pub(crate) use execute::{add_statement_index, execute_and_locate_violation, execute_statement};
 pub use execute::{execute_statements, execute_statements_with_binding, restore_results, shorten_results};
 pub use parameters::ArrayBinding;
 pub use quirelog_api::sql::Statement;

@@ -163,6 +163,7 @@ async fn read_commits_exactly_the_migrations_that_read_a_random_value_or_the_tim
         ("INSERT INTO items VALUES (randomblob(8) = x'0000000000000000')", true),
         ("INSERT INTO items VALUES (date('now') > '2999')", true),
         ("CREATE TABLE t(id DEFAULT (random()), at DEFAULT CURRENT_TIMESTAMP); UPDATE t SET at = date()", false),
+        ("CREATE TABLE t(id, at DEFAULT CURRENT_TIMESTAMP); INSERT INTO t(id) SELECT value FROM items", true),
         ("INSERT INTO items VALUES (date('2027-01-31', '+1 day'))", false),
     ] {
         let cluster = start_cluster_with_scripts(&[SCRIPT, script, "CREATE TABLE last(value)"]).await;
@@ -171,10 +172,8 @@ async fn read_commits_exactly_the_migrations_that_read_a_random_value_or_the_tim
     }
 }
 
-/// See `journal/bug-preview-shows-values-that-never-commit.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the read created the session")]
-async fn known_issue_read_creates_nothing_if_no_row_gets_the_default_time() {
+async fn read_creates_nothing_if_no_row_gets_the_default_time() {
     let rebuild = "CREATE TABLE old(a); CREATE TABLE new(a, at DEFAULT CURRENT_TIMESTAMP); \
         INSERT INTO new(a) SELECT a FROM old";
     let cluster = start_cluster_with_scripts(&[SCRIPT, rebuild]).await;
@@ -201,15 +200,28 @@ async fn invalid_statement_or_pragma_creates_no_session() {
     assert_eq!(api.query_value("a", "PRAGMA user_version").await, 7);
 }
 
-/// A known issue: a write to a TEMP table counts as the transaction's first write.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the TEMP table created the session")]
 async fn temporary_table_creates_no_session() {
     let cluster = start_cluster_with_scripts(&[SCRIPT]).await;
     assert!(
         !creates_session(&cluster.api(0), "a", "CREATE TEMP TABLE t(v)").await,
         "the TEMP table created the session"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transaction_with_a_temporary_table_creates_its_session_only_if_it_writes_that() {
+    let cluster = start_cluster_with_scripts(&[SCRIPT]).await;
+    let api = cluster.api(0);
+    for (session, last_sql) in [("reader", COUNT), ("writer", "INSERT INTO items SELECT v FROM t")] {
+        let mut transaction = Transaction::new(&api, session, None);
+        for sql in ["CREATE TEMP TABLE t AS SELECT value AS v FROM items", "INSERT INTO t VALUES (7)", last_sql] {
+            assert!(transaction.execute(&[sql]).await["error"].is_null(), "{sql}");
+        }
+        transaction.commit(&["SELECT * FROM t"]).await.expect_ok();
+    }
+    assert!(!has_session(&api, "reader").await);
+    assert_eq!(api.query_value("writer", "SELECT group_concat(value) FROM items").await, "1,1,7");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -304,6 +304,31 @@ async fn import_that_exceeds_the_work_memory_leaves_capacity_for_a_small_clone()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn vacuum_erases_the_returned_rows_of_a_key_whose_retention_has_ended() {
+    const OLD: [&str; 1] = ["INSERT INTO items VALUES ('old-secret') RETURNING value"];
+    const RECENT: [&str; 1] = ["DELETE FROM items RETURNING 'recent'"];
+    let cluster = Cluster::start_with(1, |config| config.limits.retention = std::time::Duration::from_secs(3600)).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("a", 0).await;
+    api.transact_with_key("a", "old", &OLD).await.expect_ok();
+    let path = "/v1/sessions/a/transactions/interactive";
+    let commit = json!({"statements": [{"sql": "SELECT 1 WHERE 0"}], "end": "commit", "output": "output-secret"});
+    let send_commit = async || api.send("POST", path, Some("interactive"), commit.to_string()).await;
+    send_commit().await.expect_ok();
+    cluster.clock.offset_ms.store(7_200_000, std::sync::atomic::Ordering::Relaxed);
+    let recent_reply = api.transact_with_key("a", "recent", &RECENT).await;
+
+    api.run_maintenance("a", "vacuum").await;
+    let export = crate::restore::export_session(&api, "a").await;
+    assert!(!String::from_utf8_lossy(&export).contains("-secret"));
+    assert_eq!(api.transact_with_key("a", "recent", &RECENT).await.body, recent_reply.body);
+    for late_reply in [api.transact_with_key("a", "old", &OLD).await, send_commit().await] {
+        assert_eq!(late_reply.expect_error(500, "internal_error")["outcome"], "unknown");
+    }
+    assert_eq!(api.query_value("a", "SELECT count(*) FROM items").await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn vacuum_erases_the_returned_rows_that_no_client_can_ask_for_again() {
     const KEYLESS: [&str; 1] = ["INSERT INTO items VALUES ('keyless-secret') RETURNING value"];
     const KEYED: [&str; 1] = ["INSERT INTO items VALUES ('keyed') RETURNING value"];

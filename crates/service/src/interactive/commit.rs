@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use quirelog_api::transaction::{InteractiveRequest, TransactionCommit};
 use quirelog_engine::error::{Error, ErrorCode, Result};
-use quirelog_engine::journal::StepKind;
+use quirelog_engine::journal::{StepKind, unmark_reply};
 use quirelog_engine::session::{Ending, Session, Step};
 use quirelog_engine::sql::{restore_results, shorten_results};
 use quirelog_format::Lsn;
@@ -125,5 +125,6 @@ pub(super) async fn resolve_commit(session: &Session, key: &str) -> Result<Optio
 }
 
 fn find_recorded_reply(step: &mut Step<'_>, key: &str) -> Result<Option<Bytes>> {
-    Ok(step.find_keyed_step(key, REQUEST_HASH)?.map(|recorded| restore_results(&recorded.reply).into()))
+    let Some(recorded) = step.find_keyed_step(key, REQUEST_HASH)? else { return Ok(None) };
+    Ok(Some(restore_results(unmark_reply(&recorded)?).into()))
 }

@@ -420,10 +420,14 @@ impl InteractiveTransaction {
                 self.log.replay_statements(sql)?;
             }
             let run = self.log.run_batch(sql, batch);
-            Ok((run, sql.has_written()))
+            Ok((run, sql.has_written(), sql.has_written_main()))
         });
         let (suspended, result) = resumed.map_err(SqliteError::widen)?;
-        let (run, has_written) = result.map_err(SqliteError::Body)?;
+        let (run, mut has_written, has_written_main) = result.map_err(SqliteError::Body)?;
+        if let Some(preview) = &mut self.preview {
+            preview.has_temporary_writes |= has_written && !has_written_main;
+            has_written = has_written_main;
+        }
         // A read-only transaction can write only TEMP tables.
         self.has_written |= has_written && self.options.access != TransactionAccess::ReadOnly;
         Ok((suspended, run))

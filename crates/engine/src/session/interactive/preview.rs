@@ -24,6 +24,8 @@ pub(super) struct Preview {
     inputs: MigrationInputs,
     /// `None` before the first request.
     pub database: Option<Arc<MemoryDatabase>>,
+    /// Once the transaction has a TEMP table, only a statement's run shows whether it writes the session.
+    pub has_temporary_writes: bool,
 }
 
 impl InteractiveTransaction {
@@ -31,7 +33,8 @@ impl InteractiveTransaction {
     pub fn defer_migrations(&mut self, migrations: &Migrations) {
         let time_ms = self.session.executor.resources.clock.now_ms();
         let inputs = MigrationInputs { random_seed: quirelog_random::draw_value(), time_ms };
-        self.preview = Some(Preview { migrations: migrations.clone(), inputs, database: None });
+        self.preview =
+            Some(Preview { migrations: migrations.clone(), inputs, database: None, has_temporary_writes: false });
     }
 
     /// Whether `statements` would run without creating the session.
@@ -56,7 +59,10 @@ impl InteractiveTransaction {
     }
 
     pub(super) async fn prepare_preview(&mut self, statements: &[Statement<'_>]) -> Result<()> {
-        let Some(preview) = self.preview.as_ref().filter(|_| self.is_preview_sufficient(statements)) else {
+        let is_sufficient = |preview: &&Preview| {
+            self.is_preview_sufficient(statements) || (preview.has_temporary_writes && !self.has_written)
+        };
+        let Some(preview) = self.preview.as_ref().filter(is_sufficient) else {
             return self.commit_migrations().await;
         };
         if preview.database.is_some() {
@@ -80,7 +86,7 @@ impl InteractiveTransaction {
         }
         self.session.gate_on_view((), &view).wait().await.map_err(|error| error.mark_not_committed())?;
         self.view = Some(RetainedView::new(&self.session, view));
-        self.preview = Some(Preview { migrations, inputs, database });
+        self.preview = Some(Preview { migrations, inputs, database, has_temporary_writes: false });
         self.keep_lock(lock);
         Ok(())
     }
@@ -94,8 +100,8 @@ impl InteractiveTransaction {
 /// Any other statement, including an invalid one, runs on the preview. If it writes there, the next request commits the
 /// migrations.
 fn may_write(statement: &Statement<'_>) -> bool {
-    const WRITE_KEYWORDS: [&str; 10] =
-        ["INSERT", "REPLACE", "UPDATE", "DELETE", "WITH", "CREATE", "DROP", "ALTER", "ANALYZE", "REINDEX"];
+    const WRITE_KEYWORDS: [&str; 9] =
+        ["INSERT", "REPLACE", "UPDATE", "DELETE", "WITH", "DROP", "ALTER", "ANALYZE", "REINDEX"];
     const WRITE_PRAGMAS: [&str; 4] = ["user_version", "application_id", "optimize", "incremental_vacuum"];
     let mut tokens = Tokens::new(&statement.sql).skip_while(|token| token.matches(";"));
     let has_write_keyword = match tokens.next() {
@@ -103,6 +109,9 @@ fn may_write(statement: &Statement<'_>) -> bool {
         Some(keyword) if keyword.matches("PRAGMA") => {
             let sql = statement.sql.to_ascii_lowercase();
             WRITE_PRAGMAS.iter().any(|name| sql.contains(name))
+        }
+        Some(keyword) if keyword.matches("CREATE") => {
+            !tokens.next().is_some_and(|token| matches_any(&token, &["TEMP", "TEMPORARY"]))
         }
         keyword => keyword.is_some_and(|keyword| matches_any(&keyword, &WRITE_KEYWORDS)),
     };
