@@ -1,6 +1,6 @@
 # `PRAGMA foreign_keys = OFF` has no effect in two libSQL clients
 
-**Status.** Open.
+**Status.** Fixed for a pragma that is sent by itself. Open for one that shares its stream with a statement.
 
 **Found by** an independent model tester of the clients and connectors.
 
@@ -9,6 +9,18 @@ local file the line stays.
 
 **Cause.** Both clients send `close` in the pragma's request. `crates/http/src/libsql/batch.rs` accepts the pragma, and it ends with that stream.
 
-**Not fixed.** Not yet attempted. Refusing a pragma whose request closes its stream would report it, but would also fail tools that set it on connecting.
+**Fix.** The next call has no baton, so no server can apply the pragma to it. The pragma is refused if its request closes the stream, has no other kind of statement, and would leave another value than the default.
+That covers `recursive_triggers` and `legacy_alter_table` too. `foreign_keys = ON`, which tools send on connecting, still succeeds.
 
-**Test.** `known_issue_foreign_keys_stay_off_for_a_later_transaction` in `tools/libsql/test/known-issues.test.ts`.
+| Option | Why not |
+| --- | --- |
+| Keep the pragma for the token, or for the TCP connection | Other clients share both, and would lose their cascades |
+| Put the pragma into `base_url` | `@libsql/client` forgets that with the stream, and a server behind a proxy does not know its own URL |
+| Refuse every stream that closes with the pragma off | A dump of SQLite's shell starts with it, never turns it on again, and is correct |
+
+**Cost.** A program that sent the pragma by itself and did not need it now gets an error. So does a rebuild by drizzle-kit's `push` with the dialect `sqlite`, which the manual does not allow.
+
+**Open.** After a script with the pragma and other statements, the next call has the default again. `database.pragma` of `libsql` for Node keeps its stream, but only until the next write or transaction ends.
+Both send the requests of a correct program that is done with its connection.
+
+**Tests.** "a pragma that would end with its own call is refused" in `tools/libsql/test/client.test.ts`, and `known_issue_foreign_keys_stay_off_after_their_script` in `known-issues.test.ts`.

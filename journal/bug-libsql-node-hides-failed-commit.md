@@ -1,6 +1,6 @@
 # `libsql` for Node reports every failed commit as `cannot rollback`
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent model tester of the clients and connectors.
 
@@ -8,8 +8,11 @@
 deferred foreign key gives the same error with nothing stored, so the application cannot tell whether to repeat it.
 
 **Cause.** The helper sends a `ROLLBACK` after any error, and that statement's error replaces the first. `crates/http/src/libsql/batch.rs` accepts it only if its baton records a
-failed `COMMIT`. This client presumably closes its stream with the commit, and so has no baton.
+failed `COMMIT`. This client closes its stream with the commit, and so has no baton.
 
-**Not fixed.** [Recording the failure in the baton](bug-libsql-rollback-hid-failed-commit.md) fixed Turso's client, but not this one. Accepting every `ROLLBACK` was rejected there.
+**Fix.** The client stores a reply's baton first, and discards it only if no request of the pipeline has failed. So after a failed `COMMIT`, the `close` fails with the same error and the reply has a baton,
+which [lets the `ROLLBACK` succeed](bug-libsql-rollback-hid-failed-commit.md). That applies only to a pipeline with `get_autocommit`, so `@libsql/client` sees no change. Accepting every `ROLLBACK` was rejected in that entry.
 
-**Test.** `known_issue_native_client_reports_the_error_of_a_failed_commit` in `tools/libsql/test/known-issues.test.ts`.
+**Cost.** After a failed `COMMIT`, `inTransaction` is true until the next reply, although the transaction has ended. An open stream holds nothing on the server.
+
+**Test.** "the native client reports the error of a failed commit, and then commits plain writes" in `tools/libsql/test/client.test.ts`.

@@ -1,14 +1,20 @@
 # Under overload, `@libsql/client` reports `SERVER_ERROR` instead of `SQLITE_BUSY`
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent model tester of the promises.
 
 **Symptom.** 22 of 121 writes to one overloaded session failed with "SERVER_ERROR: Server returned HTTP status 429". Nothing had committed, but an application that retries on
 `SQLITE_BUSY` fails, and cannot tell this from an unknown outcome.
 
-**Cause.** By reading: admission refuses the whole request with status 429 (`crates/http/src/libsql/mod.rs`), and the client ignores the body's code unless the status is 200.
+**Cause.** A refusal for the CPU was problem JSON, and the client reads a code only from Hrana's form with `application/json`. The first guess, that it ignores the body unless the status is 200, was wrong.
 
-**Not fixed.** Not yet attempted.
+**A worse effect.** Another model tester found that admission also refused the `ROLLBACK` of `libsql` for Node. The client kept its baton, and [later plain writes joined the transaction](bug-libsql-writes-join-abandoned-transaction.md):
+92 of 273, 41 of 321 and 500 of 799 acknowledged writes were absent. A 429 also makes Turso's serverless clients forget their transaction.
 
-**Test.** `known_issue_libsql_request_is_refused_with_a_status_whose_body_its_client_reads` in `crates/quirelog/tests/http/overload.rs`.
+**Fix.** Every refusal has Hrana's form. If a refused request has at most 8 KiB and a baton in a transaction, it gets status 200: its statements fail with `SQLITE_BUSY` and end the transaction, and its `ROLLBACK` takes effect.
+The tester's script then lost 0 of 268 writes. Admitting such a request was rejected, because a baton is not signed, and would buy any statement a way around its session's share.
+
+**Cost.** A refused libSQL request of up to 8 KiB is parsed, and can cause one rollback at the owner. A refused statement now ends its transaction, as one that the owner refuses does.
+
+**Test.** `overload::overload_fails_libsql_statements_as_busy_and_refuses_no_rollback`.

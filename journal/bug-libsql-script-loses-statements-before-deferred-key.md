@@ -1,6 +1,6 @@
 # A libSQL script loses its valid statements if a later one violates a deferred key
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent model tester of public projects.
 
@@ -10,6 +10,11 @@ SQLite keeps it, and so does Quirelog with an immediate key.
 **Cause.** By reading: the statements run as one step, whose commit fails without a `statement_index`. `execute_outside_transaction` (`crates/http/src/libsql/batch.rs`) needs that
 index to commit the preceding statements.
 
-**Not fixed.** Not yet attempted.
+**Fix.** For statements in the mode `driver`, the engine reads SQLite's count of deferred violations after each. The step's error gets the index of the statement since which that count has been positive,
+and the endpoint commits those before it. It does so once more if those fail, since a violation can precede another error.
 
-**Test.** `known_issue_script_keeps_its_statements_before_the_violation_of_a_deferred_key` in `tools/libsql/test/known-issues.test.ts`.
+Committing halves of the script until one fails was rejected: it separates `last_insert_rowid()` and TEMP tables from their statements, and can commit half a rebuild.
+
+**Cost.** One call of `sqlite3_db_status` for each statement of a driver.
+
+**Test.** "a script keeps the statements before its violation of a deferred key, as in SQLite" in `tools/libsql/test/client.test.ts`.

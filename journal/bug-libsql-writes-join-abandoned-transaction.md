@@ -1,6 +1,6 @@
 # After a lost `ROLLBACK`, `libsql` for Node adds later writes to the abandoned transaction
 
-**Status.** Fixed for a restart of the client's serving process. Open for a request that the network or a load balancer loses.
+**Status.** Fixed for a restart of the client's serving process, and [for overload](bug-libsql-overload-is-not-busy.md). Open for a request that the network or a load balancer loses.
 
 **Found by** an independent model tester of the clients and connectors.
 
@@ -23,5 +23,6 @@ the transaction on any process, until that has been silent for 60 s.
 **Cost.** A transaction fails if its serving process restarts between two of its requests, even if none was lost. A baton in a transaction is about 100 bytes longer.
 
 **Open.** If only the `ROLLBACK` is lost, the server receives exactly the requests of a program that continues its transaction, and that program must get its results. Only the client can know the difference.
+Its source confirms that: it changes its baton, its URL and `inTransaction` only after a reply, so nothing that the server sent earlier can make a failed request leave a trace in the next. `inTransaction` stays true, so the program can tell.
 
 **Tests.** `libsql::no_write_joins_a_transaction_whose_serving_process_has_restarted`, and for the open case `known_issue_native_client_commits_a_write_after_a_lost_rollback` in `tools/libsql/test/known-issues.test.ts`.

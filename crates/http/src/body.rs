@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::{Stream, StreamExt};
 use http::Version;
-use http_body_util::BodyExt;
+use http_body_util::{BodyExt, Limited};
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use quirelog_admission::Permit;
 use quirelog_engine::error::{Error, Result};
@@ -21,7 +21,7 @@ use crate::stream::CompactBody;
 pub const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 /// Such a body usually arrives as one chunk, with its headers.
-const MAX_SMALL_BODY_BYTES: u64 = 8 << 10;
+pub const MAX_SMALL_BODY_BYTES: u64 = 8 << 10;
 
 /// The body of a request that has not been read yet.
 pub enum Payload {
@@ -60,6 +60,18 @@ impl Payload {
         if let Self::Http(body) = self {
             skip_body(body).await;
         }
+    }
+
+    /// As `skip`, but it returns a body of up to `MAX_SMALL_BODY_BYTES`, which needs no permit.
+    pub async fn read_small_body(self) -> Option<Bytes> {
+        let Self::Http(mut body) = self else { return None };
+        let mut bytes = None;
+        if body.size_hint().lower() <= MAX_SMALL_BODY_BYTES {
+            let chunks = Limited::new(&mut body, MAX_SMALL_BODY_BYTES as usize).collect();
+            bytes = timeout(DISCARD_TIMEOUT, chunks).await.ok().and_then(|chunks| Some(chunks.ok()?.to_bytes()));
+        }
+        discard_body(body);
+        bytes
     }
 
     pub fn discard(self) {

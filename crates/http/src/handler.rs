@@ -190,6 +190,17 @@ impl Handler {
                 let work = pin!(self.serve_session_request(service, session.clone(), request, permit, connection));
                 admission.measure_work(work).await.unwrap_or_else(build_error_response)
             }
+            Err(error) if is_libsql => {
+                let error = match error {
+                    AdmissionError::Memory(error) => error,
+                    AdmissionError::Cpu(refusal) => self.refusal_replies.get_error(refusal),
+                };
+                let refusal = async {
+                    let body = body.read_small_body().await.ok_or_else(|| error.clone())?;
+                    libsql::refuse_request(service, session.clone(), grant, route, &body, error).await
+                };
+                Box::pin(refusal).await.unwrap_or_else(build_error_response)
+            }
             Err(error) => {
                 body.skip().await;
                 match error {
@@ -263,7 +274,9 @@ impl Handler {
         let options = read_request_options(&parts.headers, id)?;
         if route.is_libsql_route() {
             let body = self.read_body(service, route, &parts, connection, body, &mut permit).await?;
-            reserve_parsed_memory(&body, &mut permit)?;
+            if let Err(error) = reserve_parsed_memory(&body, &mut permit) {
+                return Box::pin(libsql::refuse_request(service, session, grant, route, &body, error)).await;
+            }
             let memory = ReplyMemory::new((&session).into());
             let backend = libsql::Backend::new(service, session, grant, options, &memory, &mut permit)?;
             let response = Box::pin(libsql::serve_request(backend, route, &body)).await?;

@@ -29,6 +29,10 @@ impl RefusalReplies {
         Self { problems, counter: get_error_counter(ErrorCode::Overloaded) }
     }
 
+    pub fn get_error(&self, refusal: Refusal) -> Error {
+        self.problems[refusal as usize].0.clone()
+    }
+
     pub fn build_response(&self, refusal: Refusal, is_write: bool) -> Response {
         self.counter.increment(1);
         let (error, bodies) = &self.problems[refusal as usize];

@@ -140,6 +140,56 @@ test("a script keeps the statements before its error, as in SQLite", async () =>
   assert.deepEqual(await listNames(session), ["cash", "a", "b;"]);
 });
 
+const DEFERRED_SCHEMA = "CREATE TABLE note (account REFERENCES account DEFERRABLE INITIALLY DEFERRED)";
+const INSERT_ORPHAN = "INSERT INTO note VALUES (9)";
+
+test("a script keeps the statements before its violation of a deferred key, as in SQLite", async () => {
+  for (const ending of ["", insertAccount("b"), "SELECT absent"]) {
+    const { client, session } = await createLedger();
+    const script = `${DEFERRED_SCHEMA}; ${insertAccount("a")}; INSERT INTO note VALUES (last_insert_rowid());
+      ${INSERT_ORPHAN}; ${ending}`;
+    await assert.rejects(client.executeMultiple(script), { code: "SQLITE_CONSTRAINT", message: /FOREIGN KEY/ });
+    assert.deepEqual(
+      [await listNames(session), await queryRows(session, "SELECT * FROM note")],
+      [["cash", "a"], [[2]]],
+    );
+  }
+});
+
+test("a pragma that would end with its own call is refused", async () => {
+  const { client, session } = await createLedger();
+  const database = new Database(`${cluster.urls[0]}/libsql/${session}/db/`);
+  for (const sql of ["PRAGMA foreign_keys = OFF", "PRAGMA recursive_triggers = ON", "PRAGMA legacy_alter_table = ON"]) {
+    await assert.rejects(client.execute(sql), /would have no effect/);
+    await assert.rejects(client.executeMultiple(`PRAGMA defer_foreign_keys = ON; ${sql};`), /would have no effect/);
+  }
+  assert.throws(() => database.exec("PRAGMA foreign_keys = OFF"), /would have no effect/);
+  assert.throws(() => database.prepare("PRAGMA foreign_keys = OFF").run(), /would have no effect/);
+  await client.execute("PRAGMA foreign_keys = ON");
+  await client.executeMultiple("PRAGMA foreign_keys = OFF; PRAGMA foreign_keys = ON");
+  await client.migrate([]);
+  await client.executeMultiple("PRAGMA foreign_keys = OFF; REPLACE INTO account VALUES (1, 'bank')");
+  assert.deepEqual(await queryRows(session, "SELECT * FROM posting"), [[1]]);
+});
+
+test("the native client reports the error of a failed commit, and then commits plain writes", async () => {
+  const { client, session } = await createLedger();
+  await client.execute(DEFERRED_SCHEMA);
+  const database = new Database(`${cluster.urls[0]}/libsql/${session}/db/`);
+  assert.throws(
+    database.transaction(() => database.prepare(INSERT_ORPHAN).run()),
+    /FOREIGN KEY constraint failed/,
+  );
+  assert.equal(database.inTransaction, false);
+  database.prepare(insertAccount("a")).run();
+  for (const sql of ["BEGIN", INSERT_ORPHAN]) database.exec(sql);
+  assert.throws(() => database.exec("COMMIT"), /FOREIGN KEY constraint failed/);
+  database.prepare(insertAccount("b")).run();
+  assert.deepEqual(await listNames(session), ["cash", "a", "b"]);
+  database.transaction(() => database.prepare(insertAccount("c")).run())();
+  assert.deepEqual(await listNames(session), ["cash", "a", "b", "c"]);
+});
+
 test("last_insert_rowid() is right or refused", async () => {
   const { client, session } = await createLedger();
   const insertPosting = "INSERT INTO posting VALUES (last_insert_rowid())";

@@ -8,7 +8,6 @@ import type { AddressInfo } from "node:net";
 import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
 import { promisify } from "node:util";
-import Database from "libsql";
 import { type Ledger, startFixture } from "./fixture.ts";
 
 const { cluster, openLedger, queryRows } = await startFixture();
@@ -19,15 +18,6 @@ async function createLedger(keyOptions: string): Promise<Ledger> {
     CREATE TABLE posting (account REFERENCES account ${keyOptions})`);
   return ledger;
 }
-
-/** See `journal/bug-libsql-node-hides-failed-commit.md`. */
-test("known_issue_native_client_reports_the_error_of_a_failed_commit", async () => {
-  const { session } = await createLedger("DEFERRABLE INITIALLY DEFERRED");
-  // Its calls block this thread, on which the load balancer runs.
-  const database = new Database(`${cluster.urls[0]}/libsql/${session}/db/`);
-  const insertOrphan = database.transaction(() => database.prepare("INSERT INTO posting VALUES (9)").run());
-  assert.throws(insertOrphan, /cannot rollback - no transaction is active/);
-});
 
 /** See `journal/bug-libsql-writes-join-abandoned-transaction.md`. */
 test("known_issue_native_client_commits_a_write_after_a_lost_rollback", async (context) => {
@@ -58,18 +48,10 @@ test("known_issue_native_client_commits_a_write_after_a_lost_rollback", async (c
 });
 
 /** See `journal/bug-libsql-foreign-keys-pragma-does-not-last.md`. */
-test("known_issue_foreign_keys_stay_off_for_a_later_transaction", async () => {
+test("known_issue_foreign_keys_stay_off_after_their_script", async () => {
   const { client, session } = await createLedger("ON DELETE CASCADE");
   await client.executeMultiple("INSERT INTO account VALUES (1); INSERT INTO posting VALUES (1)");
-  await client.execute("PRAGMA foreign_keys = OFF");
+  await client.executeMultiple("PRAGMA foreign_keys = OFF; INSERT INTO account VALUES (2)");
   await client.batch(["REPLACE INTO account VALUES (1)"]);
   assert.deepEqual(await queryRows(session, "SELECT account FROM posting"), []);
-});
-
-/** See `journal/bug-libsql-script-loses-statements-before-deferred-key.md`. */
-test("known_issue_script_keeps_its_statements_before_the_violation_of_a_deferred_key", async () => {
-  const { client, session } = await createLedger("DEFERRABLE INITIALLY DEFERRED");
-  const script = "INSERT INTO account VALUES (1); INSERT INTO posting VALUES (9)";
-  await assert.rejects(client.executeMultiple(script), { code: "SQLITE_CONSTRAINT" });
-  assert.deepEqual(await queryRows(session, "SELECT id FROM account"), []);
 });

@@ -85,6 +85,12 @@ pub struct Backend<'a> {
     pub has_later_request: bool,
     /// Whether the pipeline has a `close`, and the transaction of its baton is still open.
     pub closes_earlier_transaction: bool,
+    /// Whether the pipeline has a `close`.
+    pub closes_stream: bool,
+    /// The error of the request's last `COMMIT`.
+    pub commit_error: Option<HranaError>,
+    /// Set if admission has refused the request. Every call but a rollback then fails with it.
+    pub refusal: Option<Error>,
 }
 
 impl<'a> Backend<'a> {
@@ -116,6 +122,9 @@ impl<'a> Backend<'a> {
             bound_sequence: options.bound_sequence,
             has_later_request: false,
             closes_earlier_transaction: false,
+            closes_stream: false,
+            commit_error: None,
+            refusal: None,
         })
     }
 
@@ -131,7 +140,7 @@ impl<'a> Backend<'a> {
 
     /// Precedes a call that a write may follow, so that this write cannot create the session again after a delete.
     pub async fn bind_to_incarnation(&mut self) -> Result<()> {
-        if self.bound_sequence.is_none() {
+        if self.bound_sequence.is_none() && self.refusal.is_none() {
             let tombstone = self.service.engine.fetch_tombstone(&self.session).await?;
             self.bound_sequence = Some(tombstone.map_or(0, |tombstone| tombstone.sequence.0));
         }
@@ -161,6 +170,7 @@ impl<'a> Backend<'a> {
         statements: Vec<Statement<'static>>,
         is_write: bool,
     ) -> Result<Vec<StepResult>> {
+        self.check_admitted()?;
         self.reserve_memory(&statements)?;
         let (context, options) = (self.create_context(), MigrationOptions::default());
         let query_statements = if is_write { Vec::new() } else { statements.clone() };
@@ -220,12 +230,19 @@ impl<'a> Backend<'a> {
         statements: Vec<Statement<'static>>,
         end: Option<TransactionEnd>,
     ) -> Result<RunReply> {
+        if !matches!(end, Some(TransactionEnd::Rollback)) {
+            self.check_admitted()?;
+        }
         let (transaction_id, request_index) = (handle.id.clone(), handle.request_index);
         let request = InteractiveRequest { transaction_id, request_index, statements, end, ..Default::default() };
         let (context, body) = (self.create_context(), InteractiveBody::encode(&request, handle.is_read_only)?);
         let reply = self.service.execute_interactive(&context, &body).await;
         self.total_reply_bytes += reply.as_ref().err().map_or(0, |error| error.detail.len());
         self.decode_reply(&context, reply?.into_json(), handle)
+    }
+
+    fn check_admitted(&self) -> Result<()> {
+        self.refusal.clone().map_or(Ok(()), Err)
     }
 
     /// Each call needs its own, since a context holds an idempotency key.

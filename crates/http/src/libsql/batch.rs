@@ -26,6 +26,8 @@ pub struct BatchRunner<'a, 'b> {
     /// go on, and its next statements would commit without the earlier ones.
     is_transaction_doomed: bool,
     has_committed: bool,
+    /// See `list_lost_pragmas`.
+    lost_pragmas: Vec<Pragma>,
 }
 
 impl<'a, 'b> BatchRunner<'a, 'b> {
@@ -37,6 +39,11 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
         Self {
             is_transaction_doomed,
             has_committed: false,
+            lost_pragmas: if backend.closes_stream && !backend.has_later_request {
+                list_lost_pragmas(steps)
+            } else {
+                Vec::new()
+            },
             backend,
             state,
             steps,
@@ -103,6 +110,13 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
                 "this request also closes the connection, which rolls back the open transaction; with `libsql` for Node, \
                  prepare the statement inside the transaction",
             ),
+            (&StepKind::SetPragma(pragma, _), Autocommit) if self.lost_pragmas.contains(&pragma) => {
+                Err(HranaError::from_message(format!(
+                    "PRAGMA {} would have no effect, because this request also closes the connection; send it in one script \
+                     with the statements that need it",
+                    pragma.get_name()
+                )))
+            }
             (&StepKind::SetPragma(pragma, value), Autocommit) => {
                 self.state.set_pragma(pragma, value);
                 Ok(())
@@ -112,7 +126,8 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
                 error => error,
             },
         };
-        self.state.has_failed_commit = is_commit && result.is_err();
+        self.backend.commit_error = result.as_ref().err().filter(|_| is_commit).cloned();
+        self.state.has_failed_commit = self.backend.commit_error.is_some();
         self.outcomes.push(Some(result.map(|()| StepResult::default())));
     }
 
@@ -185,15 +200,22 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
 
     async fn execute_outside_transaction(&mut self, run: &[Step<'_>]) -> Result<(), HranaError> {
         let prelude_length = self.state.pragmas.len();
-        let Err(error) = self.execute_step(run, false).await else { return Ok(()) };
-        // SQLite keeps the statements of a script that precede an error.
-        let success_count = error.statement_index.map_or(0, |index| index.saturating_sub(prelude_length));
-        if is_statement_error(&error)
-            && success_count > 0
-            && let Err(error) = self.execute_step(&run[..success_count], false).await
-            && !is_statement_error(&error)
-        {
-            return Err(HranaError::from_write_error(error));
+        let count_successes = |error: &Error| {
+            let index = error.statement_index.filter(|_| is_statement_error(error));
+            index.map_or(0, |index| index.saturating_sub(prelude_length))
+        };
+        let Err(mut error) = self.execute_step(run, false).await else { return Ok(()) };
+        // SQLite keeps the statements of a script that precede an error. One of those may have violated a deferred key.
+        for _ in 0..2 {
+            let valid_run = &run[..count_successes(&error).min(run.len())];
+            if valid_run.is_empty() {
+                break;
+            }
+            match self.execute_step(valid_run, false).await {
+                Ok(()) => break,
+                Err(other) if is_statement_error(&other) && other.statement_index.is_none() => break,
+                Err(other) => error = other,
+            }
         }
         Err(HranaError::from_write_error(error))
     }
@@ -275,6 +297,17 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
             self.outcomes.push(Some(Ok(result)));
         }
     }
+}
+
+/// `steps` are the last of their stream. If they only set pragmas, the client expects those to apply to its next statement,
+/// which will run with the defaults. `defer_foreign_keys` is not listed, since without it a statement can only fail.
+fn list_lost_pragmas(steps: &[Step<'_>]) -> Vec<Pragma> {
+    let mut state = ConnectionState::default();
+    for step in steps {
+        let StepKind::SetPragma(pragma, value) = step.kind else { return Vec::new() };
+        state.set_pragma(pragma, value);
+    }
+    state.pragmas.into_keys().filter(|pragma| *pragma != Pragma::DeferForeignKeys).collect()
 }
 
 fn is_statement_error(error: &Error) -> bool {

@@ -25,12 +25,14 @@ use http::header::CONTENT_TYPE;
 use output::{Output, StepOutcome, StepResult};
 pub use path::normalize_uri;
 use quirelog_engine::error::{Error, Result};
-use quirelog_service::parse_json;
+use quirelog_format::SessionId;
+use quirelog_service::{Grant, ReplyMemory, RequestOptions, SessionService, parse_json};
 use request::{Batch, CursorBody, PipelineBody, RequestKind, StreamRequest};
 use serde_json::json;
 use state::{ConnectionState, MAX_STORED_SQL_BYTES, MAX_STORED_SQL_COUNT, StreamState};
 use step::{Step, StepKind, split_script};
 
+use crate::body::MAX_SMALL_BODY_BYTES;
 use crate::response::{Response, build_encoded_problem_response, build_json_response};
 use crate::route::Route;
 
@@ -50,6 +52,27 @@ pub async fn serve_request(backend: Backend<'_>, route: Route, body: &[u8]) -> R
     }
 }
 
+/// Returns `error`, unless the request is small and continues a transaction. Its statements then fail with `error`, and its
+/// `ROLLBACK` takes effect.
+pub async fn refuse_request(
+    service: &SessionService,
+    session: SessionId,
+    grant: Grant,
+    route: Route,
+    body: &[u8],
+    error: Error,
+) -> Result<Response> {
+    if body.len() as u64 > MAX_SMALL_BODY_BYTES || body.is_empty() {
+        return Err(error);
+    }
+    let mut permit = service.engine.resources.admission.request_memory.create_permit((&session).into());
+    let memory = ReplyMemory::new((&session).into());
+    service.create_admission(&session).wait_for_refusal_turn(false).await;
+    let mut backend = Backend::new(service, session, grant, RequestOptions::default(), &memory, &mut permit)?;
+    backend.refusal = Some(error);
+    serve_request(backend, route, body).await
+}
+
 /// For an error of the whole request. A client shows its message only in this form.
 pub fn build_error_response(error: Error) -> Response {
     let body = serde_json::to_vec(&HranaError::from_write_error(error.clone())).expect("an error serializes to JSON");
@@ -60,8 +83,9 @@ pub fn build_error_response(error: Error) -> Response {
 
 async fn serve_pipeline(backend: Backend<'_>, body: PipelineBody<'_>) -> Result<Response> {
     let mut stream = Stream::open(backend, body.baton.as_deref())?;
-    stream.backend.closes_earlier_transaction = !stream.state.connection.is_autocommit()
-        && body.requests.iter().any(|request| matches!(request.kind, RequestKind::Close));
+    stream.backend.closes_stream = body.requests.iter().any(|request| matches!(request.kind, RequestKind::Close));
+    stream.backend.closes_earlier_transaction =
+        stream.backend.closes_stream && !stream.state.connection.is_autocommit();
     let last_sql_index = body
         .requests
         .iter()
@@ -89,6 +113,8 @@ struct Stream<'a> {
     backend: Backend<'a>,
     state: StreamState,
     is_closed: bool,
+    /// The client has sent `get_autocommit`, so it keeps the state of a connection that outlasts this stream.
+    has_reported_autocommit: bool,
     /// How much more stored text the request may refer to.
     sql_budget_bytes: usize,
     output: Output,
@@ -98,8 +124,17 @@ impl<'a> Stream<'a> {
     fn open(backend: Backend<'a>, baton: Option<&str>) -> Result<Self> {
         let (mut state, sql_budget_bytes) =
             (StreamState::decode_baton(baton, backend.get_session())?, backend.get_limits().max_request_bytes);
+        // An HTTP error would leave a client in a transaction that it has rolled back, or make it forget one.
+        backend.refusal.clone().filter(|_| state.connection.is_autocommit()).map_or(Ok(()), Err)?;
         state.detect_restart(&backend.get_process_identity());
-        Ok(Self { backend, state, is_closed: false, sql_budget_bytes, output: Output::default() })
+        Ok(Self {
+            backend,
+            state,
+            is_closed: false,
+            has_reported_autocommit: false,
+            sql_budget_bytes,
+            output: Output::default(),
+        })
     }
 
     /// `infix` goes between the fields that both endpoints start with and the output.
@@ -167,11 +202,14 @@ impl<'a> Stream<'a> {
                 start_response(output, "close_sql");
             }
             RequestKind::GetAutocommit => {
+                self.has_reported_autocommit = true;
                 start_response(output, "get_autocommit")
                     .write_text(r#","is_autocommit":"#)
                     .write_json(&connection.is_autocommit());
             }
             RequestKind::Close => {
+                // `libsql` for Node then keeps its baton, which its `ROLLBACK` needs to succeed.
+                backend.commit_error.take().filter(|_| self.has_reported_autocommit).map_or(Ok(()), Err)?;
                 self.is_closed = true;
                 _ = run_single_step(backend, connection, Step::from_sql("ROLLBACK")).await;
                 start_response(output, "close");

@@ -22,7 +22,7 @@ pub enum Pragma {
 impl Pragma {
     const ALL: [Self; 4] = [Self::ForeignKeys, Self::DeferForeignKeys, Self::LegacyAlterTable, Self::RecursiveTriggers];
 
-    fn get_name(self) -> &'static str {
+    pub fn get_name(self) -> &'static str {
         ["foreign_keys", "defer_foreign_keys", "legacy_alter_table", "recursive_triggers"][self as usize]
     }
 

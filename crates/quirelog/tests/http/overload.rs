@@ -135,21 +135,31 @@ async fn saturated_shard_gets_steps_refused_without_running_them() {
     assert_eq!(api.query_value("a", COUNT).await, step_count);
 }
 
-/// See `journal/bug-libsql-overload-is-not-busy.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "left: 429\n right: 200")]
-async fn known_issue_libsql_request_is_refused_with_a_status_whose_body_its_client_reads() {
+async fn overload_fails_libsql_statements_as_busy_and_refuses_no_rollback() {
     let cluster = start_inline_cluster().await;
-    let api = cluster.api(0);
+    let (api, has_refusal) = (cluster.api(0), [(); 2].map(|()| AtomicBool::new(false)));
     cluster.create_ledger("flooded", 0).await;
-    let body = json!({"requests": [{"type": "execute", "stmt": {"sql": EXPENSIVE_QUERY}}]});
+    let send_statement = async |baton: &serde_json::Value, sql: &str| {
+        let requests = json!([{"type": "execute", "stmt": {"sql": sql}}]);
+        api.post("/libsql/flooded/db/v2/pipeline", json!({"baton": baton, "requests": requests})).await
+    };
+    let baton = send_statement(&json!(null), "BEGIN READONLY").await.expect_ok()["baton"].take();
     let clients = (0..CLIENT_COUNT).map(async |_| {
-        loop {
-            let reply = api.post("/libsql/flooded/db/v2/pipeline", body.clone()).await.expect_ok();
-            if reply["results"][0]["type"] == "error" {
-                return assert_eq!(reply["results"][0]["error"]["code"], "SQLITE_BUSY");
+        while !has_refusal.iter().all(|flag| flag.load(Ordering::Relaxed)) {
+            let reply = send_statement(&json!(null), EXPENSIVE_QUERY).await;
+            if reply.status != 200 {
+                // A client reads the code only in this form.
+                assert_eq!(reply.headers["content-type"], "application/json");
+                assert_eq!((reply.status, &reply.json()["code"]), (429, &json!("SQLITE_BUSY")));
+                has_refusal[0].store(true, Ordering::Relaxed);
             }
+            let mut reply = send_statement(&baton, "SELECT 1").await.expect_ok();
+            let error = reply["results"][0]["error"].take();
+            assert!(error.is_null() || error["code"] == "SQLITE_BUSY", "{error}");
+            has_refusal[1].fetch_or(error.to_string().contains("CPU is saturated"), Ordering::Relaxed);
+            assert_eq!(send_statement(&reply["baton"], "ROLLBACK").await.expect_ok()["results"][0]["type"], "ok");
         }
     });
-    tokio::time::timeout(Duration::from_secs(60), join_all(clients)).await.unwrap();
+    tokio::time::timeout(Duration::from_secs(120), join_all(clients)).await.unwrap();
 }
