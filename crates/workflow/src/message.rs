@@ -163,6 +163,9 @@ pub struct Signal {
     /// Only if the release of a restored shard delivers it again. It then counts as having arrived at that time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sent_at_ms: Option<u64>,
+    /// Whether a worker has sent it to a session outside its token's prefix, where it must not release a `sql_script`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub excludes_sql_script: bool,
 }
 
 impl Message {

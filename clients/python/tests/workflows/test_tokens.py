@@ -8,11 +8,12 @@ from collections.abc import Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import BINARY, run_cluster
 
-from quirelog import App, Context, QuirelogError, Workflow
+from quirelog import App, Context, NotRunError, QuirelogError, Workflow
 from quirelog.aio import AsyncClient
 
 TLS_ARGUMENTS = ["--tls-ca=tls/ca.crt", "--tls-cert=tls/node.crt", "--tls-key=tls/node.key"]
@@ -39,9 +40,8 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SecureCluster]
     run_command("certificates", "--dir=tls", "node=127.0.0.1")
     scope = ["--scope=write", "--prefix=eu/", "--workflows=post_*", "--target-prefixes=bank/"]
     token = run_command("token", "create", "--tokens=tokens.toml", "--name=billing", *scope)
-    bank_token = run_command(
-        "token", "create", "--tokens=tokens.toml", "--name=bank", "--scope=write", "--prefix=bank/"
-    )
+    bank_scope = ["--scope=write", "--prefix=bank/", "--workflows=await_*"]
+    bank_token = run_command("token", "create", "--tokens=tokens.toml", "--name=bank", *bank_scope)
     environment = os.environ | {
         "QUIRELOG_TOKENS": "tokens.toml",
         "AWS_ACCESS_KEY_ID": "a",
@@ -125,26 +125,42 @@ def test_target_prefix_allows_no_sql(
     assert asyncio.run(run_sender()).status == expected_status
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-worker-signals-sql-script.md")
-def test_known_issue_target_prefix_allows_no_signal_to_a_sql_script(cluster: SecureCluster) -> None:
-    app = App(build_id="1")
+@pytest.mark.parametrize(
+    ("target", "name", "is_accepted"),
+    [("bank/books", "sql_script", False), ("bank/books", "await_approval", True), ("eu/books", "sql_script", True)],
+)
+def test_target_prefix_allows_no_signal_to_a_sql_script(
+    cluster: SecureCluster, target: str, name: str, is_accepted: bool
+) -> None:
+    app, bank_app, sender_id = App(build_id="1"), App(build_id="1"), f"approval-{name}-{is_accepted}"
 
     @app.workflow
-    async def post_approval(context: Context) -> None:
-        await context.send_signal("bank/books", "payout", "approve", None)
+    async def post_approval(context: Context) -> str:
+        try:
+            await context.send_signal(target, name, "approve", None)
+        except NotRunError as error:
+            return str(error)
+        return "accepted"
 
-    async def run_sender() -> Workflow:
+    @bank_app.workflow
+    async def await_approval(context: Context, script: Any) -> None:
+        await context.wait_for_signal("approve")
+
+    async def run_sender() -> tuple[Workflow, Workflow]:
+        target_token = cluster.bank_token if target.startswith("bank/") else cluster.token
         async with (
             asyncio.timeout(120),
             app.start_worker(cluster.url, token=cluster.token, ca_file=cluster.ca_file),
+            bank_app.start_worker(cluster.url, token=cluster.bank_token, ca_file=cluster.ca_file),
             AsyncClient(cluster.url, token=cluster.token, ca_file=cluster.ca_file) as client,
-            AsyncClient(cluster.url, token=cluster.bank_token, ca_file=cluster.ca_file) as bank_client,
+            AsyncClient(cluster.url, token=target_token, ca_file=cluster.ca_file) as target_client,
         ):
             script = {"steps": [{"signal": "approve", "statements": [{"sql": "CREATE TABLE payout (cents)"}]}]}
-            await bank_client.get_session("bank/books").start_workflow("payout", "sql_script", script)
-            await client.get_session("eu/sender").start_workflow("approval", "post_approval")
-            await client.get_session("eu/sender").get_workflow("approval", 30)
-            return await bank_client.get_session("bank/books").get_workflow("payout", 30)
+            await target_client.get_session(target).start_workflow(name, name, script)
+            await client.get_session("eu/sender").start_workflow(sender_id, "post_approval")
+            sender = await client.get_session("eu/sender").get_workflow(sender_id, 60)
+            return sender, await target_client.get_session(target).get_workflow(name, 60 if is_accepted else 0)
 
-    if asyncio.run(run_sender()).status == "completed":
-        pytest.fail("the worker's signal released the script")
+    sender, receiver = asyncio.run(run_sender())
+    assert (receiver.status == "completed") == is_accepted
+    assert ("accepted" if is_accepted else "only under its token's own prefix") in sender.output

@@ -452,6 +452,9 @@ impl Executor<'_> {
         }
         if let Some(outgoing) = &mut outgoing {
             self.repeated_messages.mark_message(&mut outgoing.message);
+            if let (Message::Signal(signal), Some(instance)) = (&mut outgoing.message, self.run.as_worker_instance()) {
+                signal.excludes_sql_script = !instance.may_run_sql(&outgoing.target);
+            }
         }
         if let Some(OutgoingMessage { message: Message::Start { workflow_id, .. }, .. }) = &outgoing {
             self.last_reply_name = Some(format_reply_inbox_name(workflow_id));

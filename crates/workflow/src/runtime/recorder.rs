@@ -207,6 +207,7 @@ impl<'a> Recorder<'a> {
             earlier_copies: None,
             lost_history: None,
             sent_at_ms: None,
+            excludes_sql_script: false,
         });
         Ok((id, OutgoingMessage { target, message }))
     }

@@ -12,6 +12,7 @@ use rusqlite::Connection;
 
 use super::lifecycle::{self, WorkflowRow};
 use super::{execute, inbox, outbox, query_value};
+use crate::SQL_SCRIPT_NAME;
 use crate::entry::Outcome;
 use crate::message::{Signal, format_signal_inbox_name};
 use crate::request_hash::hash_request;
@@ -24,6 +25,8 @@ const MAX_BUFFERED_SIGNAL_COUNT: u32 = 10_000;
 /// The id of a signal is derived from all of its parts, so its request hash need not cover them.
 const REQUEST_HASH: u64 = 0;
 const REFUSAL_HASH: u64 = !REQUEST_HASH;
+const REFUSAL_CODES: [ErrorCode; 4] =
+    [ErrorCode::NotFound, ErrorCode::Forbidden, ErrorCode::WorkflowEnded, ErrorCode::Overloaded];
 
 /// Adds a signal to the inbox of workflow `id`, and returns the task that must see it. A refusal changes nothing.
 pub fn buffer_signal(step: &Step<'_>, row: &WorkflowRow, id: &str, name: &str, payload: &str) -> Result<Option<Task>> {
@@ -108,18 +111,32 @@ fn decide_on_signal(step: &mut Step<'_>, signal: &Signal) -> Result<(Option<Task
     let Signal { id, workflow_id, name, payload, .. } = signal;
     let row = lifecycle::find_by_id(step.get_engine_connection(), workflow_id)?;
     let row = row.ok_or_else(|| Error::not_found(format!("workflow {workflow_id:?} does not exist")));
+    let row = row.and_then(|row| check_receiver(step.get_engine_connection(), &row, signal).map(|()| row));
     match row.and_then(|row| buffer_signal_at(step, &row, workflow_id, name, payload, signal.sent_at_ms)) {
         Ok(task) => {
             let hash = hash_contents(workflow_id, name, payload);
             step.append_keyed_journal(JOURNAL_KIND, id, REQUEST_HASH, &hash.to_le_bytes())?;
             Ok((task, Ok("null".into())))
         }
-        Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::WorkflowEnded | ErrorCode::Overloaded) => {
+        Err(error) if REFUSAL_CODES.contains(&error.code) => {
             step.append_keyed_journal(REFUSAL_JOURNAL_KIND, id, REFUSAL_HASH, error.detail.as_bytes())?;
             Ok((None, Err(crate::Error::signal_refused(error.detail))))
         }
         Err(error) => Err(error),
     }
+}
+
+/// Only the receiver knows the name of the workflow in `row`, which the sender's token may exclude.
+fn check_receiver(db: &Connection, row: &WorkflowRow, signal: &Signal) -> Result<()> {
+    let sql = "SELECT name = ?2 FROM _quirelog_workflows WHERE key = ?1";
+    if signal.excludes_sql_script && query_value::<bool>(db, sql, (row.key, SQL_SCRIPT_NAME))? {
+        let detail = format!(
+            "workflow {:?} is a {SQL_SCRIPT_NAME}, which a worker may signal only under its token's own prefix",
+            signal.workflow_id
+        );
+        return Err(Error::new(ErrorCode::Forbidden, detail));
+    }
+    Ok(())
 }
 
 /// The request hash that a client's signal with these contents has. The entry of a workflow's signal has it as its reply.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::Session;
+use quirelog_format::SessionId;
 use quirelog_workflow_protocol::worker::{Commands, EndAttempt, RunId, ServerMessage};
 use quirelog_workflow_protocol::{Activation, Command, Job, RunInput};
 use rusqlite::Connection;
@@ -150,6 +151,11 @@ impl WorkerInstance {
 
     pub(crate) fn get_build_id(&self) -> &str {
         &self.assignment.worker.info.build_id
+    }
+
+    /// Whether the worker's token allows any SQL in `session`.
+    pub(crate) fn may_run_sql(&self, session: &SessionId) -> bool {
+        session.as_str().starts_with(&self.assignment.worker.permissions.prefix)
     }
 
     /// Adds this run's build to `excluded_builds`, and returns whether a worker of another build can run the workflow.

@@ -102,7 +102,7 @@ fn check_request(step: &StepId, request: &Request, permissions: &WorkerPermissio
         _ => return Ok(0),
     };
     let mut prefixes = vec![&permissions.prefix];
-    // That workflow runs any SQL, which the token allows only under its own prefix.
+    // That workflow runs any SQL, which the token allows only under its own prefix. The receiver checks that for a signal.
     if step.kind == EntryKind::SendSignal || *step.name != *SQL_SCRIPT_NAME {
         prefixes.extend(&permissions.target_prefixes);
     }
