@@ -44,4 +44,4 @@ read first, because a limit in journal order would cut the one child that matter
 | A flag that the executor clears | If the step has lost a race, the flag stays and ends a later backoff |
 | **Set `retry_at_ms` to 0, and list the old times in an inbox row** | Chosen. The journal is the durable state, and the row only updates an executor in memory, which looks for it only during a backoff |
 
-Workflow code never sees that time, so no replay changes. One imprecision remains: the journal does not show that a step was dropped, so a request during the rest of a dropped step's backoff is accepted and does nothing.
+Workflow code never sees that time, so no replay changes. The executor also [clears the time of a dropped step](bug-retry-now-accepts-dropped-step.md).

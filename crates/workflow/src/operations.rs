@@ -40,6 +40,13 @@ impl Operation {
         !(self.is_suspended || self.is_blocked) || matches!(self.work, Work::StartTimer(_))
     }
 
+    fn find_backoff_end_ms(&self) -> Option<u64> {
+        match self.work {
+            Work::Attempt(Attempt { stage: AttemptStage::Scheduled { not_before_ms, .. }, .. }) => Some(not_before_ms),
+            _ => None,
+        }
+    }
+
     fn is_begun_attempt(&self) -> bool {
         matches!(self.work, Work::Attempt(Attempt { stage: AttemptStage::Running | AttemptStage::Ended(_), .. }))
     }
@@ -78,6 +85,9 @@ pub struct Operations {
     /// Whether an operation has been suspended since the executor last reset this.
     pub(crate) has_new_suspension: bool,
 
+    /// The end times of the backoffs that the code has dropped since the last `take_dropped_backoffs`.
+    dropped_backoffs_ms: BTreeSet<u64>,
+
     pub last_replayed_index: Option<u32>,
     /// The last entry whose delivery started an operation that has an entry too.
     pub(crate) last_followed_index: Option<u32>,
@@ -101,7 +111,14 @@ impl Operations {
         id
     }
 
+    /// Removes an operation that gets no entry.
     pub fn remove(&mut self, id: OperationId) -> Option<Operation> {
+        let operation = self.take_operation(id)?;
+        self.dropped_backoffs_ms.extend(operation.find_backoff_end_ms());
+        Some(operation)
+    }
+
+    fn take_operation(&mut self, id: OperationId) -> Option<Operation> {
         self.dequeue(id);
         let operation = self.pending.remove(&id)?;
         self.ids_by_step.remove(&operation.step);
@@ -112,7 +129,7 @@ impl Operations {
     pub fn complete(&mut self, id: OperationId, outcome: Outcome) -> Option<Continuation> {
         let operation = self.pending.get(&id)?;
         let is_repeated = self.step_order.as_mut().is_some_and(|order| order.record_entry(operation, outcome.is_ok()));
-        let Operation { step, work, .. } = self.remove(id)?;
+        let Operation { step, work, .. } = self.take_operation(id)?;
         self.stable_steps.count_entry(&step);
         match (&work, &outcome) {
             (Work::Sleep { until_ms, .. }, Ok(_)) => self.min_time_ms = self.min_time_ms.max(*until_ms),
@@ -178,6 +195,18 @@ impl Operations {
         for (id, stage) in Vec::from_iter(self.iterate().filter_map(find_stage)) {
             self.set_attempt_stage(id, stage);
         }
+    }
+
+    /// The end times after `now_ms` that only dropped steps have.
+    pub(crate) fn take_dropped_backoffs(&mut self, now_ms: u64) -> BTreeSet<u64> {
+        let mut end_times_ms = std::mem::take(&mut self.dropped_backoffs_ms);
+        end_times_ms.retain(|&end_ms| end_ms > now_ms);
+        if !end_times_ms.is_empty() {
+            for end_ms in self.pending.values().filter_map(Operation::find_backoff_end_ms) {
+                end_times_ms.remove(&end_ms);
+            }
+        }
+        end_times_ms
     }
 
     fn update(&mut self, id: OperationId, change: impl FnOnce(&mut Operation)) {

@@ -70,7 +70,7 @@ async fn workflow_in_memory_makes_its_attempt_without_a_replay() -> Result<()> {
 }
 
 #[tokio::test]
-async fn request_for_a_dropped_step_does_not_end_a_later_backoff() -> Result<()> {
+async fn request_for_a_dropped_step_is_refused_and_ends_no_later_backoff() -> Result<()> {
     let run_main = async |context: Context, (): ()| {
         race(charge(&context, DAY, 1), context.wait_for_signal::<()>("stop")).await;
         context.wait_for_signal::<()>("start").await?;
@@ -81,7 +81,7 @@ async fn request_for_a_dropped_step_does_not_end_a_later_backoff() -> Result<()>
     assert_eq!(count_attempts(&mut engine).await?, 1);
     engine.send_signal(SESSION, ID, "stop", &()).await?;
     engine.run_until_idle().await?;
-    engine.retry_workflow_now(SESSION, ID).await?;
+    assert_eq!(get_error_code(engine.retry_workflow_now(SESSION, ID).await), ErrorCode::InvalidRequest);
     engine.send_signal(SESSION, ID, "start", &()).await?;
     assert_eq!((count_attempts(&mut engine).await?, get_status(&mut engine).await?), (2, Status::Waiting));
     Ok(())

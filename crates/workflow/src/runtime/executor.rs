@@ -474,6 +474,7 @@ impl Executor<'_> {
     /// an event cannot slip in between. With `starts_attempts`, it then permits the due attempts.
     async fn synchronize(&mut self, starts_attempts: bool) -> Result<Progress> {
         let now_ms = self.runtime.engine.clock.now_ms();
+        let dropped_backoffs = self.run.get_operations().take_dropped_backoffs(now_ms);
         let operations = &*self.run.get_operations();
         let wake_at_ms = operations.find_next_deadline();
         let has_attempts = starts_attempts || operations.has_queued(Queue::Attempt);
@@ -485,6 +486,9 @@ impl Executor<'_> {
         let has_backoffs = operations.list_queue(Queue::StartAttempt).any(|(due_ms, _)| due_ms > now_ms);
         let mut ended_backoffs = BTreeSet::new();
         let write = self.writer.write(|transaction| {
+            if !dropped_backoffs.is_empty() {
+                backoffs::clear_backoffs(transaction.get_connection(), &transaction.row, &dropped_backoffs)?;
+            }
             if let Some(entry) = transaction.take_cancellation(is_cancellable)? {
                 return Ok(Some(entry));
             }

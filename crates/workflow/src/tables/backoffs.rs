@@ -11,7 +11,7 @@ use rusqlite::Connection;
 
 use super::journal::{MAX_ENTRY_COUNT, compute_position};
 use super::lifecycle::WorkflowRow;
-use super::{Millis, execute, inbox};
+use super::{Json, Millis, execute, inbox};
 
 const NOTICE_NAME: &str = "backoffs:";
 
@@ -33,6 +33,15 @@ pub fn end_backoffs(db: &Connection, row: &WorkflowRow, now_ms: u64) -> Result<b
         execute(db, sql, [position])?;
     }
     inbox::insert_row(db, row.key, NOTICE_NAME, &Ok(format!("[{}]", end_times.join(","))), now_ms).map(|()| true)
+}
+
+/// Ends the backoffs that last until one of `end_times_ms`. Their steps were dropped, which no entry shows, so `end_backoffs`
+/// would report an attempt that never begins.
+pub fn clear_backoffs(db: &Connection, row: &WorkflowRow, end_times_ms: &BTreeSet<u64>) -> Result<()> {
+    let sql = "UPDATE _quirelog_workflow_journal SET error = json_set(error, '$.retry_at_ms', 0) \
+        WHERE position BETWEEN ?1 AND ?2 AND kind = 'run' AND error ->> 'retry_at_ms' IN (SELECT value FROM json_each(?3))";
+    let [first_position, last_position] = [0, MAX_ENTRY_COUNT].map(|index| compute_position(row.journal_key, index));
+    execute(db, sql, (first_position, last_position, Json(end_times_ms))).map(drop)
 }
 
 /// Deletes the workflow's notices, and returns the times at which their backoffs would have ended.
