@@ -7,14 +7,18 @@
 //! A branch that begins by resuming such a node continues the closed branch. So the steps of a held future have the same ids
 //! however many races it has lost, and whatever its index in the later ones.
 
+mod batch_items;
+
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use quirelog_faults::{Defect, has_defect};
 use quirelog_workflow_protocol::{BranchPath, EntryKind, StepId};
 use rustc_hash::FxHashMap;
+
+use self::batch_items::{BatchItem, ResultCounts};
 
 /// Starts the reason of every pause for concurrency that the engine does not own.
 pub const VIOLATION_PREFIX: &str = "unsupported concurrency: ";
@@ -68,6 +72,8 @@ struct Node {
     /// The branch that awaits it.
     owner: Option<BranchId>,
     is_suspended: bool,
+    /// Whether its last poll was inside `defer_cancellation`.
+    is_deferred: bool,
     /// The branch that awaited it and has been closed.
     closed_branch: Option<Branch>,
     content: NodeContent,
@@ -84,6 +90,10 @@ pub struct BranchTree {
     branches: FxHashMap<BranchId, Branch>,
     nodes: FxHashMap<NodeId, Node>,
     current_branch: BranchId,
+    /// The number of `defer_cancellation` scopes around the code that is being polled.
+    pub deferral_depth: u32,
+    pub result_counts: ResultCounts,
+    batch_items: BTreeMap<BranchId, BatchItem>,
     /// The steps that have been suspended or resumed since the last `take_changed_steps`.
     changed_steps: Vec<NodeId>,
     /// Whether the code has asked to end the run, so that what it does afterwards is no violation.
@@ -99,6 +109,9 @@ impl BranchTree {
             branches: FxHashMap::from_iter([(ROOT_BRANCH, Branch { has_fixed_path: true, ..Branch::default() })]),
             nodes: FxHashMap::default(),
             current_branch: ROOT_BRANCH,
+            deferral_depth: 0,
+            result_counts: ResultCounts::default(),
+            batch_items: BTreeMap::new(),
             changed_steps: Vec::new(),
             has_exit: false,
             violation: None,
@@ -117,7 +130,8 @@ impl BranchTree {
 
     fn insert_node(&mut self, content: NodeContent) -> NodeId {
         let id = self.allocate_id();
-        self.nodes.insert(id, Node { owner: None, is_suspended: false, closed_branch: None, content });
+        self.nodes
+            .insert(id, Node { owner: None, is_suspended: false, is_deferred: false, closed_branch: None, content });
         id
     }
 
@@ -141,6 +155,7 @@ impl BranchTree {
         let current_branch = self.current_branch;
         let Some(node) = self.nodes.get_mut(&id) else { return };
         let closed_branch = node.closed_branch.take();
+        node.is_deferred = self.deferral_depth > 0;
         match node.owner.replace(current_branch) {
             Some(owner) if owner == current_branch => return,
             Some(owner) => {
@@ -172,6 +187,9 @@ impl BranchTree {
     /// Call it when the node `id` has returned its result, or is dropped without one.
     pub fn remove_node(&mut self, id: NodeId, has_result: bool) {
         let Some(node) = self.nodes.get(&id) else { return };
+        if has_result && let NodeContent::Step(step) = &node.content {
+            self.result_counts.count_result(step.kind, self.deferral_depth > 0);
+        }
         if let Some(owner) = node.owner {
             if !has_result && !node.is_suspended {
                 self.report_violation(format!(
@@ -250,6 +268,7 @@ impl BranchTree {
 
     /// Returns the node that the branch was awaiting.
     fn remove_branch(&mut self, id: BranchId) -> Option<NodeId> {
+        self.batch_items.remove(&id);
         let mut branch = self.branches.remove(&id)?;
         let node_id = branch.awaited_node.take()?;
         let node = self.nodes.get_mut(&node_id)?;
