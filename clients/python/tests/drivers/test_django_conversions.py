@@ -260,11 +260,23 @@ def test_float_is_rounded_to_the_nearest_even_integer(invoice: Invoice, weight: 
     assert Invoice.objects.values_list(Cast("weight", models.BigIntegerField())).get() == (round(weight),)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-django-product-sql-grew-exponentially.md")
-def test_sql_of_nested_casts_of_decimals_grows_linearly(invoice: Invoice) -> None:
+@pytest.mark.parametrize(
+    "wrap_operand",
+    [
+        lambda operand: Cast(Abs(operand * Decimal("1.5")), models.IntegerField()),
+        lambda operand: F("cents") / operand,
+        pytest.param(
+            lambda operand: operand.bitxor(5),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-django-product-sql-grew-exponentially.md"
+            ),
+        ),
+    ],
+)
+def test_sql_of_nested_operations_grows_linearly(invoice: Invoice, wrap_operand: Any) -> None:
     expression: Any = F("cents")
-    for _ in range(6):
-        expression = Cast(Abs(expression * Decimal("1.5")), models.IntegerField())
+    for _ in range(10):
+        expression = wrap_operand(expression)
     assert len(str(Invoice.objects.values_list(expression).query)) < 12_000
 
 

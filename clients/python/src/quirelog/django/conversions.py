@@ -40,25 +40,26 @@ def _build_check(condition: str, result: str, description: str) -> str:
     return f"CASE WHEN {condition} THEN {result} WHEN {{0}} IS NOT NULL THEN {failure} END"
 
 
-_OVERFLOW = build_failure("the integer result exceeds 64 bits")
-_BOUND = f"{2**63}.0"
-CHECK_OVERFLOW = (
-    f"nullif(coalesce(nullif(nullif(ifnull(max(min({{0}}, {_BOUND}), -{_BOUND}), ''), {_BOUND}), -{_BOUND}), "
-    f"{_OVERFLOW}), '')"
-)
-"""SQLite continues with a float after an integer has overflowed. This clamps the value, and fails at either bound.
+def _build_bound_check(bound: str, null_substitute: str, failure: str) -> str:
+    """Clamps the value, and fails at either bound. It has its operand once, so that nested uses grow linearly."""
+    clamped = f"ifnull(max(min({{0}}, {bound}), -{bound}), {null_substitute})"
+    return f"coalesce(nullif(nullif({clamped}, {bound}), -{bound}), {failure})"
 
-It has its operand once, so that nested products grow linearly. Inside it, '' represents NULL.
-"""
+
+_BOUNDED_INTEGER = _build_bound_check(f"{2**63}.0", "''", build_failure("the integer result exceeds 64 bits"))
+CHECK_OVERFLOW = f"nullif({_BOUNDED_INTEGER}, '')"
+"""SQLite continues with a float after an integer has overflowed."""
 
 # Every float is a multiple of the least positive one, so a product with that rounds halves to even.
 _LEAST_FLOAT = "pow(2, -1074)"
 ROUND_FLOAT = f"CAST({CHECK_OVERFLOW.format(f'({{0}}) * {_LEAST_FLOAT} / {_LEAST_FLOAT}')} AS INTEGER)"
-ROUND_APPROXIMATE_DECIMAL = _build_check(
-    f"abs({{0}}) < 1e{MAX_DIGIT_COUNT}",
-    f"CAST(round(CAST(printf('%%.{MAX_DIGIT_COUNT}g', {{0}}) AS REAL)) AS INTEGER)",
-    f"a number of at most {MAX_DIGIT_COUNT} digits",
-)
+_NULL_SUBSTITUTE = f"2e{MAX_DIGIT_COUNT}"
+_SHORT_NUMBER = _build_bound_check(
+    f"1e{MAX_DIGIT_COUNT}",
+    _NULL_SUBSTITUTE,
+    build_failure(f"the value must be a number of at most {MAX_DIGIT_COUNT} digits"),
+).format("CAST({0} AS NUMERIC)")
+ROUND_APPROXIMATE_DECIMAL = f"CAST(nullif(round(CAST(printf('%%.{MAX_DIGIT_COUNT}g', {_SHORT_NUMBER}) AS REAL)), {_NULL_SUBSTITUTE}) AS INTEGER)"
 
 _NUMBER = "CAST({0} AS NUMERIC)"
 # The comparison applies the cast's affinity to the text, which converts it only if all of it is a number.

@@ -399,9 +399,10 @@ def _check_divisor(compiler: Any, node: Any, divisor: Fragment, dividend_parts: 
         return divisor
     # A copy of the dividend itself would double the SQL with each division.
     operands = _compile_null_checks(compiler, dividend_parts)
-    conditions = "".join(f" AND ({{{index + 1}}}) IS NOT NULL" for index in range(len(operands)))
-    template = f"CASE WHEN ({{0}}) = 0{conditions} THEN {build_failure('division by zero')} ELSE {{0}} END"
-    return fill_template(template, divisor, *operands)
+    conditions = " AND ".join(f"({{{index + 1}}}) IS NOT NULL" for index in range(len(operands)))
+    failure = f"CASE WHEN {conditions} THEN {build_failure('division by zero')} END"
+    # So would a copy of the divisor. Inside the check, '' represents NULL.
+    return fill_template(f"nullif(coalesce(nullif(ifnull({{0}}, ''), 0), {failure}), '')", divisor, *operands)
 
 
 def _add_offset(result_type: ValueType, operator: str, base: Fragment, offset: Fragment) -> Fragment:
