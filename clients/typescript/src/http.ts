@@ -13,6 +13,7 @@ import { joinStatement } from "./values.js";
 export const CONNECT_TIMEOUT_MS = 2_000;
 // A firewall may have dropped an older connection without telling either side.
 const IDLE_TIMEOUT_MS = 5_000;
+const KEEPALIVE_DELAY_MS = 2_000;
 
 /** The number of connections has no limit: attempts that wait for a silent process could hold them all. */
 export class HttpPool {
@@ -111,6 +112,8 @@ class HttpExchange implements Exchange {
         outgoing.once("close", () => clearTimeout(timer));
         socket.once(isTls ? "secureConnect" : "connect", () => {
           this.#isConnected = true;
+          // Only a probe ends a long request to a machine that has lost power. Node's TLS agent does not enable them.
+          socket.setKeepAlive(true, KEEPALIVE_DELAY_MS);
           clearTimeout(timer);
         });
       }
