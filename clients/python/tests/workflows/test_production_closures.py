@@ -238,6 +238,23 @@ def test_reads_for_each_step_do_not_grow_with_a_captured_list(is_concurrent: boo
     assert 0 < read_counts[10_000] <= read_counts[1_000]
 
 
+def test_turn_stays_within_the_budget_after_the_values_of_its_attempts_have_grown() -> None:
+    read_counts = Counter[str]()
+
+    class Line(dict[str, int]):
+        def items(self) -> Any:
+            read_counts["items"] += 1
+            return super().items()
+
+    watch, lines = VariableWatch(NO_OUTER_VALUES, may_be_replayed=True), []
+    for index in range(64):
+        watch.begin_call(Mock(key=("run", "charge", index)), partial(len, lines))
+    watch.begin_turn()
+    lines += [Line(cents=1) for _ in range(250)]
+    watch.end_turn()
+    assert 0 < read_counts["items"] <= 4 * capture_limits.FUNCTION_BUDGET
+
+
 @dataclass
 class Mailer:
     def __post_init__(self) -> None:

@@ -422,6 +422,10 @@ function hasPrivateFields(prototype: object | null): boolean {
   return hasFields;
 }
 
+function exceedsBudget({ id }: StepFunction, watchedValueCount: number): boolean {
+  return id.kind === "run" && watchedValueCount >= MAX_WATCHED_VALUE_COUNT;
+}
+
 /**
  * The variables of one run. Workflow code runs only in turns, so whatever changes between two turns is changed by the function
  * of a step.
@@ -500,8 +504,12 @@ export class VariableWatch {
   /** Returns a function to call when this call has ended. */
   beginCall(stepFunction: StepFunction): () => void {
     const valueCounts = this.isThorough ? [] : [...this.#runningFunctions.values()];
-    const isWatchFull = valueCounts.reduce((sum, count) => sum + count, 0) >= MAX_WATCHED_VALUE_COUNT;
-    if (isWatchFull && stepFunction.id.kind === "run") {
+    if (
+      exceedsBudget(
+        stepFunction,
+        valueCounts.reduce((sum, count) => sum + count, 0),
+      )
+    ) {
       return () => {};
     }
     const call = { ...stepFunction };
@@ -542,8 +550,15 @@ export class VariableWatch {
 
   #renewBaselines(): void {
     this.#usesEarlierCaptures = true;
+    let valueCount = 0;
     for (const stepFunction of this.#runningFunctions.keys()) {
-      this.#addBaseline(stepFunction);
+      if (exceedsBudget(stepFunction, valueCount)) {
+        // The values of the earlier functions have grown.
+        this.#runningFunctions.delete(stepFunction);
+      } else {
+        this.#addBaseline(stepFunction);
+        valueCount += this.#runningFunctions.get(stepFunction) ?? 0;
+      }
     }
     this.#usesEarlierCaptures = false;
   }

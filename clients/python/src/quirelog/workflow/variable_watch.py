@@ -103,7 +103,7 @@ class VariableWatch:
         self._unhashed_starts.clear()
 
     def begin_call(self, step: "Step", function: object) -> None:
-        if sum(self._value_counts.values()) >= _MAX_WATCHED_VALUE_COUNT and step.key[0] == "run":
+        if self._exceeds_budget(step):
             return
         if self._may_be_replayed and function not in self._outer_values:
             self._running_functions[step] = function
@@ -130,15 +130,23 @@ class VariableWatch:
         self._value_counts.pop(step, None)
         self._ended_call_count += self._running_functions.pop(step, None) is not None
 
+    def _exceeds_budget(self, step: "Step") -> bool:
+        return sum(self._value_counts.values()) >= _MAX_WATCHED_VALUE_COUNT and step.key[0] == "run"
+
     def _renew_baselines(self) -> None:
         self._baselines.clear()
+        self._value_counts.clear()
         self._unfiltered_baselines.clear()
         self._filter = ChangeFilter() if len(self._running_functions) >= _MIN_FILTERED_FUNCTION_COUNT else None
         self._ended_call_count = 0
         if not self._running_functions:
             self._discarded_values.clear()
-        for step, function in self._running_functions.items():
-            self._add_value(step, function)
+        for step, function in list(self._running_functions.items()):
+            if self._exceeds_budget(step):
+                # The values of the earlier functions have grown.
+                del self._running_functions[step]
+            else:
+                self._add_value(step, function)
         for discarded_value in self._discarded_values:
             self._add_value(*discarded_value)
 
