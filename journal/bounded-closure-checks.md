@@ -20,7 +20,8 @@ an arrow function's `this`, and SQL text with the name of an iterator. They also
 - **Data** is scalars, containers, functions and the public fields of records. In TypeScript an object with a method is an instance.
 - **The budget** of 512 values is [spent breadth first](bug-capture-budget-skips-small-data.md), so data within it is read in full.
   A long container gives its length and first elements, so an append is always noticed. JavaScript cannot count an object's fields in constant time, so the worker remembers those with over 128 and skips them.
-- **Four functions** are watched at a time, and every transaction. Concurrent attempts usually run the same code, so the first ones show its mistake.
+- **2,048 values** are watched at a time, and every transaction. A function counts as 32 to 512, so that is 4 to 64 attempts. Concurrent attempts usually run the same code, so the first ones show its mistake.
+  The limit was four functions at first, which missed changes that the same budget can find. For 1,000 and 4,000 attempts that share a growing list, Python's watch took 0.5 to 0.7 s and 1.0 to 1.6 s of CPU time then, and takes 1.1 to 1.8 s and 2.5 to 2.7 s (two alternating runs, at a load average of 120).
 - **`names`** covers the mode and whether anything was skipped. So hashes of 0.4.0, of tests and of production are never compared with each other.
 - **TypeScript's search for captured names** ignores strings, comments and keys, [as V8 parses them](bug-regex-hides-captured-variable.md).
 
@@ -30,7 +31,20 @@ These no longer pause in production. The test engines still report them, unless 
 
 - A change to, or another value in, an instance of another class, a native object, a private or undeclared attribute, a `cached_property`, a weak collection, or an arrow function's `this`. A correct client or cache looks the same. In TypeScript that includes an instance among the arguments.
 - The same beyond the budget: late elements of a long container, the elements of a large Python set, and text after 4,096 characters.
-- A change by an attempt that began beside four watched functions, in a value that none of those reaches.
+- A change by an attempt beyond the watched ones, in a value that none of those reaches. Only a comparison at each turn tells it from a change by workflow code, and for all attempts that is quadratic.
+
+The closure tests of 0.4.0 were run with the production checks. These fail, 19 of 77 cases in Python (and one that patches a renamed function) and 5 of 45 in TypeScript:
+
+| 0.4.0 paused for | The correct program that looks the same |
+| --- | --- |
+| A changed instance or private field, and an arrow function's `this` | A client that refreshes its token |
+| An attribute of a dataclass that is no field | A service that counts its calls |
+| A native object, and a generator of random numbers | The buffer of a log, and the jitter of retries |
+| An object that cannot be read, and a weak collection | A socket, a checksum or a cache that only steps use |
+| A `cached_property` that is random or changed | A client that is created on first use |
+
+`test_attempts_may_change_their_own_helper` and the seeded programs have such programs. 0.4.0's expected failure for a loop over 30 lines allowed 10 reads for each step, and still fails: a changed line must pause, so each step reads all 30.
+The reads stop growing at the budget, which `test_reads_for_each_step_do_not_grow_with_a_captured_list` checks at 1,000 and 10,000 lines.
 
 In both, a choice between two SQLAlchemy statements is no longer noticed. Their text is now a name, so that a new column pauses nothing.
 

@@ -18,10 +18,12 @@ The result is a bare column and the check is in `WHERE`, because a `CASE` would 
 - With the check in the schema, a row of 0.4.0 whose `Ln` was NULL failed every later rebuild of its table, so an unrelated migration could not run. The check was removed from the schema.
 - The row count exempted only the direct operands of the application's functions and lookups. It broke a `Subquery` subclass that passes its own template, and an `Expression` that compiles `x IN subquery`. One rule now exempts every class of the application.
 
-**Open.** A generated field, a default, an index and a constraint get NULL outside the domain, as in 0.4.0. A rebuild inserts the old rows as new ones, so its expression cannot tell them apart.
-The expected failure is `test_generated_field_refuses_a_new_argument_outside_the_domain`.
+**The schema** has the check again. If a rebuild fails on it, and the old table calls that function without it, the rebuild repeats without the checks. So only a table that has had such a row since 0.4.0 keeps SQLite's NULL.
 
-**Tests.** In `test_django_conversions.py`: `test_argument_outside_the_domain_is_refused`, `test_table_with_a_row_outside_the_domain_can_be_rebuilt`, `test_subquery_with_several_rows_is_no_value`, `test_expression_class_of_the_application_gets_every_row` and `test_subquery_keeps_its_rows_where_a_set_is_expected`.
+**Open.** The application's own SQL gets the first of several rows. Only its text says whether it expects a set. The expected failure is `test_subquery_with_several_rows_is_no_value_in_a_function_of_the_application`.
+
+**Tests.** In `test_django_conversions.py`: `test_argument_outside_the_domain_is_refused`, `test_subquery_with_several_rows_is_no_value`, `test_expression_class_of_the_application_gets_every_row` and `test_subquery_keeps_its_rows_where_a_set_is_expected`.
+In `test_django_postgresql.py`: `test_schema_refuses_an_argument_outside_the_domain` and `test_table_with_a_row_outside_the_domain_can_be_rebuilt`.
 The [seeded comparison with PostgreSQL](django-value-types.md#the-comparison-with-postgresql) has scalar subqueries of every type.
 
-**Cost.** A subquery without `[:1]` searches for a second row. An index on one of these functions no longer matches its queries, which have the check.
+**Cost.** A subquery without `[:1]` searches for a second row. An index that 0.4.0 created on one of these functions no longer matches its queries, which have the check.

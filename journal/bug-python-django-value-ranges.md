@@ -17,3 +17,10 @@ stores `1.50` in a text column as `1.5`. A timestamp becomes its time of day.
 - The result of an expression, such as `F("rate") + 1`, was not checked against `max_digits`, nor were the values of a column that a migration narrowed. `quirelog_decimal` got the operator `below`, which fails the statement.
   A `CHECK` constraint would have missed every existing table.
 - `quirelog_convert_time_zone` failed from 9999-12-30 22:00:01 UTC on, where jiff's `Timestamp` ends. It now shifts a value of that year by 400 years and back, which keeps its calendar.
+
+## What remains
+
+A parameter of raw SQL has no column. As text, a `Decimal` would exceed every number in a comparison, and as a float it loses its trailing zeros in a text column. SQLite has no value that is both.
+The expected failure is `test_known_issue_raw_decimal_keeps_its_scale_in_a_text_column`.
+
+SQLAlchemy's `Numeric` is a float, as in its SQLite dialect and as the manual says. To refuse a value that loses digits would stop programs that store a quotient there.

@@ -19,7 +19,7 @@
 
 The first copy is for a workflow that changes a list while a task's step still holds it. What a closure captures stays shared.
 
-**Generators.** A workflow's loop now sets `sys.set_asyncgen_hooks` while it runs. Reference counts drop a generator at the same point in every replay. One in a reference cycle still depends on the garbage collector.
+**Generators.** A workflow's loop now sets `sys.set_asyncgen_hooks` while it runs. Reference counts drop a generator at the same point in every replay. One in a reference cycle is collected at a point that no journal has, so a running workflow never closes it. A callback in `gc.callbacks` tells the two apart, and `test_steps_do_not_depend_on_the_collection_of_an_async_generator` tests it.
 
 **Shutdown.** A transaction function whose own task was cancelled now sends nothing. The check needs both a `CancelledError` and `cancelling()`: in Python 3.11 a `TaskGroup` whose child fails can leave the count raised.
 

@@ -23,3 +23,6 @@ Only the chosen option was built.
 
 **Cost.** The lock covers the session and not rows, so a slow block delays every other `select_for_update` and `update_or_create` of its ledger, and a dead client does for 60 s. A block that starts with the statement
 takes one more round trip: a repeated first request would begin a second transaction, and wait for the abandoned one.
+
+**Open.** A block that has inserted a row conflicts with a plain insert into that table, which takes the same id. The application has seen the id, so the block's insert cannot get another. Not built: making the plain write wait is the write lock again,
+and to reserve the id needs a committed step for each insert, or an id that a rolled-back block would leave as a gap in `sqlite_sequence`. Nothing has committed after the error. The expected failure is `test_block_that_inserts_survives_an_unrelated_insert`.

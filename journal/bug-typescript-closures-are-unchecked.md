@@ -22,4 +22,15 @@ one value in the transaction before a sleep, and another in the one after it. Ru
 
 A second model tester tried 40 mistakes in Python and TypeScript, of which 22 went unnoticed. The attributes of a collection's subclass, `Headers` and `FormData` are now read, which leaves 15. The table has them.
 
-**Tests.** The three `known_issue_*` tests in quirelog `workflows/closures.rs`, `known_issue_hidden_change` in `clients/typescript/test/worker/closures.test.ts`, and `test_known_issue_attempt_that_changes_a_lock_pauses` and `test_known_issue_choice_of_another_global_function_pauses_a_replay` in `clients/python/tests/workflows/test_closures.py`.
+A prototype of the Python SDK read three more kinds of state, and was not kept:
+
+| It also read | Found | Paused |
+| --- | --- | --- |
+| Whether a lock is held | The changed lock | A lock that admits one warning |
+| A function's attributes | The changed attribute | A wrapper that keeps its statistics, as decorators for retries do |
+| The fields of a dataclass that exists at the worker's start | Not the random value that workflow code had stored there | All three tests of a service that counts its calls |
+
+In Rust, no further prototype was built. A thread for each execution [finds `rand::rng()` and a `HashMap`](closures-and-replay.md#an-independent-review-of-that-argument), but then pauses every workflow that has a tracer or only looks up keys.
+A draw that bypasses the C library could be trapped only by a filter of system calls for the whole process.
+
+**Tests.** The `known_issue_*` tests in quirelog `workflows/closures.rs`, `known_issue_hidden_change` and `known_issue_hidden_value` in `clients/typescript/test/worker/closures.test.ts`, and the `test_known_issue_*` tests in `clients/python/tests/workflows/test_closures.py`.

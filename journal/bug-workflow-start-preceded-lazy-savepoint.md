@@ -6,7 +6,11 @@
 
 **Cause.** SQLAlchemy and `NestedConnection` send SAVEPOINT only before their first statement, so [the start](bug-rolled-back-savepoint-kept-its-effects.md) preceded the savepoint.
 
-**Open,** as in 0.4.0. The manual says to start a workflow after its statement.
+**Fix.** Invariant: if an explicit block is rolled back and no write since its begin survives, no start or signal since its begin does. The transaction numbers the statements that may write, and a `ROLLBACK TO` restores the last number.
+A block is the ORM's `begin` or `begin_nested`, or a transaction of a Core connection. Unlike the two fixes below, it sends no other SQL, ignores the transactions that the ORM begins by itself, and keeps the start of a direct write that the rollback keeps.
+
+**Open,** for a transaction that begins by itself at its first statement. `write; commit; start; read; rollback` must keep its start, and `write; commit; start; write; rollback` may mean either: the start can belong to the first write or to the second.
+The calls are the same, so only an explicit block can say which. An ORM block that is closed without a rollback and without a statement keeps its start too.
 
 **What failed.** A fix let a start or a signal begin the pending savepoints of all open blocks, and was removed before a release. An outer block's savepoint then began inside an inner one, whose RELEASE ended it, so valid transactions failed with "no such savepoint".
 A later `orm.rollback()` also undid a direct write, and `orm.close()` dropped a start that had followed a commit. Beginning every savepoint at the start of its block was not built: it too changes which direct statements a rollback undoes, and it breaks two blocks that take turns.
@@ -15,4 +19,4 @@ A second fix noted the number of starts at each `begin`, `begin_nested` or `add`
 The ORM begins a transaction without any SQL for a repeated `add` or an assignment, so `add; commit; add; start; close` committed the payment and silently dropped its workflow. A session that joined its connection's transaction after its own begin lost the start or failed,
 although its `close` rolled nothing back. It still kept the start with `join_transaction_mode="create_savepoint"` or `binds`. The ORM's events do not say which rows a start belongs to, and a lost start is no better than a surplus one.
 
-**Tests.** `test_close_after_a_commit_keeps_a_start_although_the_orm_has_begun_again`, `test_workflow_start_begins_no_savepoint`, `test_workflow_starts_follow_the_rows_through_orm_blocks` (seeded), and the expected failures `test_orm_rollback_discards_a_start_before_its_first_statement` and `test_core_rollback_discards_a_start_before_its_first_statement`.
+**Tests.** `test_close_after_a_commit_keeps_a_start_although_the_orm_has_begun_again`, `test_workflow_start_begins_no_savepoint`, `test_workflow_starts_follow_the_rows_through_orm_blocks` (seeded), `test_start_is_rolled_back_with_its_explicit_block` (seeded), `test_rollback_keeps_the_start_of_a_direct_write_that_it_keeps`, `test_orm_rollback_discards_a_start_before_its_first_statement`, and the expected failure `test_core_rollback_discards_a_start_before_its_first_statement`.

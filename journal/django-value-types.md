@@ -24,7 +24,7 @@ Only the chosen options were built.
 | A migration | The rebuild's copy reads from a query that converts | An `UPDATE` after the copy. The new column's affinity had rounded the text by then, and defaults were converted as if they were old values |
 | `F("worked") / 3.6e9` as a number | The operands become microseconds before the division | Refusing it as PostgreSQL does. It is the usual way on SQLite |
 
-SQL has no variables, so a check repeats its operand: twice for a divisor that is not a constant, four times for a scaled duration, and [no longer for a product](bug-django-product-sql-grew-exponentially.md). A stored value is evaluated [once for each row](bug-django-update-stored-one-random-value.md), in a subquery.
+SQL has no variables, so a parser repeats its operand. [The checks of numbers do not](bug-django-product-sql-grew-exponentially.md). A stored value is evaluated [once for each row](bug-django-update-stored-one-random-value.md), in a subquery.
 
 ## The comparison with PostgreSQL
 
@@ -41,9 +41,10 @@ One is copied: a float literal is a decimal, so `F("cents") * 0.5` rounds halves
 Django's own tests of 38 of its test applications ran on the old and the new backend. They showed that the wrapper changed two error messages, and that an hour may have one digit. Two tests of SQLite's
 arithmetic on text, which Django skips on PostgreSQL, now get an error.
 
-## Not done
+## Sums beyond 64 bits
 
-A sum or a difference of integers beyond 64 bits is refused when it is stored, but a query reads it as the nearest float. A check there would stop existing indexes on `F("a") + F("b")` from matching.
+SQLite continues with a float. A check in each sum's SQL would stop existing indexes on `F("a") + F("b")` from matching, so the float is refused where it is stored, cast or read.
+A filter still compares it as that float. The test is `test_sum_beyond_64_bits_is_not_read_as_a_float`.
 
 ## Cost
 

@@ -42,14 +42,16 @@ Pydantic parses a JSON number as a float, and keeps the scale only of a string.
 
 ## What remains
 
-- Every field is encoded, so `model_fields_set` is not preserved. Omitting unset fields is the bug that turned 100 NOK into 100 EUR.
+- Every field is encoded, so `model_fields_set` is not preserved. Omitting unset fields is the bug that turned 100 NOK into 100 EUR. A list of them would be a key that other readers refuse, the order of keys would misread other senders,
+  and whitespace markers would change the text that recorded messages are known by. None was built. The expected failure is `test_known_issue_unset_field_of_a_model_stays_unset`.
 - A number with more digits than a float still reaches a model's `Any` field as a string, which keeps its digits. A Python sender's check refuses it.
 - A `Decimal` behind a `before` or `wrap` validator is equal, but loses its trailing zeros, as in 0.4.0.
 - A private attribute that a factory or a validator sets is not compared, since a time of creation looks the same as a lost value.
 - An output that its annotation cannot decode is stored, as in 0.4.0, if its models come back equal. A typed caller pauses on it.
 - A subclass that is sent by name arrives as the class that the callee declares, since the sender does not know that.
 - TypeScript's worker refuses every value that is not plain JSON. It does not check that a `schema` with a transformation accepts its own output unchanged.
-- By reading, Rust has the same fault for `#[serde(skip)]`, and for a field with a default whose names for writing and reading differ. Its values need not implement `PartialEq`, and a message's not even `Deserialize`. Nothing was tried.
+- Rust has the same fault for `#[serde(skip)]`, and for a field with a default whose names for writing and reading differ. Its values need not implement `PartialEq`, and a message's not even `Deserialize`. A skipped field makes no call to the serializer, and is usually a cache.
+  Encoding the decoded value again would show the second case, but would pause for `skip_deserializing`. The expected failure is `known_issue_result_with_a_skipped_field_is_kept_or_pauses`.
 
 **Test.** `clients/python/tests/workflows/test_round_trips.py` sends 300 seeded records, nested from dataclasses, models, Pydantic dataclasses, structs, attrs classes and typed dictionaries, over seven paths.
 

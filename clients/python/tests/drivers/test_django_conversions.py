@@ -471,3 +471,9 @@ def test_subquery_with_several_rows_is_no_value_in_a_function_of_the_application
     Invoice.objects.create(cents=1)
     with pytest.raises(DataError):
         Invoice.objects.update(weight=Func(Subquery(Invoice.objects.values("cents")), function="abs"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-python-django-value-ranges.md")
+def test_known_issue_raw_decimal_keeps_its_scale_in_a_text_column(invoice: Invoice) -> None:
+    connection.cursor().execute("UPDATE books_invoice SET note = %s", [Decimal("1.50")])
+    assert Invoice.objects.get().note == "1.50"

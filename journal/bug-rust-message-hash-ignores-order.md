@@ -1,0 +1,17 @@
+# A Rust replay accepts a message in another order
+
+**Found by** a model reviewer, and repeated on real processes by a model tester.
+
+**Symptom.** A workflow sent a `Vec` in the order of a `HashSet`, and stored it after a replay. The two sessions got different orders, without a pause.
+
+**Cause.** The hash of a message ignores the order of arrays, because a `HashSet` is one in JSON.
+
+**Open.** None of these was built:
+
+| Option | Why not |
+| --- | --- |
+| Hash the order of every array | A message with a `HashSet` would pause in each replay |
+| Exempt a `HashSet`, by the type name that `collect_seq` gets | `ids.into_iter().collect::<Vec<_>>()` for a callee that ignores the order would pause. It works on 0.4.0, and makes the same calls to the serializer as the mistake |
+| Hash only the order of tuples | The hash needs other `names`, so no entry of 0.4.0 with a tuple would be compared at all, and lists stay unchecked |
+
+**Test.** The expected failure `known_issue_message_with_a_list_in_another_order_pauses_a_replay`.
