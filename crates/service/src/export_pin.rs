@@ -101,4 +101,15 @@ mod tests {
         drop(results);
         assert!(exemptions.0.lock().is_empty());
     }
+
+    #[test]
+    fn large_states_exclude_no_small_one_and_small_states_have_their_own_limit() {
+        let exemptions = Exemptions::default();
+        let acquire_exemption =
+            |id: &str, hot_bytes| exemptions.try_acquire(&SessionId::new(id).unwrap(), hot_bytes, 160);
+        let large_results = ["a", "b", "c"].map(|id| acquire_exemption(id, 1_000));
+        assert_eq!(large_results.each_ref().map(Option::is_some), [true, true, false]);
+        let small_results: Vec<_> = (0..100).filter_map(|index| acquire_exemption(&format!("s{index}"), 10)).collect();
+        assert_eq!(small_results.len(), 16);
+    }
 }

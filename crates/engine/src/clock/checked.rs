@@ -481,12 +481,27 @@ mod tests {
         assert!(!check_after_jump(&[Drained, Drained, Drained, Down, Up, Up]).await, "3 of 6 nodes are drained");
     }
 
-    /// See journal/bug-clock-check-asks-one-zone.md.
     #[tokio::test]
-    #[should_panic(expected = "workflows wait although every group has a quorum")]
-    async fn known_issue_jump_is_checked_while_half_of_the_store_nodes_are_down() {
+    async fn jump_is_checked_while_half_of_the_store_nodes_are_down() {
         use NodeState::{Down, Up};
         assert!(!check_after_jump(&[Down, Down, Up, Up]).await, "workflows wait although every group has a quorum");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn half_of_the_store_nodes_decide_only_if_no_other_answers_in_time() {
+        let cases: [(&[i64], usize, Option<i64>); 5] = [
+            (&[0, 0], 4, Some(0)),
+            (&[0, 0, 9_000], 4, None),
+            (&[9_000, 9_000, 0, 0], 4, None),
+            (&[0, 0], 5, None),
+            (&[0], 2, None),
+        ];
+        for (answers_ms, node_count, expected_ms) in cases {
+            let times_ms = collect_answers(futures::stream::iter(answers_ms.to_vec()), node_count).await;
+            assert_eq!(find_majority_time(&times_ms, node_count), expected_ms, "{answers_ms:?} of {node_count}");
+        }
+        let answers = futures::stream::iter([0, 0]).chain(futures::stream::pending());
+        assert!(tokio::time::timeout(MAX_CORRECTING_CHECK_DURATION, collect_answers(answers, 4)).await.is_ok());
     }
 
     #[test]

@@ -155,3 +155,54 @@ impl RollbackDetector {
         status.shards.iter().zip(&marker.shards).any(|(shard, record)| shard.generation > record.receipt.generation)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+    use quirelog_protocol::control::{ControlReply, ControlRequest};
+    use quirelog_protocol::shard::{Command, Query, Reply};
+    use quirelog_protocol::{Store, StoreFuture};
+    use quirelog_state::MemoryStore;
+
+    use super::*;
+
+    /// Each shard answers a millisecond later than the one before it.
+    #[derive(Default)]
+    struct StaggeredStore(MemoryStore);
+
+    fn delay_reply(shard: ShardId, reply: StoreFuture<Reply>) -> StoreFuture<Reply> {
+        Box::pin(sleep(Duration::from_millis(1 + u64::from(shard.0))).then(|()| reply))
+    }
+
+    impl Store for StaggeredStore {
+        fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply> {
+            delay_reply(shard, self.0.submit(shard, command))
+        }
+
+        fn query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply> {
+            delay_reply(shard, self.0.query(shard, query))
+        }
+
+        fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {
+            self.0.call_control(request)
+        }
+
+        fn fetch_map_version(&self, node: NodeId, address: String) -> StoreFuture<u64> {
+            self.0.fetch_map_version(node, address)
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn check_of_the_control_group_leaves_no_shard_listed_as_unavailable() {
+        let store = Arc::new(StaggeredStore::default());
+        let detector = RollbackDetector::create_for_tool(store.clone(), Arc::new(InMemory::new()), store.0.get_settings());
+        join_all(detector.list_shards().map(|shard| detector.poll_shard(shard))).await;
+        let map = detector.verifier.fetch_map().await.unwrap();
+        let map = ClusterMap { control_replicas: vec![NodeId(u32::MAX as _)], ..ClusterMap::clone(&map) };
+        detector.check_control_group(&map).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(detector.list_unavailable_shards(), []);
+    }
+}

@@ -195,10 +195,8 @@ async fn staged_commit_finishes_a_slow_upload_that_progresses() {
     }
 }
 
-/// journal/bug-refused-upload-blocks-session.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the session's other steps waited")]
-async fn known_issue_staged_commit_fails_after_the_demand_timeout_if_bulk_storage_is_silent() {
+async fn staged_commit_fails_after_the_demand_timeout_if_bulk_storage_is_silent() {
     let cluster = Cluster::new();
     let (session, started_at) = (open_with_small_parts(&cluster).await, Instant::now());
     cluster.bulk.state.lock().outage_ends_at = Some(started_at + Duration::from_secs(3600));
@@ -209,6 +207,43 @@ async fn known_issue_staged_commit_fails_after_the_demand_timeout_if_bulk_storag
         "the session's other steps waited {:?}",
         started_at.elapsed()
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeats_of_a_failed_staged_commit_fail_within_a_second_until_the_outage_ends() {
+    let cluster = Cluster::new();
+    let (session, mut model) = (open_with_small_parts(&cluster).await, Model::new(1));
+    let ends_at = Instant::now() + Duration::from_secs(200);
+    cluster.bulk.state.lock().outage_ends_at = Some(ends_at);
+    let start_large_commit = || start_commit(&session, spill(Model::new(1).create_write_set(400, []), None));
+    assert!(start_large_commit().await.is_err());
+    while Instant::now() < ends_at {
+        let started_at = Instant::now();
+        let error = start_large_commit().await.err().unwrap();
+        assert!(matches!((error.outcome, error.cause), (Outcome::NotCommitted, Error::BulkUnavailable(_))));
+        assert!(started_at.elapsed() <= Duration::from_secs(1), "the repeat took {:?}", started_at.elapsed());
+        tokio::time::sleep(Duration::from_secs(5)).await;
+    }
+    start_commit(&session, spill(model.create_write_set(400, []), None)).await.unwrap().await.unwrap();
+    model.assert_session_matches(&session).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeat_of_a_failed_staged_commit_passes_once_a_slow_link_has_answered() {
+    let cluster = Cluster::new();
+    let session = open_with_small_parts(&cluster).await;
+    cluster.bulk.state.lock().outage_ends_at = Some(Instant::now() + Duration::from_secs(3_600));
+    let start_large_commit = || start_commit(&session, spill(Model::new(1).create_write_set(400, []), None));
+    assert!(start_large_commit().await.is_err());
+    *cluster.bulk.state.lock() = Default::default();
+    cluster.bulk.state.lock().median_latency = Duration::from_secs(3);
+    let started_at = Instant::now();
+    for _ in 0..10 {
+        if let Ok(gate) = start_large_commit().await {
+            return gate.await.unwrap();
+        }
+    }
+    panic!("no repeat has passed in {:?}", started_at.elapsed());
 }
 
 /// The backup copies all hot packs for each staged commit, so it would grow with the square of a promotion's delay.

@@ -132,3 +132,42 @@ async fn owner_serves_forwarded_requests_only_from_adjacent_releases() {
         assert!(parts.status == expected_status && text.contains(expected_text), "{versions}: {text}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn process_that_has_not_joined_tells_only_a_forwarding_process_to_retry() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let _server = quirelog::server::Server::listen(listener, &Default::default(), Default::default()).unwrap();
+    let api = crate::harness::Api { url, ..Cluster::start(1).await.api(0) };
+    let forwarding_headers = [("Quirelog-Assignment-Version", "1"), ("Quirelog-Cluster-Identity", "1")];
+    for header_count in 0..=forwarding_headers.len() {
+        let reply = api.send_with_headers("POST", "/v1/sessions/a/query", &forwarding_headers[..header_count], "").await;
+        assert_eq!(reply.expect_error(503, "unavailable")["is_ownership_lost"] == true, header_count > 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forwarded_clone_awaits_a_removed_owner_for_as_long_as_that_responds() {
+    const FAILOVER_TIMEOUT: Duration = Duration::from_millis(100);
+    let mut cluster = Cluster::start(0).await;
+    for name in ["server-0", "server-1"] {
+        cluster.add_node(name, quirelog::App::new(), |config| config.failover_timeout = FAILOVER_TIMEOUT).await;
+    }
+    let (api, owner) = (cluster.api(0), &cluster.nodes[1]);
+    wait_until(async || api.transact("source", &["CREATE TABLE IF NOT EXISTS items(value)"]).await.status == 200).await;
+    wait_until(async || api.transact("target", &["CREATE TABLE IF NOT EXISTS items(value)"]).await.status == 200).await;
+    cluster.move_session("target", 1).await;
+    wait_until(async || matches!(api.send("DELETE", "/v1/sessions/target", None, "").await.status, 204 | 404)).await;
+
+    owner.link.are_edit_replies_held.send_replace(true);
+    let clone = api.send_bound("target", "POST", "/v1/sessions/source/clone", None, r#"{"target": "target"}"#);
+    let remove_owner = async {
+        wait_until(async || api.get("/v1/sessions/target").await.json()["lsn"] == 1).await;
+        owner.link.is_control_cut.send_replace(true);
+        cluster.store.disconnect_server(owner.id);
+        wait_until(async || api.get("/v1/sessions/target").await.json()["owner"] == "server-0").await;
+        tokio::time::sleep(5 * FAILOVER_TIMEOUT).await;
+        owner.link.are_edit_replies_held.send_replace(false);
+    };
+    assert_eq!(tokio::join!(clone, remove_owner).0.expect_ok()["lsn"], 1);
+}

@@ -124,3 +124,55 @@ async fn requests_behind_a_migration_that_gets_no_credit_fail_together() {
         reply.expect_error(503, "hot_tier_full");
     }
 }
+
+/// Session `a` has a workflow. The process has used up the credit that it had before the hot budget fell to `hot_budget_bytes`.
+async fn start_nearly_full_cluster(hot_budget_bytes: u64) -> Cluster {
+    let mut cluster = Cluster::start(0).await;
+    let settings = ClusterSettings { shard_count: 1, hot_budget_bytes: 8 << 20, ..MemoryStore::DEFAULT_SETTINGS };
+    cluster.store = Arc::new(MemoryStore::new(settings));
+    cluster.add_node("server-0", App::new(), |_| {}).await;
+    let api = cluster.api(0);
+    api.transact("a", &["CREATE TABLE items(value)"]).await.expect_ok();
+    let start = json!({"name": "sql_script", "input": {"steps": [{"signal": "last"}]}});
+    api.send("PUT", "/v1/sessions/a/workflows/w", None, start.to_string()).await.expect_ok();
+    cluster.bulk.config_mut(|config| config.wait_put_per_call = Duration::from_secs(3_600));
+    let command = LeaderCommand::SetHotBudget { hot_budget_bytes, map_version: u64::MAX };
+    cluster.store.submit(quirelog_format::ShardId(0), Command::Leader(command)).await.unwrap();
+    for size_bytes in [50_000, 1_000].map(|size_bytes| size_bytes.max(hot_budget_bytes)) {
+        let insert = format!("INSERT INTO items VALUES (randomblob({size_bytes}))");
+        while api.transact("a", &[&insert]).await.json()["code"] != "hot_tier_full" {}
+    }
+    cluster
+}
+
+/// In turn, 100 requests would take 200 s.
+async fn assert_requests_fail_together(send_request: impl AsyncFn(usize) -> HttpReply) {
+    let replies = futures::future::join_all((0..100).map(|index| send_request(index)));
+    for reply in tokio::time::timeout(Duration::from_secs(55), replies).await.expect("the requests fail together") {
+        reply.expect_error(503, "hot_tier_full");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn steps_that_exceed_the_remaining_room_fail_together() {
+    let cluster = start_nearly_full_cluster(256 << 10).await;
+    let api = cluster.api(0);
+    assert_requests_fail_together(async |_| api.transact("a", &["INSERT INTO items VALUES (randomblob(300000))"]).await)
+        .await;
+    api.transact("a", &["INSERT INTO items VALUES (1)"]).await.expect_ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn locking_transactions_that_get_no_credit_fail_together() {
+    let cluster = start_nearly_full_cluster(1 << 10).await;
+    let (api, begin) = (cluster.api(0), build_statements(&["SELECT 1"]));
+    assert_requests_fail_together(async |_| api.post("/v1/sessions/a/transactions/interactive", begin.clone()).await)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn workflow_retries_that_get_no_credit_fail_together() {
+    let cluster = start_nearly_full_cluster(1 << 10).await;
+    let (api, path) = (cluster.api(0), "/v1/sessions/a/workflows/w/retry");
+    assert_requests_fail_together(async |index| api.send("POST", path, Some(&index.to_string()), "").await).await;
+}

@@ -77,3 +77,34 @@ impl DiskScheduler for DiskThreads {
         threads.queues[thread_index].0.send(task).expect("a disk thread runs until its queue is dropped");
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::ffi::c_int;
+
+    use super::*;
+
+    thread_local! {
+        static DETACH_COUNT: Cell<usize> = const { Cell::new(0) };
+    }
+
+    /// Replaces the C library's function in this test program, whose detached threads then keep their stacks.
+    #[allow(unsafe_code)]
+    #[unsafe(no_mangle)]
+    extern "C" fn pthread_detach(_thread: usize) -> c_int {
+        DETACH_COUNT.set(DETACH_COUNT.get() + 1);
+        0
+    }
+
+    #[test]
+    fn drop_detaches_no_thread_and_does_not_wait_for_a_task() {
+        let (threads, barrier) = (DiskThreads::start().unwrap(), Arc::new(std::sync::Barrier::new(2)));
+        let task_barrier = barrier.clone();
+        threads.schedule(DiskQueue::Read, Box::new(move || (0..2).for_each(|_| _ = task_barrier.wait())));
+        barrier.wait();
+        drop(threads);
+        barrier.wait();
+        assert_eq!(DETACH_COUNT.get(), 0);
+    }
+}
