@@ -234,11 +234,21 @@ impl Account {
                 }
                 metrics::counter!("quirelog_credit_timeouts_total").increment(1);
                 if denial == Some(Error::HotTierFull) {
-                    metrics::counter!("quirelog_refused_steps_total", "shard" => self.shard.to_string()).increment(1);
+                    self.count_refused_step();
                 }
                 return Err(denial.unwrap_or(Error::StoreUnavailable(format!("no credit within {duration:?}"))));
             }
         }
+    }
+
+    pub fn count_refused_step(&self) {
+        metrics::counter!("quirelog_refused_steps_total", "shard" => self.shard.to_string()).increment(1);
+    }
+
+    /// By the shard's last reply.
+    pub fn lacks_room_for(&self, size_bytes: u64) -> bool {
+        let balance = self.balance.lock();
+        balance.available_bytes + balance.grant.free_bytes < size_bytes
     }
 
     pub fn try_debit(self: &Arc<Self>, size_bytes: u64) -> Option<Debit<'_>> {

@@ -384,13 +384,16 @@ impl SessionWorkflows<'_> {
     ) -> Result<WorkflowInfo> {
         let request = KeyedRequest::new(id, "workflow_retry", hash_request(&[id], r#""retry""#)?, idempotency_key);
         let session = self.open_for_request(request).await?;
+        let (queued_at, retry_failure) = (Instant::now(), &session.workflows().retry_failure);
         let retry_guard = session.workflows().retry_lock.lock().await;
+        retry_failure.check_since(queued_at)?;
         let read = session.read(|step| match request.check_repeat(step)? {
             true => Err(Error::invalid_request(format!("idempotency key {idempotency_key:?} has been used"))),
             false => find_retryable_workflow(step, id),
         });
         // The write answers a repeat without the plan, and records any other refusal.
-        let plan = match read.await?.wait().await? {
+        let row = async { read.await?.wait().await }.await.inspect_err(|error| retry_failure.record_error(error))?;
+        let plan = match row {
             Ok(row) => self.runtime.plan_retry(&session, &row).await,
             Err(error) => Err(error),
         };
@@ -400,7 +403,12 @@ impl SessionWorkflows<'_> {
             tasks.extend(plan.apply(step, &find_retryable_workflow(step, id)?)?);
             Ok(())
         });
-        let workflow = write.await?;
+        let workflow = write.await.inspect_err(|error| {
+            // The plan's error, such as a missing worker, concerns only this workflow.
+            if !plan.as_ref().is_err_and(|plan_error| plan_error.code == error.code) {
+                retry_failure.record_error(error);
+            }
+        })?;
         drop(retry_guard);
         let workflow = self.wait_for_workflow(&session, workflow, wait_timeout).await;
         workflow.map_err(|error| error.with_outcome(Outcome::Unknown))

@@ -14,6 +14,7 @@ mod migration;
 mod migration_hang;
 mod prefetch;
 mod repeat;
+mod queue_failure;
 mod replacement;
 mod step;
 mod step_error;
@@ -38,6 +39,7 @@ use interactive::{FunctionQueue, RerunTable};
 use journal_tasks::JournalTaskQueue;
 pub use lifecycle::SMALL_IMPORT_BYTES;
 use migration::MigrationState;
+pub use queue_failure::QueueFailure;
 pub use migration::{Migration, Migrations};
 pub(crate) use migration::{MigrationId, MigrationInputs, SchemaVersion, record_schema_version};
 pub use prefetch::StartPrefetch;
@@ -78,6 +80,7 @@ pub struct Session {
     write_lock: Arc<Mutex<()>>,
     /// Held by the interactive transaction that has the write lock, or is the next to get it.
     transaction_turn: Arc<Mutex<()>>,
+    transaction_turn_failure: QueueFailure,
     /// Held by the interactive transaction that has run a statement with `/* FOR UPDATE */`.
     update_lock: Arc<Mutex<()>>,
     /// The runs of transaction functions without the lock. One counts only if a step has overtaken it, and fails by a conflict.
@@ -117,6 +120,7 @@ impl Session {
             owned,
             write_lock: Arc::default(),
             transaction_turn: Arc::default(),
+            transaction_turn_failure: QueueFailure::default(),
             update_lock: Arc::default(),
             optimistic_runs: SkipBackoff::default(),
             function_queue: OnceLock::new(),

@@ -11,6 +11,7 @@ use quirelog_format::{
 use quirelog_protocol::shard::get_record_charge;
 
 use super::{Gate, PageSession, State};
+use crate::credit::{Account, Debit};
 use crate::maintenance::{dispatch_after_commit, request_checkpoint};
 use crate::{CommitError, Error, Result, View};
 
@@ -120,6 +121,22 @@ impl PageSession {
         }
     }
 
+    /// The session's other steps wait too. So after a refusal, those that do not fit either fail without a wait.
+    async fn wait_for_debit<'a>(&self, account: &'a Arc<Account>, charge_bytes: u64) -> Result<Debit<'a>> {
+        let timeout = self.services.config.admission_timeout;
+        let was_refused = self.state.lock().credit_refused_at.is_some_and(|time| time.elapsed() < timeout);
+        if was_refused && account.lacks_room_for(charge_bytes) {
+            account.count_refused_step();
+            return Err(self.get_backlog().convert_credit_error(Error::HotTierFull));
+        }
+        let _reservation = self.get_backlog().create_reservation();
+        let debit = account.wait_for_debit(charge_bytes, timeout, || self.get_backlog().is_congested()).await;
+        if matches!(debit, Err(Error::HotTierFull)) {
+            self.state.lock().credit_refused_at = Some(tokio::time::Instant::now());
+        }
+        debit.map_err(|error| self.get_backlog().convert_credit_error(error))
+    }
+
     async fn commit_record(
         self: &Arc<Self>,
         base: DatabaseState,
@@ -134,17 +151,7 @@ impl PageSession {
         }
         let debit = match account.try_debit(charge_bytes) {
             Some(debit) => debit,
-            None => {
-                let _reservation = self.get_backlog().create_reservation();
-                let is_congested = || self.get_backlog().is_congested();
-                let debit = Box::pin(account.wait_for_debit(
-                    charge_bytes,
-                    self.services.config.admission_timeout,
-                    is_congested,
-                ))
-                .await;
-                debit.map_err(|error| self.get_backlog().convert_credit_error(error))?
-            }
+            None => Box::pin(self.wait_for_debit(account, charge_bytes)).await?,
         };
         quirelog_faults::reach("commit.prepared");
         loop {

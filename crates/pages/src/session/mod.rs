@@ -68,6 +68,8 @@ pub(crate) struct State {
     pub tail_bytes: u64,
     /// While the edit of a staged commit is in flight, the shard may be ahead of `current`, so readers wait.
     pub is_publishing_commit: bool,
+    /// When a record last waited in vain for room in the hot tier.
+    pub credit_refused_at: Option<tokio::time::Instant>,
     pub maintenance: Schedule,
     pub pipeline: Pipeline,
     loss: Option<Loss>,
@@ -114,6 +116,7 @@ impl PageSession {
                 retention: Arc::new(Retention::Owner { session: session.clone(), holds }),
                 tail_bytes: image.tail.iter().map(get_record_charge).sum(),
                 is_publishing_commit: false,
+                credit_refused_at: None,
                 maintenance: Schedule::default(),
                 pipeline: Pipeline::new(current.lsn),
                 loss: None,

@@ -160,6 +160,7 @@ pub struct SessionState {
     tasks: Mutex<[FxHashMap<Task, Arc<Notify>>; 3]>,
     /// Held from the planning of a retry to its commit.
     pub(crate) retry_lock: tokio::sync::Mutex<()>,
+    pub(crate) retry_failure: quirelog_engine::session::QueueFailure,
     /// The hashes of the requests that were refused before the session existed, once they have been read from the shard.
     pub(crate) refusals: std::sync::OnceLock<Vec<u64>>,
     /// Whether a short run has committed in this epoch, after which `tables::ensure_tables` has nothing to do.
@@ -196,6 +197,7 @@ impl Default for SessionState {
             transaction_permits: Semaphore::new(MAX_QUEUED_TRANSACTION_COUNT),
             tasks: Mutex::default(),
             retry_lock: Default::default(),
+            retry_failure: Default::default(),
             refusals: Default::default(),
             has_current_tables: AtomicBool::new(false),
             has_backlog: AtomicBool::new(false),

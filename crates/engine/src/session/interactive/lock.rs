@@ -35,7 +35,9 @@ pub(super) struct IdleLock {
 impl TransactionLock {
     /// Transactions wait for their turn first, so at most one is ahead of an ordinary step, however many have stalled.
     pub async fn acquire(session: &Arc<Session>) -> Result<Self> {
+        let queued_at = Instant::now();
         let turn_guard = session.run_until_closed(session.transaction_turn.clone().lock_owned()).await?;
+        session.transaction_turn_failure.check_since(queued_at)?;
         Self::acquire_in_turn(session, turn_guard).await
     }
 
@@ -43,10 +45,11 @@ impl TransactionLock {
         // Outside the queue, successive transactions would let only one queued step pass each.
         let write_guard = if session.is_busy() {
             let queued_session = session.clone();
-            session.run_in_queue(async move { queued_session.admit_and_lock().await }).await?
+            session.run_in_queue(async move { queued_session.admit_and_lock().await }).await
         } else {
-            session.admit_and_lock().await?
+            session.admit_and_lock().await
         };
+        let write_guard = write_guard.inspect_err(|error| session.transaction_turn_failure.record_error(error))?;
         Ok(Self { write_guard, turn_guard, grant: None, deadline: Instant::now() + MAX_HOLD_DURATION })
     }
 
