@@ -376,8 +376,9 @@ impl Handler {
     }
 }
 
+/// The process can own slots already, so one that forwards to it must retry.
 fn create_not_joined_error() -> Error {
-    Error::unavailable("this process has not joined the cluster yet")
+    Error::ownership_lost("this process has not joined the cluster yet")
 }
 
 /// hyper omits the body of a reply to HEAD only over HTTP/1.1.

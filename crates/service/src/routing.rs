@@ -103,8 +103,9 @@ impl Router {
         let reassignment = async {
             self.wait_for_reassignment(&context.session, assignment).await;
             if matches!(request, OwnerRequest::CopyDatabase(_)) {
-                // A process that was removed as slow still answers, and only its answer allows another attempt.
-                tokio::time::sleep(self.engine.config.failover_timeout).await;
+                // A process that was removed as slow still answers, and only its answer allows another attempt. The link
+                // ends the wait if that process fails a health check.
+                std::future::pending::<()>().await;
             } else if find_url().is_some() {
                 tokio::time::sleep(HANDOVER_TIMEOUT).await;
             }
