@@ -69,7 +69,7 @@ impl RollbackDetector {
             return Ok(());
         }
         // The shards are asked first, so a survivor that has started in time to serve one answers the later request too.
-        let mut polls: FuturesUnordered<_> = self.list_shards().map(|shard| self.poll_shard(shard)).collect();
+        let mut polls: FuturesUnordered<_> = self.list_shards().map(|shard| self.probe_shard(shard)).collect();
         let has_shard_answered = timeout(SHARD_TIMEOUT, polls.by_ref().any(ready)).await == Ok(true);
         let requests = map.stores.iter().map(|(&node, info)| {
             let request = timeout(SHARD_TIMEOUT, self.store.fetch_map_version(node, info.address.clone()));

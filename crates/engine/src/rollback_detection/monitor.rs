@@ -86,6 +86,11 @@ impl RollbackDetector {
     /// Returns whether `shard` has answered, or is known to be rolled back.
     pub(super) async fn poll_shard(&self, shard: ShardId) -> bool {
         self.record_poll_start(shard);
+        self.probe_shard(shard).await
+    }
+
+    /// As `poll_shard`, for a caller that may not await the answer. It never makes `shard` count as unavailable.
+    pub(super) async fn probe_shard(&self, shard: ShardId) -> bool {
         self.fetch_receipt(shard, Receipt::default(), false).await.is_some() || self.check_shard(shard).is_err()
     }
 
