@@ -106,7 +106,7 @@ impl CheckedClock {
             self.checked_system_origin_ms.store(system_origin_ms, Ordering::Release);
         }
         // `now_ms` may be early by a suspension, so the check must end as soon as a majority is reachable again.
-        let should_repeat = store_origins_ms.len() <= addresses.len() / 2 && self.may_be_early();
+        let should_repeat = store_origins_ms.len() <= addresses.len() / 2 && !is_complete && self.may_be_early();
         if !should_repeat {
             self.attempted_system_origin_ms.store(system_origin_ms, Ordering::Release);
         }
@@ -176,9 +176,13 @@ fn list_reference_addresses(map: &ClusterMap) -> Vec<&str> {
 /// outvote a clock that is wrong by less than the tolerance.
 async fn collect_answers(mut answers: impl Stream<Item = i64> + Unpin, node_count: usize) -> Vec<i64> {
     let mut times_ms = Vec::new();
-    while find_majority_time(&times_ms, node_count).is_none()
-        && let Some(time_ms) = answers.next().await
-    {
+    loop {
+        let answer = match find_majority_time(&times_ms, node_count) {
+            None => answers.next().await,
+            Some(_) if times_ms.len() > node_count / 2 => break,
+            Some(_) => tokio::time::timeout(LATE_ANSWER_TIMEOUT, answers.next()).await.unwrap_or_default(),
+        };
+        let Some(time_ms) = answer else { break };
         times_ms.push(time_ms);
     }
     if times_ms.iter().any(|time_ms| times_ms.iter().any(|other_ms| time_ms - other_ms > MAX_UNCHECKED_SPREAD_MS)) {
@@ -195,11 +199,14 @@ fn choose_reference(local_ms: i64, store_times_ms: &[i64], node_count: usize) ->
 }
 
 /// The median of the answers of a majority of `node_count` nodes that agree within `TOLERANCE_MS`.
+///
+/// If only half of four or more nodes have answered, they suffice: most clocks are right, so one of theirs is.
 fn find_majority_time(store_times_ms: &[i64], node_count: usize) -> Option<i64> {
     let mut times_ms = store_times_ms.to_vec();
     times_ms.sort_unstable();
+    let required_count = if node_count >= 4 && 2 * times_ms.len() == node_count { node_count / 2 } else { node_count / 2 + 1 };
     let majority =
-        times_ms.windows(node_count / 2 + 1).find(|window| window[window.len() - 1] - window[0] <= TOLERANCE_MS)?;
+        times_ms.windows(required_count).find(|window| window[window.len() - 1] - window[0] <= TOLERANCE_MS)?;
     Some(majority[majority.len() / 2])
 }
 
