@@ -15,6 +15,9 @@ use rustc_hash::FxHashMap;
 use crate::sessions::fetch_status;
 use crate::snapshots::{TemporaryPin, fetch_pins};
 
+/// A state of up to this fraction of the limit is small.
+const SMALL_STATE_DIVISOR: u64 = 16;
+
 pub struct ExportPins {
     /// The decoded tails. In the pool of replies they would get slow readers closed, and in that of replays they would delay those.
     tail_memory: Pool,
@@ -68,11 +71,16 @@ impl ExportPins {
 }
 
 impl Exemptions {
-    /// The largest state does not count toward `limit_bytes`, so one session cannot exclude another. All states together
-    /// have at most `limit_bytes` plus two states.
+    /// The largest state does not count toward `limit_bytes`, so one session cannot exclude another. Small states have that
+    /// limit for themselves, so large ones cannot exclude them. All together have at most twice `limit_bytes` plus two states.
     fn try_acquire(&self, session: &SessionId, hot_bytes: u64, limit_bytes: u64) -> Option<Exemption> {
         let mut bytes_by_session = self.0.lock();
-        let counted_bytes = bytes_by_session.values().sum::<u64>() - bytes_by_session.values().max().unwrap_or(&0);
+        let is_small = |size_bytes| size_bytes <= limit_bytes / SMALL_STATE_DIVISOR;
+        let sizes_bytes = bytes_by_session.values().copied().filter(|&size_bytes| is_small(size_bytes) == is_small(hot_bytes));
+        let counted_bytes = match is_small(hot_bytes) {
+            true => sizes_bytes.sum::<u64>() + hot_bytes,
+            false => sizes_bytes.clone().sum::<u64>() - sizes_bytes.max().unwrap_or(0),
+        };
         if counted_bytes > limit_bytes || bytes_by_session.contains_key(session) {
             return None;
         }
