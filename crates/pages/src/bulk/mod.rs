@@ -20,6 +20,7 @@ mod scheduler;
 mod step_waits;
 mod transport;
 mod upload;
+mod upload_probe;
 
 pub use admission::Priority;
 pub use config::BulkConfig;

@@ -38,7 +38,7 @@ const MAX_BUFFERED_BYTES: u64 = 4 << 20;
 /// A repeated attempt whose timeout exceeds this multiple of `attempt_timeout` needs a probe.
 const MAX_UNPROBED_TIMEOUT_FACTOR: u32 = 3;
 /// No object has this key. Any answer to a HEAD of it shows that bulk storage responds.
-const PROBE_KEY: &str = "v1/probe";
+pub(super) const PROBE_KEY: &str = "v1/probe";
 
 #[derive(Clone, Copy)]
 pub(super) struct Request {
@@ -195,7 +195,9 @@ impl RequestRunner {
                 (AttemptError::Corrupt(_), _) => corrupt_count += 1,
                 (AttemptError::Timeout(_), _) => {
                     attempt_timeout = attempt_timeout.saturating_mul(2);
-                    let needs_probe = attempt_timeout > self.config.attempt_timeout * MAX_UNPROBED_TIMEOUT_FACTOR;
+                    // The probe's timeout then starts sooner, which shortens the steps' wait in an outage.
+                    let delays_steps = request.priority == Priority::Maintenance && self.step_waits.has_wait(request.uid);
+                    let needs_probe = delays_steps || attempt_timeout > self.config.attempt_timeout * MAX_UNPROBED_TIMEOUT_FACTOR;
                     if needs_probe && timeout(self.config.demand_timeout, self.wait_for_response()).await.is_err() {
                         return Err(PackError::BulkUnavailable(describe()));
                     }

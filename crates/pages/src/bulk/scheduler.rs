@@ -14,6 +14,7 @@ use quirelog_format::{FormatError, ObjectKey, SessionUid};
 use super::retry::{AttemptError, Request, RequestRunner};
 use super::s3_store::list_uploads;
 use super::step_waits::StepWaitGuard;
+use super::upload_probe::UploadProbe;
 use super::{BulkConfig, BulkStore, Hedging, PackError, Priority, is_object_missing, is_range_missing};
 
 /// The most keys that S3 returns for one request.
@@ -22,6 +23,7 @@ const LIST_PAGE_SIZE: usize = 1000;
 pub(crate) struct BulkScheduler {
     pub(super) store: Arc<dyn BulkStore>,
     pub(super) runner: RequestRunner,
+    upload_probe: UploadProbe,
 }
 
 pub(crate) struct DeleteError {
@@ -43,12 +45,21 @@ impl Request {
 
 impl BulkScheduler {
     pub fn new(store: Arc<dyn BulkStore>, config: BulkConfig) -> Arc<Self> {
-        Arc::new(Self { runner: RequestRunner::new(store.clone(), config, true), store })
+        Arc::new(Self { runner: RequestRunner::new(store.clone(), config, true), store, upload_probe: UploadProbe::default() })
     }
 
     /// Until the result is dropped, refusals without progress end the maintenance requests of `uid` after `demand_timeout`.
     pub fn register_step_wait(&self, uid: SessionUid) -> StepWaitGuard {
         self.runner.step_waits.register_wait(uid)
+    }
+
+    pub fn record_failed_step_upload(&self) {
+        self.upload_probe.record_failure();
+    }
+
+    /// Fails soon after `record_failed_step_upload`, unless bulk storage responds again.
+    pub async fn admit_step_upload(&self) -> Result<(), PackError> {
+        self.upload_probe.require_response(&self.store, self.runner.config.demand_timeout).await
     }
 
     pub fn estimate_max_latency(&self) -> Duration {

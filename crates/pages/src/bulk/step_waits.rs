@@ -36,6 +36,10 @@ impl StepWaits {
         }
     }
 
+    pub(super) fn has_wait(&self, uid: SessionUid) -> bool {
+        self.0.lock().contains_key(&uid)
+    }
+
     /// How long the steps of `uid` have waited without progress. It is zero if none waits.
     pub(super) fn get_stall_duration(&self, uid: SessionUid) -> Duration {
         self.0.lock().get(&uid).map_or(Duration::ZERO, |entry| entry.progressed_at.elapsed())

@@ -30,9 +30,21 @@ impl PageSession {
                 return Err(Error::StaleView);
             }
             // The session's other steps wait for this one.
-            let _step_wait = self.services.pack_store.0.bulk.register_step_wait(self.ownership.uid);
+            let bulk = &self.services.pack_store.0.bulk;
+            let _step_wait = bulk.register_step_wait(self.ownership.uid);
+            let page_count = match &pages {
+                WrittenPages::Spilled(source) => source.page_count(),
+                WrittenPages::Memory(writes) => writes.len() as u32,
+            };
+            if self.needs_bulk_packs(&state, page_count) {
+                bulk.admit_step_upload().await?;
+            }
             self.checkpoint_before_commit().await?;
-            self.write_packs(&state, pages).await
+            self.write_packs(&state, pages).await.inspect_err(|error| {
+                if matches!(error, Error::BulkUnavailable(_)) {
+                    bulk.record_failed_step_upload();
+                }
+            })
         };
         let (packs, _memory) = packs.await.map_err(CommitError::not_committed)?;
         let hot_bytes = packs.iter().map(|pack| pack.info.hot_size_bytes()).sum();
@@ -56,6 +68,11 @@ impl PageSession {
         result
     }
 
+    fn needs_bulk_packs(&self, state: &DatabaseState, page_count: u32) -> bool {
+        let (size_bytes, usage) = (u64::from(page_count) * u64::from(state.page_size), self.get_account(state).get_usage());
+        size_bytes > usage.promotion_threshold_bytes && state.size_bytes() > usage.max_hot_database_bytes
+    }
+
     /// Writes `pages` to the hot tier if they are under the promotion threshold, and otherwise to bulk storage. The caller
     /// keeps the reservation until it has published the packs.
     pub(super) async fn write_packs(
@@ -71,8 +88,7 @@ impl PageSession {
             }
         };
         let size_bytes = u64::from(source.page_count()) * u64::from(state.page_size);
-        let usage = self.get_account(state).get_usage();
-        let is_bulk = size_bytes > usage.promotion_threshold_bytes && state.size_bytes() > usage.max_hot_database_bytes;
+        let is_bulk = self.needs_bulk_packs(state, source.page_count());
         let _reservation =
             if is_bulk { Some(self.services.memory_pools.staged_uploads.reserve(1).await?) } else { None };
         // Hot packs hold each page twice until their edit: compressed, and for the cache.
