@@ -8,6 +8,7 @@ mod resource_limits;
 mod resources;
 mod stage_timer;
 mod text_file;
+mod threads;
 
 use std::fs::DirBuilder;
 use std::io;
@@ -26,6 +27,7 @@ pub use options::{describe_toml_error, parse_duration, parse_options, parse_size
 pub use resource_limits::{read_memory_limit_bytes, read_thread_limit};
 pub use stage_timer::{STAGE_METRIC_NAME, STAGE_NAMES, Stage, StageTimer};
 pub use text_file::read_text_file;
+pub use threads::join_in_background;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
 

@@ -208,7 +208,8 @@ impl DedicatedRuntime {
 
 impl Drop for DedicatedRuntime {
     fn drop(&mut self) {
-        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+        let runtime = self.runtime.take();
+        quirelog_process::join_in_background(move || drop(runtime));
     }
 }
 

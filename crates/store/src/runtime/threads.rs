@@ -47,13 +47,19 @@ impl DiskThreads {
 
     /// Blocks until the scheduled tasks have ended. Later ones are dropped.
     pub fn stop(&self) {
-        let Some(Threads { queues, read_pool, is_stopping }) = self.0.write().take() else { return };
-        is_stopping.store(true, Ordering::Relaxed);
-        for (sender, thread) in queues {
+        let threads = self.0.write().take();
+        threads.into_iter().for_each(Threads::join);
+    }
+}
+
+impl Threads {
+    fn join(self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        for (sender, thread) in self.queues {
             drop(sender);
             thread.join().expect("disk tasks catch their panics");
         }
-        drop(read_pool);
+        drop(self.read_pool);
     }
 }
 
@@ -61,7 +67,7 @@ impl Drop for DiskThreads {
     fn drop(&mut self) {
         if let Some(threads) = self.0.get_mut().take() {
             threads.is_stopping.store(true, Ordering::Relaxed);
-            threads.read_pool.shutdown_background();
+            quirelog_process::join_in_background(move || threads.join());
         }
     }
 }
