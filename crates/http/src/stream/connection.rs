@@ -97,7 +97,7 @@ pub async fn serve_stream(
     }
     let mut socket = source.reunite(writer.sink).expect("both halves are of one socket");
     tokio::spawn(timeout(LINGER_TIMEOUT, async move {
-        _ = socket.close(None).await;
+        _ = socket.close().await;
         tokio::io::copy(socket.get_mut(), &mut tokio::io::sink()).await
     }));
 }
