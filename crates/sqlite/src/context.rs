@@ -194,7 +194,7 @@ impl Context {
         metrics::counter!("quirelog_sqlite_temporary_files_total").increment(1);
         let reservation =
             ProcessReservation::new(self.limits.get().max_process_memory_bytes, self.spill_memory_bytes.clone());
-        SpillFile::create(&self.options.temporary_directory, reservation).map_err(Failure::Io)
+        Ok(SpillFile::new(&self.options.temporary_directory, reservation))
     }
 
     pub fn record_failure(&self, failure: Failure) {

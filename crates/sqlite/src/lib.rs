@@ -28,6 +28,7 @@ mod sandbox;
 mod schema;
 mod schema_cache;
 mod spill_file;
+mod spill_writer;
 mod step_check;
 mod structure;
 mod suspended;

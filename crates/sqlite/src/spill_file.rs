@@ -1,47 +1,52 @@
-//! An unlinked file that returns only what was written to it, and continues in memory if its disk is full or fails,
-//! within the memory limit of the process's transactions.
+//! An unlinked file that returns only what was written to it, and continues in memory if its disk is full, fails or
+//! blocks, within the memory limit of the process's transactions.
 
 use std::collections::BTreeMap;
-use std::fs::{DirBuilder, File};
+use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
 use roaring::RoaringTreemap;
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::memory_budget::ProcessReservation;
+use crate::spill_writer::{BLOCK_BYTES, Batch, Block, Blocks, STALL_TIMEOUT, SpillWriter};
 
-/// The unit of reads, writes and checksums, and that in which a sparse file takes memory.
-const BLOCK_BYTES: u64 = 4096;
 const CHECKSUMS_PER_CHUNK: u64 = 16;
-
-type Block = [u8; BLOCK_BYTES as usize];
+const BATCH_BLOCK_COUNT: usize = 32;
+/// Once a batch has taken this long and the memory for further blocks is used up, a write fails.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// A byte that was never written reads as zero.
 pub(crate) struct SpillFile {
-    file: File,
+    writer: SpillWriter,
+    /// These supersede the blocks of `batch`, which supersede those on the disk.
+    pending_blocks: Blocks,
+    batch: Option<Arc<Batch>>,
+    /// Has all blocks once the disk has failed.
+    memory_file: Option<File>,
     written_blocks: RoaringTreemap,
     /// The CRC-32 of each written block, by `block_index / CHECKSUMS_PER_CHUNK`.
     checksums: BTreeMap<u64, [u32; CHECKSUMS_PER_CHUNK as usize]>,
-    is_in_memory: bool,
     /// It lasts as long as the file, which a write set keeps after its transaction.
     reservation: ProcessReservation,
 }
 
 impl SpillFile {
-    pub fn create(directory: &Path, reservation: ProcessReservation) -> io::Result<Self> {
-        let result = match tempfile::tempfile_in(directory) {
-            // It may be inside a cache directory, which can be deleted at any time.
-            Err(error) if error.kind() == ErrorKind::NotFound => (DirBuilder::new().recursive(true).mode(0o700))
-                .create(directory)
-                .and_then(|()| tempfile::tempfile_in(directory)),
-            result => result,
-        };
-        let is_in_memory = result.is_err();
-        let file = result.or_else(|error| create_memory_file(&error))?;
-        Ok(Self { file, written_blocks: RoaringTreemap::new(), checksums: BTreeMap::new(), is_in_memory, reservation })
+    pub fn new(directory: &Path, reservation: ProcessReservation) -> Self {
+        Self {
+            writer: SpillWriter::new(directory),
+            pending_blocks: Blocks::new(),
+            batch: None,
+            memory_file: None,
+            written_blocks: RoaringTreemap::new(),
+            checksums: BTreeMap::new(),
+            reservation,
+        }
     }
 
     pub fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
@@ -66,7 +71,11 @@ impl SpillFile {
         let block_count = size_bytes.div_ceil(BLOCK_BYTES);
         if self.written_blocks.remove_range(block_count..) > 0 {
             // It only frees space, since a block outside `written_blocks` is never read.
-            self.file.set_len(block_count * BLOCK_BYTES).ok();
+            self.pending_blocks.split_off(&block_count);
+            match &self.memory_file {
+                Some(file) => _ = file.set_len(block_count * BLOCK_BYTES),
+                None => self.writer.start_truncation(block_count),
+            }
         }
         let discarded_bytes = (block_count * BLOCK_BYTES - size_bytes) as usize;
         self.write_all_at(&[0; size_of::<Block>()][..discarded_bytes], size_bytes)
@@ -76,8 +85,12 @@ impl SpillFile {
     fn read_block(&self, block_index: u64) -> io::Result<Block> {
         let mut block: Block = [0; _];
         if self.written_blocks.contains(block_index) {
-            let offset = block_index * BLOCK_BYTES;
-            self.file.read_exact_at(&mut block, offset)?;
+            let find_in_batch = || self.batch.as_ref()?.blocks.get(&block_index);
+            if let Some(block) = self.pending_blocks.get(&block_index).or_else(find_in_batch) {
+                return Ok(**block);
+            }
+            let (offset, file) = (block_index * BLOCK_BYTES, self.memory_file.as_ref().or(self.writer.file.get()));
+            file.ok_or(ErrorKind::NotFound)?.read_exact_at(&mut block, offset)?;
             let chunk = &self.checksums[&(block_index / CHECKSUMS_PER_CHUNK)];
             if crc32fast::hash(&block) != chunk[(block_index % CHECKSUMS_PER_CHUNK) as usize] {
                 let message = format!("the block at offset {offset} fails its checksum; check the disk");
@@ -88,40 +101,56 @@ impl SpillFile {
     }
 
     fn write_block(&mut self, block_index: u64, block: &Block) -> io::Result<()> {
-        self.write_block_with(block_index, block, |file| file.write_all_at(block, block_index * BLOCK_BYTES))
-    }
-
-    /// `write` is repeated in memory if it fails, perhaps halfway, on the disk.
-    fn write_block_with(
-        &mut self,
-        block_index: u64,
-        block: &Block,
-        write: impl Fn(&File) -> io::Result<()>,
-    ) -> io::Result<()> {
+        if self.pending_blocks.len() >= BATCH_BLOCK_COUNT {
+            self.start_next_batch()?;
+        }
         self.written_blocks.insert(block_index);
         let chunk = self.checksums.entry(block_index / CHECKSUMS_PER_CHUNK).or_default();
         chunk[(block_index % CHECKSUMS_PER_CHUNK) as usize] = crc32fast::hash(block);
-        if !self.is_in_memory {
-            let Err(error) = write(&self.file) else { return Ok(()) };
-            self.move_to_memory(block_index, &error)?;
+        if self.memory_file.is_some() {
+            self.reserve_memory(self.written_blocks.len())?;
         }
-        self.reserve_memory()?;
-        write(&self.file)
+        match &self.memory_file {
+            Some(file) => file.write_all_at(block, block_index * BLOCK_BYTES)?,
+            None => _ = self.pending_blocks.insert(block_index, Box::new(*block)),
+        }
+        Ok(())
     }
 
-    fn move_to_memory(&mut self, failed_block_index: u64, cause: &io::Error) -> io::Result<()> {
+    /// Waits for the previous batch first. While that is stalled, it only reserves the memory of the pending blocks.
+    fn start_next_batch(&mut self) -> io::Result<()> {
+        if let Some(batch) = self.batch.clone() {
+            let result = match batch.wait_for_result(STALL_TIMEOUT) {
+                Some(result) => result,
+                None => match self.reserve_memory(self.pending_blocks.len() as u64) {
+                    Ok(()) => return Ok(()),
+                    Err(error) => batch.wait_for_result(WRITE_TIMEOUT).ok_or(error)?,
+                },
+            };
+            if let Err(error) = result {
+                return self.move_to_memory(&error);
+            }
+        }
+        let blocks = std::iter::from_fn(|| self.pending_blocks.pop_first()).take(BATCH_BLOCK_COUNT).collect();
+        self.batch = Some(self.writer.start_batch(blocks));
+        Ok(())
+    }
+
+    /// The failed batch may be half written, but still has its blocks.
+    fn move_to_memory(&mut self, cause: &io::Error) -> io::Result<()> {
         let copy = create_memory_file(cause)?;
-        self.reserve_memory()?;
-        for block_index in self.written_blocks.iter().filter(|&block_index| block_index != failed_block_index) {
+        self.reserve_memory(self.written_blocks.len())?;
+        for block_index in &self.written_blocks {
             copy.write_all_at(&self.read_block(block_index)?, block_index * BLOCK_BYTES)?;
         }
-        (self.file, self.is_in_memory) = (copy, true);
+        (self.memory_file, self.pending_blocks, self.batch) = (Some(copy), Blocks::new(), None);
+        self.writer.start_truncation(0);
         Ok(())
     }
 
     /// Its error is the machine's fault, so it is not one of the transaction's limits.
-    fn reserve_memory(&mut self) -> io::Result<()> {
-        self.reservation.grow_to(self.written_blocks.len() * BLOCK_BYTES).map_err(|limit| {
+    fn reserve_memory(&mut self, block_count: u64) -> io::Result<()> {
+        self.reservation.grow_to(block_count * BLOCK_BYTES).map_err(|limit| {
             let message = format!("the disk of the temporary directory is full or failing, and {limit}");
             io::Error::new(ErrorKind::StorageFull, message)
         })
@@ -157,66 +186,84 @@ mod tests {
     const UNREACHED_MEMORY_LIMIT_BYTES: u64 = 2 << 20;
 
     fn create_file(max_process_memory_bytes: u64) -> SpillFile {
-        SpillFile::create(&std::env::temp_dir(), ProcessReservation::new(max_process_memory_bytes, Default::default()))
-            .unwrap()
+        SpillFile::new(&std::env::temp_dir(), ProcessReservation::new(max_process_memory_bytes, Default::default()))
     }
 
     #[test]
     fn file_on_a_full_disk_grows_in_memory_up_to_the_limit() {
         let full_device = File::options().read(true).write(true).open("/dev/full").unwrap();
-        let (mut file, mut buffer) = (SpillFile { file: full_device, ..create_file(1 << 20) }, [0; 3]);
+        let (mut file, mut buffer) = (create_file(1 << 20), [0; 3]);
+        file.writer.file.set(full_device).unwrap();
         file.write_all_at(b"abc", 1 << 30).unwrap();
         file.read_exact_at(&mut buffer, 1 << 30).unwrap();
         assert_eq!(&buffer, b"abc");
         assert_eq!(file.write_all_at(&vec![1; 1 << 20], 0).unwrap_err().kind(), ErrorKind::StorageFull);
     }
 
-    #[test]
-    fn write_that_fills_the_disk_halfway_keeps_the_earlier_contents() {
-        let (mut file, mut expected) = (create_file(UNREACHED_MEMORY_LIMIT_BYTES), vec![0; 30_005]);
-        for (offset, size_bytes) in [(10, 5_000), (20_000, 100)] {
-            file.write_all_at(&vec![7; size_bytes], offset as u64).unwrap();
-            expected[offset..][..size_bytes].fill(7);
-        }
-        let has_failed = std::cell::Cell::new(false);
-        let result = file.write_block_with(1, &[9; _], |file| match has_failed.replace(true) {
-            false => file.write_all_at(&[9; 2], BLOCK_BYTES).and(Err(ErrorKind::StorageFull.into())),
-            true => file.write_all_at(&[9; size_of::<Block>()], BLOCK_BYTES),
-        });
-        result.unwrap();
-        expected[size_of::<Block>()..][..size_of::<Block>()].fill(9);
+    fn assert_contents(file: &SpillFile, expected: &[u8]) {
         let mut actual = vec![1; expected.len()];
         file.read_exact_at(&mut actual, 0).unwrap();
-        assert!(file.is_in_memory && actual == expected);
+        assert!(actual == expected);
+    }
+
+    /// A sealed file refuses to grow, so the write of the block across its end fails, perhaps halfway.
+    #[test]
+    fn write_that_fails_within_a_batch_keeps_the_earlier_contents() {
+        for disk_bytes in [0, 5_000, 40 * BLOCK_BYTES + 2] {
+            let disk = File::from(memfd_create("disk", MemfdFlags::ALLOW_SEALING).unwrap());
+            disk.set_len(disk_bytes).unwrap();
+            rustix::fs::fcntl_add_seals(&disk, rustix::fs::SealFlags::GROW).unwrap();
+            let (mut file, mut expected) = (create_file(UNREACHED_MEMORY_LIMIT_BYTES), vec![0; 600_005]);
+            file.writer.file.set(disk).unwrap();
+            file.writer.queue = None;
+            for (offset, size_bytes, value) in [(10, 5_000, 7), (20_000, 100, 8), (4_000, 2, 9), (30_000, 560_000, 10)] {
+                expected[offset..][..size_bytes].fill(value);
+                file.write_all_at(&expected[offset..][..size_bytes], offset as u64).unwrap();
+            }
+            assert!(file.memory_file.is_some());
+            assert_contents(&file, &expected);
+        }
     }
 
     #[test]
-    fn write_that_fails_halfway_beyond_the_end_keeps_the_earlier_contents() {
-        let (mut file, mut expected) = (create_file(UNREACHED_MEMORY_LIMIT_BYTES), vec![0; 8 * size_of::<Block>()]);
-        expected[10..5_010].fill(7);
-        file.write_all_at(&expected[10..5_010], 10).unwrap();
-        let (offset, has_failed) = (7 * BLOCK_BYTES, std::cell::Cell::new(false));
-        let result = file.write_block_with(7, &[9; _], |file| match has_failed.replace(true) {
-            false => file.write_all_at(&[9; 2], offset).and(Err(ErrorKind::StorageFull.into())),
-            true => file.write_all_at(&[9; size_of::<Block>()], offset),
-        });
-        result.unwrap();
-        expected[offset as usize..].fill(9);
-        let mut actual = vec![1; expected.len()];
-        file.read_exact_at(&mut actual, 0).unwrap();
-        assert!(file.is_in_memory && actual == expected);
+    fn writes_continue_in_memory_while_the_disk_blocks_and_reach_it_afterwards() {
+        let (mut file, (sender, jobs)) = (create_file(UNREACHED_MEMORY_LIMIT_BYTES), std::sync::mpsc::channel());
+        file.writer.queue = Some(sender);
+        let mut expected = vec![0; 600_000];
+        ChaCha8Rng::seed_from_u64(1).fill(&mut expected[..]);
+        file.write_all_at(&expected[..500_000], 0).unwrap();
+        assert_contents(&file, &expected[..500_000]);
+        assert!(file.writer.file.get().is_none());
+
+        jobs.try_iter().for_each(|job| job());
+        file.writer.queue = None;
+        file.write_all_at(&expected[500_000..], 500_000).unwrap();
+        assert!(file.pending_blocks.len() <= BATCH_BLOCK_COUNT && file.memory_file.is_none());
+        assert_contents(&file, &expected);
+    }
+
+    #[test]
+    fn write_fails_once_the_disk_blocks_and_the_memory_is_used_up() {
+        let (mut file, (sender, _jobs)) = (create_file(0), std::sync::mpsc::channel());
+        file.writer.queue = Some(sender);
+        assert_eq!(file.write_all_at(&vec![1; 1 << 20], 0).unwrap_err().kind(), ErrorKind::StorageFull);
     }
 
     #[test]
     fn unaligned_writes_and_truncations_match_a_vector() {
-        let (mut file, mut expected, mut generator) = (create_file(0), vec![0; 100_000], ChaCha8Rng::seed_from_u64(1));
+        // The larger file has several batches.
+        [1, 20].into_iter().for_each(compare_with_vector);
+    }
+
+    fn compare_with_vector(scale: usize) {
+        let (mut file, mut expected, mut generator) = (create_file(0), vec![0; 100_000 * scale], ChaCha8Rng::seed_from_u64(1));
         for _ in 0..500 {
-            let [offset, read_offset] = [(); 2].map(|()| generator.random_range(0..90_000));
+            let [offset, read_offset] = [(); 2].map(|()| generator.random_range(0..90_000 * scale));
             if generator.random_ratio(1, 10) {
                 file.set_len(offset as u64).unwrap();
                 expected[offset..].fill(0);
             } else {
-                let bytes = &mut expected[offset..][..generator.random_range(0..10_000)];
+                let bytes = &mut expected[offset..][..generator.random_range(0..10_000 * scale)];
                 generator.fill(bytes);
                 file.write_all_at(bytes, offset as u64).unwrap();
             }
