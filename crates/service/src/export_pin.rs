@@ -76,7 +76,8 @@ impl Exemptions {
     fn try_acquire(&self, session: &SessionId, hot_bytes: u64, limit_bytes: u64) -> Option<Exemption> {
         let mut bytes_by_session = self.0.lock();
         let is_small = |size_bytes| size_bytes <= limit_bytes / SMALL_STATE_DIVISOR;
-        let sizes_bytes = bytes_by_session.values().copied().filter(|&size_bytes| is_small(size_bytes) == is_small(hot_bytes));
+        let sizes_bytes =
+            bytes_by_session.values().copied().filter(|&size_bytes| is_small(size_bytes) == is_small(hot_bytes));
         let counted_bytes = match is_small(hot_bytes) {
             true => sizes_bytes.sum::<u64>() + hot_bytes,
             false => sizes_bytes.clone().sum::<u64>() - sizes_bytes.max().unwrap_or(0),

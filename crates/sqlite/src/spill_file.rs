@@ -216,7 +216,8 @@ mod tests {
             let (mut file, mut expected) = (create_file(UNREACHED_MEMORY_LIMIT_BYTES), vec![0; 600_005]);
             file.writer.file.set(disk).unwrap();
             file.writer.queue = None;
-            for (offset, size_bytes, value) in [(10, 5_000, 7), (20_000, 100, 8), (4_000, 2, 9), (30_000, 560_000, 10)] {
+            for (offset, size_bytes, value) in [(10, 5_000, 7), (20_000, 100, 8), (4_000, 2, 9), (30_000, 560_000, 10)]
+            {
                 expected[offset..][..size_bytes].fill(value);
                 file.write_all_at(&expected[offset..][..size_bytes], offset as u64).unwrap();
             }
@@ -256,7 +257,8 @@ mod tests {
     }
 
     fn compare_with_vector(scale: usize) {
-        let (mut file, mut expected, mut generator) = (create_file(0), vec![0; 100_000 * scale], ChaCha8Rng::seed_from_u64(1));
+        let (mut file, mut expected, mut generator) =
+            (create_file(0), vec![0; 100_000 * scale], ChaCha8Rng::seed_from_u64(1));
         for _ in 0..500 {
             let [offset, read_offset] = [(); 2].map(|()| generator.random_range(0..90_000 * scale));
             if generator.random_ratio(1, 10) {

@@ -45,7 +45,8 @@ impl SpillWriter {
     }
 
     pub fn start_batch(&self, blocks: Blocks) -> Arc<Batch> {
-        let batch = Arc::new(Batch { blocks, started_at: Instant::now(), result: None.into(), finished: Condvar::new() });
+        let batch =
+            Arc::new(Batch { blocks, started_at: Instant::now(), result: None.into(), finished: Condvar::new() });
         let (weak_batch, file, directory) = (Arc::downgrade(&batch), self.file.clone(), self.directory.clone());
         self.run_job(Box::new(move || {
             if let Some(batch) = weak_batch.upgrade() {
@@ -100,7 +101,10 @@ fn choose_queue() -> Option<mpsc::Sender<Job>> {
     let mut queue = QUEUES[FILE_COUNT.fetch_add(1, Ordering::Relaxed) % THREAD_COUNT].lock();
     if queue.is_none() {
         let (sender, receiver) = mpsc::channel::<Job>();
-        Builder::new().name("spill-writer".to_owned()).spawn(move || receiver.into_iter().for_each(|job| job())).ok()?;
+        Builder::new()
+            .name("spill-writer".to_owned())
+            .spawn(move || receiver.into_iter().for_each(|job| job()))
+            .ok()?;
         *queue = Some(sender);
     }
     queue.clone()

@@ -37,7 +37,8 @@ unsafe impl GlobalAlloc for CountingAllocator {
 #[tokio::test]
 async fn idle_sockets_keep_no_buffers_of_their_large_messages() {
     let (client, server) = duplex(1 << 10);
-    let (mut client, mut server) = (create_socket(client, Role::Client).await, create_socket(server, Role::Server).await);
+    let (mut client, mut server) =
+        (create_socket(client, Role::Client).await, create_socket(server, Role::Server).await);
     let initial_bytes = ALLOCATED_BYTES.get();
     for _ in 0..2 {
         let (sent, received) = tokio::join!(client.send(SocketMessage::binary(vec![7; 200_000])), server.next());

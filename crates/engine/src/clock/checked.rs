@@ -204,7 +204,8 @@ fn choose_reference(local_ms: i64, store_times_ms: &[i64], node_count: usize) ->
 fn find_majority_time(store_times_ms: &[i64], node_count: usize) -> Option<i64> {
     let mut times_ms = store_times_ms.to_vec();
     times_ms.sort_unstable();
-    let required_count = if node_count >= 4 && 2 * times_ms.len() == node_count { node_count / 2 } else { node_count / 2 + 1 };
+    let required_count =
+        if node_count >= 4 && 2 * times_ms.len() == node_count { node_count / 2 } else { node_count / 2 + 1 };
     let majority =
         times_ms.windows(required_count).find(|window| window[window.len() - 1] - window[0] <= TOLERANCE_MS)?;
     Some(majority[majority.len() / 2])

@@ -197,7 +197,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn check_of_the_control_group_leaves_no_shard_listed_as_unavailable() {
         let store = Arc::new(StaggeredStore::default());
-        let detector = RollbackDetector::create_for_tool(store.clone(), Arc::new(InMemory::new()), store.0.get_settings());
+        let detector =
+            RollbackDetector::create_for_tool(store.clone(), Arc::new(InMemory::new()), store.0.get_settings());
         join_all(detector.list_shards().map(|shard| detector.poll_shard(shard))).await;
         let map = detector.verifier.fetch_map().await.unwrap();
         let map = ClusterMap { control_replicas: vec![NodeId(u32::MAX as _)], ..ClusterMap::clone(&map) };

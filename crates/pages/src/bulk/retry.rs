@@ -196,8 +196,10 @@ impl RequestRunner {
                 (AttemptError::Timeout(_), _) => {
                     attempt_timeout = attempt_timeout.saturating_mul(2);
                     // The probe's timeout then starts sooner, which shortens the steps' wait in an outage.
-                    let delays_steps = request.priority == Priority::Maintenance && self.step_waits.has_wait(request.uid);
-                    let needs_probe = delays_steps || attempt_timeout > self.config.attempt_timeout * MAX_UNPROBED_TIMEOUT_FACTOR;
+                    let delays_steps =
+                        request.priority == Priority::Maintenance && self.step_waits.has_wait(request.uid);
+                    let needs_probe =
+                        delays_steps || attempt_timeout > self.config.attempt_timeout * MAX_UNPROBED_TIMEOUT_FACTOR;
                     if needs_probe && timeout(self.config.demand_timeout, self.wait_for_response()).await.is_err() {
                         return Err(PackError::BulkUnavailable(describe()));
                     }

@@ -45,7 +45,11 @@ impl Request {
 
 impl BulkScheduler {
     pub fn new(store: Arc<dyn BulkStore>, config: BulkConfig) -> Arc<Self> {
-        Arc::new(Self { runner: RequestRunner::new(store.clone(), config, true), store, upload_probe: UploadProbe::default() })
+        Arc::new(Self {
+            runner: RequestRunner::new(store.clone(), config, true),
+            store,
+            upload_probe: UploadProbe::default(),
+        })
     }
 
     /// Until the result is dropped, refusals without progress end the maintenance requests of `uid` after `demand_timeout`.

@@ -69,7 +69,8 @@ impl PageSession {
     }
 
     fn needs_bulk_packs(&self, state: &DatabaseState, page_count: u32) -> bool {
-        let (size_bytes, usage) = (u64::from(page_count) * u64::from(state.page_size), self.get_account(state).get_usage());
+        let (size_bytes, usage) =
+            (u64::from(page_count) * u64::from(state.page_size), self.get_account(state).get_usage());
         size_bytes > usage.promotion_threshold_bytes && state.size_bytes() > usage.max_hot_database_bytes
     }
 

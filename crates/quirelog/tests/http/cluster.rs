@@ -141,7 +141,8 @@ async fn process_that_has_not_joined_tells_only_a_forwarding_process_to_retry() 
     let api = crate::harness::Api { url, ..Cluster::start(1).await.api(0) };
     let forwarding_headers = [("Quirelog-Assignment-Version", "1"), ("Quirelog-Cluster-Identity", "1")];
     for header_count in 0..=forwarding_headers.len() {
-        let reply = api.send_with_headers("POST", "/v1/sessions/a/query", &forwarding_headers[..header_count], "").await;
+        let reply =
+            api.send_with_headers("POST", "/v1/sessions/a/query", &forwarding_headers[..header_count], "").await;
         assert_eq!(reply.expect_error(503, "unavailable")["is_ownership_lost"] == true, header_count > 0);
     }
 }

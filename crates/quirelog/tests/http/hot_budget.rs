@@ -157,8 +157,10 @@ async fn assert_requests_fail_together(send_request: impl AsyncFn(usize) -> Http
 async fn steps_that_exceed_the_remaining_room_fail_together() {
     let cluster = start_nearly_full_cluster(256 << 10).await;
     let api = cluster.api(0);
-    assert_requests_fail_together(async |_| api.transact("a", &["INSERT INTO items VALUES (randomblob(300000))"]).await)
-        .await;
+    assert_requests_fail_together(async |_| {
+        api.transact("a", &["INSERT INTO items VALUES (randomblob(300000))"]).await
+    })
+    .await;
     api.transact("a", &["INSERT INTO items VALUES (1)"]).await.expect_ok();
 }
 

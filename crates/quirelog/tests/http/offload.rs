@@ -227,6 +227,42 @@ async fn due_sessions_that_wait_for_bulk_storage_do_not_fill_the_table_of_open_s
     }
 }
 
+/// See journal/bug-due-sessions-filled-the-session-table.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the hot session's timer is late")]
+async fn known_issue_timer_of_a_closed_hot_session_expires_while_offloaded_ones_wait_for_bulk_storage() {
+    const SLEEP_MS: u64 = 300_000;
+    let mut cluster = Cluster::start(1).await;
+    let (api, mut epochs) = (cluster.api(0), Vec::new());
+    let ids: Vec<_> = (0..12).map(|index| format!("due-{index}")).chain(["hot".into()]).collect();
+    for id in &ids {
+        let (path, sleep_ms) = (format!("/v1/sessions/{id}/workflows/w"), SLEEP_MS * if id == "hot" { 10 } else { 1 });
+        let steps = json!([{"sleep_ms": sleep_ms, "statements": [{"sql": "CREATE TABLE items(value)"}]}]);
+        api.send("PUT", &path, None, json!({"name": "sql_script", "input": {"steps": steps}}).to_string())
+            .await
+            .expect_ok();
+        wait_until(async || api.get(&format!("{path}/journal")).await.expect_ok().to_string().contains("timer")).await;
+        if id != "hot" {
+            api.run_maintenance(id, "offload").await;
+        }
+        epochs.push(api.get_status(id).await["epoch"].take());
+    }
+    cluster.crash_node(0);
+    cluster.add_node("server-0", App::new(), |config| config.max_open_sessions = 4).await;
+    let (api, hot_lsn) = (cluster.api(0), cluster.api(0).get_status("hot").await["lsn"].take());
+
+    cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::from_secs(600));
+    cluster.clock.offset_ms.store(SLEEP_MS, Ordering::Relaxed);
+    wait_until(async || {
+        let statuses = futures::future::join_all(ids.iter().map(|id| api.get_status(id))).await;
+        statuses.iter().zip(&epochs).filter(|(status, epoch)| status["epoch"] != **epoch).count() >= 6
+    })
+    .await;
+    cluster.clock.offset_ms.store(10 * SLEEP_MS, Ordering::Relaxed);
+    let wait_for_step = wait_until(async || api.get_status("hot").await["lsn"] != hot_lsn);
+    tokio::time::timeout(Duration::from_secs(10), wait_for_step).await.expect("the hot session's timer is late");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn large_session_with_a_local_copy_wakes_without_bulk_storage() {
     let directory = tempfile::tempdir().unwrap();

@@ -428,3 +428,19 @@ async fn stop_drains_the_stream_and_answers_the_request_in_progress() {
     assert_eq!(stream.expect_close().await, Value::Null);
     stop.await.unwrap();
 }
+
+/// See journal/bug-idle-streams-keep-their-buffers.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the streams' statements exceed the budget")]
+async fn known_issue_registered_statements_count_against_the_memory_for_requests() {
+    let cluster = Cluster::start_with(1, |config| config.limits.request_memory_bytes = 1 << 20).await;
+    let mut streams = Vec::new();
+    for index in 0..16 {
+        let (mut stream, sql) = (RawStream::open(&cluster).await, format!("SELECT {index}{}", " ".repeat(200_000)));
+        stream.send(json!([{"type": "register", "id": 0, "body": {"sql": sql}}, {"type": "ping"}])).await;
+        if stream.receive().await["type"] == "pong" {
+            streams.push(stream);
+        }
+    }
+    assert!(streams.len() <= 5, "the streams' statements exceed the budget");
+}
