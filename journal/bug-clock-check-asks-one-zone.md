@@ -1,6 +1,6 @@
 # A jump of the clock during a zone's outage stopped all workflows
 
-**Status.** Fixed while a majority of the store nodes is up. Open otherwise.
+**Status.** Fixed.
 
 **Found by** an independent model reviewer of the clock fixes, with nine store nodes in three zones.
 
@@ -10,9 +10,11 @@
 
 **Fix.** The check asks all store nodes, except those that are drained and have no replica.
 
-**Still open.** Every group can have a quorum while half of the store nodes are down, for example two of four. Workflows then wait after a jump until a node returns, or a dead one is drained or removed.
-Asking only the nodes that have replicas would not help: during a zone's outage, half of those can be down too. A limit on the wait would bring back the early times, which are worse than the delay.
+**Half of the nodes.** Every group can have a quorum while two of four store nodes are down, and workflows then still waited. The guarantees assume that a majority of the clocks is right, so any half includes a right one.
+Half of four or more nodes now decide if they agree, and no other answers within 250 ms.
 
-**Tests.** `jump_is_checked_while_the_first_zone_is_down_or_drained_nodes_are_off` and the expected failure `known_issue_jump_is_checked_while_half_of_the_store_nodes_are_down`, in `crates/engine/src/clock/checked.rs`.
+**Limit.** With more than half down, all clocks that answer may be wrong within that assumption, so workflows wait until a node returns, or a dead one is drained or removed. A limit on the wait would bring back the early times, which are worse than the delay.
+
+**Tests.** `jump_is_checked_while_the_first_zone_is_down_or_drained_nodes_are_off`, `jump_is_checked_while_half_of_the_store_nodes_are_down` and `half_of_the_store_nodes_decide_only_if_no_other_answers_in_time`, in `crates/engine/src/clock/checked.rs`.
 
 **Cost.** Each check pings every store node instead of five. There is one every 30 s, and more often while no majority answers.

@@ -11,9 +11,15 @@ The next attempt of the setup once got `already_exists` for a session that it ha
 
 ## Cause
 
-Not confirmed. The control group removed a process as slow about twice a minute in those runs, on machines with up to 47% steal time. A forwarded clone waits `failover_timeout` for a removed owner
+The test below gives the same error, but the runs on sixty machines were not repeated. The control group removed a process as slow about twice a minute in those runs, on machines with up to 47% steal time. A forwarded clone waited `failover_timeout` for a removed owner
 (`forward_to_owner` in `crates/service/src/routing.rs`), and a clone that waits behind others can take longer.
 
 ## Fix
 
-Open, and not attempted. It has no expected failure. A clone has no idempotency key, which would let the client repeat it.
+The forwarding process waits for as long as the removed owner passes its health checks, as it does before a removal. The owner then reports the commit, or that it has not committed, which allows another attempt.
+
+If the owner dies or is paused for over 3 s, the outcome is still unknown, as the manual says. A clone has no idempotency key, which would let the client repeat it.
+
+## Test
+
+`forwarded_clone_awaits_a_removed_owner_for_as_long_as_that_responds` in `crates/quirelog/tests/http/cluster.rs`.

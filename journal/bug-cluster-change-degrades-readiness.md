@@ -1,6 +1,6 @@
 # After a cluster change, `/readyz` lists healthy shards as unavailable
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent model tester of the store's fixes.
 
@@ -10,6 +10,6 @@ status stayed 200. That can last 27 s, which is below the 30 s of the alert `Gro
 **Cause.** By reading: `crates/engine/src/rollback_detection/generation.rs` drops the other shards' polls at the first answer. Their `unanswered_since` stays set until the next
 poll.
 
-**Not fixed.** Not yet attempted.
+**Fix.** That check uses `probe_shard`, which records an answer but no unanswered poll.
 
-**Test.** None yet.
+**Test.** `check_of_the_control_group_leaves_no_shard_listed_as_unavailable` in that file.

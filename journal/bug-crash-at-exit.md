@@ -13,4 +13,5 @@ it frees its own stack, which holds the descriptor (glibc's bug 19951). Tokio's 
 every few seconds, and with the default cache none did in 313 calls. A SIGSTOP is such a delay, so this may explain two serving processes that vanished around one without a log line. The thread now shuts its own pool down before it exits, under a lock that the other side also takes.
 To park the thread until its standby is dropped was rejected: one hung section would keep a whole chain of successors alive.
 
-**Elsewhere.** The heartbeat's runtime and a store node's read pool are detached once, when their node ends. A crash then changes only the exit status.
+**Elsewhere.** The heartbeat's and the archivers' runtimes, and a store node's disk threads, were detached when their node ended. `join_in_background` now joins them on a thread whose handle is leaked.
+`drop_detaches_no_thread_and_does_not_wait_for_a_task` replaces `pthread_detach` and counts its calls: six before, and none now.

@@ -12,3 +12,5 @@ With the same sessions hot, 8 of 211 did, and with the default limit none. At th
 **Test.** `due_sessions_that_wait_for_bulk_storage_do_not_fill_the_table_of_open_sessions`.
 
 **Cost.** In that state the timers of closed hot sessions are late too, unless a request opens them. To avoid that, the list of due sessions would have to say which are offloaded.
+That changes a reply of the store nodes, and was not built. Closing a session whose task waits for the bucket was rejected by argument: the shard would list it again at once, and each open is a logged command.
+The expected failure is `known_issue_timer_of_a_closed_hot_session_expires_while_offloaded_ones_wait_for_bulk_storage`.

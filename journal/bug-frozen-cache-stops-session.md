@@ -1,6 +1,6 @@
 # While the cache directory blocks writes, one large step stops its session
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent model tester of recorded histories.
 
@@ -10,6 +10,15 @@ s. `/readyz` stayed at 200, and other sessions answered within 1 s.
 **Cause.** By reading: `SpillFile` (`crates/sqlite/src/spill_file.rs`) falls back to memory only after an error. It blocks under the session's write lock, on a thread whose stalls
 the heartbeat does not measure.
 
-**Not fixed.** Not yet attempted.
+**Fix.** Eight threads of the process create, write, truncate and close spill files (`spill_writer.rs`). A file hands them batches of 128 KiB, and keeps each until it is written. If one has taken 1 s, further blocks stay in memory,
+charged as for a full disk, and go to the disk once that continues. If that memory is used up and the batch has taken 15 s, the step fails uncommitted.
 
-**Test.** None yet.
+| Option | Why not |
+| --- | --- |
+| Probe the directory before a file is used | A freeze during the step would still block it |
+| Move to memory for good after a timeout | One slow write would limit a large transaction to `--sql-memory` |
+| A thread for each file | A long freeze would leave one blocked thread for each step |
+
+**Tests.** `writes_continue_in_memory_while_the_disk_blocks_and_reach_it_afterwards` and `write_fails_once_the_disk_blocks_and_the_memory_is_used_up` in `spill_file.rs`. They withhold the writer's jobs, since a test cannot freeze a file system.
+
+**Cost.** Up to 256 KiB of uncharged memory for each spill file. Reads still run in the step, which a frozen file system allows, but a hung one does not.

@@ -11,4 +11,4 @@ A workflow that wrote another table waited for 51 s behind 60 contended ones.
 
 **Test.** The unit tests of `turn_wait` in the engine, in simulated time: one for each of the three cases, and `random_functions_wait_for_at_most_the_longest_transaction`.
 
-**Cost.** Functions with a backlog of over 2 s on one row conflict and run again, and one of many slow functions can miss its extended locks.
+**Cost.** Functions with a backlog of over 2 s on one row conflict and run again. The bound was later [made a total over all runs](contended-transactions.md#fast-functions-beside-slow-ones).

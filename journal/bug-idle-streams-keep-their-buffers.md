@@ -1,14 +1,21 @@
 # Idle streams keep their buffers, outside every memory budget
 
-**Status.** Open.
+**Status.** Fixed, apart from registered statements.
 
 **Found by** an independent model tester of limits and tiers.
 
 **Symptom.** 6,000 idle streams that had each carried a request of 200 KB and a reply of 60 KB took 1,768 MiB in a process with `--memory=1GiB`. That is about 300 KiB each, against
 35 KiB after requests of 100 bytes.
 
-**Cause.** Inferred from those figures: the WebSocket buffers (`crates/stream/src/lib.rs`) grow to the largest frame, and never shrink.
+**Cause.** The WebSocket library's buffers grow to the largest frame, and never shrink.
 
-**Not fixed.** The library [cannot shrink or safely replace them](waits-and-budgets.md#not-done). A frame codec of our own is not yet attempted.
+**Fix.** The library neither shrinks its buffers nor says whether it holds part of a frame. `FrameTracker` follows the frame headers on their way to it, which is less code than a codec of our own. After a message of over 8 KiB,
+`Socket` replaces the library's state as soon as it is between messages, has read all input and has flushed. The Rust client shares that code.
 
-**Test.** None yet.
+**Tests.** `crates/stream/tests/socket.rs`. Two sockets retained 401,414 bytes after one message of 200 KB, and now retain under 16 KiB.
+
+**Cost.** A stream that pauses between large messages allocates its buffers again for each. That was not measured.
+
+**Still open.** Registered statements take up to twice 256 KiB for each stream, outside every budget. Charging them to the memory for requests was rejected by argument: they last as long as their stream, so at the default of 256 MiB
+some 500 full, idle streams would get all requests refused. Nor can the protocol refuse a registration without closing the stream. A fix needs a reply that makes a client send a statement's text instead, which the clients of 0.4.0 do not know.
+The expected failure is `known_issue_registered_statements_count_against_the_memory_for_requests`.

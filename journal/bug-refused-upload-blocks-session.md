@@ -13,5 +13,11 @@ A slow request that is not refused has no new limit. A timeout on the whole uplo
 
 **Cost.** A vacuum or large step no longer outlasts 15 s of nothing but `SlowDown`.
 
-**Still open.** Other steps wait for each attempt of the large one: those 15 s, or about 27 s if the bucket does not respond. A shorter probe would fail uploads on a link with a long latency,
-and was not tried. The expected failure is `known_issue_staged_commit_fails_after_the_demand_timeout_if_bulk_storage_is_silent`.
+**A silent bucket.** Each attempt of the large step then still blocked the others for 27 s, and its client repeated it. Two changes end that:
+
+- An upload for which steps wait probes after its first timeout instead of its second, so it fails after 19 s. The probe keeps its 15 s, since a shorter one would fail a link with a long latency.
+- For 60 s after such a failure, a large step in that process first sends a probe, and fails if that has not succeeded within 1 s. The probe continues, so a slow link passes at a later attempt.
+
+The tests are `staged_commit_fails_after_the_demand_timeout_if_bulk_storage_is_silent`, `repeats_of_a_failed_staged_commit_fail_within_a_second_until_the_outage_ends` and `repeat_of_a_failed_staged_commit_passes_once_a_slow_link_has_answered`.
+
+**Limit.** The first attempt cannot tell an outage from a slow link, and the other steps must follow its commit. A bucket that answers the probe but refuses uploads costs 15 s for each attempt.

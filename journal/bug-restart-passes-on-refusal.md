@@ -1,6 +1,6 @@
 # A healthy process passes on the refusal of one that is starting
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent model tester of regressions.
 
@@ -10,6 +10,6 @@
 **Cause.** By reading: a process registers, and so owns slots, before `crates/quirelog/src/server.rs` calls `set_service`. `create_not_joined_error` (`crates/http/src/handler.rs`)
 does not set `is_ownership_lost`, so the forwarding process does not retry (`crates/service/src/routing.rs`).
 
-**Not fixed.** Not yet attempted.
+**Fix.** That error now has `is_ownership_lost`, which only a forwarded request's reply shows. The forwarding process retries for up to 10 s, also if it runs 0.4.0.
 
-**Test.** None yet.
+**Test.** `process_that_has_not_joined_tells_only_a_forwarding_process_to_retry` in `crates/quirelog/tests/http/cluster.rs`.

@@ -10,4 +10,7 @@
 
 **Test.** `export_pin::tests::exemptions_are_one_for_each_session_and_limited_without_the_largest`.
 
-**Cost.** An export beyond the limits makes two more queries. A process's exempt exports can retain 8% and two states, instead of one state. Slow exports of two large ledgers can still get all others refused until one ends.
+**Cost.** An export beyond the limits makes two more queries. A process's exempt exports can retain 8% and two states, instead of one state.
+
+**Two large ledgers** could still get all others refused. States of up to a sixteenth of those 8% now have a further 8% for themselves, so the exempt exports can retain 16% and two states.
+The test is `large_states_exclude_no_small_one_and_small_states_have_their_own_limit`. A third large export is still refused, retryably: each may come to retain its whole state, so some limit must hold the hot budget.

@@ -101,3 +101,30 @@ What remains:
 - The bound is for each run. A fast function that conflicts several times beside slow ones waits before each rerun, so it is still much slower than in `99929255`, where the slow ones never committed.
 - A backlog of over 2 s on one row runs optimistically again, and wastes runs as it did before there were turns.
 - Grants are no longer strictly in order, so one of many slow functions on busy rows can miss all of its grants.
+
+## Fast functions beside slow ones
+
+The first and the last of those were a regression against 0.4.0. Both had one cause: the session knew a run only by its `conflict_count`, so a fast function and a slow one waited in the same queues, and lost their position at each run.
+
+`RerunTable` now carries three facts from a conflict to the next run: the time between the run's requests, the total wait so far, and a ticket. A function has no id, so a run continues the latest entry with its count. A wrong match changes only the scheduling, until the next conflict.
+An id in the request would be exact, but the clients of 0.4.0 send none.
+
+**Invariant:** over all its runs a function waits for turns for at most 2 s, and it never waits for a grant.
+
+- A grant goes to the earliest ticket that needs its length. The others run optimistically meanwhile, as in 0.4.0.
+- The locks of 750 ms and of 5 s have separate budgets, and a function asks for the one that its last run needed. One that took over 5 s gets none.
+- A function whose last run took over 750 ms takes no turn. Nobody waits for a turn once only such slow turns have been in progress for 750 ms. A threshold of 250 ms was rejected, because the turns of `orm` take about 400 ms on loaded workers.
+
+A client's function of 60 ms ran in a loop beside slow ones on another row, while a batch changed both rows every 50 ms. One run of 60 s for each debug build, at the same time, with a load average of about 100:
+
+| Beside | Fast calls before | Now | The slowest before | Now | Slow commits before | Now |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 functions of 2 s | 25 | 100 | 6.2 s | 2.7 s | 4 | 4 |
+| 10 of 2 s | 13 | 95 | 7.5 s | 3.1 s | 3 | 4 |
+| 3 of 6 s | 50 | 114 | 16.9 s | 1.0 s | 0 | 0 |
+
+Two seconds of the slowest calls are one slow function's lock, without which that could not commit. The tests are in `turn_wait.rs`, in simulated time.
+
+**Cost.** Extended locks can take a third of a session's time instead of a sixth. Functions that wait for a grant waste runs meanwhile.
+
+**Limit.** A function that is silent for T beside conflicting batches either delays them by T or does not commit, so some bound must exclude the slowest. It is 5 s.

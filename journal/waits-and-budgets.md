@@ -58,7 +58,7 @@ also covers the views of several processes. With a share of 64 MiB, 25 open tran
 Beyond the third, light sessions share a reserve of 16%, because [old views of others released all newer ones](bug-idle-readers-release-other-sessions-views.md).
 
 **Exports.** Limits in `Command::Pin` would need a new cluster version, and would refuse clones. `Command::Snapshot` has them in 0.4.0 already. The manual promises that an export works when the
-snapshots are at their limit, so each process has one exemption for each session, within 8% of the share plus two states. One for each shard [let a session block the others](bug-slow-exports-block-other-sessions-exports.md). Of 20 slow exports of a busy ledger, 2 now run and 18 get `overloaded`; they retain 17 MiB instead of 49.
+snapshots are at their limit, so each process has one exemption for each session, within 16% of the share plus two states. One for each shard [let a session block the others](bug-slow-exports-block-other-sessions-exports.md). Of 20 slow exports of a busy ledger, 2 now run and 18 get `overloaded`; they retain 17 MiB instead of 49.
 
 The first version also opened the snapshot as a query does. That pool has no share for each session, so slow exports of one ledger filled it, and every further export or large snapshot
 query waited 15 s for its refusal. The second version charged the tail to the memory for replies: of 120 slow exports with `--memory 1GiB`, 12 ran, in 265 MiB instead of 1,420. But that pool closes slow readers
@@ -85,7 +85,7 @@ This covers the workflow runtime, the workers, interactive transactions and pins
 | A dry run's wait for a full worker | The same, and the session's retry lock | One for each session | None | Rules 1 to 3 |
 | A worker's function that keeps conflicting | The session's lock | 750 ms of silence, a sixth of the time | None | Its commit. **Nothing**, if it always pauses for longer |
 | A round of closing sessions | Their pages | The open sessions | Tails, until the close | The round's end, or 5 s |
-| An idle stream | The WebSocket library's buffers | Its largest frame each way | **None** | The stream's end |
+| An idle stream | Its registered statements | 256 KiB of text | **None** | The stream's end |
 | Temporary files of an open transaction | Disk space | Twice the database limit each | **None**; open transactions once they are in memory | The transaction's end |
 | Client's open transaction | Log, connection, parsed schema | 128 MiB | Open transactions | 60 s of silence, or 10 minutes |
 | Its lock | The session's writes | One ahead of a step | None | 10 to 750 ms of silence, or 5 s |
@@ -95,6 +95,18 @@ This covers the workflow runtime, the workers, interactive transactions and pins
 
 ## Not done
 
-- Idle streams keep their buffers. The WebSocket library neither shrinks them nor says whether it holds part of a frame, so a socket cannot be replaced safely. A frame codec of our own would end that.
+- A stream's [registered statements](bug-idle-streams-keep-their-buffers.md) are outside the budgets.
 - Temporary disk space has no share for each session. When open transactions fill the disk, other sessions' large steps continue in memory, within `--sql-memory`.
-- Slow exports of two large ledgers in a shard that is at its limit for snapshots get that shard's other exports refused on their process, until one ends.
+
+## Limits that were judged no bugs
+
+Each by reading, without a run.
+
+| Limit | Why it stays |
+| --- | --- |
+| A new snapshot gets `limit_exceeded` while the hot budget is lowered | The limit is a share of that budget, and is really exceeded. It lasts until a snapshot ends or the operator acts, so a retryable code would only make clients wait in vain |
+| Owners that return sessions at once can together exceed 70% use | That is a target for offloading, which corrects it. Each return's edit is checked against the hot budget itself |
+| Connections have no limit for each address | Behind a load balancer all have one address, so such a limit would refuse correct programs. The total and the idle time are stated limits, with options |
+| An offloaded session needs the bucket | That is what offloading means. The alternative is to refuse steps once the hot tier is full |
+| A move of a session repeats its external calls in progress | Calls are promised at least once under one key, and a crash repeats them in the same way. [planned-stops.md](planned-stops.md) has the design that would avoid it |
+| A write within 3 s of a delete gets `session_deleted` if it loses a reply | Its retry cannot be told from that of a write that preceded the delete. Only a query of the shard before every write would separate them, and the refusal states its outcome truthfully |
