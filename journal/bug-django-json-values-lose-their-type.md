@@ -15,6 +15,8 @@ the string `"12"` as a key's value, a filter on such a subquery, and `update(det
 | Quoted strings beside bare numbers | `"Ann Lee"` would sort before `"Ann"` |
 | Only a converter for numbers | The string `"12"` stays a number |
 
-**Limits.** The application's own SQL, `NullIf`, `Greatest`, `Least` and the parts of a union keep SQLite's bare values. A timestamp or a UUID in a container has SQLite's text.
+**Limits.** The application's own SQL, `KT`, `NullIf`, `Greatest`, `Least` and the parts of a union keep SQLite's bare values. A timestamp or a UUID in a container has SQLite's text.
+
+**What failed.** The first version stored SQL's NULL for `Value(None, JSONField())`, and selected 0 for a container with an empty subquery. No release had it.
 
 **Tests.** `test_json_values_match` in `test_django_postgresql.py`, and `test_json_member_that_the_application_extracts_keeps_its_type`.

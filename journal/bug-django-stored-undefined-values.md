@@ -18,6 +18,9 @@ The result is a bare column and the check is in `WHERE`, because a `CASE` would 
 - With the check in the schema, a row of 0.4.0 whose `Ln` was NULL failed every later rebuild of its table, so an unrelated migration could not run. The check was removed from the schema.
 - The row count exempted only the direct operands of the application's functions and lookups. It broke a `Subquery` subclass that passes its own template, and an `Expression` that compiles `x IN subquery`. One rule now exempts every class of the application.
 
+A third model tester found that `Power(0, -1)` and a large `Exp` were infinite instead of NULL, that a subquery with `extra` had no count of rows, that `Left`, `Right` and `Substr` followed SQLite for a negative length,
+and that `Concat` gave `1` for a condition that always holds. `test_functions_match_at_the_ends_of_their_domains` compares each with PostgreSQL.
+
 **The schema** has the check again. If a rebuild fails on it, and the old table calls that function without it, the rebuild repeats without the checks. So only a table that has had such a row since 0.4.0 keeps SQLite's NULL.
 
 **Open.** The application's own SQL gets the first of several rows. Only its text says whether it expects a set. The expected failure is `test_subquery_with_several_rows_is_no_value_in_a_function_of_the_application`.

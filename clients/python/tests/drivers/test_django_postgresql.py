@@ -30,7 +30,24 @@ from django.db import (
 from django.db.migrations.state import ProjectState
 from django.db.models import Avg, Case, Count, F, Func, Max, Min, OuterRef, Q, Subquery, Sum, Value, When, Window
 from django.db.models.expressions import RawSQL
-from django.db.models.functions import Abs, Cast, Coalesce, JSONArray, JSONObject, Lag, Ln, Log, Lower, Random
+from django.db.models.functions import (
+    Abs,
+    Cast,
+    Coalesce,
+    Concat,
+    Exp,
+    JSONArray,
+    JSONObject,
+    Lag,
+    Left,
+    Ln,
+    Log,
+    Lower,
+    Power,
+    Random,
+    Right,
+    Substr,
+)
 from postgresql_server import find_program_directory, run_postgresql
 from random_expressions import COLUMNS_BY_TYPE, FIELDS_BY_TYPE, ExpressionGenerator, declare_type
 
@@ -334,6 +351,21 @@ def test_migrations_match(databases: None) -> None:
             comparison.run_case((old_type, new_type, values, default), run, may_refuse=may_refuse)
 
 
+def test_functions_match_at_the_ends_of_their_domains(databases: None) -> None:
+    key, text = Cast("pk", models.IntegerField()), Value("abcde")
+    several_rows = Document.objects.extra(select={"number": "id"}).values("number")
+    expressions = [
+        *(1 / Power(key * 0.0, -1), 1 / (key * 0.0) ** -1.0, Exp(key * 1000) / Exp(key * 1000)),
+        *(Left(text, key - 8), Right(text, key - 8), Substr(text, 2, key - 1), Substr(text, 2, key - 2)),
+        *(Left(text, 2), Right(text, 2), Substr(text, 2), Substr(text, 2, Value(None, models.IntegerField()))),
+        Concat(~Q(pk__in=[]), text, output_field=models.TextField()),
+        Subquery(several_rows, output_field=models.IntegerField()),
+    ]
+    with compare_databases(0.5) as comparison:
+        for expression in expressions:
+            comparison.run_case(expression, partial(select_values, expression))
+
+
 JSON_VALUES = [9, 10, 0.1 + 0.2, 2**70, "Ann", "Ann Lee", "12", "true", "", 'é"', True, None, [1, "2"], {"a": 1}]
 
 
@@ -353,8 +385,15 @@ def test_json_values_match(databases: None) -> None:
             transaction.set_rollback(True, alias)
         return values
 
+    def count_stored_nulls(expression: Any, alias: str) -> Any:
+        with transaction.atomic(alias):
+            Entry.objects.using(alias).update(details=expression)
+            row_count = Entry.objects.using(alias).filter(details=None).count()
+            transaction.set_rollback(True, alias)
+        return row_count
+
     def count_matches(expression: Any, lookup: str, value: Any, alias: str) -> Any:
-        entries = Entry.objects.using(alias).filter(pk__lte=3 if lookup == "gt" else len(JSON_VALUES))
+        entries = Entry.objects.using(alias).filter(pk__lte=3 if lookup in ("gt", "range") else len(JSON_VALUES))
         return entries.alias(value=expression).filter(**{f"value__{lookup}": value}).count()
 
     def sort_values(expression: Any, keys: list[int], alias: str) -> Any:
@@ -373,14 +412,17 @@ def test_json_values_match(databases: None) -> None:
     largest = Subquery(Entry.objects.filter(pk__lte=3).order_by("-details__n").values("details__n")[:1])
     values = [*keys, F("details__n"), F("details"), select_own_row("details"), largest, Value([1], models.JSONField())]
     containers = [JSONObject(x=member) for member in [*values, F("is_final"), Q(pk=1), JSONArray("details", "pk")]]
+    containers += [JSONObject(x=Subquery(Entry.objects.none().values("details")), y=~Q(pk__in=[]))]
     with compare_databases(1) as comparison:
         for expression in [*values, *containers]:
             comparison.run_case(expression, partial(select_json, expression))
             comparison.run_case(("update", expression), partial(store_json, expression))
+        comparison.run_case("null", partial(count_stored_nulls, Value(None, models.JSONField())))
         window = Window(Lag("details__n"), order_by="pk")
         comparison.run_case(window, partial(select_json, window))
         for expression in keys:
-            for condition in [*product(["exact"], JSON_VALUES), ("in", [9, "12", 12]), ("gt", 9)]:
+            constants = [*JSON_VALUES, Value(9, models.JSONField())]
+            for condition in [*product(["exact"], constants), ("in", [9, "12", 12]), ("gt", 9), ("range", (9, 10))]:
                 comparison.run_case((expression, condition), partial(count_matches, expression, *condition))
         for expression, primary_keys in product([*keys, F("details__n")], [[1, 2, 3], [5, 6, 7]]):
             comparison.run_case(("order", expression), partial(sort_values, expression, primary_keys))

@@ -7,7 +7,7 @@ from typing import Any
 
 from django.core.exceptions import EmptyResultSet, FullResultSet
 from django.db import DataError
-from django.db.models import Q, QuerySet, Subquery
+from django.db.models import Q, QuerySet, Subquery, Value
 from django.db.models.expressions import Col, ColPairs, RawSQL
 from django.db.models.sql import Query, compiler
 from django.db.transaction import TransactionManagementError
@@ -36,6 +36,9 @@ _ROUNDING_CONTEXT = Context(prec=400, rounding=ROUND_HALF_UP)
 
 def convert_for_column(field: Any, value: Any) -> Any:
     """SQLite would store extra decimal places or a time of day, which queries would use and Django would hide."""
+    if isinstance(value, Value) and get_field_type(field) is JSON:
+        # The field itself tells JSON's null from SQL's.
+        return value
     if hasattr(value, "resolve_expression"):
         needs_check = get_field_type(field) is not None and not isinstance(value, StoredValue | ColPairs)
         return StoredValue(value, field) if needs_check else value

@@ -28,17 +28,21 @@ from django.db.models.functions import (
     Cast,
     Ceil,
     ConcatPair,
+    Exp,
     Floor,
     JSONArray,
     JSONObject,
+    Left,
     Ln,
     Log,
     Mod,
     Now,
     Power,
     Random,
+    Right,
     Round,
     Sqrt,
+    Substr,
 )
 from django.db.models.sql import InsertQuery, UpdateQuery
 from django.db.models.sql.where import WhereNode
@@ -94,10 +98,15 @@ _DECIMAL_OPERATORS = ("+", "-", "*", "/", "%%")
 _COMPARISON_NAMES = ("exact", "gt", "gte", "lt", "lte", "in", "range")
 _ORDERED_TYPES = {*NUMBER_TYPES, *DATE_TYPES, TIME, DURATION}
 _MATH_MODULE = Abs.__module__
-# SQLite returns NULL for an argument outside their domain.
-_PARTIAL_FUNCTIONS = (ACos, ASin, Ln, Log, Power, Sqrt)
+# SQLite returns NULL or an infinity for an argument outside their domain.
+_PARTIAL_FUNCTIONS = (ACos, ASin, Exp, Ln, Log, Power, Sqrt)
 # Their SQL is built here, without `Func.as_sql`.
-_REWRITTEN_FUNCTIONS = (Cast, Log, Mod, Round)
+_REWRITTEN_FUNCTIONS = (Cast, Left, Log, Mod, Round, Substr)
+_SUBSTRING_TEMPLATES = {
+    Left: "substr({0}, 1, CASE WHEN {1} < 0 THEN max(length({0}) + {1}, 0) ELSE {1} END)",
+    Right: "substr({0}, 1 + CASE WHEN {1} < 0 THEN -({1}) ELSE max(length({0}) - ({1}), 0) END)",
+    Substr: f"substr({{0}}, {{1}}, CASE WHEN {{2}} < 0 THEN {build_failure('a length is negative')} ELSE {{2}} END)",
+}
 
 
 class FinalExpression(ExpressionWrapper):
@@ -129,11 +138,17 @@ class _JsonMember(FinalExpression):
     """SQLite would take JSON text for a string, and a boolean for a number."""
 
     def as_sql(self, compiler: Any, connection: Any) -> Fragment:
-        if infer_value_type(self.expression) is BOOLEAN:
+        try:
+            return self._compile_member(compiler, self.expression)
+        except (EmptyResultSet, FullResultSet):
+            return self._compile_member(compiler, _fold_argument(compiler, self.expression))
+
+    def _compile_member(self, compiler: Any, node: Any) -> Fragment:
+        if infer_value_type(node) is BOOLEAN:
             return fill_template(
-                "json(CASE NOT ({0}) WHEN 0 THEN 'true' WHEN 1 THEN 'false' END)", compiler.compile(self.expression)
+                "json(CASE NOT ({0}) WHEN 0 THEN 'true' WHEN 1 THEN 'false' END)", compiler.compile(node)
             )
-        return fill_template("json({0})", compile_json_text(compiler, self.expression, is_lenient=True))
+        return fill_template("json({0})", compile_json_text(compiler, node, is_lenient=True))
 
 
 class _WindowFunction(FinalExpression):
@@ -337,18 +352,24 @@ def _compile_math_function(node: Any, compiler: Any) -> Fragment:
 
 
 def _check_domain(compiler: Any, node: Any, function_name: str, result: Fragment) -> Fragment:
-    """Fails if `result` is NULL although no operand of `node` is."""
+    """Fails if `result` is infinite, or NULL although no operand of `node` is."""
     if not _checks_domains(compiler):
         return result
     operands = _compile_null_checks(compiler, [node])
     conditions = " AND ".join(f"({{{index + 1}}}) IS NOT NULL" for index in range(len(operands)))
     failure = build_failure(f"an argument of {function_name} is outside its domain")
-    return fill_template(f"coalesce({{0}}, CASE WHEN {conditions} THEN {failure} END)", result, *operands)
+    return fill_template(
+        f"coalesce(nullif(nullif({{0}}, 9e999), -9e999), CASE WHEN {conditions} THEN {failure} END)", result, *operands
+    )
 
 
 @_compile_operation.register(Conversion)
 def _compile_conversion(node: Any, compiler: Any) -> Fragment:
-    return compile_as_type(compiler, node.expression, node.value_type)
+    try:
+        return compile_as_type(compiler, node.expression, node.value_type)
+    except FullResultSet:
+        # The enclosing function would substitute an unconverted constant.
+        return compile_as_type(compiler, Value(True), node.value_type)
 
 
 @_compile_operation.register(Mod)
@@ -517,6 +538,17 @@ def _compile_concatenation(node: Any, compiler: Any) -> Fragment:
     return _compile_with_django(pair, compiler)
 
 
+@_compile_operation.register(Left | Substr)
+def _compile_substring(node: Any, compiler: Any) -> Fragment:
+    """For a negative length, SQLite returns the characters before the position."""
+    sources = node.get_source_expressions()
+    length = sources[-1] if isinstance(node, Left) or len(sources) == 3 else Value(1)
+    is_positive = isinstance(length, Value) and isinstance(length.value, int) and length.value > 0
+    if is_positive or type(node) not in _SUBSTRING_TEMPLATES:
+        return _compile_with_django(node, compiler)
+    return fill_template(_SUBSTRING_TEMPLATES[type(node)], *map(compiler.compile, sources))
+
+
 @_compile_operation.register(JSONObject | JSONArray)
 def _compile_json_container(node: Any, compiler: Any) -> Fragment:
     container = node.copy()
@@ -564,10 +596,10 @@ def _compile_lookup(node: Any, compiler: Any) -> Fragment:
     """Gives the operands one type. As text, a date is less than its own midnight, and greater than every number."""
     if node.lookup_name not in _COMPARISON_NAMES:
         return _compile_with_django(node, compiler)
-    if not hasattr(node.rhs, "resolve_expression"):
-        if node.lookup_name != "range" and (json_operands := tag_comparison_operands(node)):
-            node = copy(node)
-            node.lhs, node.rhs = json_operands
+    if json_operands := tag_comparison_operands(node):
+        node = copy(node)
+        node.lhs, node.rhs = json_operands
+    if json_operands or not hasattr(node.rhs, "resolve_expression"):
         return _compile_with_django(node, compiler)
     if node.lookup_name == "in" and isinstance(node.rhs, ExpressionList):
         first_element, *other_elements = node.rhs.get_source_expressions()

@@ -134,11 +134,17 @@ def _apply_template(compiler: Any, template: str, node: Any, fragment: Fragment)
 
 
 def tag_comparison_operands(lookup: Any) -> tuple[Any, Any] | None:
-    """For a lookup that compares a constant with a key transform inside another expression, whose lookups do not apply."""
+    """For a lookup that compares constants with a key transform inside another expression, whose lookups do not apply."""
     if isinstance(lookup.lhs, KeyTransform) or (left := tag_key_transforms(lookup.lhs)) is None:
         return None
-    is_list = lookup.lookup_name == "in"
-    constants = [_TaggedValue(Value(value, left.output_field)) for value in (lookup.rhs if is_list else [lookup.rhs])]
-    if not constants:
+    has_several = lookup.lookup_name in ("in", "range")
+    if isinstance(lookup.rhs, Value) and get_declared_type(lookup.rhs) is JSON and not has_several:
+        return left, _TaggedValue(lookup.rhs)
+    if hasattr(lookup.rhs, "resolve_expression") or (has_several and not lookup.rhs):
         return None
-    return left, ExpressionList(*constants, output_field=JSONField()) if is_list else constants[0]
+    constants = [
+        _TaggedValue(Value(value, left.output_field)) for value in (lookup.rhs if has_several else [lookup.rhs])
+    ]
+    if lookup.lookup_name == "in":
+        return left, ExpressionList(*constants, output_field=JSONField())
+    return left, constants if has_several else constants[0]

@@ -8,7 +8,7 @@ from django.db.models.lookups import In
 
 from .conversions import build_failure
 from .operations import Fragment, fill_template
-from .value_types import Conversion, list_value_operands
+from .value_types import Conversion
 
 # The result is a bare column, which keeps the affinity and the declared type of the subquery's.
 _SINGLE_ROW_TEMPLATE = (
@@ -32,7 +32,8 @@ def check_single_row(node: Any, fragment: Fragment) -> Fragment:
     """`fragment` is the SQL of `node`, which is a plain subquery."""
     query = getattr(node, "query", node)
     is_limited = query.high_mark is not None and query.high_mark - query.low_mark <= 1
-    return fragment if is_limited or not list_value_operands(query) else fill_template(_SINGLE_ROW_TEMPLATE, fragment)
+    column_count = len(query.select) + len(query.annotation_select) + len(query.extra_select)
+    return fragment if is_limited or column_count != 1 else fill_template(_SINGLE_ROW_TEMPLATE, fragment)
 
 
 def _unwrap_operand(node: Any) -> Any:
