@@ -49,8 +49,11 @@ impl HedgeDelay {
         *self.delay.lock()
     }
 
-    pub fn record_read(&self, has_exceeded_delay: bool) {
+    /// `was_silent` refers to the delay with which the read began, which concurrent reads may have raised since. So the
+    /// read counts only if its `latency` exceeds the present delay too, which keeps that within a step of the longest latency.
+    pub fn record_read(&self, was_silent: bool, latency: Duration) {
         let mut delay = self.delay.lock();
+        let has_exceeded_delay = was_silent && latency > *delay;
         let steps = f64::from(u8::from(has_exceeded_delay)) - self.hedged_share;
         *delay = delay.mul_f64(STEP_FACTOR.powf(steps)).max(MIN_DELAY);
     }

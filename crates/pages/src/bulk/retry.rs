@@ -286,7 +286,8 @@ impl RequestRunner {
             return send_counted().await;
         }
         let (hedge_delay, progress) = (&self.hedge_delays[request.hedging as usize], Progress::get_current());
-        let (delay, mut checked_at, mut timeout_count) = (hedge_delay.get(), Instant::now(), 0);
+        let sent_at = Instant::now();
+        let (delay, mut checked_at, mut timeout_count) = (hedge_delay.get(), sent_at, 0);
         let (mut copies, mut permits) = (FuturesUnordered::from_iter([send_counted()]), Vec::new());
         loop {
             let next = match timeout_count < request.hedging.get_max_hedge_count() {
@@ -295,7 +296,7 @@ impl RequestRunner {
             };
             match next {
                 Ok(Some(Ok(value))) => {
-                    hedge_delay.record_read(timeout_count > 0);
+                    hedge_delay.record_read(timeout_count > 0, sent_at.elapsed());
                     return Ok(value);
                 }
                 Ok(Some(Err(error))) if copies.is_empty() => return Err(error),
@@ -348,6 +349,18 @@ mod tests {
             assert_eq!(count_requests_of_large_read(&runner, latency).await, expected_count);
             assert_eq!(runner.estimate_max_latency(), 2 * latency);
         }
+    }
+
+    /// All of these reads begin with the initial delay, and exceed it.
+    #[tokio::test(start_paused = true)]
+    async fn concurrent_slow_reads_raise_the_hedge_delay_only_to_their_latency() {
+        let runner = RequestRunner::without_metrics(Arc::new(InMemory::new()), BulkConfig::default());
+        let latency = Duration::from_secs(1);
+        let send = || sleep(latency).map(Ok);
+        let reads = (0..100).map(|_| runner.run_operation("get", Priority::Demand, 4_096, send));
+        futures::future::try_join_all(reads).await.unwrap();
+        let delay = runner.hedge_delays[Hedging::Late as usize].get();
+        assert!((latency / 2..latency * 2).contains(&delay), "the hedge delay is {delay:?}");
     }
 
     /// The 60 MiB of these reads and their copies would exceed the 96 MiB that demand reads may have in flight.
