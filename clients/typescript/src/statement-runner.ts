@@ -1,9 +1,11 @@
 import { QuirelogError } from "./errors.js";
+import { isInSavepointScope, type SavepointScope } from "./savepoint-scope.js";
 import { isWriteStatement } from "./statement-kind.js";
 import type { EncodedStatement, Result, SqlParameters, SqlValue, Statement, ValueCodec } from "./values.js";
 
-/** The key of a method for drivers. */
+/** The keys of methods for drivers. */
 export const ROLL_BACK_SAVEPOINT = Symbol("rollBackSavepoint");
+export const IS_IN_FAILED_SCOPE = Symbol("isInFailedScope");
 
 /** The statements of an interactive transaction, in a client or in a workflow's step. */
 export abstract class StatementRunner {
@@ -15,6 +17,8 @@ export abstract class StatementRunner {
   /** The latest rollback of a driver's savepoint, while it is in progress. */
   #rollback: Promise<void> | undefined;
   #rollbackReadCount = 0;
+  /** Those of the savepoints that have been rolled back. */
+  #failedScopes: Set<SavepointScope> | undefined;
 
   constructor(protected readonly codec: ValueCodec) {}
 
@@ -51,9 +55,11 @@ export abstract class StatementRunner {
 
   /**
    * Runs `statements`, and refuses writes until every branch that awaits a statement has ended. The code that began the savepoint
-   * awaits this call, so such a write is from a branch that has outlasted it, and would commit without the rest.
+   * awaits this call, so such a write is from a branch that has outlasted it, and would commit without the rest. Writes from inside
+   * `scope` stay refused.
    */
-  [ROLL_BACK_SAVEPOINT](statements: readonly string[]): Promise<void> {
+  [ROLL_BACK_SAVEPOINT](statements: readonly string[], scope: SavepointScope): Promise<void> {
+    this.#failedScopes = (this.#failedScopes ?? new Set()).add(scope);
     const rollback = this.#rollBackAndDrain(statements, this.#rollback).finally(() => {
       if (this.#rollback === rollback) {
         this.#rollback = undefined;
@@ -61,6 +67,11 @@ export abstract class StatementRunner {
     });
     this.#rollback = rollback;
     return rollback;
+  }
+
+  /** Whether the calling code belongs to a savepoint that has been rolled back. */
+  [IS_IN_FAILED_SCOPE](): boolean {
+    return this.#failedScopes !== undefined && isInSavepointScope(this.#failedScopes);
   }
 
   /** Gets the statements that have succeeded, and the deferred ones. */
@@ -100,7 +111,7 @@ export abstract class StatementRunner {
   }
 
   #checkRollback(statements: readonly Statement[]): void {
-    for (const statement of this.#rollback === undefined ? [] : statements) {
+    for (const statement of this.#rollback !== undefined || this[IS_IN_FAILED_SCOPE]() ? statements : []) {
       const sql = typeof statement === "string" ? statement : "sql" in statement ? statement.sql : statement[0];
       if (isWriteStatement(sql)) {
         throw new Error(

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { Client, type Session, type Transaction } from "../src/index.js";
 import { startCluster } from "./cluster.js";
+import { LATE_BRANCH_STATUSES, postWithLateBranches } from "./late-branches.js";
 
 const cluster = await startCluster("--servers", "1", "--stores", "1");
 const client = new Client(cluster.urls);
@@ -83,4 +84,16 @@ test("a rollback to a savepoint discards the workflow starts that followed it", 
   for (const id of ["outer", "inner"]) {
     await assert.rejects(session.getWorkflow(id), { code: "not_found" });
   }
+});
+
+test("concurrent transactions refuse the writes of branches that continue after their Drizzle rollbacks", async () => {
+  const postInSession = async (index: number) => {
+    const session = client.getSession(`late-${index}`);
+    await session.transact("CREATE TABLE account (id INTEGER PRIMARY KEY, cents)");
+    await session.transact("INSERT INTO account VALUES (1, 100)");
+    const statuses = await session.runTransaction((transaction) => postWithLateBranches(transaction, index % 2 === 1));
+    const { results } = await session.query("SELECT cents FROM account ORDER BY id");
+    assert.deepEqual([statuses, results[0]?.rows.flat()], [LATE_BRANCH_STATUSES, [100, 7, 8, 9]]);
+  };
+  await Promise.all([0, 1, 2, 3, 4, 5].map(postInSession));
 });

@@ -1,6 +1,7 @@
 /** Drizzle on a transaction, through its `sqlite-proxy` driver. */
 
-import { ROLL_BACK_SAVEPOINT, type StatementRunner } from "../statement-runner.js";
+import { createSavepointScope, enterSavepointScope, type SavepointScope } from "../savepoint-scope.js";
+import { IS_IN_FAILED_SCOPE, ROLL_BACK_SAVEPOINT, type StatementRunner } from "../statement-runner.js";
 import type { SqlParameter } from "../values.js";
 
 /** The transaction is open already, so that of `orm.transaction` becomes a savepoint. */
@@ -14,7 +15,7 @@ const TRANSACTION_CONTROL = /^(begin|commit|rollback)(?: deferred| immediate| ex
 const SAVEPOINT_CONTROL = /^(savepoint|release savepoint|rollback to savepoint) (sp\d+)$/;
 
 /** The savepoints of the Drizzle transactions that are in progress, outermost first. */
-const openSavepoints = new WeakMap<StatementRunner, string[]>();
+const openSavepoints = new WeakMap<StatementRunner, { name: string; scope: SavepointScope }[]>();
 
 export type DrizzleDriver = (sql: string, parameters: SqlParameter[], method: string) => Promise<{ rows: unknown[] }>;
 
@@ -34,27 +35,33 @@ export function createDrizzleDriver(db: StatementRunner): DrizzleDriver {
 
 /** Throws if two transactions of one depth would overlap, since the rollback of one would undo the other's statements. */
 async function controlSavepoint(db: StatementRunner, verb: string, name: string, statements: string[]): Promise<void> {
-  const names = openSavepoints.get(db) ?? [];
-  const [index, isOpening] = [names.indexOf(name), verb === "begin" || verb === "savepoint"];
-  if (isOpening && index >= 0) {
+  const savepoints = openSavepoints.get(db) ?? [];
+  const [current, isOpening] = [
+    savepoints.find((open) => open.name === name),
+    verb === "begin" || verb === "savepoint",
+  ];
+  // A savepoint with that name can be another transaction's by now.
+  if (db[IS_IN_FAILED_SCOPE]() || (!isOpening && current === undefined)) {
+    throw new Error("a nested Drizzle transaction has outlasted the one that contains it");
+  }
+  if (isOpening && current !== undefined) {
     throw new Error(
       "a Drizzle transaction cannot begin while another is in progress on the same db; await each in turn",
     );
   }
-  if (!isOpening && index < 0) {
-    throw new Error("a nested Drizzle transaction has outlasted the one that contains it");
-  }
+  const scope = current?.scope ?? createSavepointScope();
   // The end of a savepoint also ends those inside it.
-  const nextNames = isOpening ? [...names, name] : names.slice(0, index);
-  openSavepoints.set(db, nextNames);
+  const nextSavepoints = current ? savepoints.slice(0, savepoints.indexOf(current)) : [...savepoints, { name, scope }];
+  openSavepoints.set(db, nextSavepoints);
   if (verb.startsWith("rollback")) {
-    return db[ROLL_BACK_SAVEPOINT](statements);
+    return db[ROLL_BACK_SAVEPOINT](statements, scope);
   }
   try {
-    await db.executeBatch(statements);
+    const request = db.executeBatch(statements);
+    await (isOpening ? enterSavepointScope(scope, request) : request);
   } catch (error) {
-    if (openSavepoints.get(db) === nextNames) {
-      openSavepoints.set(db, names);
+    if (openSavepoints.get(db) === nextSavepoints) {
+      openSavepoints.set(db, savepoints);
     }
     throw error;
   }

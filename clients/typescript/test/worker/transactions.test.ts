@@ -15,6 +15,7 @@ import {
   type StatementRunner,
   WorkflowError,
 } from "../../src/index.js";
+import { LATE_BRANCH_STATUSES, postWithLateBranches } from "../late-branches.js";
 import { createApp, runWorkflow, startEngine } from "./engine.js";
 
 const CLEAR_SQL = "UPDATE account SET cents = 0";
@@ -373,22 +374,12 @@ describe("a transact step", { concurrency: 4 }, () => {
     });
   }
 
-  /** It asserts the wrong result of an entry in docs/known-issues.md, so it fails once that is fixed. */
-  test("known_issue_late_drizzle_branch: a branch that awaits no statement during the rollback writes after it", async (test) => {
-    const { balances } = await runWorkflow(test, (context) =>
-      context.transact("post", async (db) => {
-        let lateBranch: Promise<unknown> | undefined;
-        let continueBranch = () => {};
-        const posting = drizzle(createDrizzleDriver(db)).transaction(async (transaction) => {
-          lateBranch = new Promise<void>((resolve) => {
-            continueBranch = resolve;
-          }).then(() => transaction.insert(accounts).values({ cents: 500 }));
-          await Promise.all([lateBranch, transaction.insert(accounts).values({ id: 1, cents: 0 })]);
-        });
-        await posting.catch(() => continueBranch());
-        await lateBranch?.catch(() => {});
-      }),
-    );
-    assert.deepEqual(balances, [100, 500]);
-  });
+  for (const isNested of [false, true]) {
+    test(`refuses the writes of a branch that continues after its Drizzle rollback, nested: ${isNested}`, async (test) => {
+      const { output, error, balances } = await runWorkflow(test, (context) =>
+        context.transact("post", (db) => postWithLateBranches(db, isNested)),
+      );
+      assert.deepEqual([output, balances], [LATE_BRANCH_STATUSES, [100, 7, 8, 9]], String(error));
+    });
+  }
 });
