@@ -11,4 +11,4 @@ the same loop, followed by one `send` that credits the total, conserves money on
 The code must name the points at which it may stop, as with `try_take_signal`. A step that reads the time or a random value is no such point, since a cancellation never interrupts it: a cancelled loop of `now()` and `send` sent all 1,000 messages.
 An explicit option could make messages interruptible, and has not been built.
 
-**Test.** `cancellation::known_issue_cancellation_interrupts_a_loop_of_sends`, an expected failure.
+**Test.** `cancellation::known_issue_cancellation_interrupts_a_loop_of_sends`, an expected failure. `cancellation_does_not_separate_a_loop_of_sends_from_its_total` takes the same steps before its last, so no change can make both pass.

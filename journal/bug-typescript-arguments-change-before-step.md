@@ -17,4 +17,15 @@ A pause for a changed argument would stop correct programs too, such as one that
 
 A bound on the snapshot would cure only the first, since the reads of a collection or a sealed record cannot be observed. It was removed.
 
-**Test.** `known_issue_changed_argument` in `arguments.test.ts`, three expected failures.
+**Why no fix is possible.** An object can keep its identity and show its earlier contents, if the SDK restores them for the duration of the function. But the earlier contents are not always right:
+
+```ts
+const step = context.transact("post", insertLines, lines);
+lines[0] += 2;
+await step;
+```
+
+One program reuses `lines` for its next batch, and means the first value. Another lets later amounts join a posting that has not run yet, means the sum, and is correct on 0.4.0. They make the same calls, so a copy, a restoration and a pause each break the second.
+The first fails in the same way in every run, so its first test shows it.
+
+**Test.** `known_issue_changed_argument` in `arguments.test.ts`, three expected failures, and "amounts may join an argument until its step runs" for the correct program.

@@ -49,6 +49,20 @@ test("known_issue_changed_argument: a short run commits what its argument held a
   assertKnownMismatch(balances, [100, 1, 2]);
 });
 
+test("amounts may join an argument until its step runs", async (test) => {
+  const { balances } = await runWorkflow(test, async (context) => {
+    const totals = [0];
+    let step: Promise<void> | undefined;
+    const addAmount = (cents: number) => {
+      totals[0] = (totals[0] ?? 0) + cents;
+      step ??= context.transact("post", insertLines, totals);
+      return step;
+    };
+    await Promise.all([1, 2, 3].map(addAmount));
+  });
+  assert.deepEqual(balances, [100, 6]);
+});
+
 test("a function that changes its argument pauses the workflow", async (test) => {
   const { status, error } = await runWorkflow(test, async (context: Context) => {
     const ids: number[] = [];

@@ -291,6 +291,22 @@ async fn cancellation_does_not_separate_a_debit_from_its_messages() -> Result<()
     Ok(())
 }
 
+/// Up to its last message, it takes the same steps as the loop in the next test.
+#[tokio::test]
+async fn cancellation_does_not_separate_a_loop_of_sends_from_its_total() -> Result<()> {
+    async fn charge_fees(context: Context, (): ()) -> quirelog::Result<()> {
+        context.defer_cancellation(context.sleep("cutoff", DAY)).await?;
+        for _ in 0..10 {
+            context.with_session_creation().send("payee", "credit", &()).await?;
+        }
+        context.with_session_creation().send("total", "credit", &()).await.map(drop)
+    }
+    let mut engine = run_with_pending_cancellation(App::new().workflow("main", charge_fees)).await?;
+    assert_eq!(read_events(&mut engine, "payee").await?.len(), 10);
+    assert_eq!(read_events(&mut engine, "total").await?.len(), 1);
+    Ok(())
+}
+
 /// A known issue: see journal/bug-cancellation-never-interrupts-send.md.
 #[tokio::test]
 #[should_panic(expected = "the cancelled loop completed")]
