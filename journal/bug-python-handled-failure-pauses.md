@@ -11,6 +11,9 @@ A listener with a bug is cancelled by the same call as an unneeded fallback, and
 
 **Fix.** `cancel` is asyncio's own, and discards every exception. A plain future's exception is only logged.
 
-**Test.** `test_cancel_discards_the_exception_of_a_task`, and the two expected failures in `test_background_tasks.py`.
+**`asyncio.wait(FIRST_EXCEPTION)`** hid a bug too, because it calls `exception()` to test for one. That call no longer counts as a retrieval. Code that ignores such an exception already paused if its task was the last to end, or with another `return_when`.
 
-**Cost.** As in 0.4.0, cancelling a failed task hides its bug. So do `asyncio.wait(FIRST_EXCEPTION)`, and `gather` after its first error, which retrieve the exception themselves.
+**Test.** `test_cancel_discards_the_exception_of_a_task`, `test_bug_in_a_task_pauses_after_first_exception` and `test_exception_may_be_handled_after_first_exception` in `test_background_tasks.py`, and the expected failure there.
+
+**Cost.** As in 0.4.0, cancelling a failed task hides its bug, and so does `gather` after its first error. No rule can end either: the correct program runs the same calls, and differs only in whether its author expected the exception.
+For `gather` that is `try: await gather(parse(a), parse(b)) except ValueError`, when both inputs are invalid.

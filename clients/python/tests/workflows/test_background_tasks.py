@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 from datetime import timedelta
 from typing import Any
 
@@ -137,8 +138,25 @@ def test_failed_step_of_a_task_that_nothing_awaits_does_not_pause() -> None:
     assert core.get_output() == "closed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-python-handled-failure-pauses.md")
-def test_known_issue_bug_in_a_task_pauses_after_first_exception() -> None:
+@pytest.mark.parametrize("handling", ["result", "exception", "cancel", "gather"])
+def test_exception_may_be_handled_after_first_exception(handling: str) -> None:
+    async def collect_payments(context: Context) -> str:
+        tasks = [asyncio.create_task(post_payment(context)), asyncio.create_task(context.sleep("rest", DAY))]
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
+        tasks[1].cancel()
+        if handling == "gather":
+            await asyncio.gather(*tasks, return_exceptions=True)
+        else:
+            with suppress(KeyError):
+                getattr(tasks[0], handling)()
+        return "handled"
+
+    core = FakeCore(collect_payments)
+    core.deliver()
+    assert core.get_output() == "handled"
+
+
+def test_bug_in_a_task_pauses_after_first_exception() -> None:
     async def collect_payments(context: Context) -> None:
         tasks = [asyncio.create_task(post_payment(context)), asyncio.create_task(context.sleep("rest", DAY))]
         await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
