@@ -17,7 +17,7 @@ Journal version 1 is exempt, because its code can observe extra polls.
 
 - It costs one more poll and one allocation for each pending poll of a branch. That was not measured.
 - An empty `FuturesUnordered` retains the waker too, so a step in the source of `buffered(1)` pauses although nothing overlaps. The manual already excludes `buffered`.
-- An adapter with its own waker, such as `Shared`, hides a timer inside it.
+- An adapter with its own waker, such as `Shared`, hides a timer from this probe, and needs [another](bug-shared-timer-never-expires.md).
 
 ## The task
 

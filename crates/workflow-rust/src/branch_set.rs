@@ -76,7 +76,7 @@ impl<F: Future + Unpin> BranchSet<F> {
             };
         }
         if let Some(Combinator { tree, node }) = &self.combinator {
-            tree.lock().await_node(*node);
+            tree.lock().await_node(*node, context.waker());
         }
         let output = std::task::ready!(match &mut self.state {
             State::Running(scheduler) => scheduler.poll_branches(context, handle_output),

@@ -12,6 +12,7 @@ mod batch_items;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::task::Waker;
 
 use parking_lot::Mutex;
 use quirelog_faults::{Defect, has_defect};
@@ -74,6 +75,10 @@ struct Node {
     is_suspended: bool,
     /// Whether its last poll was inside `defer_cancellation`.
     is_deferred: bool,
+    /// The address of the waker of its last poll.
+    waker_address: usize,
+    /// Whether it has been in `BranchTree::adapted_nodes`.
+    is_adapted: bool,
     /// The branch that awaited it and has been closed.
     closed_branch: Option<Branch>,
     content: NodeContent,
@@ -94,6 +99,8 @@ pub struct BranchTree {
     pub deferral_depth: u32,
     pub result_counts: ResultCounts,
     batch_items: BTreeMap<BranchId, BatchItem>,
+    /// The new nodes inside an adapter with its own waker, each with the waker of its branch. The caller empties it.
+    pub adapted_nodes: Vec<(NodeId, Waker)>,
     /// The steps that have been suspended or resumed since the last `take_changed_steps`.
     changed_steps: Vec<NodeId>,
     /// Whether the code has asked to end the run, so that what it does afterwards is no violation.
@@ -112,6 +119,7 @@ impl BranchTree {
             deferral_depth: 0,
             result_counts: ResultCounts::default(),
             batch_items: BTreeMap::new(),
+            adapted_nodes: Vec::new(),
             changed_steps: Vec::new(),
             has_exit: false,
             violation: None,
@@ -130,8 +138,18 @@ impl BranchTree {
 
     fn insert_node(&mut self, content: NodeContent) -> NodeId {
         let id = self.allocate_id();
-        self.nodes
-            .insert(id, Node { owner: None, is_suspended: false, is_deferred: false, closed_branch: None, content });
+        self.nodes.insert(
+            id,
+            Node {
+                owner: None,
+                is_suspended: false,
+                is_deferred: false,
+                waker_address: 0,
+                is_adapted: false,
+                closed_branch: None,
+                content,
+            },
+        );
         id
     }
 
@@ -151,11 +169,11 @@ impl BranchTree {
     }
 
     /// Call it when the current branch polls the node `id`, unless that is a step with a result.
-    pub fn await_node(&mut self, id: NodeId) {
+    pub fn await_node(&mut self, id: NodeId, waker: &Waker) {
         let current_branch = self.current_branch;
         let Some(node) = self.nodes.get_mut(&id) else { return };
         let closed_branch = node.closed_branch.take();
-        node.is_deferred = self.deferral_depth > 0;
+        (node.is_deferred, node.waker_address) = (self.deferral_depth > 0, waker.data().addr());
         match node.owner.replace(current_branch) {
             Some(owner) if owner == current_branch => return,
             Some(owner) => {
@@ -242,6 +260,14 @@ impl BranchTree {
     pub fn find_node_to_probe(&mut self) -> Option<NodeId> {
         let is_exempt = self.is_version_1 || self.has_exit || self.violation.is_some();
         self.get_current_branch().awaited_node.filter(|_| !is_exempt)
+    }
+
+    /// Call it after a poll of the branch that awaits the node `id`, with `probe` in place of `branch_waker`.
+    pub fn check_adapter(&mut self, id: NodeId, probe: &Waker, branch_waker: &Waker) {
+        let Some(node) = self.nodes.get_mut(&id) else { return };
+        if node.waker_address != probe.data().addr() && !std::mem::replace(&mut node.is_adapted, true) {
+            self.adapted_nodes.push((id, branch_waker.clone()));
+        }
     }
 
     /// Call it when the branch that awaits the node `id` also awaits a future that is no node.

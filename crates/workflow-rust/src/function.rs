@@ -14,7 +14,7 @@ use crate::branch_tree::{SharedTree, run_with_tree};
 use crate::system_clock::run_at_time;
 use crate::system_random::{RandomDraws, run_with_draws};
 use crate::wake::WakeFlag;
-use crate::waker_probe::poll_and_check_branch;
+use crate::waker_probe::{poll_and_check_branch, run_without_budget};
 
 /// Bounds the polls without progress, since a future that is not a step may wake itself forever.
 const MAX_POLL_COUNT: usize = 1_024;
@@ -53,20 +53,31 @@ impl Function {
 
     /// Polls the function for as long as it has been woken.
     pub fn poll_batch(&mut self) -> BatchEnd {
+        self.poll_while_woken(false)
+    }
+
+    /// As `poll_batch`, but the function stays awake if a woken branch awaits a timer, a channel or a socket of tokio.
+    pub fn poll_batch_without_budget(&mut self) -> BatchEnd {
+        self.poll_while_woken(true)
+    }
+
+    fn poll_while_woken(&mut self, exhausts_budget: bool) -> BatchEnd {
         for _ in 0..MAX_POLL_COUNT {
             let Some(future) = &mut self.future else { return BatchEnd::Idle };
             if !self.wake_flag.take_wake_up() {
                 return BatchEnd::Idle;
             }
-            let mut context = Context::from_waker(&self.waker);
             // `tokio::select!` polls no branch while the task's cooperative budget is exhausted.
-            let mut future = unconstrained(future);
+            let mut future = if exhausts_budget { future.left_future() } else { unconstrained(future).right_future() };
             let poll = AssertUnwindSafe(|| {
+                let mut context = Context::from_waker(&self.waker);
                 poll_and_check_branch(&self.tree, &mut context, |context| future.poll_unpin(context))
             });
             let observed_poll =
                 || run_at_time(self.time_ms, || run_with_draws(&mut self.random_draws, || catch_unwind(poll)));
             let run = || run_with_tree(Some(self.tree.clone()), observed_poll);
+            // The guard lifts the budget, so it comes first.
+            let run = || if exhausts_budget { run_without_budget(run).unwrap_or(Ok(Poll::Pending)) } else { run() };
             let end = match self.hang_guard.run_code(run) {
                 Ok(Poll::Pending) => continue,
                 Ok(Poll::Ready(result)) => BatchEnd::Returned(result.map_or_else(Exit::Paused, Exit::Returned)),

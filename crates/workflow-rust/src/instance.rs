@@ -100,8 +100,29 @@ impl RustInstance {
         self.function.random_draws.is_some_and(|draws| draws.hash.is_some())
     }
 
+    /// Polls the function, and then looks for a foreign future beside each new step that an adapter such as `Shared` hides. A replay
+    /// does not, since 0.4.0 has run such code.
+    fn poll_and_check_adapters(&mut self) -> BatchEnd {
+        let mut end = self.function.poll_batch();
+        let adapted_nodes = std::mem::take(&mut self.function.tree.lock().adapted_nodes);
+        for (node, branch_waker) in adapted_nodes {
+            let mut steps = self.steps.lock();
+            if !matches!(end, BatchEnd::Idle) || steps.is_replay || steps.exit.is_some() {
+                break;
+            }
+            steps.wake_step(node, |_| {});
+            drop(steps);
+            branch_waker.wake();
+            end = self.function.poll_batch_without_budget();
+            if matches!(end, BatchEnd::Awake) {
+                self.function.tree.lock().report_foreign_future(node);
+            }
+        }
+        end
+    }
+
     fn poll_until_idle(&mut self) {
-        let exit = match self.function.poll_batch() {
+        let exit = match self.poll_and_check_adapters() {
             BatchEnd::Idle => None,
             BatchEnd::Awake => {
                 let description =

@@ -125,7 +125,7 @@ impl PendingStep<'_> {
         let event = self.run.steps.lock().poll_step(self.node, context.waker());
         match event {
             Some(StepEvent::Ended(_)) => self.run.tree.lock().remove_node(self.node, true),
-            _ => self.run.tree.lock().await_node(self.node),
+            _ => self.run.tree.lock().await_node(self.node, context.waker()),
         }
         event.map_or(Poll::Pending, Poll::Ready)
     }

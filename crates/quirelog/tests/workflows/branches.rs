@@ -314,14 +314,56 @@ async fn tokio_timeout_around_a_wait_is_reported() {
     check_report(App::new().workflow("main", wait)).await;
 }
 
-/// See `journal/bug-shared-timer-never-expires.md`.
 #[tokio::test]
-#[should_panic(expected = "nothing was reported")]
-async fn known_issue_shared_tokio_timeout_around_a_wait_is_reported() {
-    let wait = async |context: Context, (): ()| {
-        Ok(timeout(DAY, context.wait_for_signal::<()>("stop")).map(|result| result.is_ok()).boxed().shared().await)
-    };
-    check_report(App::new().workflow("main", wait)).await;
+async fn tokio_timeout_inside_an_adapter_with_its_own_waker_is_reported() {
+    check_timeouts_inside_adapters().await;
+}
+
+/// Only this runtime polls a workflow in a section of the watchdog.
+#[tokio::test(flavor = "multi_thread")]
+async fn tokio_timeout_inside_an_adapter_is_reported_on_a_multi_thread_runtime() {
+    check_timeouts_inside_adapters().await;
+}
+
+async fn check_timeouts_inside_adapters() {
+    for form in 0..4 {
+        let wait = move |context: Context, (): ()| async move {
+            let stop = context.wait_for_signal::<()>("stop");
+            let steps = if form == 1 {
+                race(stop, context.sleep("week", 7 * DAY)).map(drop).boxed()
+            } else {
+                stop.map(drop).boxed()
+            };
+            let has_ended = timeout(DAY, steps).map(|result| result.is_ok()).boxed();
+            match form {
+                2 => _ = stream::FuturesUnordered::from_iter([has_ended]).count().await,
+                3 => _ = join(context.sleep("month", 30 * DAY), has_ended.shared()).await,
+                _ => _ = has_ended.shared().await,
+            }
+            Ok(())
+        };
+        check_report(App::new().workflow("main", wait)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shared_step_beside_an_attempt_with_a_tokio_timer_is_no_violation() -> Result<()> {
+    async fn look_up_rate(context: Context, (): ()) -> quirelog::Result<u32> {
+        let fetch_rate = async |_| tokio::time::sleep(Duration::from_millis(1)).map(|()| Ok(7)).await;
+        let rate = context.run("rate", fetch_rate).boxed().shared();
+        let post = async {
+            let lock = tokio::sync::Mutex::new(());
+            let _guard = lock.lock().await;
+            post_event(&context, "posting").await
+        };
+        let (first_rate, posting) = join(rate.clone(), post.boxed().shared()).await;
+        posting?;
+        Ok(first_rate? + rate.await?)
+    }
+    let mut engine = TestEngine::start(App::new().workflow("main", look_up_rate)).await?;
+    start_main(&mut engine).await?;
+    assert_eq!(engine.get_output::<u32>(SESSION, ID).await?, 14);
+    Ok(())
 }
 
 #[tokio::test]
