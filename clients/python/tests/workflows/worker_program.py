@@ -4,6 +4,7 @@ import logging
 import os
 import sys
 from pathlib import Path
+from select import select
 from time import sleep
 
 from quirelog import App, AsyncTransaction, Attempt, Context, Transaction
@@ -65,9 +66,9 @@ async def block_worker(context: Context, mistake: str) -> None:
     if mistake == "exit":
         os._exit(1)
     if mistake == "delay":
-        sleep(3)  # noqa: ASYNC251
+        select([], [], [], 3)
     while mistake in ("loop", "sleep"):
-        sleep(3600) if mistake == "sleep" else None  # noqa: ASYNC251
+        select([], [], [], 3600) if mistake == "sleep" else None
 
 
 logging.basicConfig(level=logging.INFO, filename=DIRECTORY / f"log-{os.getpid()}")
