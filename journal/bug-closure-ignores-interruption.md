@@ -20,4 +20,5 @@ Rejected without being run:
 **Cost.** The connection of such a run is closed. Its closure may see successes that are never committed.
 
 **Open.** A loop that needs a returned or changed row still hangs if the statement needs a missing page, takes over 1,000 instructions, or exceeds the memory limit. No result can be made up for it, and an async worker
-cannot wait for the page. `known_issue_closure_that_retries_until_it_reads_a_row_stops_after_a_page_miss` is expected to fail.
+cannot wait for the page. Made-up rows would end only a loop that accepts their types and values. Abandoning the closure's stack would leak its locks, and free what its scoped threads still borrow.
+`known_issue_closure_that_retries_until_it_reads_a_row_stops_after_a_page_miss` is expected to fail.

@@ -37,7 +37,8 @@ No public function undoes that, and turning the mode off would expose the real s
 
 The first version also let a step create a trigger on that table. Its test then failed at the next step: SQLite refuses such a schema when it reads it, so the session was unreadable.
 Release 0.3.0 had the same loss through `ALTER TABLE search RENAME TO receipt`, which we confirmed on its binary. A step with DDL beside a virtual table now makes SQLite read
-the schema again, and fails if it cannot. A session that was already in that state stays unreadable.
+the schema again, and fails if it cannot. A session that was already in that state stays unreadable: `known_issue_session_with_a_trigger_on_a_name_of_a_shadow_table_is_readable`.
+A patch that lets SQLite load such a trigger was not built, because it would also load an imported trigger on a real shadow table.
 
 ## Patches
 

@@ -18,14 +18,17 @@ mod key_identity;
 mod layout;
 mod parent_key;
 mod removed_parents;
+mod row_sources;
 mod schema;
 mod shared_layouts;
 
 pub(crate) use changed_keys::{BaseStateReader, ChangedKeys};
 pub(crate) use comparison::compare_violations;
 pub(crate) use dropped_tables::DroppedTables;
+pub use dropped_tables::announce_later_drops;
 pub(crate) use enforcement::{Enforcement, SchemaChanges};
 pub(crate) use layout::Layout;
+pub(crate) use row_sources::RowSources;
 use rusqlite::{ErrorCode, ffi};
 pub(crate) use shared_layouts::find_or_read_layout;
 

@@ -42,6 +42,7 @@ pub use ffi::{
     forget_initial_counters, get_last_insert_rowid, has_deferred_violations, has_schema_object, initialize_sqlite,
     list_column_types, record_statements, release_free_memory, visit_column_names,
 };
+pub use foreign_keys::announce_later_drops;
 pub use import::{FileSplitter, set_user_actions_enabled};
 pub use memory_budget::reserve_transaction_memory;
 pub use options::{Limits, PoolOptions};

@@ -10,8 +10,8 @@ use rusqlite::{Connection, ffi};
 use crate::error::create_sql_error;
 use crate::ffi::{Handle, RowChange};
 use crate::foreign_keys::{
-    BaseStateReader, ChangedKeys, DroppedTables, Enforcement, Layout, RESET_VIOLATION_COUNT_SQL, SchemaChanges,
-    compare_violations, find_or_read_layout,
+    BaseStateReader, ChangedKeys, DroppedTables, Enforcement, Layout, RESET_VIOLATION_COUNT_SQL, RowSources,
+    SchemaChanges, compare_violations, find_or_read_layout,
 };
 use crate::sandbox::{ReplacedRows, check_indexes, create_replace_error, get_lossy_text};
 use crate::transaction::{read_base_state, run_restricted};
@@ -22,7 +22,8 @@ pub(crate) struct StepObserver {
     /// Of the schema that the step started with. A connection that only runs queries has none.
     layout: RefCell<Option<Arc<Layout>>>,
     pub enforcement: RefCell<Enforcement>,
-    dropped_tables: RefCell<DroppedTables>,
+    pub dropped_tables: RefCell<DroppedTables>,
+    pub row_sources: RefCell<RowSources>,
     changed_keys: RefCell<ChangedKeys>,
     replaced_rows: RefCell<ReplacedRows>,
     last_run: Cell<StatementRun>,
@@ -45,6 +46,7 @@ pub(crate) struct StatementRun {
 pub(crate) struct StepRecord {
     pub schema_changes: SchemaChanges,
     dropped_tables: DroppedTables,
+    row_sources: RowSources,
     changed_keys: ChangedKeys,
     replaced_tables: BTreeSet<String>,
 }
@@ -73,6 +75,7 @@ impl StepObserver {
         StepRecord {
             schema_changes: self.enforcement.take().changes,
             dropped_tables: self.dropped_tables.take(),
+            row_sources: self.row_sources.take(),
             changed_keys: self.changed_keys.take(),
             replaced_tables: self.replaced_rows.take().suspect_tables,
         }
@@ -116,6 +119,12 @@ impl StepObserver {
             self.replaced_rows.borrow_mut().start_statement();
         }
         let (connection, sandbox) = (handle.get_engine_connection(), &handle.context().sandbox);
+        if self.row_sources.borrow().has_compiled_statement() {
+            sandbox.is_active.set(false);
+            let result = self.row_sources.borrow_mut().start_statement(connection);
+            sandbox.is_active.set(true);
+            result?;
+        }
         // A `DROP TABLE IF EXISTS` can be compiled before its table is created, and then only that DDL has been authorized.
         if !sandbox.has_compiled_ddl.get() {
             return Ok(());
@@ -176,7 +185,7 @@ impl StepRecord {
 
         let read_step_base: BaseStateReader<'_> =
             &|read| if is_first_step { read_base_state(handle, read).map(|()| true) } else { Ok(false) };
-        let Self { schema_changes, dropped_tables, changed_keys, .. } = &mut self;
+        let Self { schema_changes, dropped_tables, changed_keys, row_sources, .. } = &mut self;
         let suspect_keys = if sandbox.has_compiled_ddl.get() {
             let orphaned_tables = &dropped_tables.orphaned_tables;
             changed_keys.find_suspect_keys_after_ddl(
@@ -192,7 +201,7 @@ impl StepRecord {
         if !suspect_keys.is_empty() {
             let dropped_rowids = dropped_tables.list_rowids(connection)?;
             read_base_state(handle, |base| {
-                compare_violations(base, connection, &suspect_keys, schema_changes, &dropped_rowids)
+                compare_violations(base, connection, &suspect_keys, schema_changes, &dropped_rowids, row_sources)
             })?;
         }
         if schema_changes.has_bypassed_count() {

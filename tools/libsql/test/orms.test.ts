@@ -125,6 +125,17 @@ test("drizzle-kit push neither sees nor drops the engine's objects", async () =>
   assert.deepEqual(await queryRows(session, "SELECT version FROM quirelog_schema"), [[0]]);
 });
 
+test("drizzle-kit push with the dialect sqlite changes nothing if it needs a rebuild", async () => {
+  const { client, session, url } = openLedger();
+  const project = await createDrizzleProject(url, "sqlite");
+  await project.runKit(1, "push", "--force");
+  await client.executeMultiple(FILL_TABLES);
+  const readSchema = (): Promise<unknown[][]> => queryRows(session, "SELECT sql FROM sqlite_master");
+  const schema = await readSchema();
+  assert.match(await project.runKit(2, "push", "--force").catch(String), /would have no effect/);
+  assert.deepEqual(await readSchema(), schema);
+});
+
 test("Drizzle's nested transactions roll back separately", async () => {
   const { client, session } = openLedger();
   await client.execute("CREATE TABLE account (id INTEGER PRIMARY KEY, name TEXT UNIQUE)");

@@ -48,6 +48,18 @@ pub fn take_statement<'a>(script_tokens: &mut Tokens<'a>) -> impl Iterator<Item 
     })
 }
 
+/// Returns the text of each statement in `script`.
+pub fn split_script(script: &str) -> impl Iterator<Item = &str> {
+    let mut script_tokens = Tokens::new(script);
+    let statements = std::iter::from_fn(move || {
+        let mut tokens = take_statement(&mut script_tokens);
+        let first = tokens.next()?;
+        let last = tokens.last().unwrap_or(first);
+        Some(&script[first.offset..last.offset + last.text.len()])
+    });
+    statements.filter(|sql| *sql != ";")
+}
+
 /// Returns at least one token.
 pub fn read_statement<'a>(script_tokens: &mut Tokens<'a>) -> Option<Vec<Token<'a>>> {
     Some(Vec::from_iter(take_statement(script_tokens))).filter(|tokens| !tokens.is_empty())

@@ -12,6 +12,7 @@ use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 
 use super::Statement;
+use super::adjacent_drops::AdjacentDrops;
 use super::introspection::hide_engine_objects;
 use super::parameters::{ArrayBinding, bind_parameters};
 use super::text::{find_preparation_error, is_cacheable, is_row_change, prepare_single_statement};
@@ -73,7 +74,10 @@ fn execute_statements_with_observer(
     mut observe_statement: impl FnMut(usize),
 ) -> Result<()> {
     output.push(b'[');
+    let mut drops = AdjacentDrops::default();
     for (index, statement) in statements.iter().enumerate() {
+        let executed = statements[index..].iter().take_while(|next| next.mode != Some(StatementMode::Describe));
+        drops.start_statement(connection, executed.map(|next| &*next.sql));
         if index > 0 {
             output.push(b',');
         }

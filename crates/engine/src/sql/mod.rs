@@ -1,5 +1,6 @@
 //! Statements, values and results in their JSON form.
 
+mod adjacent_drops;
 mod execute;
 mod introspection;
 mod parameters;

@@ -1,9 +1,10 @@
 //! Runs the script of a migration under the rules of a step's statements.
 
-use quirelog_api::sql::text::check_line_endings;
+use quirelog_api::sql::text::{check_line_endings, split_script};
 use rusqlite::fallible_iterator::FallibleIterator;
 use rusqlite::{Batch, Connection};
 
+use super::adjacent_drops::AdjacentDrops;
 use crate::error::{Error, ErrorCode, Result};
 
 /// `Connection::execute_batch` would stop at a NUL, bind NULL to a parameter, and compute only a query's first row.
@@ -23,7 +24,11 @@ pub(crate) fn execute_registered_script(connection: &Connection, script: &str) -
 
 fn run_statements(connection: &Connection, script: &str, allows_parameters: bool) -> Result<()> {
     let mut statements = Batch::new(connection, script);
+    let texts = Vec::from_iter(split_script(script));
+    let (mut remaining_texts, mut drops) = (texts.iter().copied(), AdjacentDrops::default());
     while let Some(mut statement) = statements.next()? {
+        drops.start_statement(connection, remaining_texts.clone());
+        remaining_texts.next();
         if !allows_parameters && statement.parameter_count() > 0 {
             let name = statement.parameter_name(1).unwrap_or("?");
             return Err(Error::new(ErrorCode::SqlError, format!("parameter {name} has no value in a script")));

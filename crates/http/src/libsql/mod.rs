@@ -24,13 +24,14 @@ use http::HeaderValue;
 use http::header::CONTENT_TYPE;
 use output::{Output, StepOutcome, StepResult};
 pub use path::normalize_uri;
+use quirelog_api::sql::text::split_script;
 use quirelog_engine::error::{Error, Result};
 use quirelog_format::SessionId;
 use quirelog_service::{Grant, ReplyMemory, RequestOptions, SessionService, parse_json};
 use request::{Batch, CursorBody, PipelineBody, RequestKind, StreamRequest};
 use serde_json::json;
 use state::{ConnectionState, MAX_STORED_SQL_BYTES, MAX_STORED_SQL_COUNT, StreamState};
-use step::{Step, StepKind, split_script};
+use step::{Step, StepKind};
 
 use crate::body::MAX_SMALL_BODY_BYTES;
 use crate::response::{Response, build_encoded_problem_response, build_json_response};

@@ -10,6 +10,7 @@ use std::time::Duration;
 use base64::Engine as _;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use quirelog_admission::estimate_parsed_bytes;
+use quirelog_api::sql::text::split_script;
 use quirelog_format::SessionId;
 use quirelog_stream::{ClientMessage, Reassembler, scan_messages};
 use rand::seq::IndexedRandom;
@@ -20,7 +21,7 @@ use serde_json::json;
 
 use super::request::PipelineBody;
 use super::state::StreamState;
-use super::step::{Step, split_script};
+use super::step::Step;
 
 const SEED_COUNT: u64 = 150;
 const RUN_BYTES: usize = 100_000;

@@ -1,6 +1,6 @@
 //! One statement of a batch, with what its text says about the stream's state.
 
-use quirelog_api::sql::text::{Token, Tokens, has_prefix, is_query_text, matches_any, take_statement};
+use quirelog_api::sql::text::{Token, Tokens, has_prefix, is_query_text, matches_any};
 use quirelog_api::sql::{Parameters, Statement, StatementMode};
 use serde::{Deserialize, Serialize};
 
@@ -106,18 +106,6 @@ impl<'a> Step<'a> {
             if matches!(self.kind, StepKind::Describe) { StatementMode::Describe } else { StatementMode::Driver };
         Statement { sql: self.sql.to_owned().into(), params, mode: Some(mode), ..Statement::default() }
     }
-}
-
-/// Returns the text of each statement in `script`.
-pub fn split_script(script: &str) -> impl Iterator<Item = &str> {
-    let mut script_tokens = Tokens::new(script);
-    let statements = std::iter::from_fn(move || {
-        let mut tokens = take_statement(&mut script_tokens);
-        let first = tokens.next()?;
-        let last = tokens.last().unwrap_or(first);
-        Some(&script[first.offset..last.offset + last.text.len()])
-    });
-    statements.filter(|sql| *sql != ";")
 }
 
 /// Anything malformed counts as a query or a write, so that the error is SQLite's or the sandbox's.

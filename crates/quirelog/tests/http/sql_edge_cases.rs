@@ -218,3 +218,51 @@ async fn migration_that_hangs_fails_and_leaves_its_session_open_for_repair() {
     wait_until(async || api.send("POST", "/v1/sessions/a/migrate", None, "").await.status == 200).await;
     assert_eq!(api.query_value("a", "SELECT version || ':' || count(*) FROM quirelog_schema, items").await, "2:1");
 }
+
+const CASCADING_TABLES: [&str; 6] = [
+    "CREATE TABLE account (id INTEGER PRIMARY KEY)",
+    "CREATE TABLE posting (id INTEGER PRIMARY KEY, account REFERENCES account ON DELETE CASCADE)",
+    "CREATE TABLE tax (posting REFERENCES posting ON DELETE SET NULL)",
+    "INSERT INTO account VALUES (1)",
+    "INSERT INTO posting VALUES (1, 1)",
+    "INSERT INTO tax VALUES (1)",
+];
+
+/// Each script runs as a transaction, and as a registered migration.
+#[tokio::test(flavor = "multi_thread")]
+async fn parent_can_be_dropped_first_only_if_adjacent_drops_remove_all_that_its_actions_reach() {
+    const DROPS: &str = "DROP TABLE account|DROP TABLE posting|DROP TABLE tax";
+    const TRIGGER: &str =
+        "CREATE TABLE audit (a)|CREATE TRIGGER t AFTER UPDATE ON tax BEGIN INSERT INTO audit VALUES (1); END";
+    let cluster = Cluster::start(1).await;
+    let api = cluster.api(0);
+    let cases = [
+        (DROPS.to_owned(), true),
+        ("drop table `Account`|-- next\nDROP TABLE IF EXISTS absent|DROP TABLE main.[tax]|DROP TABLE IF EXISTS \"posting\"".into(), true),
+        (format!("{TRIGGER}|DROP TRIGGER t|{DROPS}|CREATE TABLE account (id)"), true),
+        ("DROP TABLE account|DROP TABLE posting".into(), false),
+        ("DROP TABLE account|SELECT count(*) FROM posting|DROP TABLE posting|DROP TABLE tax".into(), false),
+        ("DROP TABLE account|DROP TABLE tax|EXPLAIN DROP TABLE posting".into(), false),
+        ("DROP TABLE account|DROP TABLE tax|DROP TABLE IF EXISTS temp.posting".into(), false),
+        (format!("CREATE TEMP TABLE posting (a)|{DROPS}"), false),
+        ("CREATE TEMP TABLE posting (a)|DROP TABLE posting|DROP TABLE account|DROP TABLE tax".into(), false),
+        (format!("{TRIGGER}|{DROPS}"), false),
+    ];
+    for (index, (script, is_allowed)) in cases.iter().enumerate() {
+        let statements = Vec::from_iter(script.split('|'));
+        let sessions = ["transaction", "migration"].map(|kind| format!("{kind}-{index}"));
+        for session in &sessions {
+            api.transact(session, &CASCADING_TABLES).await.expect_ok();
+        }
+        // The trial runs on an empty database.
+        let schema = CASCADING_TABLES[..3].join(";").replace("TABLE", "TABLE IF NOT EXISTS");
+        let migration = json!({"version": 1, "sql": format!("{schema};;\n{}", statements.join(";\n"))});
+        let registration = json!({"prefix": sessions[1], "migrations": [migration]});
+        api.send("PUT", "/v1/migrations", None, registration.to_string()).await.expect_ok();
+        for reply in [api.transact(&sessions[0], &statements).await, api.transact(&sessions[1], &["SELECT 1"]).await] {
+            let is_refused =
+                reply.json()["detail"].as_str().is_some_and(|text| text.contains("account would change rows"));
+            assert_eq!((reply.status == 200, is_refused), (*is_allowed, !is_allowed), "{script}: {reply:?}");
+        }
+    }
+}

@@ -48,7 +48,7 @@ pub(super) unsafe fn reset_counters(database: *mut ffi::sqlite3, context: &Conte
 }
 
 /// Returns `None` unless `connection` is a pooled one.
-pub(super) fn find_context(connection: &Connection) -> Option<&Context> {
+pub(crate) fn find_context(connection: &Connection) -> Option<&Context> {
     // SAFETY: the connection is open, and its client data is null or the context from `install_counters`, which outlives it.
     unsafe { ffi::sqlite3_get_clientdata(connection.handle(), CONTEXT_DATA_NAME.as_ptr()).cast::<Context>().as_ref() }
 }

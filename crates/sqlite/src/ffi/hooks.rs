@@ -326,6 +326,8 @@ unsafe extern "C" fn authorize_action(
             }
             enforcement.observe_setting(is_enabled(ffi::SQLITE_DBCONFIG_ENABLE_FKEY));
         }
+        let may_be_rebuild = sandbox.has_compiled_ddl.get() || enforcement.changes.has_disabled_enforcement;
+        sandbox.observer.row_sources.borrow_mut().observe_action(action, first, third.as_deref(), may_be_rebuild);
         if let Some(is_enabled) = enforcement.observe_action(action, first, second, third.as_deref()) {
             // SAFETY: the connection is open. This sets a flag and expires statements, as a flag pragma does while it
             // is compiled.

@@ -27,6 +27,7 @@ pub(crate) use allocation_check::{postpone_allocation_check, run_with_allocation
 pub use allocator::{initialize_sqlite, release_free_memory};
 pub(crate) use column_names::mark_non_utf8_schema;
 pub use column_names::{list_column_types, visit_column_names};
+pub(crate) use counters::find_context;
 pub use counters::{forget_initial_counters, get_last_insert_rowid, has_deferred_violations};
 pub(crate) use handle::Handle;
 pub(crate) use long_patterns::take_long_pattern_flag;

@@ -3,13 +3,14 @@
 //! An imported database may already hold violations, and those may remain. A violation is identified by its key values,
 //! because a table rebuild renumbers rowids.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use rusqlite::Connection;
 
 use super::create_violation_error;
 use super::enforcement::SchemaChanges;
 use super::key_identity::{KeyIdentity, KeyMatcher};
+use super::row_sources::RowSources;
 use super::schema::{ForeignKey, Schema};
 
 /// Fails if one of `keys`, which are keys of `after`, has a violation that `before` does not have. `dropped_rowids` has
@@ -20,18 +21,31 @@ pub(crate) fn compare_violations(
     keys: &BTreeSet<ForeignKey>,
     changes: &SchemaChanges,
     dropped_rowids: &BTreeSet<i64>,
+    row_sources: &RowSources,
 ) -> rusqlite::Result<()> {
     let (before, after) = (Schema::read(before)?, Schema::read(after)?);
     let matcher = KeyMatcher::new([&before, &after], changes, dropped_rowids)?;
     let (old_groups, new_groups) = (matcher.group_keys(&before)?, matcher.group_keys(&after)?);
+    let is_ambiguous = has_several_unknown_tables(&old_groups) || has_several_unknown_tables(&new_groups);
     for (identity, new_keys) in new_groups.iter().filter(|(_, group)| group.iter().any(|key| keys.contains(key))) {
         let (old_keys, mut old_counts) = (old_groups.get(identity).map_or(&[][..], |keys| keys), None);
-        scan_violations(&after, identity, new_keys, |key, violation| {
+        // `None` allows the violations of all `old_keys`.
+        let list_sources = |key: &ForeignKey| {
+            (is_ambiguous && identity.has_unknown_child())
+                .then(|| row_sources.list_sources(after.table_rowids[&key.child]))
+        };
+        // A table with fewer sources has fewer violations to choose from.
+        let mut new_keys = new_keys.clone();
+        new_keys.sort_by_cached_key(|key| list_sources(key).map(|sources| sources.len()));
+        scan_violations(&after, identity, &new_keys, |key, violation| {
             let old_counts = match &mut old_counts {
                 Some(old_counts) => old_counts,
                 None => old_counts.insert(count_violations(&before, identity, old_keys)?),
             };
-            let Some(count @ 1..) = old_counts.get_mut(&violation.encode()) else {
+            let (sources, mut counts) =
+                (list_sources(key), old_counts.get_mut(&violation.encode()).into_iter().flatten());
+            let is_source = |rowid| sources.as_ref().is_none_or(|sources| sources.contains(&rowid));
+            let Some((_, count)) = counts.find(|(rowid, count)| *count > 0 && is_source(*rowid)) else {
                 let (ForeignKey { child, parent, .. }, columns) = (key, key.child_columns.join(", "));
                 let values = String::from_utf8_lossy(violation.values);
                 return Err(create_violation_error(format!(
@@ -43,6 +57,11 @@ pub(crate) fn compare_violations(
         })?;
     }
     Ok(())
+}
+
+fn has_several_unknown_tables(groups: &BTreeMap<KeyIdentity<'_>, Vec<&ForeignKey>>) -> bool {
+    let keys = groups.iter().filter(|(identity, _)| identity.has_unknown_child()).flat_map(|(_, keys)| keys);
+    keys.map(|key| &key.child).collect::<BTreeSet<_>>().len() > 1
 }
 
 /// The columns of `ForeignKey::build_violation_query`.
@@ -58,14 +77,20 @@ impl Violation<'_> {
     }
 }
 
+/// Returns the count of each violation in each table, by the table's rowid in `sqlite_schema`.
 fn count_violations(
     schema: &Schema<'_>,
     identity: &KeyIdentity<'_>,
     keys: &[&ForeignKey],
-) -> rusqlite::Result<HashMap<Vec<u8>, u64>> {
-    let mut counts = HashMap::new();
-    scan_violations(schema, identity, keys, |_, violation| {
-        *counts.entry(violation.encode()).or_default() += 1;
+) -> rusqlite::Result<HashMap<Vec<u8>, Vec<(i64, u64)>>> {
+    let mut counts = HashMap::<_, Vec<_>>::new();
+    scan_violations(schema, identity, keys, |key, violation| {
+        let rowid = schema.table_rowids[&key.child];
+        let table_counts = counts.entry(violation.encode()).or_insert_with(|| vec![(rowid, 0)]);
+        match table_counts.last_mut().filter(|(last_rowid, _)| *last_rowid == rowid) {
+            Some((_, count)) => *count += 1,
+            None => table_counts.push((rowid, 1)),
+        }
         Ok(())
     })?;
     Ok(counts)

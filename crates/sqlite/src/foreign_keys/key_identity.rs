@@ -1,7 +1,7 @@
 //! Matches the foreign keys of the schema before a step with those after it.
 //!
-//! A table that the step did not drop is matched exactly, whatever it was renamed to. Nothing shows where the rows of a
-//! new table came from, so it is matched with the dropped table of its name, or else with the remaining dropped tables.
+//! A table that the step did not drop is matched exactly, whatever it was renamed to. A new table is matched with the
+//! dropped table of its name, or else with the remaining dropped tables, among which `row_sources.rs` decides.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,6 +24,10 @@ impl KeyIdentity<'_> {
     /// If so, no change of an affinity can have converted its values.
     pub fn has_kept_child(&self) -> bool {
         matches!(self.child, TableIdentity::Kept { .. })
+    }
+
+    pub fn has_unknown_child(&self) -> bool {
+        self.child == TableIdentity::Unknown
     }
 }
 

@@ -23,7 +23,7 @@ struct SchemaRow {
     is_canonical: bool,
 }
 
-/// A schema in which rows and parsed objects correspond one to one.
+/// A schema in which rows and parsed objects correspond one to one, apart from copies of a view's row.
 pub(crate) struct SchemaRows {
     rows: Vec<SchemaRow>,
     foreign_keys: Vec<ParsedObject>,
@@ -58,8 +58,14 @@ impl SchemaRows {
                 return Err(report_object(&other, "is defined twice"));
             }
         }
-        let mut rows = Vec::new();
+        let (mut rows, mut view_indexes) = (Vec::<SchemaRow>::new(), HashMap::<_, usize>::new());
         for (rowid, key, has_root_page) in keys {
+            // SQLite skips a second `CREATE VIEW IF NOT EXISTS`, and a `DROP` deletes both rows if they are canonical.
+            if let Some(&index) = view_indexes.get(&key)
+                && comparison.exists(bind_row(&rows[index].object, rowid))?
+            {
+                continue;
+            }
             // SQLite ignores the root page of a trigger, which `rewrite_rows` clears.
             let is_consistent =
                 |object: &ParsedObject| object.root_page != 0 || !has_root_page || object.kind == b"trigger";
@@ -71,6 +77,9 @@ impl SchemaRows {
                 return Err(create_sql_error(ffi::SQLITE_CORRUPT, message));
             };
             let is_canonical = comparison.exists(bind_row(&object, rowid))?;
+            if object.kind == b"view" && !is_reserved_name(&convert_text(&object.name)) {
+                view_indexes.insert(key, rows.len());
+            }
             rows.push(SchemaRow { rowid, object, is_canonical });
         }
         match objects_by_key.values().min_by_key(|object| &object.name) {

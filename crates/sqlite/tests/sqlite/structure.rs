@@ -97,6 +97,22 @@ fn root_page_of_a_trigger_is_cleared() {
 }
 
 #[test]
+fn view_whose_row_is_there_twice_can_be_used_and_dropped() {
+    let file = create_file_with_schema_edit(
+        "INSERT INTO sqlite_schema VALUES ('view', 'v', 'v', 0, 'CREATE VIEW IF NOT EXISTS v AS SELECT * FROM a')",
+    );
+    let pool = create_pool();
+    let imported = import_file(&pool, &file, &Limits::default()).unwrap();
+    for mut database in [imported, open_checked_session(&pool, &file).unwrap()] {
+        database.execute("INSERT INTO a VALUES (1, 'rent'); ALTER TABLE a RENAME TO renamed").unwrap();
+        assert_eq!(database.query::<String>("SELECT memo FROM v"), "rent");
+        database.execute("DROP VIEW v; CREATE TABLE v (x)").unwrap();
+        assert_eq!(database.query::<String>("SELECT group_concat(type) FROM sqlite_schema WHERE name = 'v'"), "table");
+        assert_eq!(database.query::<String>("PRAGMA integrity_check"), "ok");
+    }
+}
+
+#[test]
 fn object_with_the_name_of_an_automatic_index_of_the_engine_is_refused() {
     for definition in ["INDEX $ ON c (x)", "TABLE $ (x)", "VIEW $ AS SELECT 1"] {
         for name in ["sqlite_autoindex__quirelog_workflows_1", "SQLITE_AUTOINDEX__Quirelog_workflows_1"] {
@@ -367,4 +383,20 @@ fn random_corruption_is_refused_or_never_reaches_an_engine_table() {
         refusal_count > 10 * seed_count && acceptance_count > 10 * seed_count,
         "{refusal_count} {acceptance_count}"
     );
+}
+
+/// See `journal/sqlite-build.md`.
+#[test]
+#[should_panic(expected = "malformed database schema")]
+fn known_issue_session_with_a_trigger_on_a_name_of_a_shadow_table_is_readable() {
+    let file = create_file(&format!(
+        "PRAGMA page_size = {PAGE_SIZE}; CREATE TABLE receipt_content (body);
+         CREATE VIRTUAL TABLE search USING fts5 (body, content = receipt_content);
+         CREATE TRIGGER t AFTER INSERT ON receipt_content BEGIN SELECT 1; END; ALTER TABLE search RENAME TO receipt"
+    ));
+    let database = create_pool().create_database();
+    let read = |transaction: &mut quirelog_sqlite::Transaction<'_>| {
+        transaction.user_or_abort(|db| query_rows(db, "SELECT * FROM receipt_content"))
+    };
+    database.read(Arc::new(split_file(&file)), &Limits::default(), read).unwrap();
 }

@@ -81,17 +81,69 @@ fn violation_may_move_to_another_row_with_the_same_key() {
     database.execute(&format!("{OFF} INSERT INTO entry VALUES (9, NULL); DELETE FROM entry WHERE credit = 1")).unwrap();
 }
 
-/// See `journal/bug-renaming-rebuild-hides-new-orphan.md`.
+/// Note 7 is an orphan.
+const NOTES_AND_INVOICES: &str = "CREATE TABLE customer (id INTEGER PRIMARY KEY); INSERT INTO customer VALUES (1);
+    CREATE TABLE invoice (party REFERENCES customer); INSERT INTO invoice VALUES (1);
+    CREATE TABLE note (party REFERENCES customer); INSERT INTO note VALUES (1), (7)";
+
+/// Each moves the rows of `$old` that satisfy `$filter` to a table `$new`, and drops `$old`.
+const RENAMING_REBUILDS: [&str; 8] = [
+    "CREATE TABLE $new $columns; INSERT INTO $new SELECT * FROM $old $filter; DROP TABLE $old",
+    "CREATE TABLE draft $columns; INSERT INTO DRAFT SELECT party FROM $old $filter; DROP TABLE $old;
+     ALTER TABLE draft RENAME TO $new",
+    "ALTER TABLE $old RENAME TO draft; CREATE TABLE $new $columns; INSERT INTO $new SELECT * FROM draft $filter; DROP TABLE draft",
+    "CREATE TABLE draft AS SELECT * FROM $old $filter; DROP TABLE $old; CREATE TABLE $new $columns;
+     INSERT INTO $new SELECT * FROM draft; DROP TABLE draft",
+    "CREATE VIEW source AS SELECT * FROM $old $filter; CREATE TABLE $new $columns; INSERT INTO $new SELECT * FROM source;
+     DROP VIEW source; DROP TABLE $old",
+    "CREATE TABLE $new $columns; INSERT INTO $new (rowid) SELECT rowid FROM $old $filter;
+     UPDATE $new SET party = (SELECT party FROM $old WHERE rowid = $new.rowid); DROP TABLE $old",
+    "CREATE TABLE $new $columns; CREATE TRIGGER t AFTER DELETE ON $old BEGIN INSERT INTO $new VALUES (old.party); END;
+     DELETE FROM $old $filter; DROP TABLE $old",
+    "CREATE TEMP TABLE draft AS SELECT * FROM $old $filter; DROP TABLE $old; CREATE TABLE $new $columns;
+     INSERT INTO $new SELECT * FROM draft; DROP TABLE draft",
+];
+
 #[test]
-#[should_panic(expected = "has no row\", got Ok(())")]
-fn known_issue_violation_hides_no_orphan_of_a_table_that_is_rebuilt_under_another_name() {
-    let mut database = import_sql(
-        "CREATE TABLE customer (id INTEGER PRIMARY KEY); CREATE TABLE invoice (party REFERENCES customer);
-         CREATE TABLE note (party REFERENCES customer); INSERT INTO note VALUES (7)",
-    );
+fn tables_that_are_rebuilt_under_other_names_keep_only_their_own_violations() {
+    let expand_template = |template: &str, old_name, new_name, filter| {
+        let sql = template.replace("$old", old_name).replace("$new", new_name).replace("$filter", filter);
+        sql.replace("$columns", "(party REFERENCES customer)")
+    };
+    for note_template in RENAMING_REBUILDS {
+        // All TEMP tables count as one.
+        for invoice_template in &RENAMING_REBUILDS[..7] {
+            for is_note_first in [false, true] {
+                let build_script = |filter| {
+                    let mut parts = [
+                        expand_template(invoice_template, "invoice", "bill", ""),
+                        expand_template(note_template, "note", "remark", filter),
+                    ];
+                    parts.rotate_left(usize::from(is_note_first));
+                    format!("{OFF} {}", parts.join(";"))
+                };
+                println!("{}", build_script(""));
+                import_sql(NOTES_AND_INVOICES).execute(&build_script("")).unwrap();
+                let script = format!("{}; INSERT INTO bill VALUES (7)", build_script("WHERE party = 1"));
+                expect_sql_error(import_sql(NOTES_AND_INVOICES).execute(&script), "bill(party) = (7) has no row");
+            }
+        }
+    }
+}
+
+#[test]
+fn violation_hides_no_orphan_of_a_table_that_is_rebuilt_under_another_name() {
     let script = format!(
         "{OFF} CREATE TABLE remark (party REFERENCES customer); CREATE TABLE bill (party REFERENCES customer);
          DROP TABLE note; DROP TABLE invoice; INSERT INTO bill VALUES (7)"
     );
-    expect_sql_error(database.execute(&script), "has no row");
+    expect_sql_error(import_sql(NOTES_AND_INVOICES).execute(&script), "has no row");
+}
+
+#[test]
+fn only_table_that_is_rebuilt_under_another_name_keeps_the_violations_that_the_application_copies() {
+    let script = format!(
+        "{OFF} DROP TABLE note; CREATE TABLE remark (party REFERENCES customer); INSERT INTO remark VALUES (7)"
+    );
+    import_sql(NOTES_AND_INVOICES).execute(&script).unwrap();
 }
