@@ -34,6 +34,8 @@ Only a difference leads to the full comparison. To compare only at a function's 
 | 250 | 1.07, 1.17 s | 0.13, 0.15 s |
 | 1,000 | No end within 50 s | 0.92, 1.02 s |
 
+**Rust's `TestEngine` failed a closure that stores a `HashMap`'s JSON,** in 17 of 20 runs. It now ignores the order of fields in a parameter that is JSON, as it does in messages and outputs. The test is `test_engine_accepts_a_transaction_that_stores_the_json_of_a_map`.
+
 **The remaining services paused, and the checks took quadratic time.** [Production now reads a bounded amount of data](bounded-closure-checks.md), and only tests read instances.
 
 ## Open
@@ -42,7 +44,7 @@ Only a difference leads to the full comparison. To compare only at a function's 
 | --- | --- | --- |
 | A service that is created after the worker's start, and is itself a container, a record with a public field that changes, or a closure | Pauses, and names `mark_service` | Nothing tells it from the workflow's data at a constant cost |
 | In Rust, nothing wrong, but a tracing subscriber draws a UUID from the operating system in workflow code | Pauses in each replay | The SDK sees the draw, and not who makes it. A dispatcher around the application's could exclude it, but `tracing` then takes its slow path on all threads. That was not tried |
-| In Rust, a `HashMap` whose JSON it stores | `TestEngine` failed 17 of 20 runs, with three keys. A closure that stores a random bit failed 10 of 20 | A replay does differ, and only the author knows that both rows are right |
+| In Rust, nothing, but it stores a random bit | `TestEngine` failed 10 of 20 runs | A replay does differ, and only the author knows that both rows are right |
 | Any variable, in TypeScript | [Twice the worker's CPU time](closures-and-replay.md#cost) for a one-step workflow | An inspection is three calls: for the function's handle, for its scopes, and to bring them back. Nothing was tried |
 
 **Tests.** `known_issue_subscriber_that_draws_for_each_span_pauses_no_replay` in quirelog `workflows/closures.rs`, and `test_known_issue_dictionary_of_a_lazy_service_may_change` in `clients/python/tests/workflows/test_production_closures.py`.

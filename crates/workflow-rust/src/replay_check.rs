@@ -97,7 +97,7 @@ impl CheckedInstance {
             return result;
         };
         let count = statements.len().max(expected_statements.len());
-        match (0..count).find(|&index| statements.get(index) != expected_statements.get(index)) {
+        match (0..count).find(|&index| !is_same_statement(statements.get(index), expected_statements.get(index))) {
             Some(index) => Err(build_defect(&format!(
                 "{step} runs {}, and after a replay {}",
                 quote_text(statements.get(index)),
@@ -131,8 +131,34 @@ fn run_recorded_transaction(
     connection: &Connection,
 ) -> (Result<Outcome, Defect>, Vec<String>) {
     let (result, mut statements) = record_statements(|| instance.run_transaction(step, connection));
-    statements.sort_unstable();
+    statements.sort_by_cached_key(|statement| hash_json_literals(statement));
     (result, statements)
+}
+
+fn is_same_statement(statement: Option<&String>, other: Option<&String>) -> bool {
+    statement.map(|sql| hash_json_literals(sql)) == other.map(|sql| hash_json_literals(sql))
+}
+
+/// Replaces each text literal that has a JSON object with a hash that ignores the order of fields, which a `HashMap` varies.
+fn hash_json_literals(sql: &str) -> String {
+    const QUOTE: char = '\'';
+    let mut result = String::new();
+    let mut remainder = sql;
+    while let Some((prefix, suffix)) = remainder.split_once(QUOTE) {
+        // Two quotes are one inside the literal.
+        let mut length = 0;
+        while let Some(index) =
+            suffix[length..].find(QUOTE).filter(|index| suffix[length + index + 1..].starts_with(QUOTE))
+        {
+            length += index + 2;
+        }
+        length += suffix[length..].find(QUOTE).unwrap_or(suffix.len() - length);
+        let (literal, is_json) = (&suffix[..length], suffix.starts_with(['{', '[']));
+        let text = if is_json { hash_json(literal, true).to_string() } else { literal.to_owned() };
+        result.extend([prefix, "'", &text, "'"]);
+        remainder = suffix.get(length + 1..).unwrap_or_default();
+    }
+    result + remainder
 }
 
 /// Runs the closure of `step`, and rolls it back. Returns its statements if it succeeded. If the transaction cannot continue, as

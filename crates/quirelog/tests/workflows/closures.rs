@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
+use std::io::Read;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -240,6 +241,18 @@ async fn test_engine_accepts_a_transaction_that_iterates_over_a_map() -> Result<
 }
 
 #[tokio::test]
+async fn test_engine_accepts_a_transaction_that_stores_the_json_of_a_map() -> Result<()> {
+    let post = async |context: Context, (): ()| {
+        let json = serde_json::to_string(&[create_map()]).unwrap();
+        context.transact("post", |db| insert_event(db, &json)).await
+    };
+    let mut engine = TestEngine::start(App::new().workflow("main", post)).await?;
+    start_main(&mut engine).await?;
+    assert_eq!(read_events(&mut engine, SESSION).await?.len(), 1);
+    Ok(())
+}
+
+#[tokio::test]
 async fn closures_may_draw_random_values_and_read_the_clock() -> Result<()> {
     let post = async |context: Context, (): ()| {
         let counts = HashMap::from([("a", 1), ("b", 2), ("c", 3), ("d", 4)]);
@@ -417,4 +430,63 @@ async fn known_issue_closure_that_changes_a_mutex_is_replayed_or_pauses() {
     };
     let mut engine = run_as_in_production(App::new().workflow("main", count_lines)).await.unwrap();
     assert_ne!(engine.get_output::<u32>(SESSION, ID).await.ok(), Some(0), "the replay lacks the change");
+}
+
+/// The same known issue.
+#[tokio::test]
+#[should_panic(expected = "the transactions got different values")]
+async fn known_issue_closures_that_capture_an_instant_get_one_value_or_pause() {
+    post_captured_value(|| format!("{:?}", std::time::Instant::now())).await;
+}
+
+/// The same known issue.
+#[tokio::test]
+#[should_panic(expected = "the transactions got different values")]
+async fn known_issue_closures_that_capture_the_order_of_a_map_get_one_value_or_pause() {
+    post_captured_value(|| format!("{:?}", create_map().keys())).await;
+}
+
+/// The same known issue. As with `getrandom` 0.2, the draw does not pass through the C library's function.
+#[tokio::test]
+#[should_panic(expected = "the transactions got different values")]
+async fn known_issue_closures_that_capture_a_direct_draw_get_one_value_or_pause() {
+    let draw_bytes = || {
+        let mut bytes = [0; 16];
+        std::fs::File::open("/dev/urandom").unwrap().read_exact(&mut bytes).unwrap();
+        format!("{bytes:?}")
+    };
+    post_captured_value(draw_bytes).await;
+}
+
+fn create_map() -> HashMap<String, u32> {
+    (0..30).map(|index| (format!("it's {index}"), index)).collect()
+}
+
+/// A known issue: see journal/bug-rust-message-hash-ignores-order.md.
+#[tokio::test]
+#[should_panic(expected = "the replay has accepted another order")]
+async fn known_issue_message_with_a_list_in_another_order_pauses_a_replay() {
+    let send_accounts = async |context: Context, (): ()| {
+        context.send(SESSION, "rank", &Vec::from_iter(create_map().into_keys())).await?;
+        post_event(&context, "sent").await?;
+        post_event(&context, "confirmed").await
+    };
+    let app = App::new().workflow("main", send_accounts).workflow("rank", async |_: Context, _: Vec<String>| Ok(()));
+    let status = run_as_in_production(app).await.unwrap().get_workflow(SESSION, ID).await.unwrap().status;
+    assert_eq!(status, Status::Paused, "the replay has accepted another order");
+}
+
+/// A known issue: see journal/python-round-trips.md.
+#[tokio::test]
+#[should_panic(expected = "the skipped field was lost")]
+async fn known_issue_result_with_a_skipped_field_is_kept_or_pauses() {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Quote {
+        #[serde(skip)]
+        fee_cents: u32,
+    }
+    let read_fee =
+        async |context: Context, (): ()| Ok(context.transact("quote", |_| Ok(Quote { fee_cents: 7 })).await?.fee_cents);
+    let mut engine = run_as_in_production(App::new().workflow("main", read_fee)).await.unwrap();
+    assert_ne!(engine.get_output::<u32>(SESSION, ID).await.ok(), Some(0), "the skipped field was lost");
 }
