@@ -156,8 +156,12 @@ test("a script keeps the statements before its violation of a deferred key, as i
   }
 });
 
-test("a pragma that would end with its own call is refused", async () => {
-  const { client, session } = await createLedger();
+test("a pragma that would end with its own call is refused if it can change a result", async () => {
+  const { client, session } = openLedger();
+  await client.execute("PRAGMA foreign_keys = OFF");
+  await client.execute("CREATE TABLE tree (id INTEGER PRIMARY KEY, parent REFERENCES tree)");
+  await client.executeMultiple("PRAGMA foreign_keys = OFF; PRAGMA recursive_triggers = ON");
+  await client.executeMultiple(`${SCHEMA} CREATE TRIGGER t AFTER INSERT ON tree BEGIN SELECT 1; END`);
   const database = new Database(`${cluster.urls[0]}/libsql/${session}/db/`);
   for (const sql of ["PRAGMA foreign_keys = OFF", "PRAGMA recursive_triggers = ON", "PRAGMA legacy_alter_table = ON"]) {
     await assert.rejects(client.execute(sql), /would have no effect/);

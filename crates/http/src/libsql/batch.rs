@@ -111,11 +111,7 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
                  prepare the statement inside the transaction",
             ),
             (&StepKind::SetPragma(pragma, _), Autocommit) if self.lost_pragmas.contains(&pragma) => {
-                Err(HranaError::from_message(format!(
-                    "PRAGMA {} would have no effect, because this request also closes the connection; send it in one script \
-                     with the statements that need it",
-                    pragma.get_name()
-                )))
+                self.check_lost_pragma(pragma).await
             }
             (&StepKind::SetPragma(pragma, value), Autocommit) => {
                 self.state.set_pragma(pragma, value);
@@ -129,6 +125,20 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
         self.backend.commit_error = result.as_ref().err().filter(|_| is_commit).cloned();
         self.state.has_failed_commit = self.backend.commit_error.is_some();
         self.outcomes.push(Some(result.map(|()| StepResult::default())));
+    }
+
+    /// Fails if the session's schema has an object that the client's next statements would treat differently with `pragma`.
+    async fn check_lost_pragma(&mut self, pragma: Pragma) -> Result<(), HranaError> {
+        let Some(sql) = pragma.get_affected_object_query() else { return Ok(()) };
+        let results = self.backend.execute_step(vec![Step::from_sql(sql).build_statement()], false).await?;
+        if results.iter().all(|result| result.rows.is_empty()) {
+            return Ok(());
+        }
+        Err(HranaError::from_message(format!(
+            "PRAGMA {} would have no effect, because this request also closes the connection; send it in one script with the \
+             statements that need it",
+            pragma.get_name()
+        )))
     }
 
     async fn commit_transaction(&mut self, handle: &TransactionHandle) -> Result<(), Error> {
@@ -300,14 +310,14 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
 }
 
 /// `steps` are the last of their stream. If they only set pragmas, the client expects those to apply to its next statement,
-/// which will run with the defaults. `defer_foreign_keys` is not listed, since without it a statement can only fail.
+/// which will run with the defaults.
 fn list_lost_pragmas(steps: &[Step<'_>]) -> Vec<Pragma> {
     let mut state = ConnectionState::default();
     for step in steps {
         let StepKind::SetPragma(pragma, value) = step.kind else { return Vec::new() };
         state.set_pragma(pragma, value);
     }
-    state.pragmas.into_keys().filter(|pragma| *pragma != Pragma::DeferForeignKeys).collect()
+    state.pragmas.into_keys().collect()
 }
 
 fn is_statement_error(error: &Error) -> bool {

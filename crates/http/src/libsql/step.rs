@@ -26,6 +26,21 @@ impl Pragma {
         ["foreign_keys", "defer_foreign_keys", "legacy_alter_table", "recursive_triggers"][self as usize]
     }
 
+    /// Selects a row if a statement can succeed with another effect under the other value of the pragma.
+    pub fn get_affected_object_query(self) -> Option<&'static str> {
+        match self {
+            Self::ForeignKeys => Some(
+                "SELECT 1 FROM sqlite_master AS child, pragma_foreign_key_list(child.name) WHERE child.type = 'table' \
+                 AND (on_delete NOT IN ('NO ACTION', 'RESTRICT') OR on_update NOT IN ('NO ACTION', 'RESTRICT')) LIMIT 1",
+            ),
+            Self::DeferForeignKeys => None,
+            Self::LegacyAlterTable => Some(
+                "SELECT 1 FROM sqlite_master WHERE type IN ('trigger', 'view') OR instr(lower(sql), 'references') LIMIT 1",
+            ),
+            Self::RecursiveTriggers => Some("SELECT 1 FROM sqlite_master WHERE type = 'trigger' LIMIT 1"),
+        }
+    }
+
     pub fn get_default(self) -> bool {
         self == Self::ForeignKeys
     }
