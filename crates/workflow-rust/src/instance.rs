@@ -146,7 +146,9 @@ impl RustInstance {
         let mut changed_steps = tree.take_changed_steps();
         if let Some(postponed_steps) = &mut self.postponed_steps {
             let has_attempt = |node| steps.states.get(&node).is_some_and(|state| state.has_started_attempt);
-            let earlier_steps = std::mem::replace(postponed_steps, tree.find_postponed_steps(has_attempt));
+            let new_steps =
+                if steps.deferral_count > 0 { tree.find_postponed_steps(has_attempt) } else { BTreeSet::new() };
+            let earlier_steps = std::mem::replace(postponed_steps, new_steps);
             changed_steps
                 .extend(earlier_steps.difference(postponed_steps).map(|&node| (node, tree.is_suspended(node))));
             changed_steps.extend(postponed_steps.iter().map(|&node| (node, true)));
