@@ -174,7 +174,7 @@ async fn pending_cancellation_does_not_starve_a_scope_that_awaits_later_items() 
                 while done_count.load(Ordering::Relaxed) < 4 {
                     match has_timer {
                         true => context.sleep("poll", DAY).await?,
-                        false => _ = context.transact("poll", |_| Ok(())).await?,
+                        false => context.transact("poll", |_| Ok(())).await?,
                     }
                 }
                 Ok(())
