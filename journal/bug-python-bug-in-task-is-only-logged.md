@@ -14,6 +14,6 @@ Pausing in the turn of the exception, as TypeScript does, would leave a correcte
 
 On Python 3.12 and 3.13 a failed task was at first not freed in its turn, since its traceback reached the frame of the loop, which held the task. The loop now releases each callback after the call.
 
-**Test.** `test_background_tasks.py`.
+**Test.** `test_background_tasks.py`. `test_known_issue_bug_in_a_held_task_pauses_at_once` is expected to fail: up to its pause, it runs as `test_exception_of_a_task_may_be_handled_after_later_steps` does.
 
 **Cost.** While the code holds the failed task, its other steps continue and are recorded. A sleeping workflow whose task has already failed pauses at its next wake.

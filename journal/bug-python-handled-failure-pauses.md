@@ -13,7 +13,7 @@ A listener with a bug is cancelled by the same call as an unneeded fallback, and
 
 **`asyncio.wait(FIRST_EXCEPTION)`** hid a bug too, because it calls `exception()` to test for one. That call no longer counts as a retrieval. Code that ignores such an exception already paused if its task was the last to end, or with another `return_when`.
 
-**Test.** `test_cancel_discards_the_exception_of_a_task`, `test_bug_in_a_task_pauses_after_first_exception` and `test_exception_may_be_handled_after_first_exception` in `test_background_tasks.py`, and the expected failure there.
+**Test.** `test_cancel_discards_the_exception_of_a_task`, `test_bug_in_a_task_pauses_after_first_exception` and `test_exception_may_be_handled_after_first_exception` in `test_background_tasks.py`, and two expected failures there.
 
 **Cost.** As in 0.4.0, cancelling a failed task hides its bug, and so does `gather` after its first error. No rule can end either: the correct program runs the same calls, and differs only in whether its author expected the exception.
 For `gather` that is `try: await gather(parse(a), parse(b)) except ValueError`, when both inputs are invalid.

@@ -177,3 +177,33 @@ def test_known_issue_bug_in_a_cancelled_task_pauses() -> None:
     core.deliver(index=1)
     core.deliver()
     assert_pause(core)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-python-handled-failure-pauses.md")
+def test_known_issue_bug_after_the_first_error_of_a_gather_pauses() -> None:
+    async def collect_payments(context: Context) -> None:
+        with suppress(ValueError):
+            await asyncio.gather(decline_payment(context), post_payment(context))
+        await context.sleep("rest", DAY)
+
+    core = FakeCore(collect_payments)
+    for _ in range(3):
+        if not core.instance.has_exited:
+            core.deliver()
+    if core.commands[-1]["type"] == "finish":
+        pytest.fail("the workflow completed")
+    assert_pause(core)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-python-bug-in-task-is-only-logged.md")
+def test_known_issue_bug_in_a_held_task_pauses_at_once() -> None:
+    async def collect_payments(context: Context) -> None:
+        listener = asyncio.create_task(post_payment(context))
+        await context.wait_for_signal("close")
+        await listener
+
+    core = FakeCore(collect_payments)
+    core.deliver(index=1)
+    if not core.instance.has_exited:
+        pytest.fail("the workflow continues")
+    assert_pause(core)
