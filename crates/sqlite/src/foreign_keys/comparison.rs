@@ -77,13 +77,15 @@ impl Violation<'_> {
     }
 }
 
-/// Returns the count of each violation in each table, by the table's rowid in `sqlite_schema`.
+/// For each violation, the rowids in `sqlite_schema` of the tables that have it, with their counts.
+type ViolationCounts = HashMap<Vec<u8>, Vec<(i64, u64)>>;
+
 fn count_violations(
     schema: &Schema<'_>,
     identity: &KeyIdentity<'_>,
     keys: &[&ForeignKey],
-) -> rusqlite::Result<HashMap<Vec<u8>, Vec<(i64, u64)>>> {
-    let mut counts = HashMap::<_, Vec<_>>::new();
+) -> rusqlite::Result<ViolationCounts> {
+    let mut counts = ViolationCounts::new();
     scan_violations(schema, identity, keys, |key, violation| {
         let rowid = schema.table_rowids[&key.child];
         let table_counts = counts.entry(violation.encode()).or_insert_with(|| vec![(rowid, 0)]);
