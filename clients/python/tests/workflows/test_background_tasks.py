@@ -1,7 +1,8 @@
 """The exception of a task pauses the workflow once the code can no longer retrieve it."""
 
 import asyncio
-from collections.abc import Callable
+import gc
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from datetime import timedelta
 from typing import Any
@@ -12,6 +13,13 @@ from fake_core import FakeCore
 from quirelog import Context
 
 DAY = timedelta(days=1)
+
+
+@pytest.fixture(autouse=True)
+def collect_failed_tasks() -> Iterator[None]:
+    """Freeing one logs its traceback. Python 3.11.7 raises `SystemError` if that happens inside pytest's `ast.parse`."""
+    yield
+    gc.collect()
 
 
 async def post_payment(context: Context) -> None:
@@ -197,13 +205,16 @@ def test_known_issue_bug_after_the_first_error_of_a_gather_pauses() -> None:
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-python-bug-in-task-is-only-logged.md")
 def test_known_issue_bug_in_a_held_task_pauses_at_once() -> None:
+    listeners = []
+
     async def collect_payments(context: Context) -> None:
-        listener = asyncio.create_task(post_payment(context))
+        listeners.append(asyncio.create_task(post_payment(context)))
         await context.wait_for_signal("close")
-        await listener
 
     core = FakeCore(collect_payments)
     core.deliver(index=1)
+    # pytest keeps this frame beyond `collect_failed_tasks`.
+    listeners[0].exception()
     if not core.instance.has_exited:
         pytest.fail("the workflow continues")
     assert_pause(core)
