@@ -11,7 +11,7 @@ from itertools import zip_longest
 
 from .messages import DECODING_ERRORS, Response
 
-# One write fetches the sequences after this long, and every write does after twice as long.
+# One write fetches the sequences after this long, and every write needs a fetch after twice as long.
 REFRESH_INTERVAL_S = 1.0
 # The first fetch also opens a connection.
 FIRST_FETCH_TIMEOUT_S = 1.0
@@ -30,10 +30,13 @@ class ShardSequences:
     def start_fetch_if_due(self) -> float | None:
         """Returns a timeout in seconds if the caller should fetch the sequences and then call `finish_fetch`."""
         now = time.monotonic()
-        if now - self._started_at <= REFRESH_INTERVAL_S and now - self._finished_at <= 2 * REFRESH_INTERVAL_S:
+        if now - self._started_at <= REFRESH_INTERVAL_S and not self.is_outdated():
             return None
         self._started_at = now
         return FIRST_FETCH_TIMEOUT_S if self._finished_at == -math.inf else FETCH_TIMEOUT_S
+
+    def is_outdated(self) -> bool:
+        return time.monotonic() - self._finished_at > 2 * REFRESH_INTERVAL_S
 
     def finish_fetch(self, response: Response | None) -> None:
         if response:

@@ -3,7 +3,7 @@
 import asyncio
 import ssl
 import weakref
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from ..endpoint import Endpoint
 from ..messages import Request, TransportError
@@ -16,7 +16,8 @@ class StreamState:
     # The endpoint's at the handshake. Behind a load balancer, the process that has left may be the stream's.
     departure_count: int
     stream: AsyncStream | None = None
-    handshake_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    # Set during a handshake. A lock would let only one of its waiters continue in each iteration of the event loop.
+    handshake_ended: asyncio.Event | None = None
 
 
 class StreamPool:
@@ -33,8 +34,9 @@ class StreamPool:
             return None
         state = self._get_state(endpoint)
         if not (state.stream and state.stream.protocol.accepts_requests):
-            async with state.handshake_lock:
-                await self._open_stream_if_due(endpoint.url, state, request)
+            while state.handshake_ended:
+                await state.handshake_ended.wait()
+            await self._open_stream_if_due(endpoint.url, state, request)
         if not (state.stream and state.stream.protocol.accepts_requests):
             return None
         if not state.stream.protocol.is_of_cluster(request):
@@ -58,9 +60,13 @@ class StreamPool:
     async def _open_stream_if_due(self, url: str, state: StreamState, request: Request) -> None:
         if (state.stream and state.stream.protocol.accepts_requests) or not self._policy.allows_handshake(url):
             return
+        handshake_ended = state.handshake_ended = asyncio.Event()
         try:
             state.stream = await AsyncStream.open(url, request.headers, self._tls_context)
             self._streams.add(state.stream)
         except TransportError:
             state.stream = None
+        finally:
+            state.handshake_ended = None
+            handshake_ended.set()
         self._policy.record_handshake(url, has_succeeded=state.stream is not None)

@@ -26,6 +26,7 @@ class AsyncTransport(BaseTransport):
         self._streams = StreamPool(tls_context, self._stream_policy)
         # The event loop holds only weak references to them.
         self._tasks: set[asyncio.Task[Any]] = set()
+        self._sequence_fetch: asyncio.Task[None] | None = None
 
     async def run_operation(self, session_id: str | None, operation: Operation[T]) -> T:
         self._reset_if_forked()
@@ -36,11 +37,8 @@ class AsyncTransport(BaseTransport):
             except QuirelogError as error:
                 call.handle_lookup_error(error)
         endpoint = self._router.choose_endpoint(session_id)
-        if fetch_request := self._start_sequence_fetch_if_due(call):
-            for source in self._iterate_sequence_sources(endpoint):
-                with suppress(TransportError):
-                    if self._accept_sequences(source, await self._pool.send_request(source.url, fetch_request)):
-                        break
+        if call.needs_recent_sequence:
+            await self._refresh_sequences_if_due(call, endpoint)
         call.raise_sequence(self._sequences)
         # The first attempt that stalled can still succeed, so that a wrong suspicion does not restart a slow step.
         stalled_task: asyncio.Task[Response] | None = None
@@ -123,6 +121,22 @@ class AsyncTransport(BaseTransport):
         # Otherwise asyncio logs the error of a map fetch or of an abandoned attempt.
         if not task.cancelled():
             task.exception()
+
+    async def _refresh_sequences_if_due(self, call: Call, endpoint: Endpoint) -> None:
+        """Concurrent calls share one fetch, since each fetch takes a connection."""
+        fetch = self._sequence_fetch
+        if fetch and not fetch.done():
+            if self._sequences.is_outdated():
+                await asyncio.wait([fetch])
+        elif request := self._start_sequence_fetch_if_due(call):
+            fetch = self._sequence_fetch = self._spawn_task(self._fetch_sequences(endpoint, request))
+            await asyncio.wait([fetch])
+
+    async def _fetch_sequences(self, endpoint: Endpoint, request: Request) -> None:
+        for source in self._iterate_sequence_sources(endpoint):
+            with suppress(TransportError):
+                if self._accept_sequences(source, await self._pool.send_request(source.url, request)):
+                    return
 
     async def _wait_for_slots(self, call: Call, endpoint: Endpoint) -> Endpoint:
         """Returns the endpoint for the attempt."""
